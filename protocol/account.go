@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Account is the state of one address.
+type Account struct {
+	Address     Address
+	Key         PublicKey // Zero until the first rotation: Address then identifies the key.
+	RecoveryKey PublicKey // Zero if there is none.
+	Balance     uint64
+	Nonces      Nonces
+	EntryCount  uint64 // The number of receipts of this account.
+	EntryHash   Hash   // The hash of its newest receipt, which chains to all earlier ones.
+}
+
+// Code implements codec.Value.
+func (a *Account) Code(c *codec.Codec) {
+	c.Tag(tagAccount)
+	a.Address.Code(c)
+	a.Key.codeOptional(c)
+	a.RecoveryKey.codeOptional(c)
+	c.Uint64(&a.Balance)
+	a.Nonces.Code(c)
+	c.Varint(&a.EntryCount)
+	a.EntryHash.Code(c)
+}
+
+// HasKey reports whether key is the account's current key.
+func (a *Account) HasKey(key PublicKey) bool {
+	if a.Key == (PublicKey{}) {
+		return NewAddress(a.Address.Shard, key) == a.Address
+	}
+	return a.Key == key
+}
+
+// AccountLink threads the leaves of the state tree, which are in creation order, into a list sorted
+// by HashValue(&address). A link whose interval holds an address's hash proves that address absent.
+//
+// A leaf is HashChildren(HashValue(link), HashValue(account)). Leaf 0 is the head of the list: it has
+// a zero AddressHash, and the zero hash instead of an account's hash.
+type AccountLink struct {
+	AddressHash Hash
+	NextHash    Hash // The next higher AddressHash, or zero for the last link.
+}
+
+// Code implements codec.Value.
+func (l *AccountLink) Code(c *codec.Codec) {
+	c.Tag(tagAccountLink)
+	l.AddressHash.Code(c)
+	l.NextHash.Code(c)
+}
+
+// AccountProof proves an account's state, or its absence without disclosing another account.
+type AccountProof struct {
+	Index       uint64
+	Link        AccountLink
+	Account     *Account // Nil in a proof of absence.
+	AccountHash Hash     // Only in a proof of absence: the hash of the preceding link's account.
+	Proof       Proof
+}
+
+// Code implements codec.Value.
+func (p *AccountProof) Code(c *codec.Codec) {
+	c.Varint(&p.Index)
+	p.Link.Code(c)
+	codec.Optional(c, &p.Account, (*Account).Code)
+	if p.Account == nil {
+		p.AccountHash.Code(c)
+	}
+	p.Proof.Code(c)
+}
+
+// Verify returns the state of address under the trusted header, or nil if it has no account there.
+func (p *AccountProof) Verify(header *Header, address Address) (*Account, error) {
+	if address.Shard != header.Shard {
+		return nil, fmt.Errorf("%w: header of shard %d for an address on shard %d", ErrInvalidProof, header.Shard, address.Shard)
+	}
+	addressHash, accountHash := HashValue(&address), p.AccountHash
+	if p.Account != nil {
+		if p.Account.Address != address || p.Link.AddressHash != addressHash {
+			return nil, fmt.Errorf("%w: proof is not for the account %s", ErrInvalidProof, address)
+		}
+		accountHash = HashValue(p.Account)
+	} else if bytes.Compare(addressHash[:], p.Link.AddressHash[:]) <= 0 ||
+		p.Link.NextHash != (Hash{}) && bytes.Compare(addressHash[:], p.Link.NextHash[:]) >= 0 {
+		return nil, fmt.Errorf("%w: link does not exclude the account %s", ErrInvalidProof, address)
+	}
+	if err := header.Accounts.VerifyLeaf(p.Index, HashChildren(HashValue(&p.Link), accountHash), p.Proof); err != nil {
+		return nil, err
+	}
+	return p.Account, nil
+}

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"crypto/sha256"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Body is the input that a block executes, in this order: slices, transactions, notices.
+type Body struct {
+	// BatchIDs name the gateway batches that the block consumed. They do not affect execution.
+	BatchIDs     []Hash
+	Slices       []Slice
+	Notices      []Notice
+	Transactions []*Transaction
+}
+
+func (b *Body) codePrefix(c *codec.Codec) {
+	c.Tag(tagBody)
+	codec.List(c, &b.BatchIDs, MaxBlockBatches, (*Hash).Code)
+	codec.List(c, &b.Slices, MaxBlockSlices, (*Slice).Code)
+	codec.List(c, &b.Notices, MaxBlockNotices, (*Notice).Code)
+}
+
+// Code implements codec.Value.
+func (b *Body) Code(c *codec.Codec) {
+	b.codePrefix(c)
+	CodeTransactions(c, &b.Transactions, MaxBlockTransfers)
+}
+
+// ComputeHash returns Header.BodyHash: the hash of the encoding with each transaction replaced by its ID.
+func (b *Body) ComputeHash() Hash {
+	var c codec.Codec
+	c.Reset(make([]byte, 0, 1024+len(Hash{})*len(b.Transactions)))
+	b.codePrefix(&c)
+	codec.List(&c, &b.Transactions, MaxBlockTransfers, func(transaction **Transaction, c *codec.Codec) { (*transaction).ID.Code(c) })
+	return sha256.Sum256(c.Buffer())
+}
+
+// Block is a header with the body that it commits to.
+type Block struct {
+	Header Header
+	Body   Body
+}
+
+// Code implements codec.Value.
+func (b *Block) Code(c *codec.Codec) {
+	b.Header.Code(c)
+	b.Body.Code(c)
+}

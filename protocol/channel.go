@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Channel is one shard's record of its handoffs with one peer shard.
+type Channel struct {
+	Outbox         Tree   // Every entry sent to the peer.
+	Acknowledged   uint64 // The highest Inbox.Size that the peer is known to have certified.
+	SentAmount     uint64 // Modulo 2^64.
+	Inbox          Tree   // The credited prefix of the peer's outbox. Its Size is the cursor.
+	ReceivedAmount uint64 // Modulo 2^64.
+	// PeerEpoch and PeerDocumentHash name the only committee whose slices this shard accepts.
+	PeerEpoch        uint64
+	PeerDocumentHash Hash
+}
+
+// Code implements codec.Value.
+func (h *Channel) Code(c *codec.Codec) {
+	c.Tag(tagChannel)
+	h.Outbox.Code(c)
+	c.Varint(&h.Acknowledged)
+	c.Uint64(&h.SentAmount)
+	h.Inbox.Code(c)
+	c.Uint64(&h.ReceivedAmount)
+	c.Varint(&h.PeerEpoch)
+	h.PeerDocumentHash.Code(c)
+}
+
+// ChannelProof proves one record of a header's channel table.
+type ChannelProof struct {
+	Channel Channel
+	Proof   Proof
+}
+
+// ProveChannel returns the proof for the record of peer in a channel table.
+func ProveChannel(channels []Channel, peer ShardID) ChannelProof {
+	leaves := make([]Hash, len(channels))
+	for index := range channels {
+		leaves[index] = HashValue(&channels[index])
+	}
+	return ChannelProof{Channel: channels[peer], Proof: ProveLeaves(uint64(len(leaves)), []uint64{uint64(peer)}, NewLeafReader(leaves))}
+}
+
+// Code implements codec.Value.
+func (p *ChannelProof) Code(c *codec.Codec) {
+	p.Channel.Code(c)
+	p.Proof.Code(c)
+}
+
+// Verify checks that Channel is the record for peer under the trusted header.
+func (p *ChannelProof) Verify(header *Header, peer ShardID) error {
+	return header.Channels.VerifyLeaf(uint64(peer), HashValue(&p.Channel), p.Proof)
+}
+
+// OutboxEntry is a debited transfer that its destination must credit. Its hash is an outbox leaf.
+type OutboxEntry struct {
+	TransactionID Hash
+	Sender        Address
+	Recipient     Address
+	Nonce         uint64
+	Amount        uint64
+	Reference     []byte
+}
+
+// Code implements codec.Value.
+func (e *OutboxEntry) Code(c *codec.Codec) {
+	c.Tag(tagOutboxEntry)
+	e.TransactionID.Code(c)
+	e.Sender.Code(c)
+	e.Recipient.Code(c)
+	c.Varint(&e.Nonce)
+	c.Varint(&e.Amount)
+	c.Bytes(&e.Reference, MaxReferenceBytes)
+}
+
+// Slice carries consecutive outbox entries, and the source's own cursor as an acknowledgement, under
+// one finalization.
+//
+// The destination keeps the Frontier of what it has credited, so a slice proves only what follows
+// its entries. Slices of one channel can therefore be trimmed at the front, and consecutive ones can
+// be concatenated under the last one's header, without a new proof.
+type Slice struct {
+	Source     CertifiedHeader
+	Channel    ChannelProof // The source's record for the destination.
+	FirstIndex uint64
+	Entries    []OutboxEntry
+	Remainder  Proof // ProveRange(FirstIndex+len(Entries), Channel.Channel.Outbox.Size).
+	// NextDocument is present exactly if Source closes an epoch and Entries reach the end of its outbox.
+	NextDocument *StakeDocument
+}
+
+// Code implements codec.Value.
+func (s *Slice) Code(c *codec.Codec) {
+	s.Source.Code(c)
+	s.Channel.Code(c)
+	c.Varint(&s.FirstIndex)
+	codec.List(c, &s.Entries, MaxBlockCredits, (*OutboxEntry).Code)
+	s.Remainder.Code(c)
+	codec.Optional(c, &s.NextDocument, (*StakeDocument).Code)
+}
+
+// Verify checks s for the destination that has credited inbox and trusts the source's document. It
+// returns inbox extended by Entries, and does not modify its argument.
+func (s *Slice) Verify(network NetworkID, document *StakeDocument, destination ShardID, inbox *Frontier) (Frontier, error) {
+	if s.FirstIndex != inbox.Size {
+		return Frontier{}, fmt.Errorf("%w: slice starts at index %d, the cursor is %d", ErrInvalidProof, s.FirstIndex, inbox.Size)
+	}
+	header, outbox := &s.Source.Header, s.Channel.Channel.Outbox
+	if err := s.Channel.Verify(header, destination); err != nil {
+		return Frontier{}, err
+	}
+	extended := inbox.Clone()
+	for index := range s.Entries {
+		extended.AppendLeaf(HashValue(&s.Entries[index]))
+	}
+	if err := extended.VerifyPrefix(outbox, s.Remainder); err != nil {
+		return Frontier{}, err
+	}
+	if completesEpoch := header.IsClosing() && extended.Size == outbox.Size; completesEpoch != (s.NextDocument != nil) {
+		return Frontier{}, fmt.Errorf("%w: a slice carries the next document exactly if it completes an epoch", ErrInvalidDocument)
+	}
+	if s.NextDocument != nil {
+		if err := header.VerifySuccessor(s.NextDocument); err != nil {
+			return Frontier{}, err
+		}
+	}
+	return extended, s.Source.Verify(network, document)
+}

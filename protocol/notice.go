@@ -1,0 +1,65 @@
+package protocol
+
+import "github.com/nalora/nalora/protocol/codec"
+
+// Notice is a statement by or about a validator. It needs no account and pays no fee. Exactly one field is set.
+type Notice struct {
+	Ready    *Ready
+	Evidence *Evidence
+}
+
+// Code implements codec.Value.
+func (n *Notice) Code(c *codec.Codec) {
+	codec.Optional(c, &n.Ready, (*Ready).Code)
+	codec.Optional(c, &n.Evidence, (*Evidence).Code)
+	if (n.Ready == nil) == (n.Evidence == nil) {
+		c.Failf("notice must hold exactly one statement")
+	}
+}
+
+// ReadyContent states that a member or candidate has recovered and can serve in the epoch after Epoch.
+type ReadyContent struct {
+	Network            NetworkID
+	Shard              ShardID
+	Epoch              uint64
+	NodeKey            PublicKey
+	NextConsensusKey   PublicKey // The key with which the validator signs in Epoch+1.
+	MaxProtocolVersion uint64
+}
+
+// Code implements codec.Value. The encoding is the signed message.
+func (r *ReadyContent) Code(c *codec.Codec) {
+	c.Tag(tagReady)
+	r.Network.Code(c)
+	r.Shard.Code(c)
+	c.Varint(&r.Epoch)
+	r.NodeKey.Code(c)
+	r.NextConsensusKey.Code(c)
+	c.Varint(&r.MaxProtocolVersion)
+}
+
+// Ready is a signed ReadyContent.
+type Ready struct {
+	ReadyContent
+	Signature     Signature // By the validator's registered consensus key.
+	NextSignature Signature // By NextConsensusKey, as proof of possession.
+}
+
+// Code implements codec.Value.
+func (r *Ready) Code(c *codec.Codec) {
+	r.ReadyContent.Code(c)
+	r.Signature.Code(c)
+	r.NextSignature.Code(c)
+}
+
+// Evidence is two conflicting sets of votes for one view: notarize votes for different blocks, or a
+// finalization and a nullification that are both quorums. Every member that signed both is at fault.
+type Evidence struct {
+	First, Second Certificate
+}
+
+// Code implements codec.Value.
+func (e *Evidence) Code(c *codec.Codec) {
+	e.First.Code(c)
+	e.Second.Code(c)
+}

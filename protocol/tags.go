@@ -1,0 +1,25 @@
+package protocol
+
+import "github.com/nalora/nalora/protocol/codec"
+
+// Version is the newest protocol version that this build can execute.
+const Version = 1
+
+// Every signed or hashed structure starts with its own tag, so no two kinds share an encoding.
+var (
+	tagAccount     = codec.Tag{Domain: "AC", Version: 1}
+	tagAccountLink = codec.Tag{Domain: "AL", Version: 1}
+	tagAddress     = codec.Tag{Domain: "AD", Version: 1}
+	tagAllocations = codec.Tag{Domain: "GA", Version: 1}
+	tagBody        = codec.Tag{Domain: "BO", Version: 1}
+	tagChannel     = codec.Tag{Domain: "CH", Version: 1}
+	tagDirectory   = codec.Tag{Domain: "DI", Version: 1}
+	tagDocument    = codec.Tag{Domain: "SD", Version: 1}
+	tagGenesis     = codec.Tag{Domain: "GE", Version: 1}
+	tagHeader      = codec.Tag{Domain: "HE", Version: 1}
+	tagOutboxEntry = codec.Tag{Domain: "OE", Version: 1}
+	tagReady       = codec.Tag{Domain: "RY", Version: 1}
+	tagReceipt     = codec.Tag{Domain: "RE", Version: 1}
+	tagTransaction = codec.Tag{Domain: "TX", Version: 1}
+	tagVote        = codec.Tag{Domain: "VO", Version: 1}
+)

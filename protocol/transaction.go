@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// TransactionKind selects how a transaction's Recipient, Amount and Payload are interpreted.
+type TransactionKind uint8
+
+// KindTransfer pays Amount to Recipient. Its Payload is the payment reference.
+const KindTransfer TransactionKind = 0
+
+// TransactionContent is the signed part of a transaction.
+type TransactionContent struct {
+	Network    NetworkID
+	Kind       TransactionKind
+	Sender     Address
+	Key        PublicKey // The key that signs.
+	Recipient  Address
+	Amount     uint64
+	Nonce      uint64    // From 1; see Nonces.
+	ValidUntil Timestamp // The latest block time at which the transaction can execute.
+	Payload    []byte
+}
+
+// Code implements codec.Value. The encoding is the message that Key signs.
+func (t *TransactionContent) Code(c *codec.Codec) {
+	c.Tag(tagTransaction)
+	t.Network.Code(c)
+	c.Uint8((*uint8)(&t.Kind))
+	t.Sender.Code(c)
+	t.Key.Code(c)
+	t.Recipient.Code(c)
+	c.Uint64(&t.Amount)
+	c.Uint64(&t.Nonce)
+	t.ValidUntil.Code(c)
+	c.Bytes(&t.Payload, MaxPayloadBytes)
+}
+
+// Validate checks everything that depends on neither state, time nor the signature.
+func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
+	switch {
+	case t.Network != network:
+		return fmt.Errorf("%w: transaction is for %s, expected %s", ErrWrongNetwork, t.Network, network)
+	case int(max(t.Sender.Shard, t.Recipient.Shard)) >= shardCount:
+		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, max(t.Sender.Shard, t.Recipient.Shard), shardCount)
+	case t.Nonce == 0:
+		return fmt.Errorf("%w: nonces start at 1", ErrInvalidNonce)
+	case t.Kind != KindTransfer:
+		return fmt.Errorf("%w: unknown transaction kind %d", ErrInvalidPayload, t.Kind)
+	case t.Amount == 0 || t.Amount > MaxAmount:
+		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidAmount, t.Amount, uint64(MaxAmount))
+	case len(t.Payload) > MaxReferenceBytes:
+		return fmt.Errorf("%w: reference has %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxReferenceBytes)
+	}
+	return nil
+}
+
+// Sign sets Key in a copy of t and returns that copy, signed.
+func (t TransactionContent) Sign(key *PrivateKey) *Transaction {
+	t.Key = key.PublicKey()
+	return t.AttachSignature(key.Sign(codec.Encode(&t)))
+}
+
+// AttachSignature returns the transaction made of t and a signature of its encoding.
+func (t TransactionContent) AttachSignature(signed Signature) *Transaction {
+	encoded := append(codec.Encode(&t), signed[:]...)
+	return &Transaction{TransactionContent: t, ID: sha256.Sum256(encoded), encoded: encoded}
+}
+
+// Transaction is a signed TransactionContent. It is immutable, and is created only by signing or decoding.
+type Transaction struct {
+	TransactionContent
+	ID      Hash // The hash of the encoding, signature included.
+	encoded []byte
+}
+
+// Code implements codec.Value: the content, followed by the signature.
+func (t *Transaction) Code(c *codec.Codec) {
+	if !c.IsDecoding() {
+		c.Fixed(t.encoded)
+		return
+	}
+	input := c.Buffer()
+	t.TransactionContent.Code(c)
+	new(Signature).Code(c)
+	if c.Err() == nil {
+		length := len(input) - len(c.Buffer())
+		t.encoded = input[:length:length]
+		t.ID = sha256.Sum256(t.encoded)
+	}
+}
+
+// Bytes returns the encoding of t. The caller must not modify it.
+func (t *Transaction) Bytes() []byte { return t.encoded }
+
+// NewBatchItem returns the signature check of t.
+func (t *Transaction) NewBatchItem() signature.Item {
+	contentLength := len(t.encoded) - len(Signature{})
+	return t.Key.NewBatchItem(t.encoded[:contentLength], (*Signature)(t.encoded[contentLength:]))
+}
+
+// FindInvalidSignatures returns the ascending indexes of the transactions that their Key did not sign.
+func FindInvalidSignatures(transactions []*Transaction) []int {
+	items := make([]signature.Item, len(transactions))
+	for index, transaction := range transactions {
+		items[index] = transaction.NewBatchItem()
+	}
+	return signature.FindInvalid(items)
+}
+
+// CodeTransactions codes a list of at most limit transactions. Decoded transactions share allocations.
+func CodeTransactions(c *codec.Codec, transactions *[]*Transaction, limit int) {
+	const transactionsPerAllocation = 64
+	var unused []Transaction
+	codec.List(c, transactions, limit, func(transaction **Transaction, c *codec.Codec) {
+		if c.IsDecoding() {
+			if len(unused) == 0 {
+				unused = make([]Transaction, min(transactionsPerAllocation, cap(*transactions)))
+			}
+			*transaction, unused = &unused[0], unused[1:]
+		}
+		(*transaction).Code(c)
+	})
+}
