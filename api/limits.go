@@ -1,0 +1,12 @@
+package api
+
+import "time"
+
+// Limits of one request.
+const (
+	MaxRequestElements = 4096    // Transactions in Submit, and credits in WatchCredits.
+	MaxRequestBytes    = 2 << 20 // Of one encoded request message.
+)
+
+// HeartbeatInterval is the longest time for which a working gateway leaves a stream silent.
+const HeartbeatInterval = time.Second
