@@ -1,0 +1,64 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
+// cost less per signature, but delay their first batch.
+const verifierJobTransactions = 512
+
+func (p *Pool) startVerifiers() {
+	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
+	for p.activeVerifierJobs < p.config.VerifierCount && len(p.unverified) > 0 {
+		var job []*entry
+		var transactions []*protocol.Transaction
+		for len(job) < len(p.unverified) && len(transactions) < verifierJobTransactions {
+			job = append(job, p.unverified[len(job)])
+			transactions = append(transactions, job[len(job)-1].transactions...)
+		}
+		p.unverified = slices.Delete(p.unverified, 0, len(job))
+		p.activeVerifierJobs++
+		var invalidIndexes []int
+		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(time.Time) {
+			p.activeVerifierJobs--
+			markVerified(job, invalidIndexes)
+		})
+	}
+}
+
+// markVerified drops the transactions at invalidIndexes, which count through all of job. Every validator
+// drops the same ones, so a batch with a bad signature still executes identically everywhere.
+func markVerified(job []*entry, invalidIndexes []int) {
+	firstIndex := 0
+	for _, verified := range job {
+		for len(invalidIndexes) > 0 && invalidIndexes[0] < firstIndex+verified.transactionCount {
+			verified.transactions[invalidIndexes[0]-firstIndex] = nil
+			invalidIndexes = invalidIndexes[1:]
+		}
+		verified.transactions = slices.DeleteFunc(verified.transactions, func(transaction *protocol.Transaction) bool { return transaction == nil })
+		verified.isVerified = true
+		firstIndex += verified.transactionCount
+	}
+}
+
+// ListUnverified returns the transactions of body that are in none of the verified batches that it names.
+func (p *Pool) ListUnverified(body *protocol.Body) []*protocol.Transaction {
+	// A body keeps the order of its batches, so one pass matches it against them.
+	remaining := body.Transactions
+	for _, id := range body.BatchIDs {
+		named := p.entries[id]
+		if named == nil || !named.isVerified {
+			break
+		}
+		for _, transaction := range named.transactions {
+			if len(remaining) > 0 && remaining[0].ID == transaction.ID {
+				remaining = remaining[1:]
+			}
+		}
+	}
+	return remaining
+}
