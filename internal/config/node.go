@@ -1,0 +1,143 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// Version is the format version of the configuration file.
+const Version = 1
+
+// Default listening addresses. Only peer links accept remote connections by default.
+const (
+	DefaultListen      = ":7400"
+	DefaultAdminListen = "127.0.0.1:7401"
+	DefaultAPIListen   = "127.0.0.1:7402"
+)
+
+// Peer is a node with a known address.
+type Peer struct {
+	NodeKey protocol.PublicKey `toml:"node_key" json:"node_key"`
+	Address string             `toml:"address"  json:"address"`
+}
+
+// Node is the configuration of one validator or gateway. Load makes its paths usable from any
+// working directory.
+type Node struct {
+	Version         int              `toml:"version"`
+	Shard           protocol.ShardID `toml:"shard"`
+	Genesis         string           `toml:"genesis"`               // Path of the genesis file.
+	Allocations     string           `toml:"allocations,omitempty"` // Path of the shard's allocations; read while the data directory is empty.
+	DataDirectory   string           `toml:"data_directory"`        // Blocks and state, which peers can replace.
+	SignerDirectory string           `toml:"signer_directory"`      // Keys and the vote log.
+	Listen          string           `toml:"listen"`                // Accepts peer links.
+	Advertise       string           `toml:"advertise,omitempty"`   // The address that peers dial. The default is Listen.
+	AdminListen     string           `toml:"admin_listen"`          // Metrics, health, status and profiles.
+	APIListen       string           `toml:"api_listen,omitempty"`  // The public API of a gateway.
+	LogLevel        slog.Level       `toml:"log_level"`
+	// Followers are the node keys that may read this node's feed and send it batches.
+	Followers []protocol.PublicKey `toml:"followers,omitempty,multiline"`
+	// Seeds are the nodes from which this node first learns committees and addresses.
+	Seeds []Peer `toml:"seeds,omitempty"`
+	// Upstreams are the gateways that this gateway follows. Without any it follows validators.
+	Upstreams []Peer  `toml:"upstreams,omitempty"`
+	Gateway   Gateway `toml:"gateway,omitempty"`
+	Testing   Testing `toml:"testing,omitempty"`
+}
+
+// Testing holds the settings of test networks. A production network leaves them unset.
+type Testing struct {
+	Region        int  `toml:"region"`         // This node's row in the table of round-trip times.
+	InjectLatency bool `toml:"inject_latency"` // Delays each link by the distance between its regions.
+	AllowFaults   bool `toml:"allow_faults"`   // Lets the admin endpoint inject faults.
+}
+
+// NewNode returns the default configuration for shard.
+func NewNode(shard protocol.ShardID) *Node {
+	return &Node{
+		Version: Version, Shard: shard, Genesis: "genesis.json", DataDirectory: "data", SignerDirectory: "signer",
+		Listen: DefaultListen, AdminListen: DefaultAdminListen,
+	}
+}
+
+// Load reads the file at path, applies the defaults and validates the result.
+func Load(path string) (*Node, error) {
+	node := NewNode(protocol.MaxShards)
+	node.APIListen = DefaultAPIListen
+	if err := DecodeFile(path, node); err != nil {
+		return nil, err
+	}
+	if node.Advertise == "" {
+		node.Advertise = node.Listen
+	}
+	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory)
+	node.Gateway.resolvePaths(path)
+	if err := node.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+// Validate checks each value without opening any file. Its error names every invalid key.
+func (n *Node) Validate() error {
+	var failures []error
+	require := func(isValid bool, key, format string, arguments ...any) {
+		if !isValid {
+			failures = append(failures, fmt.Errorf("key %q: %s", key, fmt.Sprintf(format, arguments...)))
+		}
+	}
+	requireAddress := func(key string, err error) { require(err == nil, key, "%v", err) }
+	requirePeers := func(key string, peers []Peer) {
+		for index, peer := range peers {
+			require(peer.NodeKey != protocol.PublicKey{}, fmt.Sprintf("%s[%d].node_key", key, index), "is required")
+			requireAddress(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
+		}
+	}
+	require(n.Version == Version, "version", "is %d, expected %d", n.Version, Version)
+	require(n.Shard < protocol.MaxShards, "shard", "is required and must be less than %d", protocol.MaxShards)
+	require(n.Genesis != "", "genesis", "must not be empty")
+	require(n.DataDirectory != "", "data_directory", "must not be empty")
+	require(n.SignerDirectory != "", "signer_directory", "must not be empty")
+	require(!containsPath(n.DataDirectory, n.SignerDirectory), "signer_directory",
+		"%q must be outside data_directory, so that replacing the data never rolls back the vote log", n.SignerDirectory)
+	requireAddress("listen", checkListenAddress(n.Listen))
+	requireAddress("advertise", CheckDialAddress(n.Advertise))
+	requireAddress("admin_listen", checkListenAddress(n.AdminListen))
+	requireAddress("api_listen", checkListenAddress(n.APIListen))
+	requirePeers("seeds", n.Seeds)
+	requirePeers("upstreams", n.Upstreams)
+	require(n.Testing.Region >= 0, "testing.region", "%d is negative", n.Testing.Region)
+	return errors.Join(append(failures, n.Gateway.validate())...)
+}
+
+func containsPath(directory, path string) bool {
+	absoluteDirectory, directoryErr := filepath.Abs(directory)
+	absolutePath, pathErr := filepath.Abs(path)
+	relativePath, err := filepath.Rel(absoluteDirectory, absolutePath)
+	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relativePath)
+}
+
+func checkListenAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
+		return fmt.Errorf("%q is not HOST:PORT with a port of at most 65535", address)
+	}
+	return nil
+}
+
+// CheckDialAddress checks that address is HOST:PORT with a host and port that a peer can dial.
+func CheckDialAddress(address string) error {
+	if err := checkListenAddress(address); err != nil {
+		return err
+	}
+	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("%q must name the host and port that peers dial", address)
+	}
+	return nil
+}

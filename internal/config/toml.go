@@ -1,0 +1,57 @@
+// Package config reads, validates and writes the TOML configuration of validators and gateways.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// DecodeFile parses the TOML file at path into target. It refuses unknown keys, and its errors name
+// the file, line and key.
+func DecodeFile(path string, target any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := invalid.Position()
+		if key := strings.Join(invalid.Key(), "."); key != "" {
+			return fmt.Errorf("%s:%d: key %q: %w", path, line, key, err)
+		}
+		return fmt.Errorf("%s:%d: %w", path, line, err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// EncodeFile atomically replaces the file at path with value as TOML.
+func EncodeFile(path string, value any) error {
+	data, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return renameio.WriteFile(path, data, 0o644)
+}
+
+// ResolvePaths makes each non-empty relative path relative to the directory of the file at filePath.
+func ResolvePaths(filePath string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(filepath.Dir(filePath), *path)
+		}
+	}
+}
