@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// ChainSource reads the history of one shard.
+type ChainSource interface {
+	// ReadEpochChange returns the record that closes epoch.
+	ReadEpochChange(epoch uint64) (*EpochChange, error)
+	// ProveDocuments proves the documents of the ascending epochs in the Documents tree of treeSize leaves.
+	ProveDocuments(epochs []uint64, treeSize uint64) (Proof, error)
+}
+
+// BuildChain returns the chain from first to the document of lastEpoch. In ChainHops mode every step
+// is as long as its two quorums allow. Certificates keep only the signatures that the quorums need.
+func BuildChain(source ChainSource, first *StakeDocument, lastEpoch uint64, mode ChainMode) (*Chain, error) {
+	if lastEpoch <= first.Epoch || lastEpoch-first.Epoch > mode.PageEpochs() {
+		return nil, fmt.Errorf("chain from epoch %d to %d in mode %q: expected a span of 1 to %d epochs", first.Epoch, lastEpoch, mode, mode.PageEpochs())
+	}
+	chain := &Chain{}
+	for trusted := first; trusted.Epoch < lastEpoch; {
+		stepLimit := lastEpoch
+		if mode == ChainStrict {
+			stepLimit = trusted.Epoch + 1
+		}
+		signing, change, err := findLongestStep(source, trusted, stepLimit)
+		if err != nil {
+			return nil, err
+		}
+		step := ChainStep{
+			Closing: CertifiedHeader{Header: change.Closing.Header, Certificate: trimCertificate(&change.Closing.Certificate, trusted, signing)},
+			Next:    newDocumentDelta(signing, &change.Next.Document),
+		}
+		if signing != trusted {
+			step.Hop = &ChainHop{SkippedEpochs: signing.Epoch - trusted.Epoch, PreviousHash: signing.PreviousHash, Document: newDocumentDelta(trusted, signing)}
+			if step.Hop.Proof, err = source.ProveDocuments([]uint64{trusted.Epoch, signing.Epoch}, change.Closing.Header.Documents.Size); err != nil {
+				return nil, err
+			}
+		}
+		chain.Steps, trusted = append(chain.Steps, step), &change.Next.Document
+	}
+	return chain, nil
+}
+
+// findLongestStep returns the latest change up to lastEpoch whose signers are a quorum of trusted, and
+// the document of the epoch that it closes.
+func findLongestStep(source ChainSource, trusted *StakeDocument, lastEpoch uint64) (bestSigning *StakeDocument, bestChange *EpochChange, err error) {
+	totalStake := trusted.SumStake()
+	for signing := trusted; signing.Epoch < lastEpoch && IsQuorum(sumTrustedStake(trusted, signing, func(int) bool { return true }), totalStake); {
+		change, err := source.ReadEpochChange(signing.Epoch)
+		if err != nil {
+			return nil, nil, err
+		}
+		if signing == trusted || IsQuorum(sumTrustedStake(trusted, signing, change.Closing.Certificate.HasSigner), totalStake) {
+			bestSigning, bestChange = signing, change
+		}
+		signing = &change.Next.Document
+	}
+	return bestSigning, bestChange, nil
+}
+
+// trimCertificate drops signatures, lightest member first, while the rest is a quorum of both documents.
+func trimCertificate(certificate *Certificate, trusted, signing *StakeDocument) Certificate {
+	type signer struct {
+		memberIndex                int
+		signature                  *Signature
+		signingStake, trustedStake uint64
+	}
+	var signers []signer
+	var signingStake, trustedStake uint64
+	for memberIndex, signed := range certificate.ListSignatures() {
+		entry := signer{memberIndex: memberIndex, signature: signed, signingStake: signing.Members[memberIndex].Stake}
+		if trustedIndex := trusted.FindMember(signing.Members[memberIndex].ConsensusKey); trustedIndex >= 0 {
+			entry.trustedStake = trusted.Members[trustedIndex].Stake
+		}
+		signers = append(signers, entry)
+		signingStake, trustedStake = signingStake+entry.signingStake, trustedStake+entry.trustedStake
+	}
+	slices.SortStableFunc(signers, func(left, right signer) int {
+		return cmp.Compare(left.signingStake+left.trustedStake, right.signingStake+right.trustedStake)
+	})
+	trimmed := Certificate{Vote: certificate.Vote}
+	for _, entry := range signers {
+		if IsQuorum(signingStake-entry.signingStake, signing.SumStake()) && IsQuorum(trustedStake-entry.trustedStake, trusted.SumStake()) {
+			signingStake, trustedStake = signingStake-entry.signingStake, trustedStake-entry.trustedStake
+		} else {
+			trimmed.AddSignature(entry.memberIndex, *entry.signature)
+		}
+	}
+	return trimmed
+}
