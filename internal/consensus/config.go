@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// ErrNotReady means that the application lacks data, which it is fetching. The engine repeats the call
+// in every Tick until the view ends.
+var ErrNotReady = errors.New("not ready")
+
+// Tip is the newest committed block.
+type Tip struct {
+	Hash      protocol.Hash
+	Certified *protocol.CertifiedHeader // Nil at height 0.
+	Committee *protocol.Committee       // Certifies the next block.
+}
+
+// Application builds, executes and stores blocks. Its methods run on the event loop, except SyncBlocks,
+// and must not call Engine.Handle or Engine.Tick. A source is a peer that probably has the missing data.
+type Application interface {
+	// GetTip is polled in every Tick. The engine changes epoch when the tip's committee does.
+	GetTip() Tip
+	// IsValidator reports whether id is a registered validator or candidate of this shard. The engine
+	// itself admits the members of the current and the previous committee.
+	IsValidator(id peer.ID) bool
+	// HasWork reports whether the leader should propose now. It is polled in every Tick of the leader's
+	// view. Without work, the engine proposes after IdleInterval.
+	HasWork(now time.Time) bool
+	// LoadHeader returns the header of the tip, or of a stored block that descends from it through stored
+	// blocks. Otherwise it returns nil and fetches the missing blocks. It is polled in every Tick.
+	LoadHeader(now time.Time, hash protocol.Hash, source peer.ID) *protocol.Header
+	// BuildProposal returns the payload of a child of the block that LoadHeader has just returned.
+	BuildProposal(now time.Time, parentHash protocol.Hash) (payload []byte, err error)
+	// ExecuteProposal executes and stores the child of the block that LoadHeader has just returned. The
+	// leader may be this validator. Any error but ErrNotReady rejects the proposal.
+	ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error)
+	// Finalize commits the block of a verified finalization, or fetches missing blocks. The call is repeated
+	// with the newest finalization in every heartbeat interval until the tip has reached it.
+	Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID)
+	// CatchUp reports that source claims to be in a later epoch. The claim is not verified.
+	CatchUp(now time.Time, source peer.ID)
+	// ReportEvidence receives conflicting votes whose signatures have been verified.
+	ReportEvidence(now time.Time, evidence *protocol.Evidence)
+	// SyncBlocks runs off the loop, and makes all blocks stored so far durable.
+	SyncBlocks() error
+}
+
+// Log stores the vote log. The engine calls it from one Executor job at a time, and from New.
+type Log interface {
+	Append(record []byte) error
+	Sync() error
+	// Rewrite atomically and durably replaces all records. The engine also calls it to recover from an error.
+	Rewrite(records [][]byte) error
+}
+
+// Config holds the dependencies of an Engine.
+type Config struct {
+	NetworkID   protocol.NetworkID
+	Self        peer.ID
+	Application Application
+	Network     peer.Network
+	Executor    peer.Executor
+	// Random supplies probe nonces, so its seed must differ at every start.
+	Random *rand.Rand
+	Logger *slog.Logger
+
+	// GetConsensusKey returns this validator's key in document, or nil. It is called once per epoch of membership.
+	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
+	// FindInvalidSignatures defaults to signature.FindInvalid.
+	FindInvalidSignatures func(items []signature.Item) []int
+
+	Log Log
+	// Records is the content of Log. A missing or damaged log is replaced by an empty one, which is incomplete.
+	Records [][]byte
+	// IsRestored declares that Log may be an old copy.
+	IsRestored bool
+}

@@ -1,0 +1,31 @@
+package consensus
+
+// Phase is a validator's progress through restart recovery.
+type Phase uint8
+
+// Phases, in the order in which every start passes through them.
+const (
+	PhaseProbing   Phase = iota // It has no fence yet, and signs nothing.
+	PhaseFenced                 // It is catching up, or may only nullify.
+	PhaseActive                 // It votes in this epoch.
+	PhaseRecovered              // It also votes in later epochs, and may announce that it is ready.
+)
+
+func (p Phase) String() string { return [...]string{"probing", "fenced", "active", "recovered"}[p] }
+
+// Status is a summary of an Engine for operators.
+type Status struct {
+	Phase         Phase
+	Epoch         uint64
+	View          uint64
+	FinalizedView uint64
+	IsMember      bool
+	IsLogComplete bool
+	// OnlineStake belongs to the members heard from recently, this validator included, and ActiveStake
+	// to those of them that can vote in View. Only members measure them.
+	OwnStake, OnlineStake, ActiveStake, TotalStake uint64
+	// NullifiedViewCount counts the views that have ended in a nullification since the start.
+	NullifiedViewCount uint64
+	// Err is the failure that currently prevents voting.
+	Err error
+}
