@@ -1,0 +1,37 @@
+package peer
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// TopicCount is one more than the highest topic, so that a Topic can index an array.
+const TopicCount = int(TopicSync) + 1
+
+// MaxDirectoryPayloadBytes bounds a message of TopicDirectory, and so any message from an unknown peer.
+const MaxDirectoryPayloadBytes = 64 << 10
+
+var topicNames = [TopicCount]string{"", "consensus", "directory", "batch", "notice", "fetch", "relay", "feed", "sync"}
+
+// IsValid reports whether t is one of the defined topics.
+func (t Topic) IsValid() bool { return t >= TopicConsensus && int(t) < TopicCount }
+
+func (t Topic) String() string {
+	if !t.IsValid() {
+		return fmt.Sprintf("topic %d", uint8(t))
+	}
+	return topicNames[t]
+}
+
+// Route is what the directory tells the transport about one peer.
+type Route struct {
+	Address string // Host and port; empty if the peer can be reached only over a connection that it opened.
+	// IsKnown admits the peer to every topic. Each component still checks the sender's role.
+	IsKnown bool
+	// KeepControlOpen and KeepBulkOpen open a connection before the first message and exempt it from the idle timeout.
+	KeepControlOpen, KeepBulkOpen bool
+}
+
+// Routes is an immutable table of routes by node key.
+type Routes map[protocol.PublicKey]Route

@@ -1,0 +1,37 @@
+package transport
+
+import "time"
+
+// Limits of queues and connections.
+const (
+	maxControlQueueBytes = 16 << 20 // Per connection. An empty queue accepts a message of any permitted size.
+	maxBulkQueueBytes    = 64 << 20
+	maxUnknownQueueBytes = 256 << 10
+	maxQueueFrames       = 8192
+	maxLinksPerChannel   = 4 // Two instances, each with a connection in both directions.
+	maxUnknownLinks      = 1024
+	maxInboundHandshakes = 256
+
+	unknownFramesPerSecond     = 50 // Per connection.
+	unknownFrameBurst          = 100
+	allUnknownFramesPerSecond  = 500
+	allUnknownFrameBurst       = 1000
+	inboundHandshakesPerSecond = 500
+)
+
+// Timeouts. After a partition ends, a control connection is usable within connectTimeout and two round
+// trips, or at its next retransmission, which controlAcknowledgeTimeout keeps under a second away.
+const (
+	connectTimeout            = 800 * time.Millisecond // Below the kernel's first SYN retransmission.
+	handshakeTimeout          = 2 * time.Second
+	controlAcknowledgeTimeout = 1500 * time.Millisecond
+	bulkAcknowledgeTimeout    = 4 * time.Second
+	minRedialInterval         = 25 * time.Millisecond
+	maxRedialInterval         = 200 * time.Millisecond
+	maxPendingAge             = time.Second     // Of a message that waits for an unreachable peer.
+	admissionTimeout          = 2 * time.Second // For the directory to learn the sender of a bulk message.
+	idleTimeout               = time.Minute
+	unknownIdleTimeout        = 10 * time.Second
+	maintenanceInterval       = time.Second
+	errorLogInterval          = time.Second
+)
