@@ -56,6 +56,8 @@ type Testing struct {
 	Region        int  `toml:"region"`         // This node's row in the table of round-trip times.
 	InjectLatency bool `toml:"inject_latency"` // Delays each link by the distance between its regions.
 	AllowFaults   bool `toml:"allow_faults"`   // Lets the admin endpoint inject faults.
+	// CommitLog is the path of a file that records every commit, for the history check.
+	CommitLog string `toml:"commit_log,omitempty"`
 }
 
 // NewNode returns the default configuration for shard.
@@ -76,7 +78,7 @@ func Load(path string) (*Node, error) {
 	if node.Advertise == "" {
 		node.Advertise = node.Listen
 	}
-	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory)
+	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory, &node.Testing.CommitLog)
 	node.Gateway.resolvePaths(path)
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
