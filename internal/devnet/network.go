@@ -1,0 +1,227 @@
+package devnet
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// PortsPerNode is the number of consecutive ports of a node: peer links, admin and API.
+	PortsPerNode = 3
+	// directGatewayCount is the number of a shard's gateways that follow validators. The others follow those.
+	directGatewayCount = 3
+	loopbackHost       = "127.0.0.1"
+)
+
+// Role is the purpose of a node.
+type Role string
+
+// Roles. All but RoleGateway run the node command.
+const (
+	RoleValidator Role = "validator"
+	RoleCandidate Role = "candidate"
+	RoleTwin      Role = "twin"
+	RoleGateway   Role = "gateway"
+)
+
+// Placement is where a node listens.
+type Placement struct {
+	Host      string
+	FirstPort int
+}
+
+// Node is one process of a network.
+type Node struct {
+	// ValidatorID identifies the keys. The Slot of a gateway is its index in its shard.
+	ValidatorID
+	Name      string // Such as validator-0-3, candidate-0-3-1, twin-0-3 or gateway-0-1.
+	Role      Role
+	Keys      ValidatorKeys // A gateway has only the node key.
+	Directory string        // Holds the configuration, the signer and data directories, and the log.
+	LogPath   string        // Receives the process's output.
+	// Config is set by Network.Place, with absolute paths. The caller may edit it before Network.Write.
+	Config *config.Node
+}
+
+// ConfigPath returns the path of the configuration file.
+func (n *Node) ConfigPath() string { return filepath.Join(n.Directory, "config.toml") }
+
+// AdminURL returns the base URL of the admin server, which only the node's own host can reach.
+func (n *Node) AdminURL() string { return "http://" + n.Config.AdminListen }
+
+// APIURL returns the base URL of a gateway's API.
+func (n *Node) APIURL() string {
+	host, _, _ := net.SplitHostPort(n.Config.Advertise)
+	_, port, _ := net.SplitHostPort(n.Config.APIListen)
+	return "http://" + net.JoinHostPort(host, port)
+}
+
+func (n *Node) getPeer() config.Peer {
+	return config.Peer{NodeKey: n.Keys.Node.PublicKey(), Address: n.Config.Advertise}
+}
+
+// Network is a derived network. Use it in this order: New, Place or PlaceLocally, Write, a Supervisor, Close.
+type Network struct {
+	Spec      Spec
+	Directory string
+	Genesis   *protocol.Genesis
+	// Nodes has the validators, candidates and gateways shard by shard, and then the twins.
+	Nodes []*Node
+	// FaucetURL, if set before Write, is named in the client configuration.
+	FaucetURL string
+
+	allocations map[protocol.ShardID]protocol.Allocations
+	ports       portAllocator
+}
+
+// New derives the network of spec for directory. It writes nothing.
+func New(directory string, spec Spec) (*Network, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	network := &Network{Spec: spec, Directory: directory}
+	if network.Genesis, network.allocations, err = spec.BuildGenesis(); err != nil {
+		return nil, err
+	}
+	for shard := range protocol.ShardID(spec.ShardCount) {
+		for _, id := range spec.listValidators(shard) {
+			role := RoleValidator
+			if id.Generation > 0 {
+				role = RoleCandidate
+			}
+			network.addNode(role, id, spec.DeriveKeys(id))
+		}
+		for index := range spec.GatewaysPerShard {
+			network.addNode(RoleGateway, ValidatorID{Shard: shard, Slot: index}, ValidatorKeys{Node: deriveKey(spec.Seed, "gateway", int(shard), index)})
+		}
+	}
+	for _, id := range spec.Twins {
+		network.addNode(RoleTwin, id, spec.DeriveKeys(id))
+	}
+	return network, nil
+}
+
+// FormatNodeName returns the Name of a node.
+func FormatNodeName(role Role, id ValidatorID) string {
+	name := fmt.Sprintf("%s-%d-%d", role, id.Shard, id.Slot)
+	if id.Generation > 0 {
+		name += "-" + strconv.Itoa(id.Generation)
+	}
+	return name
+}
+
+func (n *Network) addNode(role Role, id ValidatorID, keys ValidatorKeys) {
+	name := FormatNodeName(role, id)
+	directory := filepath.Join(n.Directory, name)
+	n.Nodes = append(n.Nodes, &Node{ValidatorID: id, Name: name, Role: role, Keys: keys, Directory: directory, LogPath: filepath.Join(directory, "node.log")})
+}
+
+// FindNode returns the node with role and id, or nil.
+func (n *Network) FindNode(role Role, id ValidatorID) *Node {
+	for _, node := range n.Nodes {
+		if node.Role == role && node.ValidatorID == id {
+			return node
+		}
+	}
+	return nil
+}
+
+// ListNodes returns the nodes with role.
+func (n *Network) ListNodes(role Role) (nodes []*Node) {
+	for _, node := range n.Nodes {
+		if node.Role == role {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// GenesisPath returns the path of the genesis file.
+func (n *Network) GenesisPath() string { return filepath.Join(n.Directory, genesis.FileName) }
+
+// ClientConfigPath returns the path of the file for client.LoadNetwork.
+func (n *Network) ClientConfigPath() string { return filepath.Join(n.Directory, "network.toml") }
+
+// PlaceLocally places every node on loopback ports that stay reserved until Close.
+func (n *Network) PlaceLocally() error {
+	return n.Place(func(*Node) (Placement, error) {
+		firstPort, err := n.ReservePorts(PortsPerNode)
+		return Placement{Host: loopbackHost, FirstPort: firstPort}, err
+	})
+}
+
+// ReservePorts returns the first of count consecutive loopback ports that stay reserved until Close.
+func (n *Network) ReservePorts(count int) (firstPort int, err error) {
+	return n.ports.reserveRange(count)
+}
+
+// Close releases the reserved ports. Close the supervisor first.
+func (n *Network) Close() { n.ports.releaseFrom(0) }
+
+// Place sets the Config of every node. It calls getPlacement once per node, in the order of Nodes.
+func (n *Network) Place(getPlacement func(*Node) (Placement, error)) error {
+	for _, node := range n.Nodes {
+		placement, err := getPlacement(node)
+		if err != nil {
+			return fmt.Errorf("place %s: %w", node.Name, err)
+		}
+		node.Config = n.buildConfig(node, placement)
+	}
+	for _, node := range n.Nodes {
+		for _, other := range n.Nodes {
+			linkNodes(node, other)
+		}
+	}
+	return nil
+}
+
+func (n *Network) buildConfig(node *Node, placement Placement) *config.Node {
+	formatAddress := func(host string, offset int) string {
+		return net.JoinHostPort(host, strconv.Itoa(placement.FirstPort+offset))
+	}
+	listenHost := "" // A host's name can resolve to an address that none of its interfaces has.
+	if net.ParseIP(placement.Host).IsLoopback() {
+		listenHost = placement.Host
+	}
+	result := config.NewNode(node.Shard)
+	result.Genesis, result.Allocations = n.GenesisPath(), filepath.Join(n.Directory, genesis.GetAllocationsFileName(node.Shard))
+	config.ResolvePaths(node.ConfigPath(), &result.DataDirectory, &result.SignerDirectory)
+	result.Listen, result.Advertise = formatAddress(listenHost, 0), formatAddress(placement.Host, 0)
+	result.AdminListen = formatAddress(loopbackHost, 1)
+	if node.Role == RoleGateway {
+		result.APIListen = formatAddress(listenHost, 2)
+	}
+	if n.Spec.InjectLatency || n.Spec.AllowFaults {
+		result.Testing = config.Testing{Region: int(node.Shard), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
+	}
+	return result
+}
+
+// linkNodes adds other to the seeds, followers and upstreams of node, as far as their roles require.
+func linkNodes(node, other *Node) {
+	if other.Role == RoleTwin || other.Keys.Node.PublicKey() == node.Keys.Node.PublicKey() {
+		return
+	}
+	isSameShard := node.Shard == other.Shard
+	isDirect := func(gateway *Node) bool { return gateway.Role == RoleGateway && gateway.Slot < directGatewayCount }
+	// Gateways are seeds too, because they outlast every change of committee.
+	if (other.Role == RoleValidator || isDirect(other)) && (isSameShard || other.Slot == 0) {
+		node.Config.Seeds = append(node.Config.Seeds, other.getPeer())
+	}
+	if !isSameShard || other.Role != RoleGateway {
+		return
+	}
+	switch {
+	case node.Role != RoleGateway, isDirect(node):
+		node.Config.Followers = append(node.Config.Followers, other.Keys.Node.PublicKey())
+	case isDirect(other):
+		node.Config.Upstreams = append(node.Config.Upstreams, other.getPeer())
+	}
+}
