@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// MaxBufferedBytes bounds the records that wait for Sync. Append fails above it.
+const MaxBufferedBytes = 256 << 20
+
+// segmentNameFormat holds a segment's first position and the version of the record framing.
+const segmentNameFormat = "%016x.v1"
+
+// Segments is an append-only sequence of records in a directory of segment files. It is safe for
+// concurrent use. A segment ends where the next begins, so a torn tail needs no truncation: the next
+// segment starts at the end of the valid records.
+type Segments struct {
+	fileSystem   vfs.FS
+	directory    string
+	segmentBytes uint64
+
+	mutex  sync.Mutex // Guards the next group, and is never held during I/O.
+	bases  []Position // The first position of each segment file.
+	sealed buffer     // The records that Sync is writing, or failed to write.
+	open   buffer     // Newer records.
+
+	syncMutex sync.Mutex // Serializes writers, and guards the next group.
+	file      vfs.File   // The newest segment, opened by the first Sync.
+	// needsSegment is set if the newest segment is torn or full, or if there is none.
+	needsSegment bool
+	// hasRecoveredData is set until the records found at opening, which a crashed process may have
+	// left in the page cache, have been synced.
+	hasRecoveredData bool
+	spare            []byte
+}
+
+// buffer holds framed records that are not yet durable.
+type buffer struct {
+	begin Position
+	data  []byte
+}
+
+func (b buffer) getEnd() Position { return b.begin + uint64(len(b.data)) }
+
+// OpenSegments opens the records in directory without writing anything. The caller guarantees that
+// those before start are durable; visit receives each later one, and may retain it. A new segment
+// begins once the current one holds segmentBytes.
+func OpenSegments(fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error) (*Segments, error) {
+	s := &Segments{fileSystem: fileSystem, directory: directory, segmentBytes: segmentBytes, needsSegment: true}
+	if err := s.listSegments(); err != nil {
+		return nil, err
+	}
+	return s, s.recoverRecords(start, visit)
+}
+
+func (s *Segments) getPath(base Position) string {
+	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, base))
+}
+
+// findSegment returns the index in bases of the segment that holds position, or -1.
+func (s *Segments) findSegment(position Position) int {
+	index, _ := slices.BinarySearch(s.bases, position+1)
+	return index - 1
+}
+
+// Append buffers the encoding of value, which must not be empty, and returns its position.
+func (s *Segments) Append(value codec.Value) (Position, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position, offset := s.open.getEnd(), len(s.open.data)
+	if bufferedBytes := offset + len(s.sealed.data); bufferedBytes >= MaxBufferedBytes {
+		return 0, fmt.Errorf("%w: %d bytes are waiting to be written to %s", ErrBufferFull, bufferedBytes, s.directory)
+	}
+	data := codec.Append(append(s.open.data, make([]byte, recordHeaderBytes)...), value)
+	if length := len(data) - offset - recordHeaderBytes; length == 0 || length > MaxRecordBytes {
+		return 0, fmt.Errorf("record has %d bytes, expected 1 to %d", length, MaxRecordBytes)
+	}
+	sealRecord(data[offset:], position)
+	s.open.data = data
+	return position, nil
+}
+
+// GetEnd returns a position above every record so far, and not above any later one.
+func (s *Segments) GetEnd() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.open.getEnd()
+}
+
+// CountBufferedBytes returns the size of the records that are not yet durable.
+func (s *Segments) CountBufferedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sealed.data) + len(s.open.data)
+}
+
+// Read returns a copy of the record at position, whether or not it is durable.
+func (s *Segments) Read(position Position) ([]byte, error) {
+	payload, err := s.readPayload(position)
+	if errors.Is(err, errInvalidRecord) || err == nil && payload == nil {
+		return nil, fmt.Errorf("%w: no valid record at position %d of %s", ErrDamaged, position, s.directory)
+	}
+	return payload, err
+}
+
+// Decode reads the record at position into value.
+func (s *Segments) Decode(position Position, value codec.Value) error {
+	payload, err := s.Read(position)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(payload, value)
+}
+
+func (s *Segments) readPayload(position Position) ([]byte, error) {
+	s.mutex.Lock()
+	for _, buffered := range [...]buffer{s.sealed, s.open} {
+		if position >= buffered.begin && position < buffered.getEnd() {
+			defer s.mutex.Unlock()
+			return extent{bytes.NewReader(buffered.data), buffered.begin, buffered.getEnd()}.readRecord(position)
+		}
+	}
+	bases, index, end := s.bases, s.findSegment(position), s.open.begin
+	s.mutex.Unlock()
+	if index < 0 {
+		return nil, fmt.Errorf("%w: position %d of %s", ErrNotFound, position, s.directory)
+	}
+	if index+1 < len(bases) {
+		end = bases[index+1]
+	}
+	// Opening per read keeps one descriptor per directory, however many segments it has.
+	file, err := s.fileSystem.Open(s.getPath(bases[index]))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
+	} else if err != nil {
+		return nil, err
+	}
+	payload, err := extent{file, bases[index], end}.readRecord(position)
+	return payload, errors.Join(err, file.Close())
+}
+
+// RemoveBefore deletes the segments that hold only positions below position.
+func (s *Segments) RemoveBefore(position Position) error {
+	for {
+		s.mutex.Lock()
+		if s.findSegment(position) < 1 {
+			s.mutex.Unlock()
+			return nil
+		}
+		base := s.bases[0]
+		s.bases = s.bases[1:]
+		s.mutex.Unlock()
+		if err := s.fileSystem.Remove(s.getPath(base)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+}
+
+// Close releases the open file. It discards buffered records.
+func (s *Segments) Close() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	return s.closeFile()
+}
+
+func (s *Segments) closeFile() error {
+	file := s.file
+	if s.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

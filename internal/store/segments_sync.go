@@ -1,0 +1,112 @@
+package store
+
+import "fmt"
+
+// maxSpareBytes bounds the write buffer that is kept for reuse.
+const maxSpareBytes = 8 << 20
+
+// Sync makes every record appended before the call durable, with one fsync unless it starts a segment
+// or repeats a failed write. After an error the records stay buffered, and the next Sync writes them again.
+func (s *Segments) Sync() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.writeBuffers(); err != nil {
+		return fmt.Errorf("write to %s: %w", s.directory, err)
+	}
+	return nil
+}
+
+func (s *Segments) writeBuffers() error {
+	if s.hasRecoveredData {
+		if err := s.openNewestSegment(); err != nil {
+			return err
+		}
+		if err := s.file.SyncData(); err != nil {
+			return err
+		}
+		s.hasRecoveredData = false
+	}
+	if err := s.writeSealed(); err != nil {
+		return err
+	}
+	s.sealBuffer()
+	return s.writeSealed()
+}
+
+// sealBuffer ends the open buffer with a sync marker and hands it to writeSealed.
+func (s *Segments) sealBuffer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.open.data) > 0 {
+		s.sealed = buffer{s.open.begin, appendMarker(s.open.data, s.open.getEnd())}
+		s.open, s.spare = buffer{s.sealed.getEnd(), s.spare}, nil
+	}
+}
+
+func (s *Segments) writeSealed() error {
+	if len(s.sealed.data) == 0 {
+		return nil
+	}
+	if err := s.selectSegment(); err != nil {
+		return err
+	}
+	offset, markerOffset := s.sealed.begin-s.getNewestBase(), len(s.sealed.data)-recordHeaderBytes
+	if _, err := s.file.WriteAt(s.sealed.data[:markerOffset], int64(offset)); err != nil {
+		return err
+	}
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	// The marker follows the fsync, so it never vouches for data that is not durable.
+	if _, err := s.file.WriteAt(s.sealed.data[markerOffset:], int64(offset)+int64(markerOffset)); err != nil {
+		return err
+	}
+	if offset+uint64(len(s.sealed.data)) >= s.segmentBytes {
+		// A full segment must be durable to its last byte before its successor exists.
+		if err := s.file.SyncData(); err != nil {
+			return err
+		}
+		s.needsSegment = true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cap(s.sealed.data) <= maxSpareBytes {
+		s.spare = s.sealed.data[:0]
+	}
+	s.sealed = buffer{}
+	return nil
+}
+
+func (s *Segments) getNewestBase() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.bases[len(s.bases)-1]
+}
+
+func (s *Segments) openNewestSegment() (err error) {
+	if s.file == nil {
+		s.file, err = openDurable(s.fileSystem, s.getPath(s.getNewestBase()), false)
+	}
+	return err
+}
+
+// selectSegment opens the segment to which the sealed buffer belongs.
+func (s *Segments) selectSegment() (err error) {
+	if !s.needsSegment {
+		return s.openNewestSegment()
+	}
+	if err := s.closeFile(); err != nil {
+		return err
+	}
+	base := s.sealed.begin
+	if s.file, err = openDurable(s.fileSystem, s.getPath(base), true); err != nil {
+		return err
+	}
+	s.needsSegment = false
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.bases) == 0 || s.bases[len(s.bases)-1] != base { // Equal if a segment without a valid record was replaced.
+		s.bases = append(s.bases, base)
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const rowChecksumBytes = 4
+
+// Row is the content of one Table entry: a hash, or up to four integers.
+type Row = [32]byte
+
+const storedRowBytes = len(Row{}) + rowChecksumBytes
+
+// Table is a sparse array of checksummed rows in one file. It is safe for concurrent use. A crash
+// can tear the rows written since the last Sync, so the caller must know which rows were synced.
+type Table struct {
+	fileSystem vfs.FS
+	path       string
+
+	mutex  sync.Mutex     // Guards the next group, and is not held while writing.
+	sealed map[uint64]Row // The rows that Sync is writing, or failed to write.
+	open   map[uint64]Row // Newer rows.
+	reader vfs.File       // Opened by the first read that needs it.
+
+	syncMutex sync.Mutex
+}
+
+// NewTable returns the table in the file at path, which the first Sync creates. The path names the
+// format version.
+func NewTable(fileSystem vfs.FS, path string) *Table {
+	return &Table{fileSystem: fileSystem, path: path + ".v1"}
+}
+
+// Put buffers row. It performs no I/O.
+func (t *Table) Put(index uint64, row Row) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.open == nil {
+		t.open = map[uint64]Row{}
+	}
+	t.open[index] = row
+}
+
+// Get returns the row at index. A row that was never written, or is damaged, gives ErrNotFound: only
+// the caller can tell the two apart.
+func (t *Table) Get(index uint64) (Row, error) {
+	row, reader, err := t.locateRow(index)
+	if reader == nil && err == nil {
+		return row, nil
+	}
+	var stored [storedRowBytes]byte
+	if err == nil {
+		_, err = reader.ReadAt(stored[:], int64(index)*int64(storedRowBytes))
+	}
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+		return Row{}, err
+	}
+	if stored == [storedRowBytes]byte{} || binary.BigEndian.Uint32(stored[len(row):]) != computeChecksum(index, stored[:len(row)]) {
+		return Row{}, fmt.Errorf("%w: row %d of %s", ErrNotFound, index, t.path)
+	}
+	return Row(stored[:]), nil
+}
+
+// locateRow returns either the buffered row at index or the file.
+func (t *Table) locateRow(index uint64) (row Row, reader vfs.File, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, rows := range [...]map[uint64]Row{t.open, t.sealed} {
+		if row, isBuffered := rows[index]; isBuffered {
+			return row, nil, nil
+		}
+	}
+	if t.reader == nil {
+		t.reader, err = t.fileSystem.Open(t.path)
+	}
+	return row, t.reader, err
+}
+
+// Sync makes every row put before the call durable. After an error it can be called again.
+func (t *Table) Sync() error {
+	t.syncMutex.Lock()
+	defer t.syncMutex.Unlock()
+	t.mutex.Lock()
+	if t.sealed == nil {
+		t.sealed = t.open
+	} else {
+		maps.Copy(t.sealed, t.open)
+	}
+	t.open = nil
+	t.mutex.Unlock()
+	if err := t.writeSealed(); err != nil {
+		return fmt.Errorf("write to %s: %w", t.path, err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sealed = nil
+	return nil
+}
+
+// writeSealed issues one write for each run of consecutive indexes.
+func (t *Table) writeSealed() (err error) {
+	if len(t.sealed) == 0 {
+		return nil
+	}
+	file, err := openDurable(t.fileSystem, t.path, false)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	indexes := slices.Sorted(maps.Keys(t.sealed))
+	var run []byte
+	for position, index := range indexes {
+		row := t.sealed[index]
+		run = binary.BigEndian.AppendUint32(append(run, row[:]...), computeChecksum(index, row[:]))
+		if position+1 == len(indexes) || indexes[position+1] != index+1 {
+			if _, err := file.WriteAt(run, int64(index+1)*int64(storedRowBytes)-int64(len(run))); err != nil {
+				return err
+			}
+			run = run[:0]
+		}
+	}
+	return file.SyncData()
+}
+
+// Close releases the open file. It discards buffered rows.
+func (t *Table) Close() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reader := t.reader
+	if t.reader = nil; reader == nil {
+		return nil
+	}
+	return reader.Close()
+}
