@@ -1,0 +1,132 @@
+// Package workload derives what clients do in a run, and when, from a scenario's seed or trace. Every
+// host derives the same schedule and executes its own share of it.
+package workload
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/nalora/nalora/internal/scenario"
+)
+
+// Kind is the kind of a submission.
+type Kind uint8
+
+// Kinds of submission.
+const (
+	KindTransfer     Kind = iota
+	KindOverdraft         // Signed and sent like a transfer; expected to exceed the sender's balance.
+	KindRetry             // The bytes of the sender's previous validly signed transfer.
+	KindConflict          // A different transfer under the nonce of the sender's previous validly signed one.
+	KindBadSignature      // A transfer with a fresh nonce and an invalid signature.
+)
+
+var kindNames = []string{"transfer", "overdraft", "retry", "conflict", "bad_signature"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Row is one submission. Sender and Recipient are account indexes.
+type Row struct {
+	OffsetMicros      int64
+	Amount            uint64
+	Sender, Recipient uint32
+	Nonce             uint32
+	// Variant distinguishes transfers that share a nonce: 0 for the first, and then one per conflict.
+	// Two rows are the same signed transfer exactly if Sender, Nonce and Variant are equal.
+	Variant uint16
+	Kind    Kind
+}
+
+// Read is one balance read during the load period.
+type Read struct {
+	OffsetMicros int64
+	Account      uint32
+}
+
+// Schedule is the workload of a whole run.
+type Schedule struct {
+	scenario *scenario.Scenario
+	trace    []Row
+}
+
+// NewSchedule reads the scenario's trace, if it has one.
+func NewSchedule(s *scenario.Scenario) (*Schedule, error) {
+	schedule := &Schedule{scenario: s}
+	if s.Load.Trace == "" {
+		return schedule, nil
+	}
+	var err error
+	schedule.trace, err = readTraceFile(s.Load.Trace, s.Network.Accounts)
+	return schedule, err
+}
+
+// ListRows yields the submissions in order of time. Generated rows are not kept in memory.
+func (s *Schedule) ListRows() iter.Seq[Row] {
+	if s.scenario.Load.Trace != "" {
+		return slices.Values(s.trace)
+	}
+	return generateRows(s.scenario)
+}
+
+// ListReads yields the balance reads in order of time.
+func (s *Schedule) ListReads() iter.Seq[Read] { return generateReads(s.scenario) }
+
+// Share is the part of a Schedule that one load process executes.
+type Share struct {
+	Rows     []Row
+	Reads    []Read
+	Accounts []uint32 // The accounts whose final balance it reads, ascending.
+}
+
+// Partition assigns each account, with the transfers that it sends and its balance reads, to one load process.
+type Partition struct {
+	schedule *Schedule
+	owners   []uint16 // By account index.
+	isNamed  []bool   // By account index: whether a row names it.
+}
+
+// NewPartition divides the accounts among processCount load processes. Each gets about the same number
+// of rows, from as few shards as possible, so that its batches are large and it verifies few certificates.
+func (s *Schedule) NewPartition(processCount int) *Partition {
+	network := &s.scenario.Network
+	partition := &Partition{schedule: s, owners: make([]uint16, network.Accounts), isNamed: make([]bool, network.Accounts)}
+	rowCounts := make([]uint32, network.Accounts)
+	var totalCount, cumulativeCount uint64
+	for row := range s.ListRows() {
+		rowCounts[row.Sender]++
+		totalCount++
+		partition.isNamed[row.Sender], partition.isNamed[row.Recipient] = true, true
+	}
+	for shard := range network.Shards {
+		for account := shard; account < network.Accounts; account += network.Shards {
+			midpoint := cumulativeCount + uint64(rowCounts[account])/2
+			partition.owners[account] = uint16(midpoint * uint64(processCount) / (totalCount + 1))
+			cumulativeCount += uint64(rowCounts[account])
+		}
+	}
+	return partition
+}
+
+// GetOwner returns the index of the load process that acts for account.
+func (p *Partition) GetOwner(account uint32) int { return int(p.owners[account]) }
+
+// BuildShare returns the work of the load process with the given index.
+func (p *Partition) BuildShare(processIndex int) *Share {
+	share := &Share{}
+	for row := range p.schedule.ListRows() {
+		if p.GetOwner(row.Sender) == processIndex {
+			share.Rows = append(share.Rows, row)
+		}
+	}
+	for read := range p.schedule.ListReads() {
+		if p.GetOwner(read.Account) == processIndex {
+			share.Reads = append(share.Reads, read)
+		}
+	}
+	for account, isNamed := range p.isNamed {
+		if isNamed && p.GetOwner(uint32(account)) == processIndex {
+			share.Accounts = append(share.Accounts, uint32(account))
+		}
+	}
+	return share
+}
