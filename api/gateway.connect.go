@@ -52,14 +52,9 @@ const (
 	// GatewayServiceStreamEntriesProcedure is the fully-qualified name of the GatewayService's
 	// StreamEntries RPC.
 	GatewayServiceStreamEntriesProcedure = "/nalora.v1.GatewayService/StreamEntries"
-	// GatewayServiceGetChainProcedure is the fully-qualified name of the GatewayService's GetChain RPC.
-	GatewayServiceGetChainProcedure = "/nalora.v1.GatewayService/GetChain"
-	// GatewayServiceGetDocumentProcedure is the fully-qualified name of the GatewayService's
-	// GetDocument RPC.
-	GatewayServiceGetDocumentProcedure = "/nalora.v1.GatewayService/GetDocument"
-	// GatewayServiceGetChannelProcedure is the fully-qualified name of the GatewayService's GetChannel
-	// RPC.
-	GatewayServiceGetChannelProcedure = "/nalora.v1.GatewayService/GetChannel"
+	// GatewayServiceGetPeerCommitteeProcedure is the fully-qualified name of the GatewayService's
+	// GetPeerCommittee RPC.
+	GatewayServiceGetPeerCommitteeProcedure = "/nalora.v1.GatewayService/GetPeerCommittee"
 	// GatewayServiceGetStatusProcedure is the fully-qualified name of the GatewayService's GetStatus
 	// RPC.
 	GatewayServiceGetStatusProcedure = "/nalora.v1.GatewayService/GetStatus"
@@ -87,12 +82,8 @@ type GatewayServiceClient interface {
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest) (*connect.ServerStreamForClient[StreamEntriesResponse], error)
-	// GetChain proves a stake document from an earlier one. Request it by GET, so that caches can serve it.
-	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
-	// GetDocument returns the stake document of an epoch. Light clients ask witnesses with it.
-	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
-	// GetChannel proves which committee this shard's state records for another shard.
-	GetChannel(context.Context, *GetChannelRequest) (*GetChannelResponse, error)
+	// GetPeerCommittee proves which committee this shard's state records for another shard.
+	GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error)
 	// GetStatus describes the shard as this gateway sees it. It holds no account data.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// WatchHeaders streams every certified header that the gateway receives.
@@ -156,24 +147,10 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("StreamEntries")),
 			connect.WithClientOptions(opts...),
 		),
-		getChain: connect.NewClient[GetChainRequest, GetChainResponse](
+		getPeerCommittee: connect.NewClient[GetPeerCommitteeRequest, GetPeerCommitteeResponse](
 			httpClient,
-			baseURL+GatewayServiceGetChainProcedure,
-			connect.WithSchema(gatewayServiceMethods.ByName("GetChain")),
-			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-			connect.WithClientOptions(opts...),
-		),
-		getDocument: connect.NewClient[GetDocumentRequest, GetDocumentResponse](
-			httpClient,
-			baseURL+GatewayServiceGetDocumentProcedure,
-			connect.WithSchema(gatewayServiceMethods.ByName("GetDocument")),
-			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-			connect.WithClientOptions(opts...),
-		),
-		getChannel: connect.NewClient[GetChannelRequest, GetChannelResponse](
-			httpClient,
-			baseURL+GatewayServiceGetChannelProcedure,
-			connect.WithSchema(gatewayServiceMethods.ByName("GetChannel")),
+			baseURL+GatewayServiceGetPeerCommitteeProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetPeerCommittee")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -195,18 +172,16 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	submit          *connect.Client[SubmitRequest, SubmitResponse]
-	submitOne       *connect.Client[SubmitOneRequest, SubmitOneResponse]
-	watchCredits    *connect.Client[WatchCreditsRequest, WatchCreditsResponse]
-	getReceipt      *connect.Client[GetReceiptRequest, GetReceiptResponse]
-	getNonceReceipt *connect.Client[GetNonceReceiptRequest, GetNonceReceiptResponse]
-	getAccount      *connect.Client[GetAccountRequest, GetAccountResponse]
-	streamEntries   *connect.Client[StreamEntriesRequest, StreamEntriesResponse]
-	getChain        *connect.Client[GetChainRequest, GetChainResponse]
-	getDocument     *connect.Client[GetDocumentRequest, GetDocumentResponse]
-	getChannel      *connect.Client[GetChannelRequest, GetChannelResponse]
-	getStatus       *connect.Client[GetStatusRequest, GetStatusResponse]
-	watchHeaders    *connect.Client[WatchHeadersRequest, WatchHeadersResponse]
+	submit           *connect.Client[SubmitRequest, SubmitResponse]
+	submitOne        *connect.Client[SubmitOneRequest, SubmitOneResponse]
+	watchCredits     *connect.Client[WatchCreditsRequest, WatchCreditsResponse]
+	getReceipt       *connect.Client[GetReceiptRequest, GetReceiptResponse]
+	getNonceReceipt  *connect.Client[GetNonceReceiptRequest, GetNonceReceiptResponse]
+	getAccount       *connect.Client[GetAccountRequest, GetAccountResponse]
+	streamEntries    *connect.Client[StreamEntriesRequest, StreamEntriesResponse]
+	getPeerCommittee *connect.Client[GetPeerCommitteeRequest, GetPeerCommitteeResponse]
+	getStatus        *connect.Client[GetStatusRequest, GetStatusResponse]
+	watchHeaders     *connect.Client[WatchHeadersRequest, WatchHeadersResponse]
 }
 
 // Submit calls nalora.v1.GatewayService.Submit.
@@ -260,27 +235,9 @@ func (c *gatewayServiceClient) StreamEntries(ctx context.Context, req *StreamEnt
 	return c.streamEntries.CallServerStream(ctx, connect.NewRequest(req))
 }
 
-// GetChain calls nalora.v1.GatewayService.GetChain.
-func (c *gatewayServiceClient) GetChain(ctx context.Context, req *GetChainRequest) (*GetChainResponse, error) {
-	response, err := c.getChain.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// GetDocument calls nalora.v1.GatewayService.GetDocument.
-func (c *gatewayServiceClient) GetDocument(ctx context.Context, req *GetDocumentRequest) (*GetDocumentResponse, error) {
-	response, err := c.getDocument.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// GetChannel calls nalora.v1.GatewayService.GetChannel.
-func (c *gatewayServiceClient) GetChannel(ctx context.Context, req *GetChannelRequest) (*GetChannelResponse, error) {
-	response, err := c.getChannel.CallUnary(ctx, connect.NewRequest(req))
+// GetPeerCommittee calls nalora.v1.GatewayService.GetPeerCommittee.
+func (c *gatewayServiceClient) GetPeerCommittee(ctx context.Context, req *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error) {
+	response, err := c.getPeerCommittee.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -320,12 +277,8 @@ type GatewayServiceHandler interface {
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest, *connect.ServerStream[StreamEntriesResponse]) error
-	// GetChain proves a stake document from an earlier one. Request it by GET, so that caches can serve it.
-	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
-	// GetDocument returns the stake document of an epoch. Light clients ask witnesses with it.
-	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
-	// GetChannel proves which committee this shard's state records for another shard.
-	GetChannel(context.Context, *GetChannelRequest) (*GetChannelResponse, error)
+	// GetPeerCommittee proves which committee this shard's state records for another shard.
+	GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error)
 	// GetStatus describes the shard as this gateway sees it. It holds no account data.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// WatchHeaders streams every certified header that the gateway receives.
@@ -385,24 +338,10 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("StreamEntries")),
 		connect.WithHandlerOptions(opts...),
 	)
-	gatewayServiceGetChainHandler := connect.NewUnaryHandlerSimple(
-		GatewayServiceGetChainProcedure,
-		svc.GetChain,
-		connect.WithSchema(gatewayServiceMethods.ByName("GetChain")),
-		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-		connect.WithHandlerOptions(opts...),
-	)
-	gatewayServiceGetDocumentHandler := connect.NewUnaryHandlerSimple(
-		GatewayServiceGetDocumentProcedure,
-		svc.GetDocument,
-		connect.WithSchema(gatewayServiceMethods.ByName("GetDocument")),
-		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
-		connect.WithHandlerOptions(opts...),
-	)
-	gatewayServiceGetChannelHandler := connect.NewUnaryHandlerSimple(
-		GatewayServiceGetChannelProcedure,
-		svc.GetChannel,
-		connect.WithSchema(gatewayServiceMethods.ByName("GetChannel")),
+	gatewayServiceGetPeerCommitteeHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetPeerCommitteeProcedure,
+		svc.GetPeerCommittee,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetPeerCommittee")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -435,12 +374,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetAccountHandler.ServeHTTP(w, r)
 		case GatewayServiceStreamEntriesProcedure:
 			gatewayServiceStreamEntriesHandler.ServeHTTP(w, r)
-		case GatewayServiceGetChainProcedure:
-			gatewayServiceGetChainHandler.ServeHTTP(w, r)
-		case GatewayServiceGetDocumentProcedure:
-			gatewayServiceGetDocumentHandler.ServeHTTP(w, r)
-		case GatewayServiceGetChannelProcedure:
-			gatewayServiceGetChannelHandler.ServeHTTP(w, r)
+		case GatewayServiceGetPeerCommitteeProcedure:
+			gatewayServiceGetPeerCommitteeHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
 			gatewayServiceGetStatusHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchHeadersProcedure:
@@ -482,16 +417,8 @@ func (UnimplementedGatewayServiceHandler) StreamEntries(context.Context, *Stream
 	return connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.StreamEntries is not implemented"))
 }
 
-func (UnimplementedGatewayServiceHandler) GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetChain is not implemented"))
-}
-
-func (UnimplementedGatewayServiceHandler) GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetDocument is not implemented"))
-}
-
-func (UnimplementedGatewayServiceHandler) GetChannel(context.Context, *GetChannelRequest) (*GetChannelResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetChannel is not implemented"))
+func (UnimplementedGatewayServiceHandler) GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetPeerCommittee is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {

@@ -1072,8 +1072,10 @@ type GetAccountRequest struct {
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The height of the highest header that the client has accepted, or 0.
 	CheckpointHeight uint64 `protobuf:"varint,2,opt,name=checkpoint_height,json=checkpointHeight,proto3" json:"checkpoint_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The gateway waits up to 2 s until it has reached both this height and checkpoint_height.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -1120,18 +1122,22 @@ func (x *GetAccountRequest) GetCheckpointHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// protocol.HeaderProof. Certified is the newest header. Ancestor is the header at
-	// checkpoint_height, unless that is 0 or the newest height.
-	HeaderProof []byte `protobuf:"bytes,1,opt,name=header_proof,json=headerProof,proto3" json:"header_proof,omitempty"`
-	// protocol.AccountProof under Certified.
-	AccountProof  []byte         `protobuf:"bytes,2,opt,name=account_proof,json=accountProof,proto3" json:"account_proof,omitempty"`
-	Header        *HeaderSummary `protobuf:"bytes,3,opt,name=header,proto3" json:"header,omitempty"`
-	Exists        bool           `protobuf:"varint,4,opt,name=exists,proto3" json:"exists,omitempty"`
-	Balance       uint64         `protobuf:"varint,5,opt,name=balance,proto3" json:"balance,omitempty"`
-	HighestNonce  uint64         `protobuf:"varint,6,opt,name=highest_nonce,json=highestNonce,proto3" json:"highest_nonce,omitempty"`
-	EntryCount    uint64         `protobuf:"varint,7,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// protocol.AccountView under the newest header.
+	AccountView   []byte         `protobuf:"bytes,1,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
+	Header        *HeaderSummary `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Exists        bool           `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
+	Balance       uint64         `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	HighestNonce  uint64         `protobuf:"varint,5,opt,name=highest_nonce,json=highestNonce,proto3" json:"highest_nonce,omitempty"`
+	EntryCount    uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,16 +1172,9 @@ func (*GetAccountResponse) Descriptor() ([]byte, []int) {
 	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *GetAccountResponse) GetHeaderProof() []byte {
+func (x *GetAccountResponse) GetAccountView() []byte {
 	if x != nil {
-		return x.HeaderProof
-	}
-	return nil
-}
-
-func (x *GetAccountResponse) GetAccountProof() []byte {
-	if x != nil {
-		return x.AccountProof
+		return x.AccountView
 	}
 	return nil
 }
@@ -1306,10 +1305,8 @@ type StreamEntriesResponse struct {
 	// protocol.ReceiptProof of the last entry of the page, under the newest header. It proves the
 	// earlier entries through Receipt.PreviousHash.
 	ReceiptProof []byte `protobuf:"bytes,2,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
-	// protocol.CertifiedHeader.
-	CertifiedHeader []byte `protobuf:"bytes,3,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
-	// protocol.AccountProof under certified_header. Its EntryCount is the last sequence number sent.
-	AccountProof  []byte `protobuf:"bytes,4,opt,name=account_proof,json=accountProof,proto3" json:"account_proof,omitempty"`
+	// protocol.AccountView without History. Its EntryCount is the last sequence number sent.
+	AccountView   []byte `protobuf:"bytes,3,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,257 +1355,35 @@ func (x *StreamEntriesResponse) GetReceiptProof() []byte {
 	return nil
 }
 
-func (x *StreamEntriesResponse) GetCertifiedHeader() []byte {
+func (x *StreamEntriesResponse) GetAccountView() []byte {
 	if x != nil {
-		return x.CertifiedHeader
+		return x.AccountView
 	}
 	return nil
 }
 
-func (x *StreamEntriesResponse) GetAccountProof() []byte {
-	if x != nil {
-		return x.AccountProof
-	}
-	return nil
-}
-
-type GetChainRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch of the document that the client trusts.
-	FromEpoch uint64 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
-	// The epoch of the document to prove. With 0, the newest; only then is the response mutable.
-	ToEpoch uint64 `protobuf:"varint,2,opt,name=to_epoch,json=toEpoch,proto3" json:"to_epoch,omitempty"`
-	// Prove every link instead of hops.
-	Strict        bool `protobuf:"varint,3,opt,name=strict,proto3" json:"strict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetChainRequest) Reset() {
-	*x = GetChainRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetChainRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetChainRequest) ProtoMessage() {}
-
-func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
-func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *GetChainRequest) GetFromEpoch() uint64 {
-	if x != nil {
-		return x.FromEpoch
-	}
-	return 0
-}
-
-func (x *GetChainRequest) GetToEpoch() uint64 {
-	if x != nil {
-		return x.ToEpoch
-	}
-	return 0
-}
-
-func (x *GetChainRequest) GetStrict() bool {
-	if x != nil {
-		return x.Strict
-	}
-	return false
-}
-
-type GetChainResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The chain proof of the package protocol. It is empty if to_epoch is from_epoch.
-	Chain []byte `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	// The epoch that chain reaches. If the page limit stopped it short, continue from here.
-	ToEpoch       uint64 `protobuf:"varint,2,opt,name=to_epoch,json=toEpoch,proto3" json:"to_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetChainResponse) Reset() {
-	*x = GetChainResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetChainResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetChainResponse) ProtoMessage() {}
-
-func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
-func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *GetChainResponse) GetChain() []byte {
-	if x != nil {
-		return x.Chain
-	}
-	return nil
-}
-
-func (x *GetChainResponse) GetToEpoch() uint64 {
-	if x != nil {
-		return x.ToEpoch
-	}
-	return 0
-}
-
-type GetDocumentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDocumentRequest) Reset() {
-	*x = GetDocumentRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDocumentRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDocumentRequest) ProtoMessage() {}
-
-func (x *GetDocumentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDocumentRequest.ProtoReflect.Descriptor instead.
-func (*GetDocumentRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *GetDocumentRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-type GetDocumentResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// protocol.StakeDocument.
-	Document []byte `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	// Hexadecimal.
-	DocumentHash  string `protobuf:"bytes,2,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetDocumentResponse) Reset() {
-	*x = GetDocumentResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetDocumentResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetDocumentResponse) ProtoMessage() {}
-
-func (x *GetDocumentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetDocumentResponse.ProtoReflect.Descriptor instead.
-func (*GetDocumentResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *GetDocumentResponse) GetDocument() []byte {
-	if x != nil {
-		return x.Document
-	}
-	return nil
-}
-
-func (x *GetDocumentResponse) GetDocumentHash() string {
-	if x != nil {
-		return x.DocumentHash
-	}
-	return ""
-}
-
-type GetChannelRequest struct {
+type GetPeerCommitteeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PeerShard     uint32                 `protobuf:"varint,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GetChannelRequest) Reset() {
-	*x = GetChannelRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+func (x *GetPeerCommitteeRequest) Reset() {
+	*x = GetPeerCommitteeRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GetChannelRequest) String() string {
+func (x *GetPeerCommitteeRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GetChannelRequest) ProtoMessage() {}
+func (*GetPeerCommitteeRequest) ProtoMessage() {}
 
-func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,45 +1394,41 @@ func (x *GetChannelRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GetChannelRequest.ProtoReflect.Descriptor instead.
-func (*GetChannelRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
+// Deprecated: Use GetPeerCommitteeRequest.ProtoReflect.Descriptor instead.
+func (*GetPeerCommitteeRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *GetChannelRequest) GetPeerShard() uint32 {
+func (x *GetPeerCommitteeRequest) GetPeerShard() uint32 {
 	if x != nil {
 		return x.PeerShard
 	}
 	return 0
 }
 
-type GetChannelResponse struct {
+type GetPeerCommitteeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// protocol.CertifiedHeader: the newest one.
-	CertifiedHeader []byte `protobuf:"bytes,1,opt,name=certified_header,json=certifiedHeader,proto3" json:"certified_header,omitempty"`
-	// protocol.ChannelProof under certified_header.
-	ChannelProof []byte `protobuf:"bytes,2,opt,name=channel_proof,json=channelProof,proto3" json:"channel_proof,omitempty"`
-	// protocol.StakeDocument with the hash Channel.PeerDocumentHash.
-	PeerDocument  []byte `protobuf:"bytes,3,opt,name=peer_document,json=peerDocument,proto3" json:"peer_document,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// protocol.PeerCommitteeProof under the newest header.
+	PeerCommitteeProof []byte `protobuf:"bytes,1,opt,name=peer_committee_proof,json=peerCommitteeProof,proto3" json:"peer_committee_proof,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *GetChannelResponse) Reset() {
-	*x = GetChannelResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+func (x *GetPeerCommitteeResponse) Reset() {
+	*x = GetPeerCommitteeResponse{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GetChannelResponse) String() string {
+func (x *GetPeerCommitteeResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GetChannelResponse) ProtoMessage() {}
+func (*GetPeerCommitteeResponse) ProtoMessage() {}
 
-func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,28 +1439,14 @@ func (x *GetChannelResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GetChannelResponse.ProtoReflect.Descriptor instead.
-func (*GetChannelResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
+// Deprecated: Use GetPeerCommitteeResponse.ProtoReflect.Descriptor instead.
+func (*GetPeerCommitteeResponse) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *GetChannelResponse) GetCertifiedHeader() []byte {
+func (x *GetPeerCommitteeResponse) GetPeerCommitteeProof() []byte {
 	if x != nil {
-		return x.CertifiedHeader
-	}
-	return nil
-}
-
-func (x *GetChannelResponse) GetChannelProof() []byte {
-	if x != nil {
-		return x.ChannelProof
-	}
-	return nil
-}
-
-func (x *GetChannelResponse) GetPeerDocument() []byte {
-	if x != nil {
-		return x.PeerDocument
+		return x.PeerCommitteeProof
 	}
 	return nil
 }
@@ -1709,7 +1466,7 @@ type ChannelSummary struct {
 
 func (x *ChannelSummary) Reset() {
 	*x = ChannelSummary{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1478,7 @@ func (x *ChannelSummary) String() string {
 func (*ChannelSummary) ProtoMessage() {}
 
 func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1491,7 @@ func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSummary.ProtoReflect.Descriptor instead.
 func (*ChannelSummary) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChannelSummary) GetPeerShard() uint32 {
@@ -1780,7 +1537,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1549,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1562,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 type GetStatusResponse struct {
@@ -1841,7 +1598,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1610,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1623,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusResponse) GetNetworkId() string {
@@ -1998,7 +1755,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +1767,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +1780,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -2043,7 +1800,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +1812,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +1825,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -2096,7 +1853,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +1865,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +1878,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -2229,50 +1986,35 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\"s\n" +
 	"\x17GetNonceReceiptResponse\x12#\n" +
 	"\rreceipt_proof\x18\x01 \x01(\fR\freceiptProof\x123\n" +
-	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"V\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
-	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\"\x86\x02\n" +
+	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"\xe1\x01\n" +
 	"\x12GetAccountResponse\x12!\n" +
-	"\fheader_proof\x18\x01 \x01(\fR\vheaderProof\x12#\n" +
-	"\raccount_proof\x18\x02 \x01(\fR\faccountProof\x120\n" +
-	"\x06header\x18\x03 \x01(\v2\x18.nalora.v1.HeaderSummaryR\x06header\x12\x16\n" +
-	"\x06exists\x18\x04 \x01(\bR\x06exists\x12\x18\n" +
-	"\abalance\x18\x05 \x01(\x04R\abalance\x12#\n" +
-	"\rhighest_nonce\x18\x06 \x01(\x04R\fhighestNonce\x12\x1f\n" +
-	"\ventry_count\x18\a \x01(\x04R\n" +
+	"\faccount_view\x18\x01 \x01(\fR\vaccountView\x120\n" +
+	"\x06header\x18\x02 \x01(\v2\x18.nalora.v1.HeaderSummaryR\x06header\x12\x16\n" +
+	"\x06exists\x18\x03 \x01(\bR\x06exists\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x04R\abalance\x12#\n" +
+	"\rhighest_nonce\x18\x05 \x01(\x04R\fhighestNonce\x12\x1f\n" +
+	"\ventry_count\x18\x06 \x01(\x04R\n" +
 	"entryCount\"\xaf\x01\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
 	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
 	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12\x16\n" +
-	"\x06follow\x18\x05 \x01(\bR\x06follow\"\xa8\x01\n" +
+	"\x06follow\x18\x05 \x01(\bR\x06follow\"{\n" +
 	"\x15StreamEntriesResponse\x12\x1a\n" +
 	"\breceipts\x18\x01 \x03(\fR\breceipts\x12#\n" +
-	"\rreceipt_proof\x18\x02 \x01(\fR\freceiptProof\x12)\n" +
-	"\x10certified_header\x18\x03 \x01(\fR\x0fcertifiedHeader\x12#\n" +
-	"\raccount_proof\x18\x04 \x01(\fR\faccountProof\"c\n" +
-	"\x0fGetChainRequest\x12\x1d\n" +
+	"\rreceipt_proof\x18\x02 \x01(\fR\freceiptProof\x12!\n" +
+	"\faccount_view\x18\x03 \x01(\fR\vaccountView\"8\n" +
+	"\x17GetPeerCommitteeRequest\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12\x19\n" +
-	"\bto_epoch\x18\x02 \x01(\x04R\atoEpoch\x12\x16\n" +
-	"\x06strict\x18\x03 \x01(\bR\x06strict\"C\n" +
-	"\x10GetChainResponse\x12\x14\n" +
-	"\x05chain\x18\x01 \x01(\fR\x05chain\x12\x19\n" +
-	"\bto_epoch\x18\x02 \x01(\x04R\atoEpoch\"*\n" +
-	"\x12GetDocumentRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"V\n" +
-	"\x13GetDocumentResponse\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument\x12#\n" +
-	"\rdocument_hash\x18\x02 \x01(\tR\fdocumentHash\"2\n" +
-	"\x11GetChannelRequest\x12\x1d\n" +
-	"\n" +
-	"peer_shard\x18\x01 \x01(\rR\tpeerShard\"\x89\x01\n" +
-	"\x12GetChannelResponse\x12)\n" +
-	"\x10certified_header\x18\x01 \x01(\fR\x0fcertifiedHeader\x12#\n" +
-	"\rchannel_proof\x18\x02 \x01(\fR\fchannelProof\x12#\n" +
-	"\rpeer_document\x18\x03 \x01(\fR\fpeerDocument\"\xb2\x01\n" +
+	"peer_shard\x18\x01 \x01(\rR\tpeerShard\"L\n" +
+	"\x18GetPeerCommitteeResponse\x120\n" +
+	"\x14peer_committee_proof\x18\x01 \x01(\fR\x12peerCommitteeProof\"\xb2\x01\n" +
 	"\x0eChannelSummary\x12\x1d\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\rR\tpeerShard\x12\x1f\n" +
@@ -2343,7 +2085,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x1aREFUSAL_CODE_INVALID_TOKEN\x10\x14\x12\x1a\n" +
 	"\x16REFUSAL_CODE_NOT_FOUND\x10\x15\x12\x18\n" +
 	"\x14REFUSAL_CODE_PENDING\x10\x16\x12\x19\n" +
-	"\x15REFUSAL_CODE_INTERNAL\x10\x172\xd3\a\n" +
+	"\x15REFUSAL_CODE_INTERNAL\x10\x172\xc8\x06\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +
@@ -2353,11 +2095,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x0fGetNonceReceipt\x12!.nalora.v1.GetNonceReceiptRequest\x1a\".nalora.v1.GetNonceReceiptResponse\"\x03\x90\x02\x02\x12N\n" +
 	"\n" +
 	"GetAccount\x12\x1c.nalora.v1.GetAccountRequest\x1a\x1d.nalora.v1.GetAccountResponse\"\x03\x90\x02\x02\x12T\n" +
-	"\rStreamEntries\x12\x1f.nalora.v1.StreamEntriesRequest\x1a .nalora.v1.StreamEntriesResponse0\x01\x12H\n" +
-	"\bGetChain\x12\x1a.nalora.v1.GetChainRequest\x1a\x1b.nalora.v1.GetChainResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\vGetDocument\x12\x1d.nalora.v1.GetDocumentRequest\x1a\x1e.nalora.v1.GetDocumentResponse\"\x03\x90\x02\x01\x12N\n" +
-	"\n" +
-	"GetChannel\x12\x1c.nalora.v1.GetChannelRequest\x1a\x1d.nalora.v1.GetChannelResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\rStreamEntries\x12\x1f.nalora.v1.StreamEntriesRequest\x1a .nalora.v1.StreamEntriesResponse0\x01\x12`\n" +
+	"\x10GetPeerCommittee\x12\".nalora.v1.GetPeerCommitteeRequest\x1a#.nalora.v1.GetPeerCommitteeResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tGetStatus\x12\x1b.nalora.v1.GetStatusRequest\x1a\x1c.nalora.v1.GetStatusResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\fWatchHeaders\x12\x1e.nalora.v1.WatchHeadersRequest\x1a\x1f.nalora.v1.WatchHeadersResponse0\x01B\x1eZ\x1cgithub.com/nalora/nalora/apib\x06proto3"
 
@@ -2374,40 +2113,36 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_nalora_v1_gateway_proto_goTypes = []any{
-	(RefusalCode)(0),                // 0: nalora.v1.RefusalCode
-	(*Refusal)(nil),                 // 1: nalora.v1.Refusal
-	(*ProvenReceipts)(nil),          // 2: nalora.v1.ProvenReceipts
-	(*HeaderSummary)(nil),           // 3: nalora.v1.HeaderSummary
-	(*ReceiptSummary)(nil),          // 4: nalora.v1.ReceiptSummary
-	(*SubmitRequest)(nil),           // 5: nalora.v1.SubmitRequest
-	(*SubmitResponse)(nil),          // 6: nalora.v1.SubmitResponse
-	(*SubmitOneRequest)(nil),        // 7: nalora.v1.SubmitOneRequest
-	(*SubmitOneResponse)(nil),       // 8: nalora.v1.SubmitOneResponse
-	(*CreditQuery)(nil),             // 9: nalora.v1.CreditQuery
-	(*WatchCreditsRequest)(nil),     // 10: nalora.v1.WatchCreditsRequest
-	(*WatchCreditsResponse)(nil),    // 11: nalora.v1.WatchCreditsResponse
-	(*GetReceiptRequest)(nil),       // 12: nalora.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),      // 13: nalora.v1.GetReceiptResponse
-	(*GetNonceReceiptRequest)(nil),  // 14: nalora.v1.GetNonceReceiptRequest
-	(*GetNonceReceiptResponse)(nil), // 15: nalora.v1.GetNonceReceiptResponse
-	(*GetAccountRequest)(nil),       // 16: nalora.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 17: nalora.v1.GetAccountResponse
-	(*StreamEntriesRequest)(nil),    // 18: nalora.v1.StreamEntriesRequest
-	(*StreamEntriesResponse)(nil),   // 19: nalora.v1.StreamEntriesResponse
-	(*GetChainRequest)(nil),         // 20: nalora.v1.GetChainRequest
-	(*GetChainResponse)(nil),        // 21: nalora.v1.GetChainResponse
-	(*GetDocumentRequest)(nil),      // 22: nalora.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),     // 23: nalora.v1.GetDocumentResponse
-	(*GetChannelRequest)(nil),       // 24: nalora.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),      // 25: nalora.v1.GetChannelResponse
-	(*ChannelSummary)(nil),          // 26: nalora.v1.ChannelSummary
-	(*GetStatusRequest)(nil),        // 27: nalora.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 28: nalora.v1.GetStatusResponse
-	(*WatchHeadersRequest)(nil),     // 29: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),    // 30: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),           // 31: nalora.v1.HeaderArrival
+	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
+	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
+	(*ProvenReceipts)(nil),           // 2: nalora.v1.ProvenReceipts
+	(*HeaderSummary)(nil),            // 3: nalora.v1.HeaderSummary
+	(*ReceiptSummary)(nil),           // 4: nalora.v1.ReceiptSummary
+	(*SubmitRequest)(nil),            // 5: nalora.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 6: nalora.v1.SubmitResponse
+	(*SubmitOneRequest)(nil),         // 7: nalora.v1.SubmitOneRequest
+	(*SubmitOneResponse)(nil),        // 8: nalora.v1.SubmitOneResponse
+	(*CreditQuery)(nil),              // 9: nalora.v1.CreditQuery
+	(*WatchCreditsRequest)(nil),      // 10: nalora.v1.WatchCreditsRequest
+	(*WatchCreditsResponse)(nil),     // 11: nalora.v1.WatchCreditsResponse
+	(*GetReceiptRequest)(nil),        // 12: nalora.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),       // 13: nalora.v1.GetReceiptResponse
+	(*GetNonceReceiptRequest)(nil),   // 14: nalora.v1.GetNonceReceiptRequest
+	(*GetNonceReceiptResponse)(nil),  // 15: nalora.v1.GetNonceReceiptResponse
+	(*GetAccountRequest)(nil),        // 16: nalora.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 17: nalora.v1.GetAccountResponse
+	(*StreamEntriesRequest)(nil),     // 18: nalora.v1.StreamEntriesRequest
+	(*StreamEntriesResponse)(nil),    // 19: nalora.v1.StreamEntriesResponse
+	(*GetPeerCommitteeRequest)(nil),  // 20: nalora.v1.GetPeerCommitteeRequest
+	(*GetPeerCommitteeResponse)(nil), // 21: nalora.v1.GetPeerCommitteeResponse
+	(*ChannelSummary)(nil),           // 22: nalora.v1.ChannelSummary
+	(*GetStatusRequest)(nil),         // 23: nalora.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 24: nalora.v1.GetStatusResponse
+	(*WatchHeadersRequest)(nil),      // 25: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 26: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 27: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -2421,10 +2156,10 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	4,  // 8: nalora.v1.GetNonceReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
 	3,  // 9: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
 	3,  // 10: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
-	26, // 11: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
-	31, // 12: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	22, // 11: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
+	27, // 12: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
 	3,  // 13: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	26, // 14: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	22, // 14: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
 	5,  // 15: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
 	7,  // 16: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
 	10, // 17: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
@@ -2432,25 +2167,21 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	14, // 19: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
 	16, // 20: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
 	18, // 21: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	20, // 22: nalora.v1.GatewayService.GetChain:input_type -> nalora.v1.GetChainRequest
-	22, // 23: nalora.v1.GatewayService.GetDocument:input_type -> nalora.v1.GetDocumentRequest
-	24, // 24: nalora.v1.GatewayService.GetChannel:input_type -> nalora.v1.GetChannelRequest
-	27, // 25: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	29, // 26: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 27: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 28: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 29: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	13, // 30: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	15, // 31: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	17, // 32: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	19, // 33: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	21, // 34: nalora.v1.GatewayService.GetChain:output_type -> nalora.v1.GetChainResponse
-	23, // 35: nalora.v1.GatewayService.GetDocument:output_type -> nalora.v1.GetDocumentResponse
-	25, // 36: nalora.v1.GatewayService.GetChannel:output_type -> nalora.v1.GetChannelResponse
-	28, // 37: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	30, // 38: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
+	20, // 22: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	23, // 23: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	25, // 24: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 25: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 26: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 27: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	13, // 28: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	15, // 29: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	17, // 30: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	19, // 31: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	21, // 32: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	24, // 33: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	26, // 34: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2467,7 +2198,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
