@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -53,11 +54,11 @@ type Node struct {
 
 // Testing holds the settings of test networks. A production network leaves them unset.
 type Testing struct {
-	Region        int  `toml:"region"`         // This node's row in the table of round-trip times.
-	InjectLatency bool `toml:"inject_latency"` // Delays each link by the distance between its regions.
-	AllowFaults   bool `toml:"allow_faults"`   // Lets the admin endpoint inject faults.
-	// CommitLog is the path of a file that records every commit, for the history check.
-	CommitLog string `toml:"commit_log,omitempty"`
+	Region        string `toml:"region,omitempty"`      // The name of this node's row in the table of round-trip times.
+	InjectLatency bool   `toml:"inject_latency"`        // Delays each link by the distance between its regions.
+	AllowFaults   bool   `toml:"allow_faults"`          // Lets the admin endpoint inject faults.
+	LinkFaults    string `toml:"link_faults,omitempty"` // Path of link fault rules that apply from the start.
+	CommitLog     string `toml:"commit_log,omitempty"`  // Path of a file that records every commit, for the history check.
 }
 
 // NewNode returns the default configuration for shard.
@@ -78,7 +79,7 @@ func Load(path string) (*Node, error) {
 	if node.Advertise == "" {
 		node.Advertise = node.Listen
 	}
-	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory, &node.Testing.CommitLog)
+	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory, &node.Testing.LinkFaults, &node.Testing.CommitLog)
 	node.Gateway.resolvePaths(path)
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -94,11 +95,11 @@ func (n *Node) Validate() error {
 			failures = append(failures, fmt.Errorf("key %q: %s", key, fmt.Sprintf(format, arguments...)))
 		}
 	}
-	requireAddress := func(key string, err error) { require(err == nil, key, "%v", err) }
+	requireNoError := func(key string, err error) { require(err == nil, key, "%v", err) }
 	requirePeers := func(key string, peers []Peer) {
 		for index, peer := range peers {
 			require(peer.NodeKey != protocol.PublicKey{}, fmt.Sprintf("%s[%d].node_key", key, index), "is required")
-			requireAddress(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
+			requireNoError(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
 		}
 	}
 	require(n.Version == Version, "version", "is %d, expected %d", n.Version, Version)
@@ -108,13 +109,16 @@ func (n *Node) Validate() error {
 	require(n.SignerDirectory != "", "signer_directory", "must not be empty")
 	require(!containsPath(n.DataDirectory, n.SignerDirectory), "signer_directory",
 		"%q must be outside data_directory, so that replacing the data never rolls back the vote log", n.SignerDirectory)
-	requireAddress("listen", checkListenAddress(n.Listen))
-	requireAddress("advertise", CheckDialAddress(n.Advertise))
-	requireAddress("admin_listen", checkListenAddress(n.AdminListen))
-	requireAddress("api_listen", checkListenAddress(n.APIListen))
+	requireNoError("listen", checkListenAddress(n.Listen))
+	requireNoError("advertise", CheckDialAddress(n.Advertise))
+	requireNoError("admin_listen", checkListenAddress(n.AdminListen))
+	requireNoError("api_listen", checkListenAddress(n.APIListen))
 	requirePeers("seeds", n.Seeds)
 	requirePeers("upstreams", n.Upstreams)
-	require(n.Testing.Region >= 0, "testing.region", "%d is negative", n.Testing.Region)
+	if n.Testing.InjectLatency || n.Testing.Region != "" {
+		_, err := latency.ParseRegion(n.Testing.Region)
+		requireNoError("testing.region", err)
+	}
 	return errors.Join(append(failures, n.Gateway.validate())...)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -176,7 +177,7 @@ func (n *Network) Place(getPlacement func(*Node) (Placement, error)) error {
 	}
 	for _, node := range n.Nodes {
 		for _, other := range n.Nodes {
-			linkNodes(node, other)
+			n.linkNodes(node, other)
 		}
 	}
 	return nil
@@ -199,20 +200,21 @@ func (n *Network) buildConfig(node *Node, placement Placement) *config.Node {
 		result.APIListen = formatAddress(listenHost, 2)
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
-		result.Testing = config.Testing{Region: int(node.Shard), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
+		result.Testing = config.Testing{Region: latency.GetShardRegion(node.Shard).String(), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
 	}
 	return result
 }
 
 // linkNodes adds other to the seeds, followers and upstreams of node, as far as their roles require.
-func linkNodes(node, other *Node) {
+func (n *Network) linkNodes(node, other *Node) {
 	if other.Role == RoleTwin || other.Keys.Node.PublicKey() == node.Keys.Node.PublicKey() {
 		return
 	}
 	isSameShard := node.Shard == other.Shard
 	isDirect := func(gateway *Node) bool { return gateway.Role == RoleGateway && gateway.Slot < directGatewayCount }
-	// Gateways are seeds too, because they outlast every change of committee.
-	if (other.Role == RoleValidator || isDirect(other)) && (isSameShard || other.Slot == 0) {
+	// One gateway is the seed for each other shard, because gateways outlast every change of committee.
+	seedSlot := node.Slot % min(directGatewayCount, n.Spec.GatewaysPerShard)
+	if isSameShard && other.Role == RoleValidator || isDirect(other) && (isSameShard || other.Slot == seedSlot) {
 		node.Config.Seeds = append(node.Config.Seeds, other.getPeer())
 	}
 	if !isSameShard || other.Role != RoleGateway {

@@ -1,0 +1,103 @@
+version: "2"
+
+run:
+  allow-parallel-runners: true
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+
+formatters:
+  enable: [gofmt, goimports]
+  settings:
+    goimports:
+      local-prefixes: [github.com/nalora/nalora]
+
+linters:
+  default: standard
+  enable:
+    - bodyclose
+    - copyloopvar
+    - depguard
+    - durationcheck
+    - errname
+    - errorlint
+    - forbidigo
+    - gocritic
+    - intrange
+    - misspell
+    - nilnesserr
+    - nolintlint
+    - predeclared
+    - revive
+    - unconvert
+    - usestdlibvars
+    - wastedassign
+  settings:
+    depguard:
+      rules:
+        protocol:
+          files: ["**/protocol/**", "!$test"]
+          deny:
+            - {pkg: github.com/nalora/nalora/internal, desc: imports point towards protocol}
+            - {pkg: github.com/nalora/nalora/api, desc: imports point towards protocol}
+            - {pkg: github.com/nalora/nalora/client, desc: imports point towards protocol}
+            - {pkg: github.com/nalora/nalora/lightclient, desc: imports point towards protocol}
+            - {pkg: net, desc: protocol performs no I/O}
+            - {pkg: os, desc: protocol performs no I/O}
+        clients:
+          files: ["**/lightclient/**", "**/client/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/nalora/nalora/internal/config
+            - github.com/nalora/nalora/internal/genesis
+          deny:
+            - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}
+            - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}
+        deterministic:
+          files:
+            - "**/internal/{chain,consensus,directory,ledger,mempool,merkle,relay,replica,statesync}/**"
+            - "!$test"
+          deny:
+            - {pkg: net, desc: use peer.Network}
+            - {pkg: os, desc: use vfs.FS}
+            - {pkg: crypto/rand, desc: use the configured *rand.Rand}
+        consensus:
+          files: ["**/internal/consensus/**", "!$test"]
+          deny:
+            - {pkg: github.com/nalora/nalora/internal/ledger, desc: consensus knows nothing of accounts}
+            - {pkg: github.com/nalora/nalora/internal/chain, desc: consensus knows nothing of accounts}
+        ledger:
+          files: ["**/internal/ledger/**", "!$test"]
+          deny:
+            - {pkg: github.com/nalora/nalora/internal/peer, desc: the ledger knows nothing of networks}
+            - {pkg: github.com/nalora/nalora/internal/consensus, desc: the ledger knows nothing of networks}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer)$
+          msg: deterministic code receives the time as an argument
+        - pattern: ^rand\.(N|Int|IntN|Int32|Int32N|Int64|Int64N|Uint|UintN|Uint32|Uint32N|Uint64|Uint64N|Float32|Float64|ExpFloat64|NormFloat64|Perm|Shuffle)$
+          msg: deterministic code uses the configured *rand.Rand
+    revive:
+      rules:
+        - name: context-as-argument
+          arguments: [{allowTypesBefore: "*testing.T,testing.TB"}]
+        - name: error-return
+        - name: error-strings
+        - name: exported
+          arguments: [disableStutteringCheck]
+        - name: indent-error-flow
+        - name: package-comments
+        - name: receiver-naming
+        - name: unreachable-code
+        - name: unused-parameter
+        - name: var-naming
+          arguments: [[], [], [{skipPackageNameChecks: true}]]
+  exclusions:
+    presets: [std-error-handling]
+    rules:
+      - linters: [forbidigo]
+        path-except: ^(protocol|internal/(chain|consensus|directory|ledger|mempool|merkle|relay|replica|statesync))/
+      - linters: [forbidigo]
+        path: _test\.go$
