@@ -26,7 +26,8 @@ func (t Topic) String() string {
 
 // Route is what the directory tells the transport about one peer.
 type Route struct {
-	Address string // Host and port; empty if the peer can be reached only over a connection that it opened.
+	// Addresses are dialed in order. Without any, the peer is reachable only over a connection that it opened.
+	Addresses []string
 	// IsKnown admits the peer to every topic. Each component still checks the sender's role.
 	IsKnown bool
 	// KeepControlOpen and KeepBulkOpen open a connection before the first message and exempt it from the idle timeout.

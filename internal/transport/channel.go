@@ -150,7 +150,7 @@ func (t *Transport) closeIdleLinks(now time.Time) {
 func (t *Transport) openKeptChannels() {
 	for id, route := range *t.routes.Load() {
 		for linkClass := range classCount {
-			if linkClass.isKeptOpen(route) && route.Address != "" && id != t.self {
+			if linkClass.isKeptOpen(route) && len(route.Addresses) > 0 && id != t.self {
 				t.startDialing(t.obtainChannel(channelKey{id, linkClass}))
 			}
 		}

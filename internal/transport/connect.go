@@ -30,10 +30,12 @@ func (t *Transport) startDialing(target *channel) {
 func (t *Transport) dialChannel(target *channel) {
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
 		nextAttemptAt := time.Now().Add(interval)
-		if address := t.getRoute(target.key.id).Address; address != "" {
-			if err := t.dialPeer(target.key, address); err != nil {
-				t.reportFailure(err, "peer", target.key.id, "address", address)
+		for _, address := range t.getRoute(target.key.id).Addresses {
+			err := t.dialPeer(target.key, address)
+			if err == nil {
+				break
 			}
+			t.reportFailure(err, "peer", target.key.id, "address", address)
 		}
 		// Waiting after a success too limits the handshake rate towards a peer that closes every connection.
 		isOpen := sleepContext(t.ctx, time.Until(nextAttemptAt))

@@ -1,0 +1,211 @@
+package directory
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Archive reads the epoch changes of the node's own shard. It is called off the event loop.
+type Archive interface {
+	// ReadEpochChange returns the change that closes epoch.
+	ReadEpochChange(epoch uint64) (*protocol.EpochChange, error)
+}
+
+// Contact is a peer with a configured address.
+type Contact struct {
+	NodeKey peer.ID
+	Address string
+}
+
+// Config holds the dependencies of a Directory.
+type Config struct {
+	Genesis *protocol.Genesis
+	Shard   protocol.ShardID
+	Key     *protocol.PrivateKey
+	Address string // The address that this node advertises.
+	Seeds   []Contact
+	// Upstreams replace the validators of Shard as the peers that this node polls and stays connected to.
+	Upstreams []Contact
+	Followers []peer.ID
+	FS        vfs.FS
+	Path      string // Of the file that caches committees and addresses, in an existing directory.
+	Archive   Archive
+	Network   peer.Network
+	Executor  peer.Executor
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Publish   func(peer.Routes) // Receives each new table of routes. It may be nil.
+}
+
+// Directory is the peer.Component for peer.TopicDirectory.
+type Directory struct {
+	config       Config
+	network      protocol.NetworkID
+	self         peer.ID
+	shards       []shardState
+	memberShards map[peer.ID]protocol.ShardID // Of the newest and previous committees.
+	records      map[peer.ID]*record          // Of members, candidates, referrals and this node.
+	candidates   []peer.ID
+	relayPeers   []peer.ID
+
+	isStarted         bool
+	hasReplacedRecord bool
+	shouldAnnounce    bool
+	areRoutesStale    bool
+	archiveReadCount  int
+	nextPushAt        time.Time
+	hasUnpushedNews   bool
+	poller            poller
+	saver             saver
+}
+
+// Open returns a directory that starts from the file at config.Path, or from the genesis if the file is
+// absent or damaged.
+func Open(config Config) (*Directory, error) {
+	if int(config.Shard) >= len(config.Genesis.Shards) {
+		return nil, fmt.Errorf("%w %d: the genesis has %d shards", protocol.ErrUnknownShard, config.Shard, len(config.Genesis.Shards))
+	}
+	if err := checkAddress(config.Address); err != nil {
+		return nil, err
+	}
+	d := &Directory{
+		config: config, network: config.Genesis.ComputeNetworkID(), self: config.Key.PublicKey(),
+		shards: make([]shardState, len(config.Genesis.Shards)), records: map[peer.ID]*record{},
+	}
+	for index := range d.shards {
+		d.shards[index].committee = config.Genesis.BuildCommittee(protocol.ShardID(index))
+	}
+	if err := d.loadFile(); err != nil {
+		config.Logger.Warn("ignoring the directory cache; seeds will replace it", "path", config.Path, "error", err)
+	}
+	d.indexMembers()
+	d.publishRoutes()
+	return d, nil
+}
+
+// GetCommittee returns the newest verified committee of shard, or nil if there is no such shard.
+func (d *Directory) GetCommittee(shard protocol.ShardID) *protocol.Committee {
+	if int(shard) >= len(d.shards) {
+		return nil
+	}
+	return d.shards[shard].committee
+}
+
+// FindShard returns the shard whose newest or previous committee has the node key id.
+func (d *Directory) FindShard(id peer.ID) (shard protocol.ShardID, isMember bool) {
+	shard, isMember = d.memberShards[id]
+	return shard, isMember
+}
+
+// IsCandidate reports whether id was in the last call of SetCandidates.
+func (d *Directory) IsCandidate(id peer.ID) bool { return slices.Contains(d.candidates, id) }
+
+// Observe adopts an epoch change that the caller has verified. It may skip epochs, and an old one is ignored.
+func (d *Directory) Observe(change *protocol.EpochChange) {
+	shard := change.Next.Document.Shard
+	if d.shards[shard].adoptChange(change) {
+		d.handleCommitteeChange(shard, d.isContactFor(shard))
+	}
+}
+
+// ObserveDocuments takes verified stake documents, of which any may be nil, as starting points, so that the
+// epoch changes before them need not be fetched. It is cheap when none is new.
+func (d *Directory) ObserveDocuments(documents []*protocol.StakeDocument) {
+	for _, document := range documents {
+		if document != nil && document.Epoch > d.shards[document.Shard].getTrustedDocument().Epoch {
+			d.shards[document.Shard].anchor = document
+			d.poller.resetInterval()
+		}
+	}
+}
+
+// SetCandidates admits the node keys that are about to join this node's shard, and connects to them.
+func (d *Directory) SetCandidates(ids []peer.ID) {
+	if slices.Equal(ids, d.candidates) {
+		return
+	}
+	d.shouldAnnounce = d.shouldAnnounce || slices.Contains(ids, d.self) && !d.IsCandidate(d.self)
+	d.candidates, d.areRoutesStale = slices.Clone(ids), true
+	d.poller.resetInterval()
+}
+
+// SetRelayPeers keeps bulk connections to ids open, so that a slice never waits for a handshake.
+func (d *Directory) SetRelayPeers(ids []peer.ID) {
+	if !slices.Equal(ids, d.relayPeers) {
+		d.relayPeers, d.areRoutesStale = slices.Clone(ids), true
+	}
+}
+
+// Handle implements peer.Component.
+func (d *Directory) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
+	var received message
+	if err := codec.Decode(payload, &received); err != nil {
+		return err
+	}
+	if err := received.validate(len(d.shards)); err != nil {
+		return err
+	}
+	d.signFirstRecord(now)
+	updates, err := d.verifyMessage(from, &received)
+	if err != nil {
+		return err
+	}
+	hasNews := false
+	for index := range updates {
+		hasNews = d.applyUpdate(&updates[index], received.Shard != d.config.Shard) || hasNews
+	}
+	if len(received.Summaries) > 0 {
+		d.serveRequest(from, &received)
+	}
+	d.followUpMessage(now, from, &received, hasNews)
+	return nil
+}
+
+// Tick implements peer.Component.
+func (d *Directory) Tick(now time.Time) time.Time {
+	d.signFirstRecord(now)
+	if d.areRoutesStale {
+		d.publishRoutes()
+	}
+	if d.shouldAnnounce {
+		d.shouldAnnounce = false
+		d.sendMessage(&message{Sections: d.buildOwnRecordSections()}, d.listShardPeers()...)
+	}
+	return findEarliest(d.pollPeers(now), d.pushNews(now), d.saveFile(now))
+}
+
+func (d *Directory) handleCommitteeChange(shard protocol.ShardID, shouldForward bool) {
+	d.indexMembers()
+	d.areRoutesStale, d.saver.isDirty = true, true
+	d.poller.nextOverdueAt = time.Time{}
+	if shouldForward || shard == d.config.Shard {
+		d.shards[shard].hasUnpushedChange, d.hasUnpushedNews = true, true
+	}
+}
+
+func (d *Directory) sendMessage(sent *message, recipients ...peer.ID) {
+	sent.Shard = d.config.Shard
+	payload := codec.Encode(sent)
+	for _, recipient := range recipients {
+		d.config.Network.Send(recipient, peer.TopicDirectory, payload)
+	}
+}
+
+// findEarliest returns the earliest time that is not zero. first is never zero.
+func findEarliest(first time.Time, others ...time.Time) time.Time {
+	for _, other := range others {
+		if !other.IsZero() && other.Before(first) {
+			first = other
+		}
+	}
+	return first
+}

@@ -1,0 +1,90 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	maxSectionChanges = 64
+	maxSectionRecords = 2 * protocol.MaxCommitteeSize
+)
+
+var tagMessage = codec.Tag{Domain: "DM", Version: 1}
+
+// ErrInvalidMessage means that a message does not fit this network's shards.
+var ErrInvalidMessage = errors.New("invalid directory message")
+
+// message is the payload of peer.TopicDirectory. One with Summaries asks for a reply.
+type message struct {
+	Shard       protocol.ShardID // Of the sender.
+	Summaries   []summary        // By shard.
+	Sections    []section        // Each for a different shard.
+	IsTruncated bool             // The sender has more than fits in one message.
+}
+
+// summary is what a requester knows about one shard.
+type summary struct {
+	Epoch          uint64 // Of the newest document that it trusts.
+	LacksDirectory bool   // It does not have the node keys of Epoch.
+	Digest         uint64 // Of its records of the members.
+}
+
+// section carries news of one shard.
+type section struct {
+	Shard     protocol.ShardID
+	Epoch     uint64                  // In a reply, the sender's newest epoch. Otherwise zero.
+	Directory *protocol.Directory     // The node keys of Epoch, for a requester that lacks them.
+	Changes   []*protocol.EpochChange // Consecutive.
+	Records   []record
+}
+
+// Code implements codec.Value.
+func (m *message) Code(c *codec.Codec) {
+	c.Tag(tagMessage)
+	m.Shard.Code(c)
+	codec.List(c, &m.Summaries, protocol.MaxShards, func(s *summary, c *codec.Codec) {
+		c.Varint(&s.Epoch)
+		c.Bool(&s.LacksDirectory)
+		c.Uint64(&s.Digest)
+	})
+	codec.List(c, &m.Sections, protocol.MaxShards, (*section).Code)
+	c.Bool(&m.IsTruncated)
+}
+
+// Code implements codec.Value.
+func (s *section) Code(c *codec.Codec) {
+	s.Shard.Code(c)
+	c.Varint(&s.Epoch)
+	codec.Optional(c, &s.Directory, (*protocol.Directory).Code)
+	codeChanges(c, &s.Changes)
+	codec.List(c, &s.Records, maxSectionRecords, (*record).Code)
+}
+
+func codeChanges(c *codec.Codec, changes *[]*protocol.EpochChange) {
+	codec.List(c, changes, maxSectionChanges, func(change **protocol.EpochChange, c *codec.Codec) {
+		if c.IsDecoding() {
+			*change = new(protocol.EpochChange)
+		}
+		(*change).Code(c)
+	})
+}
+
+func (m *message) validate(shardCount int) error {
+	if int(m.Shard) >= shardCount || len(m.Summaries) != 0 && len(m.Summaries) != shardCount {
+		return fmt.Errorf("%w: sender's shard is %d and it has %d summaries, but the network has %d shards",
+			ErrInvalidMessage, m.Shard, len(m.Summaries), shardCount)
+	}
+	isSeen := make([]bool, shardCount)
+	for index := range m.Sections {
+		shard := m.Sections[index].Shard
+		if int(shard) >= shardCount || isSeen[shard] {
+			return fmt.Errorf("%w: section for shard %d is repeated or beyond the %d shards", ErrInvalidMessage, shard, shardCount)
+		}
+		isSeen[shard] = true
+	}
+	return nil
+}

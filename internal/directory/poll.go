@@ -1,0 +1,168 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	minPollInterval = 100 * time.Millisecond
+	maxPollInterval = 5 * time.Second
+	// overdueDelay is the time after the end of an epoch within which a push normally delivers its change.
+	overdueDelay     = 700 * time.Millisecond
+	referralInterval = 500 * time.Millisecond
+	// reversePollInterval limits requests to peers whose own request showed that they are ahead.
+	reversePollInterval = time.Second
+	// remotePollPeriod is the number of polls per poll that leaves the shard while nothing is missing.
+	remotePollPeriod        = 12
+	maxRecentTargets        = 64
+	maxOverdueCheckInterval = time.Hour
+)
+
+// poller schedules requests with exponential back-off.
+type poller struct {
+	interval       time.Duration
+	lastPollAt     time.Time
+	pollCount      int
+	nextOverdueAt  time.Time // When another shard becomes overdue. Zero if it must be computed again.
+	nextReferralAt time.Time
+	nextReverseAt  time.Time
+	hasReferrals   bool
+	recentTargets  []peer.ID // Only these may send referrals.
+}
+
+func (p *poller) resetInterval() { p.interval = minPollInterval }
+
+// pollPeers sends the requests that are due and returns the time of the next.
+func (d *Directory) pollPeers(now time.Time) time.Time {
+	p := &d.poller
+	if !now.Before(p.nextOverdueAt) {
+		d.scheduleOverdueCheck(now)
+	}
+	if !now.Before(p.lastPollAt.Add(p.interval)) {
+		d.sendRequest(d.choosePollTargets(now)...)
+		p.lastPollAt, p.interval = now, min(max(2*p.interval, minPollInterval), maxPollInterval)
+		p.pollCount++
+	}
+	if p.hasReferrals && !now.Before(p.nextReferralAt) {
+		d.pollReferrals()
+		p.nextReferralAt = now.Add(referralInterval)
+	}
+	next := findEarliest(p.lastPollAt.Add(p.interval), p.nextOverdueAt)
+	if p.hasReferrals {
+		return findEarliest(next, p.nextReferralAt)
+	}
+	return next
+}
+
+// scheduleOverdueCheck resets the back-off if a shard has just become overdue, and finds the next that will.
+func (d *Directory) scheduleOverdueCheck(now time.Time) {
+	p := &d.poller
+	if !p.nextOverdueAt.IsZero() {
+		p.resetInterval()
+	}
+	p.nextOverdueAt = now.Add(maxOverdueCheckInterval)
+	for index := range d.shards {
+		if overdueAt := d.shards[index].getOverdueTime(); overdueAt.After(now) {
+			p.nextOverdueAt = findEarliest(p.nextOverdueAt, overdueAt)
+		}
+	}
+}
+
+// listIncompleteShards returns the shards whose epoch change is overdue or whose addresses are not all known.
+func (d *Directory) listIncompleteShards(now time.Time) (incomplete []protocol.ShardID) {
+	for index := range d.shards {
+		shard, state := protocol.ShardID(index), &d.shards[index]
+		lacksRecord := slices.ContainsFunc(d.listRecordOwners(shard, d.config.Shard), func(id peer.ID) bool { return d.records[id] == nil })
+		if lacksRecord || state.anchor != nil || !now.Before(state.getOverdueTime()) {
+			incomplete = append(incomplete, shard)
+		}
+	}
+	return incomplete
+}
+
+// choosePollTargets returns one node of the own shard. While something is missing, and occasionally otherwise,
+// it adds a seed and a member of another shard in turn.
+func (d *Directory) choosePollTargets(now time.Time) []peer.ID {
+	neighbors := listContactKeys(d.config.Upstreams)
+	if len(neighbors) == 0 {
+		neighbors = d.listShardPeers()
+	}
+	targets := d.appendRandomPeer(nil, neighbors)
+	shards, turn := d.listIncompleteShards(now), d.poller.pollCount
+	if len(shards) == 0 {
+		if turn%remotePollPeriod != 0 {
+			return targets
+		}
+		shards, turn = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards)))), turn/remotePollPeriod
+	}
+	if turn%2 == 1 && len(d.config.Upstreams) == 0 {
+		if extended := d.appendRandomPeer(targets, d.shards[shards[d.config.Random.IntN(len(shards))]].listMembers()); len(extended) > len(targets) {
+			return extended
+		}
+	}
+	seeds := slices.DeleteFunc(listContactKeys(d.config.Seeds), func(id peer.ID) bool { return slices.Contains(neighbors, id) })
+	return d.appendRandomPeer(targets, seeds)
+}
+
+// appendRandomPeer appends one of choices that has an address and is neither this node nor in targets, if any.
+func (d *Directory) appendRandomPeer(targets, choices []peer.ID) []peer.ID {
+	for _, index := range d.config.Random.Perm(len(choices)) {
+		if id := choices[index]; id != d.self && !slices.Contains(targets, id) && len(d.listAddresses(id)) > 0 {
+			return append(targets, id)
+		}
+	}
+	return targets
+}
+
+// pollReferrals asks one referral of each shard, and removes it from the list.
+func (d *Directory) pollReferrals() {
+	var targets []peer.ID
+	d.poller.hasReferrals = false
+	for index := range d.shards {
+		if state := &d.shards[index]; len(state.referrals) > 0 {
+			targets, state.referrals = d.appendRandomPeer(targets, state.referrals[:1]), state.referrals[1:]
+			d.poller.hasReferrals = d.poller.hasReferrals || len(state.referrals) > 0
+		}
+	}
+	d.sendRequest(targets...)
+}
+
+// followUpMessage asks the sender of received again if it is likely to have more.
+func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *message, hasNews bool) {
+	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
+		return epoch > d.shards[shard].getTrustedDocument().Epoch
+	}
+	if hasNews {
+		if received.IsTruncated || slices.ContainsFunc(received.Sections, func(news section) bool { return len(news.Changes) > 0 && isAhead(news.Shard, news.Epoch) }) {
+			d.sendRequest(from)
+		}
+		if len(d.listIncompleteShards(now)) > 0 {
+			d.poller.resetInterval()
+		}
+	}
+	for shard, known := range received.Summaries {
+		if isAhead(protocol.ShardID(shard), known.Epoch) && !now.Before(d.poller.nextReverseAt) {
+			d.poller.nextReverseAt = now.Add(reversePollInterval)
+			d.sendRequest(from)
+		}
+	}
+}
+
+func (d *Directory) sendRequest(targets ...peer.ID) {
+	if len(targets) == 0 {
+		return
+	}
+	request := &message{Sections: d.buildOwnRecordSections()}
+	for index := range d.shards {
+		state := &d.shards[index]
+		digest := d.computeDigest(d.listRecordOwners(protocol.ShardID(index), d.config.Shard))
+		request.Summaries = append(request.Summaries, summary{state.getTrustedDocument().Epoch, state.anchor != nil, digest})
+	}
+	recent := slices.DeleteFunc(d.poller.recentTargets, func(id peer.ID) bool { return slices.Contains(targets, id) })
+	d.poller.recentTargets = append(recent[max(0, len(recent)-maxRecentTargets):], targets...)
+	d.sendMessage(request, targets...)
+}

@@ -1,0 +1,120 @@
+package directory
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// maxRecentChanges is the number of epoch changes per shard that a node keeps for its peers.
+const maxRecentChanges = 4
+
+// shardState is what a node knows about one shard.
+type shardState struct {
+	committee       *protocol.Committee
+	previousMembers []peer.ID
+	recentChanges   []*protocol.EpochChange // Consecutive; the last one introduces committee.
+	// anchor is a verified document that is newer than committee and whose node keys are not known yet.
+	anchor *protocol.StakeDocument
+
+	// referrals are unverified members of epoch referralEpoch, to be asked for the changes that lead to it.
+	referrals     []peer.ID
+	referralEpoch uint64
+
+	hasUnpushedChange bool
+	unpushedRecords   []peer.ID
+}
+
+func (s *shardState) listMembers() []peer.ID { return s.committee.Directory.NodeKeys }
+
+func (s *shardState) getTrustedDocument() *protocol.StakeDocument {
+	if s.anchor != nil {
+		return s.anchor
+	}
+	return &s.committee.Document
+}
+
+// getOverdueTime returns the time after which a newer committee should have been known.
+func (s *shardState) getOverdueTime() time.Time {
+	return s.committee.Document.EndsAt.Time().Add(overdueDelay)
+}
+
+func (s *shardState) adoptCommittee(next *protocol.Committee) {
+	s.previousMembers = s.listMembers()
+	if next.Document.Epoch != s.committee.Document.Epoch+1 {
+		s.previousMembers, s.recentChanges = nil, nil
+	}
+	s.committee = next
+	if s.anchor != nil && s.anchor.Epoch <= next.Document.Epoch {
+		s.anchor = nil
+	}
+	if s.referralEpoch <= next.Document.Epoch {
+		s.referrals = nil
+	}
+}
+
+func (s *shardState) adoptChange(change *protocol.EpochChange) (isNew bool) {
+	if change.Next.Document.Epoch <= s.committee.Document.Epoch {
+		return false
+	}
+	s.adoptCommittee(&change.Next)
+	s.recentChanges = append(s.recentChanges[max(0, len(s.recentChanges)+1-maxRecentChanges):], change)
+	return true
+}
+
+// listChangesFrom returns the changes from the one that closes epoch onwards, or nil if that one is not kept.
+func (s *shardState) listChangesFrom(epoch uint64) []*protocol.EpochChange {
+	newestEpoch := s.committee.Document.Epoch
+	if epoch >= newestEpoch || newestEpoch-epoch > uint64(len(s.recentChanges)) {
+		return nil
+	}
+	return s.recentChanges[len(s.recentChanges)-int(newestEpoch-epoch):]
+}
+
+func (d *Directory) indexMembers() {
+	d.memberShards = make(map[peer.ID]protocol.ShardID, len(d.memberShards))
+	// The own shard comes last, so that no other shard can claim the node key of one of its members.
+	for offset := range d.shards {
+		shard := (int(d.config.Shard) + 1 + offset) % len(d.shards)
+		for _, id := range slices.Concat(d.shards[shard].previousMembers, d.shards[shard].listMembers()) {
+			d.memberShards[id] = protocol.ShardID(shard)
+		}
+	}
+}
+
+// listRecordOwners returns the nodes of shard whose records this node exchanges with a peer of peerShard.
+// Only a shard's own nodes know its candidates.
+func (d *Directory) listRecordOwners(shard, peerShard protocol.ShardID) []peer.ID {
+	if shard == d.config.Shard && shard == peerShard {
+		return slices.Concat(d.shards[shard].listMembers(), d.candidates)
+	}
+	return d.shards[shard].listMembers()
+}
+
+// listShardPeers returns the other members and candidates of this node's shard.
+func (d *Directory) listShardPeers() []peer.ID {
+	return slices.DeleteFunc(d.listRecordOwners(d.config.Shard, d.config.Shard), func(id peer.ID) bool { return id == d.self })
+}
+
+func (d *Directory) listRecords(owners []peer.ID) (records []record) {
+	for _, id := range owners {
+		if found := d.records[id]; found != nil && len(records) < maxSectionRecords {
+			records = append(records, *found)
+		}
+	}
+	return records
+}
+
+// computeDigest summarizes the versions of the records of owners.
+func (d *Directory) computeDigest(owners []peer.ID) uint64 {
+	input := make([]byte, 0, 8*len(owners))
+	for _, id := range owners {
+		input = binary.BigEndian.AppendUint64(input, d.getSequence(id))
+	}
+	digest := sha256.Sum256(input)
+	return binary.BigEndian.Uint64(digest[:])
+}

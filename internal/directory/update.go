@@ -1,0 +1,122 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+const maxReferrals = 8 // Per shard.
+
+// update is the part of a section that is new to this node.
+type update struct {
+	shard         protocol.ShardID
+	committee     *protocol.Committee // The anchor with its node keys.
+	changes       []*protocol.EpochChange
+	records       []record
+	referrals     []peer.ID
+	referralEpoch uint64
+}
+
+// verifyMessage returns the verified news in received, and changes nothing.
+func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, error) {
+	updates := make([]update, len(received.Sections))
+	acceptsReferrals := !received.IsTruncated && slices.Contains(d.poller.recentTargets, from)
+	var items []signature.Item
+	for index := range received.Sections {
+		next, news := &updates[index], &received.Sections[index]
+		if err := d.verifyChanges(next, news); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", news.Shard, err)
+		}
+		d.selectRecords(next, news, acceptsReferrals)
+		for recordIndex := range next.records {
+			signed := &next.records[recordIndex]
+			items = append(items, signed.NodeKey.NewBatchItem(signed.encodeStatement(d.network), &signed.Signature))
+		}
+	}
+	if invalidIndexes := signature.FindInvalid(items); len(invalidIndexes) > 0 {
+		return nil, fmt.Errorf("%w on the address record of %x", protocol.ErrInvalidSignature, *items[invalidIndexes[0]].PublicKey)
+	}
+	return updates, nil
+}
+
+func (d *Directory) verifyChanges(next *update, news *section) error {
+	state := &d.shards[news.Shard]
+	document := state.getTrustedDocument()
+	next.shard = news.Shard
+	if state.anchor != nil && news.Directory != nil && news.Epoch == document.Epoch {
+		if protocol.HashValue(news.Directory) != document.DirectoryHash {
+			return fmt.Errorf("%w: the node keys do not belong to epoch %d", protocol.ErrInvalidDocument, document.Epoch)
+		}
+		next.committee = &protocol.Committee{Document: *document, Directory: *news.Directory}
+	}
+	for _, change := range news.Changes {
+		if change.Closing.Header.Epoch != document.Epoch {
+			continue
+		}
+		if err := change.Verify(d.network, document); err != nil {
+			return fmt.Errorf("change of epoch %d: %w", document.Epoch, err)
+		}
+		next.changes, document = append(next.changes, change), &change.Next.Document
+	}
+	return nil
+}
+
+// selectRecords picks the referrals, and the new records whose owners this node will know after next.
+func (d *Directory) selectRecords(next *update, news *section, acceptsReferrals bool) {
+	state := &d.shards[news.Shard]
+	var newMembers []peer.ID
+	if len(next.changes) > 0 {
+		newMembers = next.changes[len(next.changes)-1].Next.Directory.NodeKeys
+	} else if next.committee != nil {
+		newMembers = next.committee.Directory.NodeKeys
+	} else if acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getTrustedDocument().Epoch {
+		next.referralEpoch = news.Epoch
+		for _, index := range d.config.Random.Perm(len(news.Records))[:min(maxReferrals, len(news.Records))] {
+			next.referrals = append(next.referrals, news.Records[index].NodeKey)
+		}
+	}
+	for _, received := range news.Records {
+		id := received.NodeKey
+		if received.Sequence > d.getSequence(id) && (d.isValidator(id) || slices.Contains(newMembers, id) || slices.Contains(next.referrals, id)) {
+			next.records = append(next.records, received)
+		}
+	}
+}
+
+// applyUpdate adopts next, and queues the pushes that it calls for.
+func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasNews bool) {
+	state := &d.shards[next.shard]
+	if next.committee != nil {
+		state.adoptCommittee(next.committee)
+		state.recentChanges = nil
+	}
+	for _, change := range next.changes {
+		state.adoptChange(change)
+	}
+	if hasNews = next.committee != nil || len(next.changes) > 0; hasNews {
+		d.handleCommitteeChange(next.shard, isFromOtherShard)
+	}
+	for _, received := range next.records {
+		if d.storeRecord(received) && d.isValidator(received.NodeKey) {
+			hasNews = true
+			if next.shard == d.config.Shard || isFromOtherShard && d.isContactFor(next.shard) {
+				d.queueRecordPush(next.shard, received.NodeKey)
+			}
+		}
+	}
+	if len(next.referrals) > 0 {
+		state.referrals, state.referralEpoch, d.areRoutesStale = next.referrals, next.referralEpoch, true
+		d.poller.hasReferrals = true
+	}
+	return hasNews
+}
+
+// isValidator reports whether id is a member of a newest or previous committee, or a candidate.
+func (d *Directory) isValidator(id peer.ID) bool {
+	_, isMember := d.memberShards[id]
+	return isMember || d.IsCandidate(id)
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof" //nolint:gosec // Served only on the admin address, never on http.DefaultServeMux.
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	loopCallTimeout    = 2 * time.Second
+	adminHeaderTimeout = 10 * time.Second
+	adminIdleTimeout   = 2 * time.Minute
+)
+
+var errNotRunning = errors.New("the node is starting or stopping")
+
+// SetStatus sets the function whose result GET /status serves as JSON. It runs on the loop. Call it before Run.
+func (n *Node) SetStatus(buildStatus func(now time.Time) any) { n.buildStatus = buildStatus }
+
+// SetReadiness sets the function whose error makes GET /readyz fail. It runs on the loop. Call it before Run.
+func (n *Node) SetReadiness(checkReadiness func(now time.Time) error) {
+	n.checkReadiness = checkReadiness
+}
+
+// GetAdminAddress returns the bound address of the admin endpoint.
+func (n *Node) GetAdminAddress() string { return n.adminAddress }
+
+func (n *Node) startAdminServer(ctx context.Context) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.Config.AdminListen)
+	if err != nil {
+		return fmt.Errorf(`key "admin_listen": %w`, err)
+	}
+	n.adminAddress = listener.Addr().String()
+	n.Admin.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	n.Admin.HandleFunc("GET /healthz", n.serveHealth)
+	n.Admin.HandleFunc("GET /readyz", n.serveFromLoop(func(now time.Time) ([]byte, error) { return []byte(`"ready"`), n.checkReadiness(now) }))
+	n.Admin.HandleFunc("GET /status", n.serveFromLoop(func(now time.Time) ([]byte, error) { return json.Marshal(n.buildStatus(now)) }))
+	n.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
+	n.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	n.Admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	server := &http.Server{
+		Handler: n.Admin, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout,
+		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.Logger.Error("admin endpoint stopped", "error", err)
+		}
+	}()
+	n.closers = append(n.closers, server.Close)
+	return nil
+}
+
+// serveHealth fails only if the loop is stuck. A node that is still replaying its blocks is healthy.
+func (n *Node) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	if err := n.callLoop(request.Context(), func(time.Time) {}); err != nil && !errors.Is(err, errNotRunning) {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writeJSON(writer, []byte(`"healthy"`))
+}
+
+func (n *Node) serveFromLoop(buildBody func(now time.Time) ([]byte, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var body []byte
+		var buildErr error
+		err := n.callLoop(request.Context(), func(now time.Time) { body, buildErr = buildBody(now) })
+		if err == nil {
+			err = buildErr
+		}
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		writeJSON(writer, body)
+	}
+}
+
+func (n *Node) callLoop(ctx context.Context, callback func(now time.Time)) error {
+	if !n.isRunning.Load() {
+		return errNotRunning
+	}
+	ctx, cancel := context.WithTimeout(ctx, loopCallTimeout)
+	defer cancel()
+	if err := n.Loop.Call(ctx, callback); err != nil {
+		return fmt.Errorf("the event loop did not respond within %s: %w", loopCallTimeout, err)
+	}
+	return nil
+}
+
+func writeJSON(writer http.ResponseWriter, body []byte) {
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(append(body, '\n')) // An error means that the client has disconnected.
+}

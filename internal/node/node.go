@@ -1,0 +1,173 @@
+// Package node is the production wiring that validators and gateways share: logging, keys, the peer
+// transport, the event loop and the admin endpoint.
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/eventloop"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/latency"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/transport"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Files that a node keeps next to those of its components.
+const (
+	directoryCacheFile = "directory"
+	lockFile           = "node.lock"
+)
+
+// Node holds the resources of one process.
+type Node struct {
+	Config  *config.Node
+	Logger  *slog.Logger
+	Genesis *protocol.Genesis
+	Key     *protocol.PrivateKey
+	Network *transport.Transport
+	Loop    *eventloop.Loop // Also the peer.Executor for work that blocks on the disk.
+	Compute peer.Executor   // For CPU-bound work.
+	Metrics *prometheus.Registry
+	Admin   *http.ServeMux
+	Random  *rand.Rand // For use on the loop only.
+
+	closers        []func() error
+	adminAddress   string
+	isRunning      atomic.Bool
+	buildStatus    func(now time.Time) any
+	checkReadiness func(now time.Time) error
+}
+
+// Open loads the genesis and the node key, locks the node's directories and binds its peer and admin
+// addresses. The caller must call Close.
+func Open(ctx context.Context, settings *config.Node) (*Node, error) {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	n := &Node{
+		Config: settings, Metrics: prometheus.NewRegistry(), Admin: http.NewServeMux(),
+		Random:         rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 with a secret seed is cryptographically strong.
+		Logger:         slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("shard", settings.Shard),
+		buildStatus:    func(time.Time) any { return struct{}{} },
+		checkReadiness: func(time.Time) error { return nil },
+	}
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Loop = eventloop.New(n.Logger, n.Metrics)
+	n.Compute = n.Loop.NewPool(configureRuntime())
+	for _, step := range []func(context.Context) error{n.loadIdentity, n.lockDirectories, n.openTransport, n.startAdminServer} {
+		if err := step(ctx); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	n.Logger.Info("node opened", "network", n.Genesis.ComputeNetworkID(), "node_key", n.Key.PublicKey(),
+		"listen", n.Network.GetAddress(), "admin_listen", n.adminAddress)
+	return n, nil
+}
+
+func (n *Node) loadIdentity(context.Context) (err error) {
+	if n.Genesis, err = genesis.Load(n.Config.Genesis); err != nil {
+		return fmt.Errorf(`key "genesis": %w`, err)
+	}
+	if int(n.Config.Shard) >= len(n.Genesis.Shards) {
+		return fmt.Errorf(`key "shard": %w %d, the genesis has %d shards`, protocol.ErrUnknownShard, n.Config.Shard, len(n.Genesis.Shards))
+	}
+	if n.Key, err = keys.ReadFile(vfs.Default, filepath.Join(n.Config.SignerDirectory, keys.NodeKeyFile)); err != nil {
+		return fmt.Errorf(`key "signer_directory": %w`, err)
+	}
+	return nil
+}
+
+// lockDirectories keeps a second process from appending to the same block log or vote log.
+func (n *Node) lockDirectories(context.Context) error {
+	for _, path := range []string{n.Config.SignerDirectory, n.Config.DataDirectory} {
+		if err := store.MakeDirectory(vfs.Default, path); err != nil {
+			return err
+		}
+		lock := flock.New(filepath.Join(path, lockFile))
+		if isLocked, err := lock.TryLock(); err != nil {
+			return fmt.Errorf("lock directory %s: %w", path, err)
+		} else if !isLocked {
+			return fmt.Errorf("directory %s is in use by another node", path)
+		}
+		n.closers = append(n.closers, lock.Close)
+	}
+	return nil
+}
+
+func (n *Node) openTransport(context.Context) (err error) {
+	n.Network, err = transport.Listen(transport.Config{
+		Network: n.Genesis.ComputeNetworkID(), Shard: n.Config.Shard, Key: n.Key, ListenAddress: n.Config.Listen, Deliver: n.Loop.Deliver,
+		InjectLatency: n.Config.Testing.InjectLatency, Region: latency.GetShardRegion(protocol.ShardID(n.Config.Testing.Region)),
+		Logger: n.Logger, Registerer: n.Metrics,
+	})
+	if err != nil {
+		return fmt.Errorf(`key "listen": %w`, err)
+	}
+	n.closers = append(n.closers, func() error {
+		n.Network.Close()
+		return nil
+	})
+	return n.enableFaults()
+}
+
+// NewDirectoryConfig returns the configuration of this node's directory, which publishes to the transport.
+func (n *Node) NewDirectoryConfig(archive directory.Archive) directory.Config {
+	convertPeers := func(peers []config.Peer) (contacts []directory.Contact) {
+		for _, configured := range peers {
+			contacts = append(contacts, directory.Contact(configured))
+		}
+		return contacts
+	}
+	return directory.Config{
+		Genesis: n.Genesis, Shard: n.Config.Shard, Key: n.Key, Address: n.Config.Advertise,
+		Seeds: convertPeers(n.Config.Seeds), Upstreams: convertPeers(n.Config.Upstreams), Followers: n.Config.Followers,
+		FS: vfs.Default, Path: filepath.Join(n.Config.DataDirectory, directoryCacheFile), Archive: archive,
+		Network: n.Network, Executor: n.Loop, Random: n.Random, Logger: n.Logger, Publish: n.Network.SetRoutes,
+	}
+}
+
+// OpenDirectory opens the directory that NewDirectoryConfig describes.
+func (n *Node) OpenDirectory(archive directory.Archive) (*directory.Directory, error) {
+	return directory.Open(n.NewDirectoryConfig(archive))
+}
+
+// Run drives component until ctx ends and all background work has finished. It returns the cause that ctx was
+// canceled with, or nil after a plain cancellation.
+func (n *Node) Run(ctx context.Context, component peer.Component) error {
+	n.Network.Start()
+	n.isRunning.Store(true)
+	n.Loop.Run(ctx, component)
+	n.isRunning.Store(false)
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
+		return cause
+	}
+	return nil
+}
+
+// Close releases what Open acquired, in reverse order.
+func (n *Node) Close() (err error) {
+	for index := len(n.closers) - 1; index >= 0; index-- {
+		err = errors.Join(err, n.closers[index]())
+	}
+	n.closers = nil
+	return err
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+)
+
+// spareProcessors is the number of Go processors beyond the cores: one for the event loop, and one for the
+// connections. Go preempts a goroutine, and polls the network, only every 10 ms while all processors are busy;
+// with spare ones the kernel interleaves a vote with background work instead.
+const spareProcessors = 2
+
+// configureRuntime sets GOMAXPROCS and returns the number of cores. That number is the initial GOMAXPROCS, so
+// it follows the CPU affinity, the cgroup limit and the GOMAXPROCS variable.
+var configureRuntime = sync.OnceValue(func() (coreCount int) {
+	coreCount = runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(coreCount + spareProcessors)
+	return coreCount
+})
