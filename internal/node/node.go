@@ -114,9 +114,15 @@ func (n *Node) lockDirectories(context.Context) error {
 }
 
 func (n *Node) openTransport(context.Context) (err error) {
+	region := latency.GetShardRegion(n.Config.Shard)
+	if name := n.Config.Testing.Region; name != "" {
+		if region, err = latency.ParseRegion(name); err != nil {
+			return fmt.Errorf(`key "testing.region": %w`, err)
+		}
+	}
 	n.Network, err = transport.Listen(transport.Config{
 		Network: n.Genesis.ComputeNetworkID(), Shard: n.Config.Shard, Key: n.Key, ListenAddress: n.Config.Listen, Deliver: n.Loop.Deliver,
-		InjectLatency: n.Config.Testing.InjectLatency, Region: latency.GetShardRegion(protocol.ShardID(n.Config.Testing.Region)),
+		InjectLatency: n.Config.Testing.InjectLatency, Region: region,
 		Logger: n.Logger, Registerer: n.Metrics,
 	})
 	if err != nil {
