@@ -1,5 +1,10 @@
 package consensus
 
+import (
+	"errors"
+	"time"
+)
+
 // Phase is a validator's progress through restart recovery.
 type Phase uint8
 
@@ -28,4 +33,19 @@ type Status struct {
 	NullifiedViewCount uint64
 	// Err is the failure that currently prevents voting.
 	Err error
+}
+
+// GetStatus returns a summary of e.
+func (e *Engine) GetStatus(now time.Time) Status {
+	epoch := e.epoch
+	status := Status{
+		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
+		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
+		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
+	}
+	if epoch.isMember() {
+		status.OwnStake, status.ActiveStake = epoch.members[epoch.selfIndex].stake, e.sumActiveStake(now)
+		status.OnlineStake = epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || epoch.members[index].isOnline(now) })
+	}
+	return status
 }

@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// Errors of Handle, besides those of decoding and verification.
+var (
+	ErrUnknownSender  = errors.New("sender is not a validator of this shard")
+	ErrInvalidMessage = errors.New("invalid consensus message")
+)
+
+// Engine is one validator's or candidate's part in agreement, across epochs. It is the peer.Component
+// for peer.TopicConsensus.
+type Engine struct {
+	config   Config
+	log      voteLog
+	timeouts timeoutPolicy
+	recovery recoveryState
+	epoch    *epochState
+
+	previousCommittee  *protocol.Committee
+	earlyMessages      earlyMessageBuffer
+	laterEpochSource   *peer.ID // Has claimed a later epoch since the last periodic work.
+	nextPeriodicAt     time.Time
+	nextTickAt         time.Time // Computed by the current Tick.
+	nullifiedViewCount uint64
+}
+
+// New returns an engine that starts by probing the committee of the application's tip.
+func New(now time.Time, config Config) (*Engine, error) {
+	if config.FindInvalidSignatures == nil {
+		config.FindInvalidSignatures = signature.FindInvalid
+	}
+	e := &Engine{config: config, nextPeriodicAt: now}
+	if err := e.log.load(&e.config); err != nil {
+		return nil, err
+	}
+	e.followTip(now)
+	return e, nil
+}
+
+// Handle implements peer.Component. The valid certificates of an invalid message still take effect.
+func (e *Engine) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
+	e.followTip(now)
+	if !e.isKnownValidator(from) {
+		return fmt.Errorf("%w: %s", ErrUnknownSender, from)
+	}
+	message := new(Message)
+	if err := codec.Decode(payload, message); err != nil {
+		return err
+	}
+	if message.Sender.Epoch != e.epoch.number {
+		e.handleOtherEpoch(from, message, len(payload))
+		return nil
+	}
+	return e.handleMessage(now, from, message)
+}
+
+func (e *Engine) handleMessage(now time.Time, from peer.ID, message *Message) error {
+	if memberIndex, isMember := e.epoch.memberIndexes[from]; isMember {
+		if err := e.handleMemberMessage(now, memberIndex, message); err != nil {
+			return err
+		}
+	}
+	if message.ProbeNonce != 0 {
+		e.answerProbe(from, message.ProbeNonce)
+	}
+	return nil
+}
+
+func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Message) error {
+	if err := e.validateMessage(memberIndex, message); err != nil {
+		return err
+	}
+	sender := &e.epoch.members[memberIndex]
+	for _, certificate := range message.Certificates {
+		if err := e.verifyAndAddCertificate(now, certificate, sender.id); err != nil {
+			return err
+		}
+	}
+	sender.recordStatus(now, message.Sender, e.epoch.view)
+	for index := range message.Votes {
+		e.addVote(now, memberIndex, &message.Votes[index])
+	}
+	if message.Proposal != nil {
+		e.queueProposal(now, message.Sender.View, message.Proposal)
+	}
+	if message.RequestView != 0 {
+		e.answerRequest(now, sender, message.RequestView)
+	}
+	if message.ProbeReply != nil {
+		e.addProbeReply(memberIndex, message)
+	}
+	return nil
+}
+
+func (e *Engine) validateMessage(memberIndex int, message *Message) error {
+	for index := range message.Votes {
+		if vote := &message.Votes[index].Vote; !e.belongsToEpoch(vote) {
+			return fmt.Errorf("%w: vote for network %s, shard %d, epoch %d in a message of epoch %d",
+				ErrInvalidMessage, vote.Network, vote.Shard, vote.Epoch, e.epoch.number)
+		}
+	}
+	view, proposal := message.Sender.View, message.Proposal
+	if proposal != nil && (proposal.ParentView >= view || e.epoch.getLeaderIndex(view) != memberIndex) {
+		return fmt.Errorf("%w: member %d may not propose in view %d with parent view %d", ErrInvalidMessage, memberIndex, view, proposal.ParentView)
+	}
+	return nil
+}
+
+// Tick implements peer.Component.
+func (e *Engine) Tick(now time.Time) time.Time {
+	e.followTip(now)
+	if !now.Before(e.nextPeriodicAt) {
+		e.runPeriodicWork(now)
+	}
+	e.nextTickAt = e.nextPeriodicAt
+	e.advanceRecovery(now)
+	// Execution can take long, so finalize votes go to disk before it starts.
+	e.log.flush(now, e.listRetainedCertificates)
+	e.publishClosingCertificate(now)
+	e.executeProposals(now)
+	e.commitFinalization(now)
+	if e.canSign() {
+		e.proposeIfDue(now)
+		e.nullifyIfDue(now)
+	}
+	e.announceStatusChange(now)
+	e.log.flush(now, e.listRetainedCertificates)
+	return e.nextTickAt
+}
+
+func (e *Engine) runPeriodicWork(now time.Time) {
+	e.timeouts.recordLateness(now, now.Sub(e.nextPeriodicAt))
+	e.nextPeriodicAt = now.Add(heartbeatInterval)
+	if source := e.laterEpochSource; source != nil {
+		e.laterEpochSource = nil
+		e.config.Application.CatchUp(now, *source)
+	}
+	if e.epoch.isMember() {
+		e.epoch.requestedFinalizationView = 0
+		e.sendHeartbeat(now)
+		e.requestNewerCertificates(now)
+	}
+}
+
+// isDue reports whether deadline has passed, and otherwise schedules a Tick for it.
+func (e *Engine) isDue(now, deadline time.Time) bool {
+	if deadline.After(now) && deadline.Before(e.nextTickAt) {
+		e.nextTickAt = deadline
+	}
+	return !deadline.After(now)
+}
+
+// encodeMessage fills in message.Sender.
+func (e *Engine) encodeMessage(message *Message) []byte {
+	message.Sender = e.getSenderStatus()
+	return codec.Encode(message)
+}
+
+func (e *Engine) sendMessage(to peer.ID, message *Message) {
+	e.config.Network.Send(to, peer.TopicConsensus, e.encodeMessage(message))
+}
+
+func (e *Engine) broadcastMessage(now time.Time, message *Message) {
+	payload := e.encodeMessage(message)
+	for _, id := range e.epoch.otherMemberIDs {
+		e.config.Network.Send(id, peer.TopicConsensus, payload)
+	}
+	e.epoch.broadcastAt, e.epoch.broadcastStatus = now, message.Sender
+}

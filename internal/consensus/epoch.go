@@ -1,0 +1,191 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// epochState is everything that an epoch change discards.
+type epochState struct {
+	number         uint64
+	committee      *protocol.Committee
+	totalStake     uint64
+	members        []memberState
+	memberIndexes  map[peer.ID]int
+	otherMemberIDs []peer.ID
+	leaderIndexes  []int                // In rotation order.
+	selfIndex      int                  // Negative for a non-member.
+	key            *protocol.PrivateKey // Nil for a non-member, and if keyErr is set.
+	keyErr         error
+
+	anchorHash    protocol.Hash // The block of view 0, while committedView is 0.
+	views         map[uint64]*viewState
+	view          uint64 // One above the highest certified view.
+	round         roundState
+	notarizedView uint64 // The highest view with a certified block.
+	notarizedAt   time.Time
+	proposals     []*pendingProposal // In ascending order of view.
+
+	finalizedView             uint64
+	finalizationSource        peer.ID
+	requestedFinalizationView uint64    // The last one passed to Application.Finalize.
+	committedView             uint64    // Of the application's tip.
+	committedAt               time.Time // When the tip last was the newest finalized block.
+	isLagging                 bool      // committedAt is so long ago that this validator should not lead.
+	closingTally              *delayedTally
+
+	ownProposalVote *SignedVote // The notarize vote for this validator's newest proposal.
+	broadcastAt     time.Time
+	broadcastStatus SenderStatus
+	requestedAt     time.Time
+}
+
+func newEpochState(now time.Time, self peer.ID, tip Tip) *epochState {
+	document, nodeKeys := &tip.Committee.Document, tip.Committee.Directory.NodeKeys
+	s := &epochState{
+		number: document.Epoch, committee: tip.Committee, totalStake: document.SumStake(),
+		memberIndexes: make(map[peer.ID]int, len(nodeKeys)), leaderIndexes: ListLeaderIndexes(document),
+		selfIndex: slices.Index(nodeKeys, self), anchorHash: tip.Hash, views: map[uint64]*viewState{},
+		view: 1, round: roundState{enteredAt: now}, committedAt: now,
+	}
+	for index, id := range nodeKeys {
+		// A member is presumed able until it says otherwise, or stays silent for a detection interval.
+		s.members = append(s.members, memberState{
+			id: id, stake: document.Members[index].Stake, heardAt: now, responsiveAt: now,
+			status: SenderStatus{FirstActiveView: 1, CanPropose: true},
+		})
+		s.memberIndexes[id] = index
+		if id != self {
+			s.otherMemberIDs = append(s.otherMemberIDs, id)
+		}
+	}
+	return s
+}
+
+func (s *epochState) isMember() bool { return s.selfIndex >= 0 }
+
+// sumStake returns the stake of the members whose index satisfies predicate.
+func (s *epochState) sumStake(predicate func(memberIndex int) bool) (stake uint64) {
+	for index := range s.members {
+		if predicate(index) {
+			stake += s.members[index].stake
+		}
+	}
+	return stake
+}
+
+// followTip applies what the application has committed, through this engine or through sync.
+func (e *Engine) followTip(now time.Time) {
+	tip := e.config.Application.GetTip()
+	if e.epoch == nil || tip.Committee.Document.Epoch != e.epoch.number {
+		e.startEpoch(now, tip)
+	}
+	epoch := e.epoch
+	if certified := tip.Certified; certified != nil && certified.Header.Epoch == epoch.number && certified.Certificate.Vote.View > epoch.committedView {
+		epoch.committedView = certified.Certificate.Vote.View
+		e.addCertificate(now, &certified.Certificate, e.config.Self)
+		e.confirmRecovery()
+	}
+	if epoch.committedView >= epoch.finalizedView {
+		epoch.committedAt = now
+	}
+	epoch.isLagging = now.Sub(epoch.committedAt) > e.timeouts.getDetectionInterval()
+}
+
+func (e *Engine) startEpoch(now time.Time, tip Tip) {
+	previous := e.epoch
+	e.epoch, e.laterEpochSource = newEpochState(now, e.config.Self, tip), nil
+	if previous != nil {
+		e.previousCommittee = previous.committee
+		e.epoch.inheritLeaderState(previous)
+	}
+	if e.recovery.phase != PhaseRecovered {
+		e.recovery = recoveryState{}
+	}
+	e.recovery.fence = 0
+	e.loadConsensusKey()
+	e.config.Logger.Info("epoch started", "epoch", e.epoch.number, "is_member", e.epoch.isMember(), "phase", e.recovery.phase.String())
+	for _, certificate := range e.log.startEpoch(e.epoch.number) {
+		e.addCertificate(now, certificate, e.config.Self)
+	}
+	for _, early := range e.earlyMessages.takeMessages(e.epoch.number) {
+		if err := e.handleMessage(now, early.from, early.message); err != nil {
+			e.config.Logger.Warn("early consensus message is invalid", "from", early.from, "error", err)
+		}
+	}
+}
+
+func (e *Engine) loadConsensusKey() {
+	epoch := e.epoch
+	if !epoch.isMember() {
+		return
+	}
+	document := &epoch.committee.Document
+	expected := document.Members[epoch.selfIndex].ConsensusKey
+	if key := e.config.GetConsensusKey(document); key != nil && key.PublicKey() == expected {
+		epoch.key = key
+		return
+	}
+	epoch.keyErr = fmt.Errorf("the signer lacks consensus key %s of epoch %d", expected, epoch.number)
+	e.config.Logger.Warn("cannot vote in this epoch", "error", epoch.keyErr)
+}
+
+func (e *Engine) isKnownValidator(id peer.ID) bool {
+	if _, isMember := e.epoch.memberIndexes[id]; isMember {
+		return id != e.config.Self
+	}
+	return e.previousCommittee != nil && slices.Contains(e.previousCommittee.Directory.NodeKeys, id) || e.config.Application.IsValidator(id)
+}
+
+func (e *Engine) belongsToEpoch(vote *protocol.Vote) bool {
+	return vote.Network == e.config.NetworkID && vote.Shard == e.epoch.committee.Document.Shard && vote.Epoch == e.epoch.number
+}
+
+// handleOtherEpoch keeps a message of the next epoch, or tells a sender that is waiting in an earlier
+// epoch to catch up.
+func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int) {
+	isNullify := func(vote SignedVote) bool { return vote.Vote.Kind == protocol.VoteNullify }
+	switch epoch := message.Sender.Epoch; {
+	case epoch > e.epoch.number:
+		e.laterEpochSource = &from
+		if epoch == e.epoch.number+1 {
+			e.earlyMessages.addMessage(from, message, byteCount)
+		}
+	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
+		e.sendMessage(from, &Message{})
+	}
+}
+
+type earlyMessage struct {
+	from    peer.ID
+	message *Message
+}
+
+// earlyMessageBuffer holds messages of the next epoch that overtook the closing certificate.
+type earlyMessageBuffer struct {
+	messages  []earlyMessage
+	byteCount int
+}
+
+func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int) {
+	senderMessageCount := 0
+	for _, early := range b.messages {
+		if early.from == from {
+			senderMessageCount++
+		}
+	}
+	if senderMessageCount < maxEarlyMessagesPerSender && b.byteCount+byteCount <= maxEarlyMessageBytes {
+		b.messages, b.byteCount = append(b.messages, earlyMessage{from, message}), b.byteCount+byteCount
+	}
+}
+
+// takeMessages empties the buffer and returns the messages that belong to epoch.
+func (b *earlyMessageBuffer) takeMessages(epoch uint64) []earlyMessage {
+	messages := b.messages
+	*b = earlyMessageBuffer{}
+	return slices.DeleteFunc(messages, func(early earlyMessage) bool { return early.message.Sender.Epoch != epoch })
+}

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// memberState is this validator's knowledge of one member. It affects liveness only.
+type memberState struct {
+	id      peer.ID
+	stake   uint64
+	status  SenderStatus
+	heardAt time.Time
+	// responsiveAt is when the member last showed that it also receives: it was in the current view, or in
+	// a later view than before.
+	responsiveAt time.Time
+	answeredAt   time.Time   // When it was last sent requested certificates.
+	newestVote   *SignedVote // Not verified.
+
+	demotionTurns  int // The length of its last demotion, or zero after a successful turn.
+	remainingTurns int // Of that demotion.
+}
+
+func (m *memberState) recordStatus(now time.Time, status SenderStatus, currentView uint64) {
+	if status.View >= currentView || status.View > m.status.View {
+		m.responsiveAt = now
+	}
+	m.status, m.heardAt = status, now
+}
+
+func (m *memberState) isOnline(now time.Time) bool { return now.Sub(m.heardAt) < onlineInterval }
+
+func (e *Engine) getSenderStatus() SenderStatus {
+	epoch := e.epoch
+	status := SenderStatus{Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView}
+	if e.canSign() {
+		status.FirstActiveView = e.recovery.fence + 1
+		status.CanPropose = !epoch.isLagging
+	}
+	return status
+}
+
+// sumActiveStake returns the stake of the online members that can vote in the current view.
+func (e *Engine) sumActiveStake(now time.Time) uint64 {
+	epoch := e.epoch
+	return epoch.sumStake(func(index int) bool {
+		if index == epoch.selfIndex {
+			return e.isActiveIn(epoch.view)
+		}
+		return epoch.members[index].status.isActiveIn(epoch.view) && epoch.members[index].isOnline(now)
+	})
+}
+
+// isShortOfActiveStake reports whether the current view cannot be notarized because of fenced members.
+// They need nullify votes in order to pass their fence.
+func (e *Engine) isShortOfActiveStake(now time.Time) bool {
+	epoch := e.epoch
+	for index := range epoch.members {
+		if epoch.members[index].status.FirstActiveView > epoch.view && epoch.members[index].isOnline(now) {
+			return !protocol.IsQuorum(e.sumActiveStake(now), epoch.totalStake)
+		}
+	}
+	return false
+}
+
+func (e *Engine) sendHeartbeat(now time.Time) {
+	epoch := e.epoch
+	interval := memberHeartbeatInterval
+	if slices.Contains(epoch.leaderIndexes, epoch.selfIndex) {
+		interval = heartbeatInterval / 2
+	}
+	if now.Sub(epoch.broadcastAt) < interval {
+		return
+	}
+	var heartbeat Message
+	if vote := epoch.ownProposalVote; vote != nil {
+		// Nobody else sees a leader's own vote, so this is what exposes two processes with one key.
+		heartbeat.Votes, epoch.ownProposalVote = []SignedVote{*vote}, nil
+	}
+	e.broadcastMessage(now, &heartbeat)
+}
+
+// announceStatusChange tells the members at once when this one starts or stops voting or proposing.
+func (e *Engine) announceStatusChange(now time.Time) {
+	status, announced := e.getSenderStatus(), &e.epoch.broadcastStatus
+	if e.epoch.isMember() && (status.FirstActiveView != announced.FirstActiveView || status.CanPropose != announced.CanPropose) {
+		e.broadcastMessage(now, &Message{})
+	}
+}

@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// pendingProposal is a proposal that has not been executed. It outlives its view if that view is
+// notarized, because executing it is cheaper than fetching the block.
+type pendingProposal struct {
+	*Proposal
+	view uint64
+}
+
+// queueProposal keeps the leader's first proposal for view.
+func (e *Engine) queueProposal(now time.Time, view uint64, proposal *Proposal) {
+	epoch := e.epoch
+	if view > epoch.view || !epoch.isInViewWindow(view) || epoch.ensureView(view).hasProposal {
+		return
+	}
+	epoch.views[view].hasProposal = true
+	if view == epoch.view {
+		epoch.round.proposalAt = now
+	}
+	epoch.proposals = append(epoch.proposals, &pendingProposal{proposal, view})
+	slices.SortFunc(epoch.proposals, func(first, second *pendingProposal) int { return cmp.Compare(first.view, second.view) })
+}
+
+// getBlockHash returns the hash of the certified block of view, if it is known and not below the tip.
+func (s *epochState) getBlockHash(view uint64) (hash protocol.Hash, isKnown bool) {
+	if view == 0 {
+		return s.anchorHash, s.committedView == 0
+	}
+	if certificate := s.getBlockCertificate(view); certificate != nil && view >= s.committedView {
+		return certificate.Vote.HeaderHash, true
+	}
+	return hash, false
+}
+
+// loadParent returns the header of the certified block of parentView, or nil while it is being fetched.
+func (e *Engine) loadParent(now time.Time, parentView uint64) (*protocol.Header, protocol.Hash) {
+	hash, isKnown := e.epoch.getBlockHash(parentView)
+	if !isKnown {
+		return nil, hash
+	}
+	source := e.epoch.members[e.epoch.getLeaderIndex(e.epoch.view)].id
+	if source == e.config.Self && parentView > 0 {
+		source = e.epoch.members[e.epoch.getLeaderIndex(parentView)].id
+	}
+	return e.config.Application.LoadHeader(now, hash, e.selectSource(now, source)), hash
+}
+
+// closesEpoch reports whether header is the closing block of the current epoch.
+func (s *epochState) closesEpoch(header *protocol.Header) bool {
+	return header.Epoch == s.number && header.IsClosing()
+}
+
+// findParentView returns the highest view with a certified block such that all views between it and the
+// current one are nullified. If isKnown is false, view is the highest one whose certificate is missing.
+func (s *epochState) findParentView() (view uint64, isKnown bool) {
+	for view = s.view - 1; view > 0 && s.getBlockCertificate(view) == nil; view-- {
+		if s.getCertificate(view, protocol.VoteNullify) == nil {
+			return view, false
+		}
+	}
+	return view, true
+}
+
+func (e *Engine) proposeIfDue(now time.Time) {
+	epoch := e.epoch
+	if epoch.getLeaderIndex(epoch.view) != epoch.selfIndex || !e.isActiveIn(epoch.view) ||
+		!epoch.round.proposalAt.IsZero() || epoch.round.hasNullified {
+		return
+	}
+	parentView, isKnown := epoch.findParentView()
+	if !isKnown {
+		e.requestCertificates(now, parentView)
+		return
+	}
+	parent, parentHash := e.loadParent(now, parentView)
+	if parent == nil {
+		return
+	}
+	wait := IdleInterval
+	if parentView > epoch.finalizedView {
+		wait = finalizationWait
+	}
+	isClosed := epoch.closesEpoch(parent)
+	if !e.isDue(now, epoch.notarizedAt.Add(wait)) && (isClosed || !e.config.Application.HasWork(now)) {
+		return
+	}
+	proposal := &Proposal{ParentView: parentView}
+	if !isClosed {
+		var err error
+		if proposal.Payload, err = e.config.Application.BuildProposal(now, parentHash); err != nil {
+			e.rejectProposal(epoch.view, err)
+			return
+		}
+	}
+	certificates := epoch.appendCertificates(epoch.appendCertificates(nil, parentView), epoch.view-1)
+	e.broadcastMessage(now, &Message{Certificates: certificates, Proposal: proposal})
+	e.queueProposal(now, epoch.view, proposal)
+	e.nextTickAt = now
+}
+
+func (e *Engine) rejectProposal(view uint64, err error) {
+	if errors.Is(err, ErrNotReady) {
+		return
+	}
+	e.config.Logger.Warn("proposal rejected", "epoch", e.epoch.number, "view", view, "error", err)
+	if view == e.epoch.view {
+		e.epoch.round.isRejected = true
+	}
+}
+
+func (e *Engine) executeProposals(now time.Time) {
+	epoch := e.epoch
+	epoch.proposals = slices.DeleteFunc(epoch.proposals, func(proposal *pendingProposal) bool {
+		return proposal.ParentView < epoch.committedView || !epoch.isInViewWindow(proposal.view)
+	})
+	for index := 0; index < len(epoch.proposals); index++ {
+		proposal := epoch.proposals[index]
+		if epoch.getBlockCertificate(proposal.view) == nil && !e.isVotable(now, proposal) {
+			continue
+		}
+		switch err := e.executeProposal(now, proposal); {
+		case err == nil: // The application holds all ancestors, so earlier proposals are obsolete.
+			epoch.proposals, index = slices.Delete(epoch.proposals, 0, index+1), -1
+		case !errors.Is(err, ErrNotReady):
+			e.rejectProposal(proposal.view, err)
+			epoch.proposals, index = slices.Delete(epoch.proposals, index, index+1), index-1
+		}
+	}
+}
+
+// isVotable reports whether proposal belongs to the current view and has all the certificates that it
+// needs. It requests those that are missing.
+func (e *Engine) isVotable(now time.Time, proposal *pendingProposal) bool {
+	epoch := e.epoch
+	if proposal.view != epoch.view || proposal.ParentView < epoch.finalizedView || epoch.isNullifiedByThird(epoch.view) {
+		return false
+	}
+	view := proposal.view - 1
+	for view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil {
+		view--
+	}
+	if view > proposal.ParentView || view > 0 && epoch.getBlockCertificate(view) == nil {
+		e.requestCertificates(now, view)
+		return false
+	}
+	return true
+}
+
+// executeProposal obtains the proposed block, and votes for it if its view is the current one.
+func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error {
+	epoch := e.epoch
+	header, hash := e.loadParent(now, proposal.ParentView)
+	if header == nil {
+		return ErrNotReady
+	}
+	if !epoch.closesEpoch(header) {
+		leader := epoch.members[epoch.getLeaderIndex(proposal.view)].id
+		var err error
+		if header, err = e.config.Application.ExecuteProposal(now, leader, hash, proposal.Payload); err != nil {
+			return err
+		}
+		hash = protocol.HashValue(header)
+	}
+	epoch.ensureView(proposal.view).isClosing = header.IsClosing()
+	if proposal.view == epoch.view && e.isActiveIn(proposal.view) {
+		e.castVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash)
+	}
+	return nil
+}

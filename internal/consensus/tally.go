@@ -1,0 +1,137 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// tally holds each member's first vote of one kind in one view. The link authenticates the sender, so
+// signatures matter only to third parties, and are checked once they could complete a certificate.
+type tally struct {
+	entries []tallyEntry // By member index.
+	stake   uint64       // Of all entries, whatever their block.
+}
+
+type tallyEntry struct {
+	vote       *SignedVote
+	isVerified bool
+	isInvalid  bool
+	isAccused  bool // A conflict with this vote has been examined.
+}
+
+// delayedTally is a quorum of finalize votes for a closing block. Light clients skip more epochs the
+// more stake signs a closing certificate, so the leader waits for the remaining votes.
+type delayedTally struct {
+	vote     protocol.Vote
+	deadline time.Time
+}
+
+func (s *epochState) isInViewWindow(view uint64) bool {
+	return view > 0 && view <= s.view+viewWindow && view+viewWindow >= s.view
+}
+
+// isNullifiedByThird reports whether view can never be finalized, given the nullify votes received.
+func (s *epochState) isNullifiedByThird(view uint64) bool {
+	state := s.views[view]
+	return state != nil && state.tallies[protocol.VoteNullify] != nil &&
+		protocol.IntersectsQuorums(state.tallies[protocol.VoteNullify].stake, s.totalStake)
+}
+
+func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {
+	epoch, vote := e.epoch, &signed.Vote
+	member := &epoch.members[memberIndex]
+	if member.newestVote == nil || vote.View >= member.newestVote.Vote.View {
+		member.newestVote = signed
+	}
+	if !epoch.isInViewWindow(vote.View) {
+		return
+	}
+	state := epoch.ensureView(vote.View)
+	if state.tallies[vote.Kind] == nil {
+		state.tallies[vote.Kind] = &tally{entries: make([]tallyEntry, len(epoch.members))}
+	}
+	votes := state.tallies[vote.Kind]
+	entry := &votes.entries[memberIndex]
+	if entry.vote != nil {
+		e.detectDoubleVote(now, memberIndex, entry, signed)
+		return
+	}
+	entry.vote, entry.isVerified = signed, memberIndex == epoch.selfIndex
+	votes.stake += member.stake
+	if certificate := state.certificates[vote.Kind]; certificate != nil {
+		e.detectVoteConflict(now, memberIndex, entry, certificate)
+		return
+	}
+	if vote.View <= epoch.finalizedView || !epoch.hasQuorum(votes, vote) {
+		return
+	}
+	if vote.Kind == protocol.VoteFinalize && state.isClosing && votes.stake < epoch.totalStake {
+		if epoch.closingTally == nil {
+			epoch.closingTally = &delayedTally{vote: *vote, deadline: now.Add(lateVoteWait)}
+		}
+		return
+	}
+	e.formCertificate(now, vote)
+}
+
+func (s *epochState) hasQuorum(votes *tally, vote *protocol.Vote) bool {
+	return protocol.IsQuorum(votes.stake, s.totalStake) &&
+		protocol.IsQuorum(s.sumStake(func(index int) bool { return votes.entries[index].isCountedFor(vote) }), s.totalStake)
+}
+
+func (t *tallyEntry) isCountedFor(vote *protocol.Vote) bool {
+	return t.vote != nil && !t.isInvalid && t.vote.Vote == *vote
+}
+
+func (e *Engine) publishClosingCertificate(now time.Time) {
+	if delayed := e.epoch.closingTally; delayed != nil && e.isDue(now, delayed.deadline) {
+		e.epoch.closingTally = nil
+		if delayed.vote.View > e.epoch.finalizedView {
+			e.formCertificate(now, &delayed.vote)
+		}
+	}
+}
+
+// formCertificate verifies the signatures of vote, and applies their certificate if a quorum remains.
+func (e *Engine) formCertificate(now time.Time, vote *protocol.Vote) {
+	epoch := e.epoch
+	votes := epoch.views[vote.View].tallies[vote.Kind]
+	e.verifyTally(votes, vote)
+	if !epoch.hasQuorum(votes, vote) {
+		return
+	}
+	certificate := &protocol.Certificate{Vote: *vote}
+	for index := range votes.entries {
+		if entry := &votes.entries[index]; entry.isCountedFor(vote) {
+			certificate.AddSignature(index, entry.vote.Signature)
+		}
+	}
+	e.addCertificate(now, certificate, e.config.Self)
+	if vote.Kind != protocol.VoteNullify && epoch.getLeaderIndex(vote.View) == epoch.selfIndex {
+		e.broadcastMessage(now, &Message{Certificates: []*protocol.Certificate{certificate}})
+	}
+}
+
+func (e *Engine) verifyTally(votes *tally, vote *protocol.Vote) {
+	encodedVote := codec.Encode(vote)
+	items := make([]signature.Item, 0, len(votes.entries))
+	entries := make([]*tallyEntry, 0, len(votes.entries))
+	for index := range votes.entries {
+		if entry := &votes.entries[index]; entry.isCountedFor(vote) && !entry.isVerified {
+			items = append(items, e.epoch.committee.Document.Members[index].ConsensusKey.NewBatchItem(encodedVote, &entry.vote.Signature))
+			entries, entry.isVerified = append(entries, entry), true
+		}
+	}
+	for _, index := range e.config.FindInvalidSignatures(items) {
+		entries[index].isInvalid = true
+	}
+}
+
+// verifyVote checks a single signature of the member at memberIndex.
+func (e *Engine) verifyVote(memberIndex int, signed *SignedVote) bool {
+	item := e.epoch.committee.Document.Members[memberIndex].ConsensusKey.NewBatchItem(codec.Encode(&signed.Vote), &signed.Signature)
+	return e.belongsToEpoch(&signed.Vote) && len(e.config.FindInvalidSignatures([]signature.Item{item})) == 0
+}

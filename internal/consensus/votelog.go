@@ -1,0 +1,198 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// voteLog decides whether a vote may be signed, and holds it back until it is durable. One write runs at
+// a time, and covers everything recorded before it began.
+type voteLog struct {
+	config *Config
+	signer signerState
+	loaded []*protocol.Certificate // From disk, until the application reaches signer.Epoch.
+
+	certificates   []*protocol.Certificate // Not yet written.
+	heldVotes      []heldVote
+	isDirty        bool
+	needsRewrite   bool
+	needsBlockSync bool
+
+	isWriting     bool
+	appendedBytes int
+	err           error // Of the last write. Nothing is signed while it is set.
+	retryAt       time.Time
+}
+
+type heldVote struct {
+	recipients []peer.ID
+	payload    []byte
+	onDurable  func(now time.Time)
+}
+
+func (l *voteLog) load(config *Config) error {
+	l.config = config
+	for index, encoded := range config.Records {
+		var entry record
+		if err := codec.Decode(encoded, &entry); err != nil {
+			return fmt.Errorf("vote log record %d: %w", index, err)
+		}
+		l.signer, l.loaded = entry.Signer, append(l.loaded, entry.Certificates...)
+	}
+	config.Records = nil
+	for _, certificate := range l.loaded {
+		if vote := &certificate.Vote; vote.Network != config.NetworkID || vote.Epoch != l.signer.Epoch {
+			return fmt.Errorf("%w: the vote log of epoch %d holds a certificate of network %s and epoch %d, expected network %s",
+				protocol.ErrWrongNetwork, l.signer.Epoch, vote.Network, vote.Epoch, config.NetworkID)
+		}
+	}
+	if !config.IsRestored {
+		return nil
+	}
+	l.signer.IsComplete = false
+	if err := config.Log.Rewrite(encodeRecords(l.signer, l.loaded)); err != nil {
+		return fmt.Errorf("mark the vote log as restored: %w", err)
+	}
+	return nil
+}
+
+// isAheadOf reports whether the log belongs to a later epoch, as after the loss of the data directory.
+// It then says nothing about the votes in epoch.
+func (l *voteLog) isAheadOf(epoch uint64) bool { return l.signer.Epoch > epoch }
+
+// startEpoch returns the stored certificates of epoch.
+func (l *voteLog) startEpoch(epoch uint64) (certificates []*protocol.Certificate) {
+	if l.isAheadOf(epoch) {
+		return nil
+	}
+	if l.signer.Epoch == epoch {
+		certificates = l.loaded
+	} else {
+		l.signer = signerState{IsComplete: l.signer.IsComplete, Epoch: epoch}
+	}
+	// The rewrite drops the previous epoch's closing certificate, so the block log must hold it by then.
+	l.loaded, l.certificates, l.needsRewrite, l.needsBlockSync = nil, nil, true, true
+	return certificates
+}
+
+// addCertificate includes certificate in the write of the next vote.
+func (l *voteLog) addCertificate(certificate *protocol.Certificate) {
+	if len(l.certificates) == maxRecordCertificates {
+		l.certificates, l.needsRewrite = nil, true
+	}
+	l.certificates = append(l.certificates, certificate)
+}
+
+func (l *voteLog) setComplete(isComplete bool) {
+	if l.signer.IsComplete != isComplete {
+		l.signer.IsComplete, l.isDirty = isComplete, true
+	}
+}
+
+// isMissingVote reports whether the log claims to be complete although it lacks vote.
+func (l *voteLog) isMissingVote(vote *protocol.Vote) bool {
+	return l.signer.IsComplete && vote.Epoch == l.signer.Epoch && vote.View >= l.signer.View && !l.signer.hasSigned(vote.View, vote.Kind)
+}
+
+// recordVote reports whether a vote is consistent with all earlier ones, and if so records it. A nullify
+// vote may be repeated, since there is only one per view.
+func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
+	signer := &l.signer
+	if view < signer.View || signer.hasSigned(view, protocol.VoteFinalize) ||
+		kind == protocol.VoteNotarize && signer.hasSigned(view, protocol.VoteNotarize) ||
+		kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify) {
+		return false
+	}
+	if view > signer.View {
+		signer.View, signer.KindMask = view, 0
+	}
+	signer.KindMask |= 1 << kind
+	l.isDirty, l.needsBlockSync = true, l.needsBlockSync || kind == protocol.VoteNotarize
+	return true
+}
+
+// sendAfterSync sends payload once the recorded votes are durable, and then runs onDurable on the loop.
+func (l *voteLog) sendAfterSync(recipients []peer.ID, payload []byte, onDurable func(now time.Time)) {
+	l.heldVotes = append(l.heldVotes, heldVote{recipients, payload, onDurable})
+}
+
+// flush starts a write if one is needed. listRetained returns the certificates that a rewrite keeps.
+func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certificate) {
+	if !l.isDirty || l.isWriting || now.Before(l.retryAt) {
+		return
+	}
+	isRewrite, needsBlockSync, heldVotes := l.needsRewrite || l.appendedBytes > maxLogBytes, l.needsBlockSync, l.heldVotes
+	if isRewrite {
+		l.certificates, l.appendedBytes = listRetained(), 0
+	}
+	records := encodeRecords(l.signer, l.certificates)
+	if !isRewrite {
+		l.appendedBytes += len(records[0])
+	}
+	l.certificates, l.heldVotes = nil, nil
+	l.isWriting, l.isDirty, l.needsRewrite, l.needsBlockSync = true, false, false, false
+	var err error
+	l.config.Executor.Go(func() {
+		if err = writeRecords(l.config, records, isRewrite, needsBlockSync); err != nil {
+			return
+		}
+		// Sending from here keeps a vote from waiting for the execution of the next block.
+		for _, vote := range heldVotes {
+			for _, recipient := range vote.recipients {
+				l.config.Network.Send(recipient, peer.TopicConsensus, vote.payload)
+			}
+		}
+	}, func(now time.Time) { l.finishWrite(now, heldVotes, err) })
+}
+
+func (l *voteLog) finishWrite(now time.Time, heldVotes []heldVote, err error) {
+	switch {
+	case err != nil && l.err == nil:
+		l.config.Logger.Error("voting has stopped until the disk accepts writes", "error", err)
+	case err == nil && l.err != nil:
+		l.config.Logger.Info("voting has resumed")
+	}
+	l.isWriting, l.err = false, err
+	if err != nil {
+		l.heldVotes, l.retryAt = append(heldVotes, l.heldVotes...), now.Add(logRetryInterval)
+		l.isDirty, l.needsRewrite, l.needsBlockSync = true, true, true
+		return
+	}
+	for _, vote := range heldVotes {
+		vote.onDurable(now)
+	}
+}
+
+// encodeRecords returns at least one record.
+func encodeRecords(signer signerState, certificates []*protocol.Certificate) (records [][]byte) {
+	if len(certificates) == 0 {
+		return [][]byte{codec.Encode(&record{Signer: signer})}
+	}
+	for chunk := range slices.Chunk(certificates, maxRecordCertificates) {
+		records = append(records, codec.Encode(&record{Signer: signer, Certificates: chunk}))
+	}
+	return records
+}
+
+// writeRecords runs off the loop. Unless isRewrite is set, there is exactly one record.
+func writeRecords(config *Config, records [][]byte, isRewrite, needsBlockSync bool) (err error) {
+	if needsBlockSync {
+		if err = config.Application.SyncBlocks(); err != nil {
+			return fmt.Errorf("sync the block log: %w", err)
+		}
+	}
+	if isRewrite {
+		err = config.Log.Rewrite(records)
+	} else if err = config.Log.Append(records[0]); err == nil {
+		err = config.Log.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("write the vote log: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// canSign reports whether this validator may sign anything at all.
+func (e *Engine) canSign() bool {
+	return e.epoch.key != nil && e.log.err == nil && e.recovery.hasCaughtUp
+}
+
+// isActiveIn reports whether this validator may cast every kind of vote in view.
+func (e *Engine) isActiveIn(view uint64) bool { return e.canSign() && view > e.recovery.fence }
+
+// castVote signs a vote unless it conflicts with an earlier one, and sends it once it is durable.
+func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64, headerHash protocol.Hash) {
+	epoch := e.epoch
+	if !e.log.recordVote(view, kind) {
+		return
+	}
+	signed := &SignedVote{Vote: protocol.Vote{
+		Network: e.config.NetworkID, Shard: epoch.committee.Document.Shard, Epoch: epoch.number,
+		View: view, Kind: kind, ParentView: parentView, HeaderHash: headerHash,
+	}}
+	signed.Signature = epoch.key.Sign(codec.Encode(&signed.Vote))
+	message := &Message{Votes: []SignedVote{*signed}}
+	var recipients []peer.ID
+	leaderIndex := epoch.getLeaderIndex(view)
+	if kind == protocol.VoteNullify {
+		// With the notarize votes, the members can form the notarization that the leader failed to publish.
+		recipients, message.Votes = epoch.otherMemberIDs, append(message.Votes, epoch.round.sentVotes...)
+	} else if leaderIndex != epoch.selfIndex {
+		recipients = []peer.ID{epoch.members[leaderIndex].id}
+	}
+	e.log.sendAfterSync(recipients, e.encodeMessage(message), func(now time.Time) {
+		if e.epoch != epoch {
+			return
+		}
+		if view == epoch.view {
+			epoch.round.sentVotes = append(epoch.round.sentVotes, *signed)
+			if kind == protocol.VoteNullify {
+				epoch.round.nullifiedAt = now
+			}
+		}
+		if kind == protocol.VoteNotarize && leaderIndex == epoch.selfIndex {
+			epoch.ownProposalVote = signed
+		}
+		e.addVote(now, epoch.selfIndex, signed)
+	})
+}
+
+func (e *Engine) nullifyIfDue(now time.Time) {
+	epoch, round := e.epoch, &e.epoch.round
+	switch {
+	case !round.nullifiedAt.IsZero():
+		if e.isDue(now, round.nullifiedAt.Add(e.timeouts.getResendInterval())) {
+			round.nullifiedAt = now
+			e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1), Votes: round.sentVotes})
+		}
+	case !round.hasNullified && e.shouldNullify(now):
+		round.hasNullified = true
+		e.castVote(epoch.view, protocol.VoteNullify, 0, protocol.Hash{})
+	}
+}
+
+func (e *Engine) shouldNullify(now time.Time) bool {
+	epoch := e.epoch
+	switch {
+	case epoch.isNullifiedByThird(epoch.view):
+		return true
+	case !e.isActiveIn(epoch.view):
+		return e.recovery.isCold && e.log.signer.IsComplete
+	case epoch.round.isRejected || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
+		return true
+	case e.isDue(now, e.getViewDeadline()):
+		epoch.round.timedOutAt = now
+		return true
+	}
+	return false
+}
+
+// getViewDeadline leaves an idle leader's wait out of the view timeout.
+func (e *Engine) getViewDeadline() time.Time {
+	start := e.epoch.round.proposalAt
+	if start.IsZero() {
+		start = e.epoch.round.enteredAt
+		if idleEnd := e.epoch.notarizedAt.Add(IdleInterval); idleEnd.After(start) {
+			start = idleEnd
+		}
+	}
+	return start.Add(e.timeouts.getViewTimeout())
+}
