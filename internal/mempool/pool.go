@@ -66,19 +66,15 @@ func New(config Config) *Pool {
 
 // Add admits an encoded Batch from a gateway. It ignores a batch that is present or consumed.
 func (p *Pool) Add(now time.Time, from peer.ID, payload []byte) error {
-	return p.addIf(now, from, payload, func(id protocol.Hash) bool {
+	return p.AddIf(now, from, payload, func(id protocol.Hash) bool {
 		_, isRecent := p.consumed[0][id]
 		_, isOld := p.consumed[1][id]
 		return !isRecent && !isOld
 	})
 }
 
-// AddRequested admits an encoded Batch that a leader supplied, if its ID is in requestedIDs.
-func (p *Pool) AddRequested(now time.Time, from peer.ID, payload []byte, requestedIDs []protocol.Hash) error {
-	return p.addIf(now, from, payload, func(id protocol.Hash) bool { return slices.Contains(requestedIDs, id) })
-}
-
-func (p *Pool) addIf(now time.Time, from peer.ID, payload []byte, isAdmissible func(protocol.Hash) bool) error {
+// AddIf admits an encoded Batch, even a consumed one, if isAdmissible holds for its ID.
+func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible func(protocol.Hash) bool) error {
 	if len(payload) > MaxBatchBytes {
 		return fmt.Errorf("batch has %d bytes, the limit is %d", len(payload), MaxBatchBytes)
 	}

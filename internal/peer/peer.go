@@ -29,7 +29,7 @@ const (
 )
 
 // IsBulk reports whether messages of t may be large and must not queue ahead of votes.
-func (t Topic) IsBulk() bool { return t >= TopicRelay }
+func (t Topic) IsBulk() bool { return t >= TopicFetch }
 
 // MaxPayloadBytes bounds one message.
 const MaxPayloadBytes = 32 << 20
@@ -55,4 +55,14 @@ type Component interface {
 	// Tick performs the work that is due and returns the time of the next. The loop also calls it
 	// after every group of messages and completions, so it must be cheap when nothing is due.
 	Tick(now time.Time) time.Time
+}
+
+// PickEarliest returns the earliest of deadlines, ignoring zero times.
+func PickEarliest(deadlines ...time.Time) (earliest time.Time) {
+	for _, deadline := range deadlines {
+		if !deadline.IsZero() && (earliest.IsZero() || deadline.Before(earliest)) {
+			earliest = deadline
+		}
+	}
+	return earliest
 }
