@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	segmentBytes = 256 << 20
+	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
+	defaultFlushEntries = 1 << 18
+)
+
+// Config holds the settings of an Archive.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// FlushEntries is the number of index entries and blocks at which Sync writes the index. 0 selects the default.
+	FlushEntries int
+}
+
+// Archive is safe for concurrent use. Add never waits for the disk.
+type Archive struct {
+	log          *store.Segments
+	index        *index.Index
+	flushEntries int
+	heights      atomic.Pointer[heightSet]
+
+	syncMutex sync.Mutex
+
+	addMutex       sync.Mutex
+	unflushedCount int
+}
+
+// Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
+func Open(config Config) (*Archive, error) {
+	opened, encodedPoint, err := index.Open(config.FS, config.FS.PathJoin(config.Directory, "index"))
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{index: opened, flushEntries: cmp.Or(config.FlushEntries, defaultFlushEntries)}
+	var point recoveryPoint
+	if encodedPoint != nil {
+		err = codec.Decode(encodedPoint, &point)
+	}
+	a.heights.Store(&point.heights)
+	if err == nil {
+		replayer := logReplayer{archive: a}
+		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"), segmentBytes, point.position, replayer.replayRecord)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), opened.Close())
+	}
+	return a, nil
+}
+
+// Add stores the receipts of the finalized block at height, whose tree readNode reads. It ignores a
+// height that is already stored. It fails only while a failing disk has let the write buffer fill up.
+func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) error {
+	a.addMutex.Lock()
+	defer a.addMutex.Unlock()
+	if a.FindMissingHeight(height) != height {
+		return nil
+	}
+	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), readNode))
+	if err != nil {
+		return err
+	}
+	entries := make([]index.Entry, 0, 2*len(receipts)+chunkReceipts)
+	chunk := chunkRecord{blockPosition: blockPosition, height: height}
+	for chunk.receipts = range slices.Chunk(receipts, chunkReceipts) {
+		position, err := a.log.Append(&chunk)
+		if err != nil {
+			return err
+		}
+		entries = appendIndexEntries(entries, position, chunk.receipts)
+		chunk.chunkIndex++
+	}
+	a.publishBlock(height, entries)
+	return nil
+}
+
+func (a *Archive) publishBlock(height uint64, entries []index.Entry) {
+	a.unflushedCount += 1 + len(entries)
+	a.index.Add(entries)
+	heights := a.heights.Load().addHeight(height)
+	a.heights.Store(&heights)
+}
+
+// FindMissingHeight returns the lowest height at or above first whose receipts are not stored.
+func (a *Archive) FindMissingHeight(first uint64) uint64 { return a.heights.Load().findMissing(first) }
+
+// Close syncs and releases the archive.
+func (a *Archive) Close() error { return errors.Join(a.log.Sync(), a.log.Close(), a.index.Close()) }
+
+// logReplayer indexes the blocks of the log. It skips a block whose last chunks were never written.
+type logReplayer struct {
+	archive      *Archive
+	block        blockRecord
+	missingCount uint64 // The receipts of block that have not been read.
+	entries      []index.Entry
+}
+
+func (r *logReplayer) replayRecord(position store.Position, record []byte) error {
+	var chunk chunkRecord
+	if codec.Decode(record, &chunk) == nil {
+		r.entries = appendIndexEntries(r.entries, position, chunk.receipts)
+		r.missingCount -= uint64(len(chunk.receipts))
+	} else if err := codec.Decode(record, &r.block); err == nil {
+		r.entries, r.missingCount = nil, r.block.countReceipts()
+	} else {
+		return fmt.Errorf("record at position %d is neither a chunk nor a block: %w", position, err)
+	}
+	if r.missingCount == 0 {
+		r.archive.publishBlock(r.block.height, r.entries)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+// The lists that the index holds for each account. A list's key is the account's key plus one of these.
+const (
+	listEntries = iota // The ordinal is Receipt.Sequence.
+	listNonces         // The ordinal is the used nonce.
+	listVoids          // The ordinal is the highest voided nonce.
+)
+
+// computeAccountKey hashes address again, because a payer can choose any recipient and could otherwise
+// fill the lists of another account.
+func computeAccountKey(address *protocol.Address) uint64 {
+	digest := sha256.Sum256(address.KeyHash[:])
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// splitID returns the key and the ordinal of a transaction ID.
+func splitID(id *protocol.Hash) (key, ordinal uint64) {
+	return binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])
+}
+
+// UsesNonce reports whether receipt is the one with which a transaction consumed the nonce of its sender.
+func UsesNonce(receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptDebit || receipt.Kind == protocol.ReceiptRejected
+}
+
+// IsRemoteCredit reports whether receipt completes a cross-shard transfer.
+func IsRemoteCredit(receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard != receipt.Account.Shard
+}
+
+// appendIndexEntries appends the entries of the chunk at position. Their value is position and slot in one integer.
+func appendIndexEntries(entries []index.Entry, position store.Position, receipts []protocol.Receipt) []index.Entry {
+	for slot := range receipts {
+		receipt, location := &receipts[slot], position<<chunkLevel|uint64(slot)
+		accountKey := computeAccountKey(&receipt.Account)
+		addToList := func(list, ordinal uint64) {
+			entries = append(entries, index.Entry{Key: accountKey + list, Ordinal: ordinal, Value: location})
+		}
+		addToList(listEntries, receipt.Sequence)
+		if UsesNonce(receipt) {
+			addToList(listNonces, receipt.Nonce)
+		}
+		if len(receipt.Voided) > 0 {
+			addToList(listVoids, receipt.Voided[len(receipt.Voided)-1].Last)
+		}
+		if UsesNonce(receipt) || IsRemoteCredit(receipt) {
+			key, ordinal := splitID(&receipt.TransactionID)
+			entries = append(entries, index.Entry{Key: key, Ordinal: ordinal, Value: location})
+		}
+	}
+	return entries
+}

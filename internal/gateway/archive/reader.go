@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Lookup errors.
+var (
+	ErrNotFound   = errors.New("no such receipt")
+	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
+)
+
+// Match is a stored receipt.
+type Match struct {
+	Receipt *protocol.Receipt
+	Height  uint64
+	Index   uint64 // In the block's receipt tree.
+	chunk   *chunkRecord
+}
+
+// Reader answers the lookups of one request as of one height. It keeps every chunk that it reads, and
+// is not safe for concurrent use.
+type Reader struct {
+	archive    *Archive
+	height     uint64
+	missingErr error // The result of a lookup without a match.
+	chunks     map[store.Position]*chunkRecord
+}
+
+// NewReader returns a Reader of the blocks up to height.
+func (a *Archive) NewReader(height uint64) *Reader {
+	reader := &Reader{archive: a, height: height, missingErr: ErrNotFound, chunks: map[store.Position]*chunkRecord{}}
+	if missingHeight := a.FindMissingHeight(1); missingHeight <= height {
+		reader.missingErr = fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
+	}
+	return reader
+}
+
+func (r *Reader) readMatch(location uint64) (Match, error) {
+	position, slot := location>>chunkLevel, location%chunkReceipts
+	chunk := r.chunks[position]
+	if chunk == nil {
+		chunk = &chunkRecord{}
+		if err := r.archive.log.Decode(position, chunk); err != nil {
+			return Match{}, err
+		}
+		r.chunks[position] = chunk
+	}
+	if slot >= uint64(len(chunk.receipts)) {
+		return Match{}, fmt.Errorf("%w: the chunk at position %d has no slot %d", store.ErrDamaged, position, slot)
+	}
+	return Match{Receipt: &chunk.receipts[slot], Height: chunk.height, Index: chunk.chunkIndex*chunkReceipts + slot, chunk: chunk}, nil
+}
+
+// scanMatches passes the receipts of a range of the index to visit, until that returns false.
+func (r *Reader) scanMatches(key, first, last uint64, visit func(Match) bool) error {
+	var readErr error
+	err := r.archive.index.Scan(key, first, last, func(entry index.Entry) bool {
+		var match Match
+		match, readErr = r.readMatch(entry.Value)
+		return readErr == nil && (match.Height > r.height || visit(match))
+	})
+	return errors.Join(err, readErr)
+}
+
+func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receipt) bool) (found Match, err error) {
+	err = r.scanMatches(key, ordinal, ordinal, func(match Match) bool {
+		if isExpected(match.Receipt) {
+			found = match
+		}
+		return found.Receipt == nil
+	})
+	if err == nil && found.Receipt == nil {
+		err = r.missingErr
+	}
+	return found, err
+}
+
+// FindByID returns the sender's receipt of a transaction, or the credit of a transfer from another shard.
+func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
+	key, ordinal := splitID(&id)
+	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
+}
+
+// FindByNonce returns the receipt that used or voided a nonce of sender.
+func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, error) {
+	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {
+		return receipt.Account == sender && UsesNonce(receipt) && receipt.Nonce == nonce
+	})
+	if !errors.Is(err, r.missingErr) {
+		return match, err
+	}
+	// One receipt voids nonces of one window, and later receipts void higher ones, so only the lowest
+	// ordinal from nonce on can cover it.
+	key, lowest := computeAccountKey(&sender)+listVoids, nonce+min(protocol.NonceWindow, math.MaxUint64-nonce)
+	if err := r.archive.index.Scan(key, nonce, lowest, func(entry index.Entry) bool {
+		lowest = min(lowest, entry.Ordinal)
+		return true
+	}); err != nil {
+		return Match{}, err
+	}
+	return r.findMatch(key, lowest, func(receipt *protocol.Receipt) bool {
+		return receipt.Account == sender && receipt.Voided.Contains(nonce)
+	})
+}
+
+// ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing.
+func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
+	matches, missingCount := make([]Match, count), count
+	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence, firstSequence+uint64(count)-1, func(match Match) bool {
+		if offset := match.Receipt.Sequence - firstSequence; match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
+			matches[offset] = match
+			missingCount--
+		}
+		return missingCount > 0
+	})
+	if err == nil && missingCount > 0 {
+		err = r.missingErr
+	}
+	return matches, err
+}
+
+// LoadTree returns the size and the nodes of the receipt tree of one block. The nodes suffice to prove
+// any of matches, which must all be in that block.
+func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeReader, err error) {
+	var block blockRecord
+	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
+		return 0, nil, err
+	}
+	leavesByChunk := map[uint64][]protocol.Hash{uint64(len(block.chunkRoots)): block.tailLeaves}
+	for _, match := range matches {
+		if chunk := match.chunk; leavesByChunk[chunk.chunkIndex] == nil {
+			leaves := make([]protocol.Hash, len(chunk.receipts))
+			for slot := range leaves {
+				leaves[slot] = protocol.HashValue(&chunk.receipts[slot])
+			}
+			leavesByChunk[chunk.chunkIndex] = leaves
+		}
+	}
+	return block.countReceipts(), func(level uint8, index uint64) protocol.Hash {
+		if level >= chunkLevel {
+			return protocol.NewLeafReader(block.chunkRoots)(level-chunkLevel, index)
+		}
+		nodesPerChunk := uint64(chunkReceipts >> level)
+		return protocol.NewLeafReader(leavesByChunk[index/nodesPerChunk])(level, index%nodesPerChunk)
+	}, nil
+}

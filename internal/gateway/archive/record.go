@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// A block is stored as one blockRecord, followed by its receipts in chunks. A chunk is a perfect subtree
+// of the receipt tree, so a proof needs only the block record and the chunks of the proved receipts.
+const (
+	chunkLevel    = 5
+	chunkReceipts = 1 << chunkLevel
+	maxChunks     = 1 << 20
+)
+
+var (
+	tagBlock         = codec.Tag{Domain: "XB", Version: 1}
+	tagChunk         = codec.Tag{Domain: "XC", Version: 1}
+	tagRecoveryPoint = codec.Tag{Domain: "XP", Version: 1}
+)
+
+type blockRecord struct {
+	height     uint64
+	chunkRoots []protocol.Hash // Of the full chunks.
+	tailLeaves []protocol.Hash // Of the receipts after the full chunks.
+}
+
+// Code implements codec.Value.
+func (b *blockRecord) Code(c *codec.Codec) {
+	c.Tag(tagBlock)
+	c.Varint(&b.height)
+	codec.List(c, &b.chunkRoots, maxChunks, (*protocol.Hash).Code)
+	codec.List(c, &b.tailLeaves, chunkReceipts-1, (*protocol.Hash).Code)
+}
+
+func newBlockRecord(height, receiptCount uint64, readNode protocol.NodeReader) *blockRecord {
+	block := &blockRecord{height: height}
+	for chunkIndex := range receiptCount / chunkReceipts {
+		block.chunkRoots = append(block.chunkRoots, readNode(chunkLevel, chunkIndex))
+	}
+	for leafIndex := block.countReceipts(); leafIndex < receiptCount; leafIndex++ {
+		block.tailLeaves = append(block.tailLeaves, readNode(0, leafIndex))
+	}
+	return block
+}
+
+func (b *blockRecord) countReceipts() uint64 {
+	return uint64(len(b.chunkRoots)*chunkReceipts + len(b.tailLeaves))
+}
+
+type chunkRecord struct {
+	blockPosition store.Position
+	height        uint64
+	chunkIndex    uint64
+	receipts      []protocol.Receipt
+}
+
+// Code implements codec.Value.
+func (r *chunkRecord) Code(c *codec.Codec) {
+	c.Tag(tagChunk)
+	c.Varint(&r.blockPosition)
+	c.Varint(&r.height)
+	c.Varint(&r.chunkIndex)
+	codec.List(c, &r.receipts, chunkReceipts, (*protocol.Receipt).Code)
+}
+
+// recoveryPoint states that the flushed index covers the log up to position, which holds heights.
+type recoveryPoint struct {
+	position store.Position
+	heights  heightSet
+}
+
+// Code implements codec.Value.
+func (p *recoveryPoint) Code(c *codec.Codec) {
+	c.Tag(tagRecoveryPoint)
+	c.Varint(&p.position)
+	p.heights.Code(c)
+}

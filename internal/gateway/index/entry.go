@@ -1,0 +1,56 @@
+package index
+
+import "slices"
+
+// Entry maps a key and an ordinal to a value. Several entries may share both.
+type Entry struct {
+	Key, Ordinal, Value uint64
+}
+
+func (e *Entry) isBefore(other *Entry) bool {
+	return e.Key < other.Key || e.Key == other.Key && e.Ordinal < other.Ordinal
+}
+
+func compareEntries(left, right Entry) int {
+	if left.isBefore(&right) {
+		return -1
+	}
+	if right.isBefore(&left) {
+		return 1
+	}
+	return 0
+}
+
+// mergeEntries returns the sorted union of two sorted lists.
+func mergeEntries(left, right []Entry) []Entry {
+	merged := make([]Entry, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0].isBefore(&left[0]) {
+			merged, right = append(merged, right[0]), right[1:]
+		} else {
+			merged, left = append(merged, left[0]), left[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
+}
+
+// query selects the entries with key whose ordinals are first to last, inclusive.
+type query struct {
+	key, first, last uint64
+	visit            func(Entry) bool
+	isStopped        bool // visit has returned false.
+}
+
+// scanEntries visits the matches in a sorted list. It reports whether a continuation of the list can hold more.
+func (q *query) scanEntries(entries []Entry) (canContinue bool) {
+	start, _ := slices.BinarySearchFunc(entries, Entry{Key: q.key, Ordinal: q.first}, compareEntries)
+	for _, entry := range entries[start:] {
+		if entry.Key != q.key || entry.Ordinal > q.last {
+			return false
+		}
+		if q.isStopped = !q.visit(entry); q.isStopped {
+			return false
+		}
+	}
+	return true
+}

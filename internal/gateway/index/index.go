@@ -1,0 +1,142 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Index is safe for concurrent use, except that calls to Add and Freeze must not overlap, nor calls to
+// Freeze and Flush. Add and Freeze never wait for the disk.
+type Index struct {
+	fileSystem vfs.FS
+	directory  string
+
+	manifestMutex sync.Mutex // Serializes changes of files.
+	manifest      *store.Log
+	recoveryPoint []byte
+
+	scanMutex sync.RWMutex // Shared by scans, and exclusive while files are closed.
+
+	mutex     sync.Mutex // The lists below are oldest first, and are replaced instead of modified.
+	files     []*runFile
+	frozen    [][]Entry
+	active    [][]Entry
+	lastRunID uint64
+}
+
+// Open returns the index in directory, and the recovery point of its last Flush, or nil.
+func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
+	if err := store.MakeDirectory(fileSystem, directory); err != nil {
+		return nil, nil, err
+	}
+	log, records, err := store.OpenLog(fileSystem, fileSystem.PathJoin(directory, manifestName))
+	if err != nil {
+		return nil, nil, err
+	}
+	x := &Index{fileSystem: fileSystem, directory: directory, manifest: log}
+	var stored manifest
+	if len(records) > 0 {
+		err = codec.Decode(records[0], &stored)
+	}
+	if err == nil {
+		err = x.openFiles(&stored)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("open index %s: %w", directory, err), x.Close())
+	}
+	x.recoveryPoint = stored.recoveryPoint
+	return x, stored.recoveryPoint, nil
+}
+
+// Add inserts entries, and takes ownership of the slice.
+func (x *Index) Add(entries []Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	slices.SortFunc(entries, compareEntries)
+	// Each run is more than twice as long as the next, which keeps their number logarithmic.
+	runs := x.active
+	for len(runs) > 0 && len(runs[len(runs)-1]) <= 2*len(entries) {
+		runs, entries = runs[:len(runs)-1], mergeEntries(runs[len(runs)-1], entries)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.active = append(slices.Clip(runs), entries)
+}
+
+// Scan calls visit for the entries with key and an ordinal from first to last, until it returns false.
+// Newer runs come first, and each run is visited in ascending order.
+func (x *Index) Scan(key, first, last uint64, visit func(Entry) bool) error {
+	x.scanMutex.RLock()
+	defer x.scanMutex.RUnlock()
+	x.mutex.Lock()
+	files, frozen, active := x.files, x.frozen, x.active
+	x.mutex.Unlock()
+	q := query{key: key, first: first, last: last, visit: visit}
+	for _, runs := range [...][][]Entry{active, frozen} {
+		for _, run := range slices.Backward(runs) {
+			if q.scanEntries(run); q.isStopped {
+				return nil
+			}
+		}
+	}
+	buffer := new(page)
+	for _, run := range slices.Backward(files) {
+		if err := run.scanPages(&q, buffer); err != nil || q.isStopped {
+			return err
+		}
+	}
+	return nil
+}
+
+// Freeze selects the entries so far for the next Flush.
+func (x *Index) Freeze() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.frozen, x.active = slices.Concat(x.frozen, x.active), nil
+}
+
+// Flush makes the frozen entries durable, atomically with recoveryPoint. After an error they stay frozen.
+func (x *Index) Flush(recoveryPoint []byte) error {
+	var entries []Entry
+	for _, run := range slices.Backward(x.frozen) {
+		entries = mergeEntries(run, entries)
+	}
+	run, err := x.createRun(0, func(writer *runWriter) (err error) {
+		for index := 0; index < len(entries) && err == nil; index++ {
+			err = writer.appendEntry(&entries[index])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
+	files := append(slices.Clip(x.files), run)
+	if err := x.writeManifest(files, recoveryPoint); err != nil {
+		return errors.Join(err, run.file.Close())
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.files, x.frozen = files, nil
+	return nil
+}
+
+// Close releases the files. It discards the entries that are not flushed.
+func (x *Index) Close() error {
+	x.scanMutex.Lock()
+	defer x.scanMutex.Unlock()
+	err := x.manifest.Close()
+	for _, run := range x.files {
+		err = errors.Join(err, run.file.Close())
+	}
+	return err
+}

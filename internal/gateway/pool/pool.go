@@ -1,0 +1,222 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// The pool holds capacityWindows windows, which bounds the queueing delay, and at least minCapacity.
+	capacityWindows = 4
+	minCapacity     = 32768
+	// A transaction counts once more for each slotBytes of its encoding, so the capacity also bounds memory.
+	slotBytes = 512
+	// maxNonceVariants bounds the distinct transactions with one sender and nonce.
+	maxNonceVariants = 4
+	// maxAttempts bounds how often the shard may skip a transaction that the gateway's state accepts.
+	maxAttempts = 3
+	// waiterPruneInterval is the number of added waiters of one transaction after which closed ones are removed.
+	waiterPruneInterval = 16
+)
+
+// Errors in a transaction's outcome, besides those of Config.CheckTransaction.
+var (
+	ErrFull        = errors.New("the transaction pool is full")
+	ErrSenderLimit = errors.New("the sender has reached its share of the transaction pool")
+	ErrSkipped     = errors.New("the validators repeatedly skipped the transaction")
+)
+
+// Config holds the dependencies of a Pool.
+type Config struct {
+	Network   peer.Network
+	Publisher *subscription.Publisher
+	// CheckTransaction returns the reason why the next block would skip a transaction, or nil.
+	CheckTransaction func(*protocol.Transaction) error
+	// ObserveLatency receives the time from admission to receipt of a sample of the transactions.
+	ObserveLatency func(time.Duration)
+	// Upstreams, if not empty, are the gateways to which batches go instead of the committee.
+	Upstreams []peer.ID
+	FirstSalt uint64 // Random, so that batch IDs differ between gateways and restarts.
+}
+
+type nonceKey struct {
+	sender [20]byte
+	nonce  uint64
+}
+
+// Entry is a transaction in the pool.
+type Entry struct {
+	Transaction *protocol.Transaction
+
+	sender       *senderQueue
+	nextInQueue  *Entry
+	nextVariant  *Entry // With the same sender and nonce.
+	batch        *batch
+	waiters      []subscription.Waiter
+	firstWaiter  [1]subscription.Waiter // The initial storage of waiters.
+	admittedAt   time.Duration          // Since Pool.origin.
+	attemptCount uint8
+	isVerified   bool
+	isRemoved    bool
+}
+
+func (e *Entry) getKey() nonceKey { return nonceKey{e.Transaction.Sender.KeyHash, e.Transaction.Nonce} }
+
+func (e *Entry) countSlots() int { return 1 + len(e.Transaction.Bytes())/slotBytes }
+
+// Pool is the set of a gateway's unanswered transactions.
+type Pool struct {
+	config    Config
+	origin    time.Time
+	entries   map[nonceKey]*Entry
+	slotCount int
+	queue     fairQueue
+	window    window
+
+	committee    []peer.ID
+	batches      []*batch // Oldest first.
+	nextSalt     uint64
+	nextBatchAt  time.Time
+	nextResendAt time.Time
+	committedAt  time.Time
+	upstream     int // An index into Config.Upstreams.
+}
+
+// New returns an empty pool.
+func New(now time.Time, config Config) *Pool {
+	pool := &Pool{config: config, origin: now, entries: map[nonceKey]*Entry{}, queue: newFairQueue(), window: newWindow(), nextSalt: config.FirstSalt}
+	if len(config.Upstreams) > 0 {
+		pool.upstream = int(config.FirstSalt % uint64(len(config.Upstreams)))
+	}
+	return pool
+}
+
+// Reserve admits the transactions that are not nil, whose signatures are unchecked. It returns the new
+// entries, which the caller must pass to Confirm. Every such transaction gets one outcome in target.
+func (p *Pool) Reserve(now time.Time, target *subscription.Subscription, transactions []*protocol.Transaction) []*Entry {
+	reserved, capacity := make([]*Entry, 0, len(transactions)), max(minCapacity, capacityWindows*p.window.limit)
+	for index, transaction := range transactions {
+		if transaction == nil {
+			continue
+		}
+		waiter := subscription.Waiter{Subscription: target, Index: uint32(index)}
+		entry, err := p.reserveEntry(transaction, waiter, capacity)
+		if err != nil {
+			p.config.Publisher.Stage(waiter, subscription.Outcome{Err: err})
+		} else if entry != nil {
+			entry.admittedAt = now.Sub(p.origin)
+			reserved = append(reserved, entry)
+		}
+	}
+	return reserved
+}
+
+// reserveEntry returns nil without an error if the pool already has transaction.
+func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscription.Waiter, capacity int) (*Entry, error) {
+	key := nonceKey{transaction.Sender.KeyHash, transaction.Nonce}
+	firstVariant, variantCount := p.entries[key], 0
+	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
+		if entry.Transaction.ID == transaction.ID {
+			if len(entry.waiters)%waiterPruneInterval == 0 {
+				entry.waiters = slices.DeleteFunc(entry.waiters, subscription.Waiter.IsClosed)
+			}
+			entry.waiters = append(entry.waiters, waiter)
+			return nil, nil
+		}
+		variantCount++
+	}
+	if err := p.config.CheckTransaction(transaction); err != nil {
+		return nil, err
+	}
+	freeSlots := capacity - p.slotCount
+	if freeSlots <= 0 {
+		return nil, ErrFull
+	}
+	// A sender may hold no more than what is free. So n busy senders get equal shares, and leave
+	// 1/(n+1) of the pool to all others.
+	sender := p.queue.getSender(key.sender)
+	if sender.slotCount >= freeSlots || variantCount >= maxNonceVariants {
+		return nil, ErrSenderLimit
+	}
+	entry := &Entry{Transaction: transaction, sender: sender, nextVariant: firstVariant, firstWaiter: [1]subscription.Waiter{waiter}}
+	entry.waiters, p.entries[key] = entry.firstWaiter[:], entry
+	sender.slotCount += entry.countSlots()
+	p.slotCount += entry.countSlots()
+	return entry, nil
+}
+
+// Confirm queues reserved entries, except those at the ascending invalidIndexes, whose signatures are invalid.
+func (p *Pool) Confirm(entries []*Entry, invalidIndexes []int) {
+	for index, entry := range entries {
+		if len(invalidIndexes) > 0 && invalidIndexes[0] == index {
+			invalidIndexes = invalidIndexes[1:]
+			p.removeEntry(entry, subscription.Outcome{Err: protocol.ErrInvalidSignature})
+		} else if !entry.isRemoved {
+			entry.isVerified = true
+			p.queue.pushEntry(entry)
+		}
+	}
+}
+
+// ResolveReceipt answers the transactions whose nonce the receipt at receiptIndex of block has used.
+func (p *Pool) ResolveReceipt(now time.Time, block *subscription.Block, receiptIndex int) {
+	const latencySampleMask = 15
+	receipt := &block.Receipts[receiptIndex]
+	for entry := p.entries[nonceKey{receipt.Account.KeyHash, receipt.Nonce}]; entry != nil; entry = entry.nextVariant {
+		// Only the sender may read another transaction's receipt. An unverified entry gets it after the shard skips it.
+		if entry.isVerified || entry.Transaction.ID == receipt.TransactionID {
+			if receiptIndex <= latencySampleMask || receipt.TransactionID[0]&latencySampleMask == 0 {
+				p.config.ObserveLatency(now.Sub(p.origin) - entry.admittedAt)
+			}
+			p.removeEntry(entry, subscription.Outcome{Block: block, ReceiptIndex: uint32(receiptIndex)})
+		}
+	}
+}
+
+// removeEntry leaves entry in its queue or batch, which skip it.
+func (p *Pool) removeEntry(entry *Entry, outcome subscription.Outcome) {
+	if entry.isRemoved {
+		return
+	}
+	entry.isRemoved = true
+	for _, waiter := range entry.waiters {
+		p.config.Publisher.Stage(waiter, outcome)
+	}
+	p.unlinkVariant(entry)
+	if entry.batch != nil {
+		entry.batch.unansweredCount--
+	}
+	p.slotCount -= entry.countSlots()
+	entry.sender.slotCount -= entry.countSlots()
+	p.queue.releaseSender(entry.sender)
+}
+
+func (p *Pool) unlinkVariant(entry *Entry) {
+	key := entry.getKey()
+	switch previous := p.entries[key]; {
+	case previous != entry:
+		for previous.nextVariant != entry {
+			previous = previous.nextVariant
+		}
+		previous.nextVariant = entry.nextVariant
+	case entry.nextVariant != nil:
+		p.entries[key] = entry.nextVariant
+	default:
+		delete(p.entries, key)
+	}
+}
+
+// Stats describes the load of a Pool, in transactions.
+type Stats struct {
+	Size, Outstanding, Window int
+}
+
+// GetStats returns the current load.
+func (p *Pool) GetStats() Stats {
+	return Stats{Size: p.slotCount, Outstanding: p.window.transactionCount, Window: p.window.limit}
+}

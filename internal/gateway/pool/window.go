@@ -1,0 +1,62 @@
+package pool
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/mempool"
+)
+
+// The window holds what the shard consumed during the last horizon. It therefore grows while a batch
+// takes less than that to be finalized, and shrinks while it takes more.
+const (
+	minWindow = mempool.MaxBatchTransactions
+	// The limits leave room for batches that a lagging validator still holds after the gateway saw them consumed.
+	maxWindow        = mempool.MaxGatewayTransactions * 3 / 4
+	maxWindowBatches = mempool.MaxGatewayBatches * 3 / 4
+	maxWindowBytes   = mempool.MaxGatewayBytes * 3 / 4
+	minHorizon       = 400 * time.Millisecond
+	maxHorizon       = 1500 * time.Millisecond
+)
+
+type consumption struct {
+	at               time.Time
+	transactionCount int
+}
+
+// window limits the outstanding batches.
+type window struct {
+	limit                                   int
+	transactionCount, batchCount, byteCount int
+	history                                 []consumption
+	consumedCount                           int // The sum of history.
+}
+
+func newWindow() window { return window{limit: minWindow} }
+
+// countFree returns the number of transactions that the next batch may hold.
+func (w *window) countFree() int {
+	if w.batchCount >= maxWindowBatches || w.byteCount > maxWindowBytes-mempool.MaxBatchBytes {
+		return 0
+	}
+	return max(0, w.limit-w.transactionCount)
+}
+
+// adjustUsage adds a batch if sign is 1, and removes it if sign is -1.
+func (w *window) adjustUsage(changed *batch, sign int) {
+	w.transactionCount += sign * len(changed.entries)
+	w.byteCount += sign * len(changed.payload)
+	w.batchCount += sign
+}
+
+// recordCommit resizes the window after a commit whose newest block was proposed blockAge ago. Twice
+// that age is about the latency of a batch that does not queue, so the horizon is not shorter.
+func (w *window) recordCommit(now time.Time, blockAge time.Duration, transactionCount int) {
+	w.history = append(w.history, consumption{now, transactionCount})
+	w.consumedCount += transactionCount
+	horizon := max(minHorizon, 2*min(blockAge, maxHorizon/2))
+	for now.Sub(w.history[0].at) > horizon {
+		w.consumedCount -= w.history[0].transactionCount
+		w.history = w.history[1:]
+	}
+	w.limit = min(max(w.consumedCount, minWindow), maxWindow)
+}
