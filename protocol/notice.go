@@ -38,10 +38,18 @@ func (r *ReadyContent) Code(c *codec.Codec) {
 	c.Varint(&r.MaxProtocolVersion)
 }
 
+// Sign sets NextConsensusKey in a copy of r and returns that copy as a notice, signed by both keys.
+// They are the same key unless the validator changes its key at the boundary.
+func (r ReadyContent) Sign(consensusKey, nextConsensusKey *PrivateKey) Notice {
+	r.NextConsensusKey = nextConsensusKey.PublicKey()
+	message := codec.Encode(&r)
+	return Notice{Ready: &Ready{ReadyContent: r, Signature: consensusKey.Sign(message), NextSignature: nextConsensusKey.Sign(message)}}
+}
+
 // Ready is a signed ReadyContent.
 type Ready struct {
 	ReadyContent
-	Signature     Signature // By the validator's registered consensus key.
+	Signature     Signature // By the validator's registered or pending consensus key.
 	NextSignature Signature // By NextConsensusKey, as proof of possession.
 }
 

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/nalora/nalora/protocol/codec"
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
 
 // ReceiptKind is the effect that a receipt records.
 type ReceiptKind uint8
@@ -8,7 +12,8 @@ type ReceiptKind uint8
 // Receipt kinds.
 const (
 	// ReceiptDebit: Account paid Amount and Fee. The transfer is settled if Counterparty is on the
-	// same shard, and otherwise debited until the destination certifies a ReceiptCredit.
+	// same shard, and otherwise debited until the destination certifies a ReceiptCredit. For
+	// other transaction kinds Counterparty is Account, and Amount is the money that was bonded, if any.
 	ReceiptDebit ReceiptKind = iota + 1
 	// ReceiptCredit: Account received Amount from Counterparty, whose nonce is Nonce.
 	ReceiptCredit
@@ -18,7 +23,25 @@ const (
 	ReceiptVoid
 	// ReceiptFees: the union account received Amount, the fees of one block.
 	ReceiptFees
+	// ReceiptRelease: Account, a validator's owner, received Amount at the end of unbonding.
+	ReceiptRelease
+	// ReceiptForfeit: the union account received Amount, the bond of a validator that Counterparty owned.
+	ReceiptForfeit
 )
+
+var receiptKindNames = [...]string{
+	ReceiptDebit: "debit", ReceiptCredit: "credit", ReceiptRejected: "rejected", ReceiptVoid: "void",
+	ReceiptFees: "fees", ReceiptRelease: "release", ReceiptForfeit: "forfeit",
+}
+
+func (k ReceiptKind) String() string { return formatEnum(receiptKindNames[:], uint8(k)) }
+
+func formatEnum(names []string, value uint8) string {
+	if int(value) < len(names) && names[value] != "" {
+		return names[value]
+	}
+	return fmt.Sprintf("unknown_%d", value)
+}
 
 // RejectionReason is the cause of a ReceiptRejected.
 type RejectionReason uint8
@@ -28,13 +51,36 @@ const (
 	ReasonNone RejectionReason = iota
 	ReasonInsufficientFunds
 	ReasonChannelFull
+	ReasonUnknownValidator  // No validator of this shard has the node key.
+	ReasonNotOwner          // The sender does not own the validator.
+	ReasonNotAdmitted       // The validator has left, or was removed or ejected.
+	ReasonNotRegistered     // The validator has no consensus key yet.
+	ReasonAlreadyMember     // A member cannot register again.
+	ReasonKeyInUse          // Another validator has the node key or the consensus key.
+	ReasonInvalidKeyProof   // The node key or the consensus key did not sign the KeyProof.
+	ReasonStakeLimit        // The validator would hold 1/3 of the stake or more.
+	ReasonInsufficientBond  // Unbonding must leave a positive bond; KindLeave unbonds everything.
+	ReasonRegistryFull      // The registry holds MaxRegisteredValidators.
+	ReasonNotApproved       // The resolution lacks the union's threshold of valid signatures.
+	ReasonResolutionExpired // The block time is after the resolution's ValidUntil.
+	ReasonResolutionNonce   // The resolution's nonce is used, void, or more than a window ahead.
+	ReasonVersionDowngrade  // The resolution names a protocol version below the one in force.
 )
+
+var rejectionReasonNames = [...]string{
+	"none", "insufficient_funds", "channel_full", "unknown_validator", "not_owner", "not_admitted", "not_registered",
+	"already_member", "key_in_use", "invalid_key_proof", "stake_limit", "insufficient_bond", "registry_full",
+	"not_approved", "resolution_expired", "resolution_nonce", "version_downgrade",
+}
+
+func (r RejectionReason) String() string { return formatEnum(rejectionReasonNames[:], uint8(r)) }
 
 // Receipt is one entry in the history of one account. Its hash is a leaf of its block's receipt tree
 // and the account's next EntryHash.
 type Receipt struct {
 	Kind          ReceiptKind
 	Reason        RejectionReason
+	Operation     TransactionKind // Of a debit or rejection: the kind of the transaction.
 	Account       Address
 	Sequence      uint64 // The account's EntryCount including this receipt.
 	PreviousHash  Hash   // The account's EntryHash before this receipt.
@@ -54,6 +100,7 @@ func (r *Receipt) Code(c *codec.Codec) {
 	c.Tag(tagReceipt)
 	c.Uint8((*uint8)(&r.Kind))
 	c.Uint8((*uint8)(&r.Reason))
+	c.Uint8((*uint8)(&r.Operation))
 	r.Account.Code(c)
 	c.Varint(&r.Sequence)
 	r.PreviousHash.Code(c)
@@ -66,6 +113,22 @@ func (r *Receipt) Code(c *codec.Codec) {
 	c.Varint(&r.OutboxIndex)
 	c.Bytes(&r.Reference, MaxReferenceBytes)
 	r.Voided.Code(c)
+}
+
+// UsesNonce reports whether the transaction TransactionID used the nonce Nonce of Account. No other
+// transaction can execute under that nonce.
+func (r *Receipt) UsesNonce() bool { return r.Kind == ReceiptDebit || r.Kind == ReceiptRejected }
+
+// ComputeBalanceChange returns the amount by which the receipt changed the balance of Account.
+func (r *Receipt) ComputeBalanceChange() int64 {
+	switch r.Kind {
+	case ReceiptDebit:
+		return -int64(r.Amount + r.Fee)
+	case ReceiptRejected:
+		return -int64(r.Fee)
+	default:
+		return int64(r.Amount)
+	}
 }
 
 // ReceiptProof proves some receipts of one block with one certificate and one multi-proof.

@@ -11,8 +11,28 @@ import (
 // TransactionKind selects how a transaction's Recipient, Amount and Payload are interpreted.
 type TransactionKind uint8
 
-// KindTransfer pays Amount to Recipient. Its Payload is the payment reference.
-const KindTransfer TransactionKind = 0
+// Transaction kinds. All but KindTransfer are made from an Operation, and their Recipient is their Sender.
+const (
+	// KindTransfer pays Amount to Recipient. Its Payload is the payment reference.
+	KindTransfer TransactionKind = iota
+	KindSetAccountKeys
+	KindResolution
+	KindRegister
+	KindBond
+	KindUnbond
+	KindLeave
+	KindChangeValidatorKeys
+)
+
+var transactionKindNames = [...]string{
+	"transfer", "set_account_keys", "resolution", "register", "bond", "unbond", "leave", "change_validator_keys",
+}
+
+func (k TransactionKind) String() string { return formatEnum(transactionKindNames[:], uint8(k)) }
+
+func (k TransactionKind) hasAmount() bool {
+	return k == KindTransfer || k == KindRegister || k == KindBond || k == KindUnbond
+}
 
 // TransactionContent is the signed part of a transaction.
 type TransactionContent struct {
@@ -50,14 +70,26 @@ func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
 		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, max(t.Sender.Shard, t.Recipient.Shard), shardCount)
 	case t.Nonce == 0:
 		return fmt.Errorf("%w: nonces start at 1", ErrInvalidNonce)
-	case t.Kind != KindTransfer:
+	case t.Kind > KindChangeValidatorKeys:
 		return fmt.Errorf("%w: unknown transaction kind %d", ErrInvalidPayload, t.Kind)
-	case t.Amount == 0 || t.Amount > MaxAmount:
+	case t.Kind.hasAmount() && (t.Amount == 0 || t.Amount > MaxAmount):
 		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidAmount, t.Amount, uint64(MaxAmount))
+	case !t.Kind.hasAmount() && t.Amount != 0:
+		return fmt.Errorf("%w %d: expected 0 for kind %s", ErrInvalidAmount, t.Amount, t.Kind)
+	case t.Kind != KindTransfer:
+		return t.validateOperation()
 	case len(t.Payload) > MaxReferenceBytes:
 		return fmt.Errorf("%w: reference has %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxReferenceBytes)
 	}
 	return nil
+}
+
+// GetDebitAmount returns what a successful transaction takes from its sender's balance, apart from the fee.
+func (t *TransactionContent) GetDebitAmount() uint64 {
+	if t.Kind == KindUnbond {
+		return 0
+	}
+	return t.Amount
 }
 
 // Sign sets Key in a copy of t and returns that copy, signed.

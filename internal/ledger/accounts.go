@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+// undoEntry is the value of one account before a block first modified it.
+type undoEntry struct {
+	extension *extension
+	index     uint32
+	// lastReceipt is the index of the account's newest receipt in the block, or noReceipt.
+	lastReceipt int32
+	record      record
+}
+
+// undoLog reverts the accounts to their state before one block.
+type undoLog struct {
+	storeSize int
+	entries   []undoEntry
+}
+
+func (l *undoLog) revertStore(store *recordStore) {
+	for index := range l.entries {
+		entry := &l.entries[index]
+		*store.getWritableRecord(entry.index) = entry.record
+		store.setExtension(entry.index, entry.extension)
+	}
+	store.size = l.storeSize
+}
+
+// accountTable is the accounts of a shard with their indexes and their Merkle tree.
+type accountTable struct {
+	recordStore
+	indexes map[[20]byte]uint32
+	order   addressOrder
+	tree    *merkle.Tree
+	undo    undoLog // Of the executing block.
+
+	hasher       merkle.Hasher
+	dirtyIndexes []uint32
+	dirtyLeaves  []protocol.Hash
+}
+
+// newAccountTable indexes store, given the result of sortRecords and the leaves of the state tree.
+func newAccountTable(store recordStore, sorted []orderEntry, leaves []protocol.Hash) *accountTable {
+	table := &accountTable{
+		recordStore: store, indexes: make(map[[20]byte]uint32, store.size),
+		order: newAddressOrder(sorted), tree: merkle.NewTree(leaves),
+	}
+	for index := uint32(listHeadIndex + 1); int(index) < store.size; index++ {
+		table.indexes[store.getRecord(index).keyHash] = index
+	}
+	return table
+}
+
+func (t *accountTable) findAccount(address *protocol.Address) (index uint32, isFound bool) {
+	index, isFound = t.indexes[address.KeyHash]
+	return index, isFound && address.Shard == t.shard
+}
+
+// modifyRecord returns the record at index for writing. The first call in a block saves it for undo.
+func (t *accountTable) modifyRecord(index uint32) *record {
+	target := t.getWritableRecord(index)
+	if int(target.undoIndex) >= len(t.undo.entries) || t.undo.entries[target.undoIndex].index != index {
+		target.undoIndex = uint32(len(t.undo.entries))
+		t.undo.entries = append(t.undo.entries, undoEntry{t.getExtension(index), index, noReceipt, *target})
+	}
+	return target
+}
+
+// modifyExtension returns the extension of the record at index for writing, and allocates it if need be.
+func (t *accountTable) modifyExtension(index uint32) *extension {
+	undoIndex := t.modifyRecord(index).undoIndex
+	current := t.getExtension(index)
+	if current != t.undo.entries[undoIndex].extension {
+		return current
+	}
+	copied := new(extension)
+	if current != nil {
+		*copied = extension{current.key, current.recoveryKey, slices.Clone(current.unusedNonces)}
+	}
+	t.setExtension(index, copied)
+	return copied
+}
+
+// useNonce marks a usable nonce as used, and returns the nonces that this voids.
+func (t *accountTable) useNonce(index uint32, nonce uint64) (voided protocol.NonceRanges) {
+	target := t.modifyRecord(index)
+	if nonce == target.highestNonce+1 && t.getExtension(index) == nil {
+		target.highestNonce = nonce
+		return nil
+	}
+	extended := t.modifyExtension(index)
+	nonces := protocol.Nonces{Highest: target.highestNonce, Unused: extended.unusedNonces}
+	voided = nonces.Use(nonce)
+	target.highestNonce, extended.unusedNonces = nonces.Highest, nonces.Unused
+	return voided
+}
+
+// findOrCreateAccount returns the index of the account at address, which must be on this shard.
+func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
+	if index, isFound := t.findAccount(address); isFound {
+		return index
+	}
+	index, addressHash := uint32(t.size), protocol.HashValue(address)
+	link, previousIndex := t.order.findLink(addressHash)
+	t.modifyRecord(previousIndex).linkHash = protocol.HashValue(&protocol.AccountLink{AddressHash: link.AddressHash, NextHash: addressHash})
+	t.growStore(t.size + 1)
+	t.writeAccount(index, &protocol.Account{Address: *address}, protocol.HashValue(&protocol.AccountLink{AddressHash: addressHash, NextHash: link.NextHash}))
+	t.modifyRecord(index)
+	t.indexes[address.KeyHash] = index
+	t.order.entries.Set(orderEntry{addressHash, index})
+	return index
+}
+
+// beginBlock starts an undo log in buffer.
+func (t *accountTable) beginBlock(buffer []undoEntry) {
+	t.undo = undoLog{storeSize: t.size, entries: buffer[:0]}
+}
+
+// finishBlock updates the tree once for all modified accounts, and returns the block's undo log.
+func (t *accountTable) finishBlock() undoLog {
+	undo := t.undo
+	t.undo = undoLog{}
+	for position := range undo.entries {
+		index := undo.entries[position].index
+		if extended := t.getExtension(index); extended != nil && extended.isEmpty() {
+			t.setExtension(index, nil)
+		}
+	}
+	t.updateTree(&undo)
+	return undo
+}
+
+// revertBlock undoes the newest block. It recomputes the tree's nodes, so that a block need not save them.
+func (t *accountTable) revertBlock(undo *undoLog) {
+	for index := undo.storeSize; index < t.size; index++ {
+		address := protocol.Address{Shard: t.shard, KeyHash: t.getRecord(uint32(index)).keyHash}
+		delete(t.indexes, address.KeyHash)
+		t.order.entries.Delete(orderEntry{addressHash: protocol.HashValue(&address)})
+	}
+	undo.revertStore(&t.recordStore)
+	t.updateTree(undo)
+}
+
+func (t *accountTable) updateTree(undo *undoLog) {
+	indexes := t.dirtyIndexes[:0]
+	for position := range undo.entries {
+		if index := undo.entries[position].index; int(index) < t.size {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.Sort(indexes)
+	t.dirtyIndexes, t.dirtyLeaves = indexes, slices.Grow(t.dirtyLeaves[:0], len(indexes))[:len(indexes)]
+	t.hashLeaves(&t.hasher, t.dirtyLeaves, func(position int) uint32 { return indexes[position] })
+	t.tree.Update(t.size, indexes, t.dirtyLeaves)
+}
+
+// copyAccount returns the account at index without aliasing the table.
+func (t *accountTable) copyAccount(index uint32) (account protocol.Account) {
+	t.readAccount(index, &account)
+	account.Nonces.Unused = append(protocol.NonceRanges(nil), account.Nonces.Unused...)
+	return account
+}
+
+func (t *accountTable) proveAccount(address *protocol.Address) protocol.AccountProof {
+	addressHash := protocol.HashValue(address)
+	link, index := t.order.findLink(addressHash)
+	proof := protocol.AccountProof{Index: uint64(index), Link: link, Proof: t.tree.ProveLeaves(uint64(index))}
+	switch account := t.copyAccount(index); {
+	case index == listHeadIndex:
+	case link.AddressHash == addressHash:
+		proof.Account = &account
+	default:
+		proof.AccountHash = protocol.HashValue(&account)
+	}
+	return proof
+}

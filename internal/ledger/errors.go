@@ -1,0 +1,29 @@
+package ledger
+
+import "errors"
+
+// Reasons for skipping a transaction, in addition to the errors of TransactionContent.Validate.
+var (
+	// ErrWrongShard and the next two errors are permanent: the transaction executes in no later block.
+	ErrWrongShard = errors.New("sender is on another shard")
+	ErrExpired    = errors.New("valid_until is before the block time")
+	ErrNonceUsed  = errors.New("nonce is used or void")
+	// ErrValidityTooLong and the following errors depend on time or state, so a later block may execute the transaction.
+	ErrValidityTooLong = errors.New("valid_until is more than 24 h after the block time")
+	ErrUnknownSender   = errors.New("sender has no account")
+	ErrWrongKey        = errors.New("key is not authorized for the sender")
+	ErrNonceTooHigh    = errors.New("nonce is more than one window above the highest used nonce")
+	ErrCannotPayFee    = errors.New("sender cannot pay the fee")
+)
+
+// ErrStaleSlice is the reason for skipping a slice that would advance neither the cursor, the
+// acknowledgement nor the peer's epoch.
+var ErrStaleSlice = errors.New("slice advances nothing")
+
+// Errors of whole blocks and snapshots. They leave the State or Restorer unchanged.
+var (
+	ErrInvalidBlock       = errors.New("invalid block")
+	ErrEpochClosing       = errors.New("parent is a closing block that is not committed")
+	ErrUnsupportedVersion = errors.New("unsupported protocol version")
+	ErrInvalidSnapshot    = errors.New("invalid snapshot")
+)

@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/ledger/staking"
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+// execution builds one block.
+type execution struct {
+	genesis  *protocol.Genesis
+	accounts *accountTable
+	receipts *receiptLog
+	staking  *staking.Transition
+	parent   *Version
+	version  *Version
+	result   *Result
+	fees     uint64
+}
+
+func newExecution(state *State, parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body) *execution {
+	version := &Version{
+		Header: protocol.Header{
+			Network: parent.Header.Network, Shard: parent.Header.Shard, Epoch: parent.Committee.Document.Epoch,
+			Height: parent.Header.Height + 1, ParentHash: parent.Hash, Time: blockTime,
+		},
+		Committee: parent.Committee,
+		History:   merkle.ExtendFrontier(&parent.History, []protocol.Hash{parent.Hash}),
+		Documents: parent.Documents,
+		Channels:  slices.Clone(parent.Channels), PeerDocuments: slices.Clone(parent.PeerDocuments),
+		Outboxes: slices.Clone(parent.Outboxes), Inboxes: slices.Clone(parent.Inboxes),
+	}
+	state.receipts.beginBlock(state.accounts, blockTime, candidates)
+	return &execution{
+		genesis: state.genesis, accounts: state.accounts, receipts: &state.receipts,
+		staking: parent.newTransition(), parent: parent, version: version,
+		result: &Result{
+			Version: version, Block: &protocol.Block{Body: protocol.Body{BatchIDs: candidates.BatchIDs}},
+			Outbox: make([][]protocol.OutboxEntry, len(parent.Channels)), OutboxLeaves: make([][]protocol.Hash, len(parent.Channels)),
+		},
+	}
+}
+
+func (v *Version) newTransition() *staking.Transition {
+	return staking.NewTransition(v.Header.Network, &v.Committee.Document, v.Registry)
+}
+
+func (e *execution) executeBlock(candidates *protocol.Body) (*Result, undoLog) {
+	e.executeSlices(candidates.Slices)
+	e.executeTransactions(candidates.Transactions)
+	e.executeNotices(candidates.Notices)
+	if e.fees > 0 {
+		e.creditAccount(e.getUnionAccount(), protocol.ReceiptFees, e.fees)
+	}
+	header, result := &e.version.Header, e.result
+	e.version.Registry = e.staking.GetRegistry()
+	if header.Time >= e.parent.Committee.Document.EndsAt {
+		e.closeEpoch()
+	}
+	e.extendOutboxes()
+	result.Receipts, result.ReceiptTree = e.receipts.finishBlock()
+	undo := e.accounts.finishBlock()
+
+	header.BodyHash = result.Block.Body.ComputeHash()
+	header.Accounts = e.accounts.tree.ComputeTree()
+	header.Receipts = result.ReceiptTree.ComputeTree()
+	e.version.completeHeader(e.parent)
+	result.Block.Header = *header
+	return result, undo
+}
+
+func (e *execution) getUnionAccount() *protocol.Address {
+	return &e.genesis.Shards[e.version.Header.Shard].UnionAccount
+}
+
+// creditAccount adds amount to the balance of an address of this shard, and returns the new receipt.
+func (e *execution) creditAccount(address *protocol.Address, kind protocol.ReceiptKind, amount uint64) *protocol.Receipt {
+	index := e.accounts.findOrCreateAccount(address)
+	e.accounts.modifyRecord(index).balance += amount
+	receipt := e.receipts.appendReceipt(index, kind)
+	receipt.Amount = amount
+	return receipt
+}
+
+func (e *execution) executeNotices(candidates []protocol.Notice) {
+	for index := range candidates {
+		if err := e.staking.ApplyNotice(&candidates[index]); err != nil {
+			e.result.SkippedNotices = append(e.result.SkippedNotices, err)
+		} else {
+			e.result.Block.Body.Notices = append(e.result.Block.Body.Notices, candidates[index])
+		}
+	}
+}
+
+// CheckNotice returns nil if notice would take effect in a block on Head. Errors wrap
+// staking.ErrStaleNotice if it is redundant or too old, and otherwise say why it is invalid.
+func (s *State) CheckNotice(notice *protocol.Notice) error {
+	return s.Head().newTransition().ApplyNotice(notice)
+}
+
+func (e *execution) closeEpoch() {
+	committee, payouts := e.staking.CloseEpoch(e.genesis.Time, e.version.Header.Time)
+	for _, payout := range payouts {
+		if payout.IsForfeit {
+			e.creditAccount(e.getUnionAccount(), protocol.ReceiptForfeit, payout.Amount).Counterparty = payout.Owner
+		} else {
+			e.creditAccount(&payout.Owner, protocol.ReceiptRelease, payout.Amount)
+		}
+	}
+	e.version.Registry = e.staking.GetRegistry()
+	e.version.Header.NextDocumentHash = e.version.Registry.DocumentHash
+	e.version.setCommittee(committee)
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/internal/ledger/staking"
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+// NewState returns the state of shard at height 0. It checks allocations against genesis; errors wrap
+// protocol.ErrInvalidGenesis or protocol.ErrUnknownShard.
+func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.Allocations) (*State, error) {
+	if err := validateShard(genesis, shard); err != nil {
+		return nil, err
+	}
+	registry := staking.NewRegistry(genesis, shard)
+	if err := validateAllocations(&genesis.Shards[shard], shard, allocations, registry.SumLocked()); err != nil {
+		return nil, fmt.Errorf("%w: shard %d: %w", protocol.ErrInvalidGenesis, shard, err)
+	}
+	accounts, err := allocateAccounts(shard, allocations)
+	if err != nil {
+		return nil, fmt.Errorf("%w: shard %d: %w", protocol.ErrInvalidGenesis, shard, err)
+	}
+	shardCount := len(genesis.Shards)
+	version := &Version{
+		Header: protocol.Header{
+			Network: genesis.ComputeNetworkID(), Shard: shard, Time: genesis.Time,
+			BodyHash: new(protocol.Body).ComputeHash(), Accounts: accounts.tree.ComputeTree(),
+		},
+		Registry: registry,
+		Channels: make([]protocol.Channel, shardCount), PeerDocuments: make([]*protocol.StakeDocument, shardCount),
+		Outboxes: make([]protocol.Frontier, shardCount), Inboxes: make([]protocol.Frontier, shardCount),
+	}
+	for peer := range protocol.ShardID(shardCount) {
+		if committee := genesis.BuildCommittee(peer); peer == shard {
+			version.setCommittee(committee)
+		} else {
+			version.PeerDocuments[peer] = &committee.Document
+			version.Channels[peer].PeerDocumentHash = protocol.HashValue(&committee.Document)
+		}
+	}
+	version.completeHeader(nil)
+	return &State{genesis: genesis, accounts: accounts, committed: version}, nil
+}
+
+func validateShard(genesis *protocol.Genesis, shard protocol.ShardID) error {
+	if int(shard) >= len(genesis.Shards) {
+		return fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, shard, len(genesis.Shards))
+	}
+	return genesis.Validate()
+}
+
+func validateAllocations(expected *protocol.GenesisShard, shard protocol.ShardID, allocations protocol.Allocations, bonded uint64) error {
+	if hash := protocol.HashValue(&allocations); hash != expected.AllocationsHash {
+		return fmt.Errorf("allocations have the hash %s, expected %s", hash, expected.AllocationsHash)
+	}
+	supply := bonded
+	for _, allocation := range allocations {
+		if allocation.Address.Shard != shard || allocation.Balance > protocol.MaxAmount-supply {
+			return fmt.Errorf("allocation of %d to %s is on another shard or overflows the supply", allocation.Balance, allocation.Address)
+		}
+		supply += allocation.Balance
+	}
+	if supply != expected.Supply {
+		return fmt.Errorf("allocations and stakes add up to %d, expected the supply %d", supply, expected.Supply)
+	}
+	return nil
+}
+
+func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) (*accountTable, error) {
+	store := recordStore{shard: shard}
+	store.growStore(1 + len(allocations))
+	for position, allocation := range allocations {
+		*store.getWritableRecord(uint32(1 + position)) = record{keyHash: allocation.Address.KeyHash, balance: allocation.Balance}
+	}
+	var hasher merkle.Hasher
+	sorted := sortRecords(&store, &hasher)
+	for position := 1; position < len(sorted); position++ {
+		if sorted[position].addressHash == sorted[position-1].addressHash {
+			return nil, fmt.Errorf("address %s has more than one allocation", allocations[sorted[position].index-1].Address)
+		}
+	}
+	linkRecords(&store, &hasher, sorted)
+	leaves := make([]protocol.Hash, store.size)
+	store.hashRange(&hasher, leaves, 0)
+	return newAccountTable(store, sorted, leaves), nil
+}

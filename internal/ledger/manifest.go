@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// MaxChunkBytes bounds the encoding of one snapshot chunk.
+	MaxChunkBytes = 1 << 20
+	// maxChunkLevel limits a chunk to 4,096 accounts.
+	maxChunkLevel = 12
+	maxChunkCount = 1 << 20
+)
+
+var (
+	tagManifest = codec.Tag{Domain: "LM", Version: 1}
+	tagChunk    = codec.Tag{Domain: "LC", Version: 1}
+)
+
+// chunkDescriptor names a perfect subtree of the state tree. Each chunk therefore verifies by itself.
+type chunkDescriptor struct {
+	level      uint8
+	root       protocol.Hash
+	firstIndex int // Not encoded: the chunks are consecutive.
+}
+
+// manifest is everything in a snapshot except the accounts.
+type manifest struct {
+	version Version
+	chunks  []chunkDescriptor
+}
+
+// Code implements codec.Value.
+func (m *manifest) Code(c *codec.Codec) {
+	version := &m.version
+	c.Tag(tagManifest)
+	version.Hash.Code(c)
+	codec.Optional(c, &version.Committee, (*protocol.Committee).Code)
+	codec.Optional(c, &version.Registry, (*protocol.Registry).Code)
+	version.History.Code(c)
+	version.Documents.Code(c)
+	codec.List(c, &version.Channels, protocol.MaxShards, (*protocol.Channel).Code)
+	codec.List(c, &version.Outboxes, protocol.MaxShards, (*protocol.Frontier).Code)
+	codec.List(c, &version.Inboxes, protocol.MaxShards, (*protocol.Frontier).Code)
+	codec.List(c, &version.PeerDocuments, protocol.MaxShards, func(document **protocol.StakeDocument, c *codec.Codec) {
+		if c.IsDecoding() {
+			*document = new(protocol.StakeDocument)
+		}
+		(*document).Code(c)
+	})
+	codec.List(c, &m.chunks, maxChunkCount, func(chunk *chunkDescriptor, c *codec.Codec) {
+		c.Uint8(&chunk.level)
+		chunk.root.Code(c)
+	})
+}
+
+// verifyVersion checks every decoded field of v against v.Header.
+func (v *Version) verifyVersion(shardCount int) error {
+	header := &v.Header
+	switch {
+	case v.Hash != protocol.HashValue(header):
+		return fmt.Errorf("it belongs to the header %s", v.Hash)
+	case v.Registry == nil || protocol.HashValue(v.Registry) != header.RegistryHash:
+		return errors.New("registry does not match the header")
+	case v.Committee == nil || protocol.HashValue(&v.Committee.Document) != v.Registry.DocumentHash ||
+		protocol.HashValue(&v.Committee.Directory) != v.Committee.Document.DirectoryHash:
+		return errors.New("committee does not match the registry")
+	case v.History.ComputeTree() != header.History || v.Documents.ComputeTree() != header.Documents:
+		return errors.New("history or documents frontier does not match the header")
+	case len(v.Channels) != shardCount || len(v.Outboxes) != shardCount || len(v.Inboxes) != shardCount ||
+		len(v.PeerDocuments) != shardCount || hashChannels(v.Channels) != header.Channels:
+		return errors.New("channel table does not match the header")
+	}
+	for peer, channel := range v.Channels {
+		if peer == int(header.Shard) {
+			channel.PeerDocumentHash = v.Registry.DocumentHash
+		}
+		if v.Outboxes[peer].ComputeTree() != channel.Outbox || v.Inboxes[peer].ComputeTree() != channel.Inbox ||
+			protocol.HashValue(v.PeerDocuments[peer]) != channel.PeerDocumentHash {
+			return fmt.Errorf("frontiers or stake document of shard %d do not match its channel", peer)
+		}
+	}
+	return nil
+}
+
+// verifyChunks checks that the chunks partition the state tree, and sets their first indexes.
+func (m *manifest) verifyChunks() error {
+	var frontier protocol.Frontier
+	for index := range m.chunks {
+		chunk := &m.chunks[index]
+		if chunk.level > maxChunkLevel || frontier.Size%(1<<chunk.level) != 0 {
+			return fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level, frontier.Size)
+		}
+		chunk.firstIndex = int(frontier.Size)
+		frontier.AppendSubtree(chunk.level, chunk.root, nil)
+	}
+	if frontier.ComputeTree() != m.version.Header.Accounts {
+		return errors.New("chunk roots do not match the header's state tree")
+	}
+	return nil
+}
+
+// chunk is the records of one chunkDescriptor. Each is a link hash and, except at the list head, an account.
+type chunk struct {
+	store      *recordStore
+	descriptor *chunkDescriptor
+}
+
+// Code implements codec.Value. Decoding writes to the store.
+func (k *chunk) Code(c *codec.Codec) {
+	c.Tag(tagChunk)
+	var account protocol.Account
+	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
+		index := uint32(k.descriptor.firstIndex + offset)
+		linkHash := k.store.getRecord(index).linkHash
+		k.store.readAccount(index, &account)
+		linkHash.Code(c)
+		if index != listHeadIndex {
+			account.Code(c)
+		}
+		if account.Address.Shard != k.store.shard {
+			c.Failf("account %d is on shard %d, expected %d", index, account.Address.Shard, k.store.shard)
+		}
+		if c.IsDecoding() {
+			k.store.writeAccount(index, &account, linkHash)
+		}
+	}
+}

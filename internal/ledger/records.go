@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/digest"
+)
+
+const (
+	recordsPerPage = 64
+	// listHeadIndex is the leaf that starts the sorted list of protocol.AccountLink. It is not an account.
+	listHeadIndex = 0
+)
+
+// record holds the fields that every account has. It contains no pointer.
+type record struct {
+	keyHash [20]byte
+	// undoIndex is the record's entry in the undo log of the executing block, if that entry names the record.
+	undoIndex    uint32
+	balance      uint64
+	highestNonce uint64
+	entryCount   uint64
+	entryHash    protocol.Hash
+	linkHash     protocol.Hash
+}
+
+// extension holds the fields that are empty for most accounts. Only the block that allocated an
+// extension modifies it, so undo logs and snapshots can share it.
+type extension struct {
+	key          protocol.PublicKey
+	recoveryKey  protocol.PublicKey
+	unusedNonces protocol.NonceRanges
+}
+
+func (e *extension) isEmpty() bool {
+	return len(e.unusedNonces) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
+}
+
+type page struct {
+	records    *[recordsPerPage]record
+	extensions *[recordsPerPage]*extension // Nil until an account of the page has one.
+	isShared   bool                        // Another recordStore refers to both arrays: copy them before a write.
+}
+
+// recordStore is an array of accounts in leaf order, with copy-on-write pages.
+type recordStore struct {
+	shard protocol.ShardID
+	size  int
+	pages []page
+}
+
+// forkStore returns an independent copy in time proportional to the number of pages.
+func (s *recordStore) forkStore() recordStore {
+	for index := range s.pages {
+		s.pages[index].isShared = true
+	}
+	return recordStore{shard: s.shard, size: s.size, pages: slices.Clone(s.pages)}
+}
+
+// growStore extends the store to size records. The caller must then set every added record.
+func (s *recordStore) growStore(size int) {
+	for s.size = size; len(s.pages)*recordsPerPage < size; {
+		s.pages = append(s.pages, page{records: new([recordsPerPage]record)})
+	}
+}
+
+func (s *recordStore) getRecord(index uint32) *record {
+	return &s.pages[index/recordsPerPage].records[index%recordsPerPage]
+}
+
+func (s *recordStore) getExtension(index uint32) *extension {
+	if extensions := s.pages[index/recordsPerPage].extensions; extensions != nil {
+		return extensions[index%recordsPerPage]
+	}
+	return nil
+}
+
+func (s *recordStore) getWritablePage(index uint32) *page {
+	target := &s.pages[index/recordsPerPage]
+	if target.isShared {
+		target.records, target.isShared = new(*target.records), false
+		if target.extensions != nil {
+			target.extensions = new(*target.extensions)
+		}
+	}
+	return target
+}
+
+func (s *recordStore) getWritableRecord(index uint32) *record {
+	return &s.getWritablePage(index).records[index%recordsPerPage]
+}
+
+func (s *recordStore) setExtension(index uint32, value *extension) {
+	if s.getExtension(index) == value {
+		return
+	}
+	target := s.getWritablePage(index)
+	if target.extensions == nil {
+		target.extensions = new([recordsPerPage]*extension)
+	}
+	target.extensions[index%recordsPerPage] = value
+}
+
+// readAccount overwrites account. Its unused nonces alias the store.
+func (s *recordStore) readAccount(index uint32, account *protocol.Account) {
+	stored := s.getRecord(index)
+	*account = protocol.Account{
+		Address: protocol.Address{Shard: s.shard, KeyHash: stored.keyHash},
+		Balance: stored.balance, Nonces: protocol.Nonces{Highest: stored.highestNonce},
+		EntryCount: stored.entryCount, EntryHash: stored.entryHash,
+	}
+	if extended := s.getExtension(index); extended != nil {
+		account.Key, account.RecoveryKey, account.Nonces.Unused = extended.key, extended.recoveryKey, extended.unusedNonces
+	}
+}
+
+// writeAccount replaces the record at index, and takes ownership of the account's unused nonces.
+func (s *recordStore) writeAccount(index uint32, account *protocol.Account, linkHash protocol.Hash) {
+	*s.getWritableRecord(index) = record{
+		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
+		entryCount: account.EntryCount, entryHash: account.EntryHash, linkHash: linkHash,
+	}
+	if extended := (extension{account.Key, account.RecoveryKey, account.Nonces.Unused}); extended.isEmpty() {
+		s.setExtension(index, nil)
+	} else {
+		s.setExtension(index, new(extended))
+	}
+}
+
+// hashLeaves sets leaves[position] to the state tree's leaf for the record at getIndex(position).
+func (s *recordStore) hashLeaves(hasher *merkle.Hasher, leaves []protocol.Hash, getIndex func(position int) uint32) {
+	var account protocol.Account
+	hasher.HashValues(leaves, func(position int, c *codec.Codec) {
+		s.readAccount(getIndex(position), &account)
+		account.Code(c)
+	})
+	var children [256]protocol.Hash
+	for first := 0; first < len(leaves); first += len(children) / 2 {
+		batch := leaves[first:min(first+len(children)/2, len(leaves))]
+		for offset, accountHash := range batch {
+			index := getIndex(first + offset)
+			if index == listHeadIndex {
+				accountHash = protocol.Hash{}
+			}
+			children[2*offset], children[2*offset+1] = s.getRecord(index).linkHash, accountHash
+		}
+		digest.SumPairs(batch, children[:])
+	}
+}
+
+// hashRange sets leaves to the state tree's leaves from firstIndex on.
+func (s *recordStore) hashRange(hasher *merkle.Hasher, leaves []protocol.Hash, firstIndex int) {
+	s.hashLeaves(hasher, leaves, func(position int) uint32 { return uint32(firstIndex + position) })
+}

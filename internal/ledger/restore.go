@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Restorer rebuilds a State from an untrusted snapshot. It is not safe for concurrent use.
+type Restorer struct {
+	genesis  *protocol.Genesis
+	manifest manifest
+	store    recordStore
+	leaves   []protocol.Hash
+	hasChunk []bool
+	hasher   merkle.Hasher
+}
+
+// NewRestorer verifies a result of Snapshot.EncodeManifest against the trusted header. Errors in the
+// manifest wrap ErrInvalidSnapshot.
+func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, encodedManifest []byte) (*Restorer, error) {
+	if err := validateShard(genesis, trustedHeader.Shard); err != nil {
+		return nil, err
+	}
+	if network := genesis.ComputeNetworkID(); trustedHeader.Network != network {
+		return nil, fmt.Errorf("%w: header is for %s, expected %s", protocol.ErrWrongNetwork, trustedHeader.Network, network)
+	}
+	r := &Restorer{genesis: genesis, store: recordStore{shard: trustedHeader.Shard}}
+	r.manifest.version.Header = *trustedHeader
+	if err := r.loadManifest(encodedManifest); err != nil {
+		return nil, fmt.Errorf("%w: manifest for height %d: %w", ErrInvalidSnapshot, trustedHeader.Height, err)
+	}
+	r.store.growStore(int(trustedHeader.Accounts.Size))
+	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, len(r.manifest.chunks))
+	return r, nil
+}
+
+func (r *Restorer) loadManifest(encoded []byte) error {
+	if err := codec.Decode(encoded, &r.manifest); err != nil {
+		return err
+	}
+	if err := r.manifest.version.verifyVersion(len(r.genesis.Shards)); err != nil {
+		return err
+	}
+	return r.manifest.verifyChunks()
+}
+
+// Version returns the verified version that the snapshot holds.
+func (r *Restorer) Version() *Version { return &r.manifest.version }
+
+// CountChunks returns the number of chunks that Finish needs.
+func (r *Restorer) CountChunks() int { return len(r.hasChunk) }
+
+// AddChunk verifies and stores the chunk at index. Chunks may arrive in any order, and only the first
+// valid copy of each is read. After an error, which wraps ErrInvalidSnapshot, another copy can be added.
+func (r *Restorer) AddChunk(index int, encoded []byte) error {
+	if index < 0 || index >= len(r.hasChunk) || len(encoded) > MaxChunkBytes {
+		return fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
+			ErrInvalidSnapshot, index, len(encoded), len(r.hasChunk), MaxChunkBytes)
+	}
+	if r.hasChunk[index] {
+		return nil
+	}
+	descriptor := &r.manifest.chunks[index]
+	if err := codec.Decode(encoded, &chunk{&r.store, descriptor}); err != nil {
+		r.clearChunk(descriptor)
+		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
+	}
+	leaves := r.leaves[descriptor.firstIndex:][:1<<descriptor.level]
+	r.store.hashRange(&r.hasher, leaves, descriptor.firstIndex)
+	if root := hashSubtree(leaves); root != descriptor.root {
+		r.clearChunk(descriptor)
+		return fmt.Errorf("%w: chunk %d has the root %s, expected %s", ErrInvalidSnapshot, index, root, descriptor.root)
+	}
+	r.hasChunk[index] = true
+	return nil
+}
+
+func (r *Restorer) clearChunk(descriptor *chunkDescriptor) {
+	for offset := range 1 << descriptor.level {
+		r.store.writeAccount(uint32(descriptor.firstIndex+offset), &protocol.Account{}, protocol.Hash{})
+	}
+}
+
+// Finish returns the state, committed at the trusted header. It fails if a chunk is missing. The
+// Restorer must not be used after a success.
+func (r *Restorer) Finish() (*State, error) {
+	if index := slices.Index(r.hasChunk, false); index >= 0 {
+		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
+	}
+	accounts := newAccountTable(r.store, sortRecords(&r.store, &r.hasher), r.leaves)
+	return &State{genesis: r.genesis, accounts: accounts, committed: new(r.manifest.version)}, nil
+}

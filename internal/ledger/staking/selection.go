@@ -1,0 +1,111 @@
+package staking
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// selection computes the stake of every validator in the next epoch.
+type selection struct {
+	validators []protocol.Validator
+	isDeferred []bool // The validator's join or increase would give it 1/3 of the stake or more.
+	stakes     []uint64
+}
+
+// selectStakes returns the next stake of each validator, after the deferral rules.
+func selectStakes(validators []protocol.Validator) []uint64 {
+	s := selection{validators: validators, isDeferred: make([]bool, len(validators)), stakes: make([]uint64, len(validators))}
+	// Each repetition defers one more validator, so there are at most len(validators).
+	for {
+		s.applyIncreases()
+		s.applyDecreases()
+		index := s.findExcessiveIncrease()
+		if index < 0 {
+			break
+		}
+		s.isDeferred[index] = true
+	}
+	if sumStakes(s.stakes) == 0 {
+		// Evidence against every member is beyond the fault model, but a committee cannot be empty.
+		for index := range validators {
+			s.stakes[index] = validators[index].Stake
+		}
+	}
+	return s.stakes
+}
+
+func sumStakes(stakes []uint64) (totalStake uint64) {
+	for _, stake := range stakes {
+		totalStake += stake
+	}
+	return totalStake
+}
+
+// applyIncreases starts from the current stakes without the ejected, and adds the joins and increases
+// of ready validators. Joins that could exceed protocol.MaxCommitteeSize are deferred.
+func (s *selection) applyIncreases() {
+	memberCount := 0
+	for index := range s.validators {
+		if s.stakes[index] = 0; s.validators[index].Stake > 0 && !s.validators[index].IsEjected {
+			s.stakes[index] = s.validators[index].Stake
+			memberCount++
+		}
+	}
+	for index := range s.validators {
+		validator := &s.validators[index]
+		if validator.ComputeTargetStake() <= validator.Stake || validator.ReadyVersion == 0 || s.isDeferred[index] {
+			continue
+		}
+		if validator.Stake == 0 {
+			if memberCount++; memberCount > protocol.MaxCommitteeSize {
+				continue
+			}
+		}
+		s.stakes[index] = validator.ComputeTargetStake()
+	}
+}
+
+// applyDecreases applies exits and decreases while ready members keep a quorum. Those of unready
+// members only raise the ready share, so they go first and together.
+func (s *selection) applyDecreases() {
+	previousStakes := slices.Clone(s.stakes)
+	for index := range s.validators {
+		if s.validators[index].ReadyVersion == 0 {
+			s.stakes[index] = min(s.stakes[index], s.validators[index].ComputeTargetStake())
+		}
+	}
+	if !hasReadyQuorum(s.validators, s.stakes, 1) {
+		s.stakes = previousStakes
+		return
+	}
+	for index := range s.validators {
+		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
+			if s.stakes[index] = target; !hasReadyQuorum(s.validators, s.stakes, 1) {
+				s.stakes[index] = stake
+			}
+		}
+	}
+}
+
+// hasReadyQuorum reports whether validators that announced at least version hold a quorum of stakes.
+func hasReadyQuorum(validators []protocol.Validator, stakes []uint64, version uint64) bool {
+	var readyStake uint64
+	for index := range validators {
+		if validators[index].ReadyVersion >= version {
+			readyStake += stakes[index]
+		}
+	}
+	return protocol.IsQuorum(readyStake, sumStakes(stakes))
+}
+
+// findExcessiveIncrease returns the heaviest validator that a join or increase takes to 1/3 or more, or -1.
+func (s *selection) findExcessiveIncrease() int {
+	heaviestIndex, totalStake := -1, sumStakes(s.stakes)
+	for index, stake := range s.stakes {
+		if stake > s.validators[index].Stake && protocol.IntersectsQuorums(stake, totalStake) && (heaviestIndex < 0 || stake > s.stakes[heaviestIndex]) {
+			heaviestIndex = index
+		}
+	}
+	return heaviestIndex
+}

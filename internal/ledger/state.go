@@ -1,0 +1,173 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// speculativeBlock is an executed block that is not committed.
+type speculativeBlock struct {
+	version *Version
+	undo    undoLog
+}
+
+// State is the ledger of one shard. Execute, Replay, Rollback, Commit and Snapshot need exclusive
+// access; the other methods only read, and may run concurrently with each other.
+type State struct {
+	genesis     *protocol.Genesis
+	accounts    *accountTable
+	committed   *Version
+	speculative []speculativeBlock // Oldest first.
+
+	spareUndoEntries []undoEntry
+	receipts         receiptLog
+}
+
+// Head returns the version after the newest executed block.
+func (s *State) Head() *Version {
+	if len(s.speculative) == 0 {
+		return s.committed
+	}
+	return s.speculative[len(s.speculative)-1].version
+}
+
+// Committed returns the version after the newest committed block.
+func (s *State) Committed() *Version { return s.committed }
+
+// Execute builds a speculative block with blockTime on Head from the candidates that can execute. It
+// trims a slice that overlaps the cursor, and modifies no candidate. It does not verify the signatures
+// of transactions. An error leaves the state unchanged.
+func (s *State) Execute(blockTime protocol.Timestamp, candidates *protocol.Body) (*Result, error) {
+	parent := s.Head()
+	if err := s.checkBlock(parent, blockTime, candidates); err != nil {
+		return nil, err
+	}
+	s.accounts.beginBlock(s.spareUndoEntries)
+	s.spareUndoEntries = nil
+	result, undo := newExecution(s, parent, blockTime, candidates).executeBlock(candidates)
+	s.speculative = append(s.speculative, speculativeBlock{result.Version, undo})
+	return result, nil
+}
+
+func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *protocol.Body) error {
+	if parent.Header.IsClosing() && parent != s.committed {
+		return fmt.Errorf("%w: height %d", ErrEpochClosing, parent.Header.Height)
+	}
+	if document := &parent.Committee.Document; document.ProtocolVersion > protocol.Version {
+		return fmt.Errorf("%w: epoch %d needs version %d, this build supports %d; upgrade the node",
+			ErrUnsupportedVersion, document.Epoch, document.ProtocolVersion, protocol.Version)
+	}
+	if blockTime <= parent.Header.Time || blockTime > maxBlockTime {
+		return fmt.Errorf("%w: time %d is not between the parent's %d and %d", ErrInvalidBlock, blockTime, parent.Header.Time, maxBlockTime)
+	}
+	for _, limit := range [...]struct {
+		name           string
+		count, maximum int
+	}{
+		{"batches", len(body.BatchIDs), protocol.MaxBlockBatches},
+		{"slices", len(body.Slices), protocol.MaxBlockSlices},
+		{"credits", countCredits(body), protocol.MaxBlockCredits},
+		{"notices", len(body.Notices), protocol.MaxBlockNotices},
+		{"transactions", len(body.Transactions), protocol.MaxBlockTransfers},
+	} {
+		if limit.count > limit.maximum {
+			return fmt.Errorf("%w: %d %s, the limit is %d", ErrInvalidBlock, limit.count, limit.name, limit.maximum)
+		}
+	}
+	return nil
+}
+
+// maxBlockTime leaves room to add an epoch duration or a validity period without overflow.
+const maxBlockTime = 1 << 62
+
+func countCredits(body *protocol.Body) (count int) {
+	for index := range body.Slices {
+		count += len(body.Slices[index].Entries)
+	}
+	return count
+}
+
+// Replay executes a block that another node built on Head. It fails, and leaves the state unchanged,
+// unless the whole body executes as it is and yields exactly the block's header.
+func (s *State) Replay(block *protocol.Block) (*Result, error) {
+	header := &block.Header
+	if parent := s.Head(); header.ParentHash != parent.Hash {
+		return nil, fmt.Errorf("%w: block at height %d has the parent %s, the head is %s at height %d",
+			ErrInvalidBlock, header.Height, header.ParentHash, parent.Hash, parent.Header.Height)
+	}
+	result, err := s.Execute(header.Time, &block.Body)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReplay(block, result); err != nil {
+		s.Rollback()
+		return nil, fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, header.Height, err)
+	}
+	return result, nil
+}
+
+func checkReplay(block *protocol.Block, result *Result) error {
+	switch {
+	case len(result.Skipped) > 0:
+		return fmt.Errorf("transaction %s cannot execute: %w", result.Skipped[0].ID, result.Skipped[0].Err)
+	case len(result.SkippedSlices) > 0:
+		return result.SkippedSlices[0]
+	case len(result.SkippedNotices) > 0:
+		return result.SkippedNotices[0]
+	case countCredits(&block.Body) != countCredits(&result.Block.Body):
+		return fmt.Errorf("%d entries of its slices are already credited", countCredits(&block.Body)-countCredits(&result.Block.Body))
+	case result.Block.Header != block.Header:
+		return fmt.Errorf("execution yields the header %s, expected %s", result.Version.Hash, protocol.HashValue(&block.Header))
+	}
+	return nil
+}
+
+// Rollback undoes the newest speculative block. It does nothing if there is none.
+func (s *State) Rollback() {
+	if last := len(s.speculative) - 1; last >= 0 {
+		s.accounts.revertBlock(&s.speculative[last].undo)
+		s.dropSpeculative(last)
+	}
+}
+
+// Commit makes the oldest speculative block permanent. It does nothing if there is none.
+func (s *State) Commit() {
+	if len(s.speculative) > 0 {
+		s.committed = s.speculative[0].version
+		s.dropSpeculative(0)
+	}
+}
+
+func (s *State) dropSpeculative(index int) {
+	s.spareUndoEntries = s.speculative[index].undo.entries
+	s.speculative = slices.Delete(s.speculative, index, index+1)
+}
+
+// GetAccount returns a copy of the account at Head, and whether it exists.
+func (s *State) GetAccount(address protocol.Address) (protocol.Account, bool) {
+	index, isFound := s.accounts.findAccount(&address)
+	if !isFound {
+		return protocol.Account{}, false
+	}
+	return s.accounts.copyAccount(index), true
+}
+
+// ProveAccount returns the proof of an account of this shard, or of its absence, under Head's header.
+func (s *State) ProveAccount(address protocol.Address) protocol.AccountProof {
+	return s.accounts.proveAccount(&address)
+}
+
+// SumHoldings returns the balances, bonds and withdrawals at Head, plus the amounts sent to other
+// shards, minus the amounts received from them, modulo 2^64. It always equals the shard's genesis supply.
+func (s *State) SumHoldings() uint64 {
+	amount := s.Head().Registry.SumLocked()
+	for index := range uint32(s.accounts.size) {
+		amount += s.accounts.getRecord(index).balance
+	}
+	for _, channel := range s.Head().Channels {
+		amount += channel.SentAmount - channel.ReceivedAmount
+	}
+	return amount
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Version is the state after one block, apart from the accounts. It is immutable and safe to share.
+type Version struct {
+	Header protocol.Header
+	Hash   protocol.Hash
+	// Committee certifies the next block. After a closing block it is the new committee.
+	Committee *protocol.Committee
+	Registry  *protocol.Registry
+	// History and Documents are the frontiers of the header's trees of the same names.
+	History   protocol.Frontier
+	Documents protocol.Frontier
+
+	// The following slices are indexed by peer shard. For the own shard, Channels holds the zero record,
+	// the frontiers are empty and PeerDocuments holds the document of Committee.
+	Channels      []protocol.Channel
+	Outboxes      []protocol.Frontier
+	Inboxes       []protocol.Frontier
+	PeerDocuments []*protocol.StakeDocument // The only committee whose slices are accepted.
+}
+
+// Result is the outcome of one block. It is immutable, and its byte slices alias the block's body.
+type Result struct {
+	Version     *Version
+	Block       *protocol.Block
+	Receipts    []protocol.Receipt
+	ReceiptTree *merkle.Tree // Its leaves are the hashes of Receipts.
+	// Outbox holds, by destination shard, the entries that the block appended, and OutboxLeaves their hashes.
+	Outbox       [][]protocol.OutboxEntry
+	OutboxLeaves [][]protocol.Hash
+	// Skipped lists the candidate transactions that had no effect, in their order.
+	Skipped []Skip
+	// SkippedSlices and SkippedNotices give the reason for each of the other skipped candidates.
+	SkippedSlices  []error
+	SkippedNotices []error
+}
+
+// Skip is a candidate transaction that did not execute. Err wraps a sentinel of this package or of protocol.
+type Skip struct {
+	ID  protocol.Hash
+	Err error
+}
+
+func hashChannels(channels []protocol.Channel) protocol.Tree {
+	leaves := make([]protocol.Hash, len(channels))
+	for index := range channels {
+		leaves[index] = protocol.HashValue(&channels[index])
+	}
+	return merkle.NewTree(leaves).ComputeTree()
+}
+
+// setCommittee records committee as the one that certifies the next block.
+func (v *Version) setCommittee(committee *protocol.Committee) {
+	v.Committee, v.PeerDocuments[v.Header.Shard] = committee, &committee.Document
+	v.Documents = merkle.ExtendFrontier(&v.Documents, []protocol.Hash{v.Registry.DocumentHash})
+}
+
+// completeHeader sets the header fields that commit to the other fields of v, and then Hash.
+func (v *Version) completeHeader(parent *Version) {
+	v.Header.Channels = hashChannels(v.Channels)
+	v.Header.History = v.History.ComputeTree()
+	v.Header.Documents = v.Documents.ComputeTree()
+	if parent != nil && v.Registry == parent.Registry {
+		v.Header.RegistryHash = parent.Header.RegistryHash
+	} else {
+		v.Header.RegistryHash = protocol.HashValue(v.Registry)
+	}
+	v.Hash = protocol.HashValue(&v.Header)
+}

@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var tagResolution = codec.Tag{Domain: "UR", Version: 1}
+
+// Admission allows Owner to register the validator with NodeKey.
+type Admission struct {
+	Owner   Address   `json:"owner"`
+	NodeKey PublicKey `json:"node_key"`
+}
+
+// Code implements codec.Value.
+func (a *Admission) Code(c *codec.Codec) {
+	a.Owner.Code(c)
+	a.NodeKey.Code(c)
+}
+
+// ResolutionContent is a decision of the union for one shard. It executes completely or not at all, and
+// at most once. It does not depend on the account that submits it, so it can be signed offline.
+type ResolutionContent struct {
+	Network NetworkID `json:"network"`
+	Shard   ShardID   `json:"shard"`
+	// Nonce is one of the union's unordered nonces on this shard, from 1; see Registry.UnionNonces.
+	Nonce      uint64    `json:"nonce,string"`
+	ValidUntil Timestamp `json:"valid_until_us"`
+
+	Admissions []Admission `json:"admissions,omitempty"`
+	Removals   []PublicKey `json:"removals,omitempty"` // Node keys.
+	Parameters *Parameters `json:"parameters,omitempty"`
+	Union      *Union      `json:"union,omitempty"`
+	// ProtocolVersion replaces Registry.TargetVersion unless it is 0.
+	ProtocolVersion uint64 `json:"protocol_version,omitempty"`
+}
+
+// Code implements codec.Value. The encoding is the message that union keys sign.
+func (r *ResolutionContent) Code(c *codec.Codec) {
+	c.Tag(tagResolution)
+	r.Network.Code(c)
+	r.Shard.Code(c)
+	c.Varint(&r.Nonce)
+	r.ValidUntil.Code(c)
+	codec.List(c, &r.Admissions, MaxCommitteeSize, (*Admission).Code)
+	codec.List(c, &r.Removals, MaxCommitteeSize, (*PublicKey).Code)
+	codec.Optional(c, &r.Parameters, (*Parameters).Code)
+	codec.Optional(c, &r.Union, (*Union).Code)
+	c.Varint(&r.ProtocolVersion)
+}
+
+// Validate checks everything that depends on neither state nor signatures.
+func (r *ResolutionContent) Validate() error {
+	if r.Nonce == 0 {
+		return errors.New("resolution nonces start at 1")
+	}
+	for _, admission := range r.Admissions {
+		if admission.Owner.Shard != r.Shard || admission.NodeKey == (PublicKey{}) {
+			return fmt.Errorf("admission of %s needs a node key that is not zero and an owner on shard %d", admission.NodeKey, r.Shard)
+		}
+	}
+	if r.Parameters != nil {
+		if err := r.Parameters.Validate(); err != nil {
+			return err
+		}
+	}
+	if r.Union != nil {
+		return r.Union.Validate()
+	}
+	return nil
+}
+
+// Approval is the signature of a ResolutionContent by one union key.
+type Approval struct {
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// Code implements codec.Value.
+func (a *Approval) Code(c *codec.Codec) {
+	a.Key.Code(c)
+	a.Signature.Code(c)
+}
+
+// Resolution is the payload of KindResolution. Its JSON form is the file that union signers pass on.
+type Resolution struct {
+	ResolutionContent
+	Approvals []Approval `json:"approvals"`
+}
+
+// Code implements codec.Value.
+func (r *Resolution) Code(c *codec.Codec) {
+	r.ResolutionContent.Code(c)
+	codec.List(c, &r.Approvals, maxUnionKeys, (*Approval).Code)
+}
+
+// Approve adds the signature of key, and replaces an earlier one by the same key.
+func (r *Resolution) Approve(key *PrivateKey) {
+	r.Approvals = slices.DeleteFunc(r.Approvals, func(approval Approval) bool { return approval.Key == key.PublicKey() })
+	r.Approvals = append(r.Approvals, Approval{key.PublicKey(), key.Sign(codec.Encode(&r.ResolutionContent))})
+}
+
+// VerifyApprovals checks that at least union.Threshold distinct keys of union approved, and that every
+// approval is valid. Errors wrap ErrInvalidSignature.
+func (r *Resolution) VerifyApprovals(union *Union) error {
+	if uint64(len(r.Approvals)) < union.Threshold {
+		return fmt.Errorf("%w: resolution has %d approvals, the union's threshold is %d", ErrInvalidSignature, len(r.Approvals), union.Threshold)
+	}
+	message, unusedKeys := codec.Encode(&r.ResolutionContent), slices.Clone(union.Keys)
+	for _, approval := range r.Approvals {
+		index := slices.Index(unusedKeys, approval.Key)
+		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {
+			return fmt.Errorf("%w: approval by %s is repeated, not by a union key, or for other content", ErrInvalidSignature, approval.Key)
+		}
+		unusedKeys = slices.Delete(unusedKeys, index, index+1)
+	}
+	return nil
+}
