@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// A gateway is replaced when it delivers no verified result for latencyFactor times the lane's usual
+// latency, within the bounds below. Heartbeats do not count, because they prove nothing.
+const (
+	initialLatency     = 500 * time.Millisecond
+	latencyFactor      = 3
+	latencySmoothing   = 8
+	minProgressTimeout = 500 * time.Millisecond
+	maxProgressTimeout = 2 * time.Second
+	// attemptTimeout moves transfers that a gateway leaves unanswered while it answers others.
+	attemptTimeout = 6 * time.Second
+)
+
+var (
+	errNoProgress  = errors.New("no verified result within the timeout")
+	errUnanswered  = errors.New("transfers are unanswered after the attempt timeout")
+	errStreamEnded = errors.New("stream ended with unanswered transfers")
+)
+
+// attempt is one batch on one stream.
+type attempt struct {
+	lane      *lane
+	route     *route
+	batch     []*transfer // An element is nil once it is answered.
+	startedAt time.Time
+	hasResult bool
+}
+
+// startAttempt requires the mutex.
+func (l *lane) startAttempt(now time.Time, selected *route, batch []*transfer) {
+	l.attemptCount++
+	selected.attemptCount++
+	selected.inFlightCount += len(batch)
+	l.client.workers.Go((&attempt{lane: l, route: selected, batch: batch, startedAt: now}).runAttempt)
+}
+
+func (a *attempt) runAttempt() {
+	ctx, cancel := context.WithCancelCause(a.lane.client.ctx)
+	defer cancel(nil)
+	a.watchProgress(ctx, cancel)
+	err := errStreamEnded
+	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch) {
+		if streamErr == nil {
+			streamErr = a.handleAnswers(ctx, message)
+		}
+		if streamErr != nil {
+			if err = streamErr; ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+			cancel(err)
+			break
+		}
+	}
+	a.finishAttempt(err)
+}
+
+// watchProgress cancels the attempt at its deadline, which the gateway's results on other streams extend.
+func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseFunc) {
+	l, now := a.lane, time.Now()
+	l.mutex.Lock()
+	timeout := min(max(latencyFactor*l.latency, minProgressTimeout)<<l.timeoutCount, maxProgressTimeout)
+	remaining := timeout - min(now.Sub(a.startedAt), now.Sub(a.route.progressAt))
+	l.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case remaining <= 0:
+		cancel(errNoProgress)
+	case now.Sub(a.startedAt) >= attemptTimeout:
+		cancel(errUnanswered)
+	default:
+		time.AfterFunc(remaining, func() { a.watchProgress(ctx, cancel) })
+	}
+}
+
+func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
+	for _, proven := range message.GetResults() {
+		if err := a.handleReceipts(ctx, proven); err != nil {
+			return err
+		}
+	}
+	for _, refusal := range message.GetRefusals() {
+		var refused []*transfer
+		for _, index := range refusal.GetIndexes() {
+			if int(index) < len(a.batch) && a.batch[index] != nil {
+				refused, a.batch[index] = append(refused, a.batch[index]), nil
+			}
+		}
+		a.lane.handleRefusal(a.route, refused, newRefusalError(refusal), len(refused) == len(a.batch))
+	}
+	return nil
+}
+
+// handleReceipts trusts the indexes of proven only to find the receipt to compare with a transaction.
+func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts) error {
+	client := a.lane.client
+	proof, err := decodeResponse[protocol.ReceiptProof](proven.GetReceiptProof(), nil)
+	if err != nil {
+		return err
+	}
+	if err := client.verifier.VerifyReceipts(ctx, &a.route.connection.source, proof); err != nil {
+		return err
+	}
+	indexes, positions := proven.GetIndexes(), proven.GetReceiptPositions()
+	if len(indexes) != len(positions) {
+		return fmt.Errorf("%w: %d indexes for %d receipt positions", protocol.ErrInvalidProof, len(indexes), len(positions))
+	}
+	answered, receipts := make([]*transfer, 0, len(indexes)), make([]*protocol.Receipt, 0, len(indexes))
+	for position, index := range indexes {
+		if int(index) >= len(a.batch) || a.batch[index] == nil || int(positions[position]) >= len(proof.Receipts) ||
+			lightclient.ClassifyReceipt(a.batch[index].Transaction, &proof.Receipts[positions[position]]) == StatusUnknown {
+			err = fmt.Errorf("%w: the receipt for element %d does not answer it", protocol.ErrInvalidProof, index)
+			break
+		}
+		answered, receipts = append(answered, a.batch[index]), append(receipts, &proof.Receipts[positions[position]])
+		a.batch[index] = nil
+	}
+	if len(answered) > 0 {
+		a.recordProgress(len(answered))
+		a.lane.releaseTransfers(answered)
+		client.reportReceipts(answered, receipts)
+	}
+	return err
+}
+
+func (a *attempt) recordProgress(resultCount int) {
+	l, now := a.lane, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !a.hasResult {
+		l.latency += (now.Sub(a.startedAt) - l.latency) / latencySmoothing
+	}
+	a.hasResult, l.timeoutCount = true, 0
+	a.route.inFlightCount -= resultCount
+	a.route.recordProgress(now, resultCount)
+}
+
+// reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.
+func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Receipt) {
+	debited := map[protocol.ShardID][]*transfer{}
+	for index, pending := range transfers {
+		receipt := receipts[index]
+		switch status := lightclient.ClassifyReceipt(pending.Transaction, receipt); {
+		case status == StatusDebited:
+			pending.debit, pending.refusedBy, pending.wasDelayed = receipt, 0, false
+			debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
+			if pending.OnDebited != nil {
+				pending.OnDebited(Result{ID: pending.Transaction.ID, Status: status, Receipt: receipt})
+			}
+		case pending.debit != nil:
+			c.finishTransfer(pending, Result{Status: status, Receipt: pending.debit, Credit: receipt})
+		default:
+			c.finishTransfer(pending, Result{Status: status, Receipt: receipt})
+		}
+	}
+	for destination, group := range debited {
+		c.getCreditLane(destination).enqueueTransfers(group, 0)
+	}
+}
+
+// finishAttempt returns the unanswered transfers to the lane. cause says why they are unanswered.
+func (a *attempt) finishAttempt(cause error) {
+	l, now := a.lane, time.Now()
+	unanswered := slices.DeleteFunc(a.batch, func(pending *transfer) bool { return pending == nil })
+	refusal, isRefusal := errors.AsType[*RefusalError](cause)
+	l.mutex.Lock()
+	l.attemptCount--
+	a.route.attemptCount--
+	a.route.inFlightCount -= len(unanswered)
+	if len(unanswered) > 0 && !errors.Is(cause, errUnanswered) {
+		if errors.Is(cause, errNoProgress) && a.route.isAvailable(now) && !l.hasProgressSince(a.startedAt) {
+			l.timeoutCount = min(l.timeoutCount+1, 2)
+		}
+		a.route.health.RecordFailure(now, cause)
+	}
+	l.mutex.Unlock()
+	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
+		l.releaseTransfers(unanswered)
+		for _, pending := range unanswered {
+			l.client.abandonTransfer(pending, conflict)
+		}
+		return
+	}
+	for _, pending := range unanswered {
+		if isRefusal {
+			pending.refusal = refusal
+		} else {
+			pending.isExposed = true
+		}
+	}
+	l.enqueueTransfers(unanswered, 0)
+}
+
+// hasProgressSince requires the mutex.
+func (l *lane) hasProgressSince(instant time.Time) bool {
+	return slices.ContainsFunc(l.routes, func(other *route) bool { return other.progressAt.After(instant) })
+}

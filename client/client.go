@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// DefaultMaxPending is the default of Options.MaxPending.
+const DefaultMaxPending = 1 << 20
+
+// Options configure a Client. The zero value is valid.
+type Options struct {
+	// Checkpoints keeps what the client trusts across restarts: see NewFileStore. Without it, every
+	// new client starts from the genesis.
+	Checkpoints lightclient.Store
+	Mode        protocol.ChainMode // The default is protocol.ChainHops.
+	// Witnesses is the number of other operators that must confirm a new epoch: 0 for the network's
+	// setting or else lightclient.DefaultWitnesses, or lightclient.NoWitnesses.
+	Witnesses    int
+	MaxHeaderAge time.Duration // See lightclient.Config, also for the next two.
+	HedgeDelay   time.Duration
+	QueryTimeout time.Duration
+	MaxPending   int // Submit blocks while this many transactions have no result.
+	// DialGateway replaces the TCP dialer. address is the host and port of gateway.URL.
+	DialGateway func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+}
+
+// Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.
+type Client struct {
+	network     *Network
+	verifier    *lightclient.Client
+	connections [][]*connection // By shard.
+	capacity    *semaphore.Weighted
+	workers     sync.WaitGroup
+	ctx         context.Context // Ends with Close.
+	cancel      context.CancelCauseFunc
+
+	mutex  sync.Mutex
+	shards []*shardLanes // Each is nil until its first transaction.
+}
+
+// New returns a client. It performs no I/O; connections open on first use.
+func New(network *Network, options Options) (*Client, error) {
+	shardCount := len(network.Genesis.Shards)
+	c := &Client{
+		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
+		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
+	}
+	config := lightclient.Config{
+		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
+		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
+		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout,
+	}
+	for _, gateway := range network.Gateways {
+		opened := newConnection(gateway, options.DialGateway)
+		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)
+		config.Gateways = append(config.Gateways, &opened.source)
+	}
+	var err error
+	if c.verifier, err = lightclient.New(config); err != nil {
+		return nil, err
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+// Close reports the last known result of every pending transaction, waits for those callbacks, and
+// closes all connections. It withdraws nothing. A callback must not call it.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel(ErrClosed)
+	c.mutex.Unlock()
+	c.workers.Wait()
+	for _, connections := range c.connections {
+		for _, opened := range connections {
+			opened.closeTransport()
+		}
+	}
+}
+
+// GetNetwork returns the network that the client was created with.
+func (c *Client) GetNetwork() *Network { return c.network }
+
+// GetCheckpoint returns what the client trusts about shard. The caller must not modify it.
+func (c *Client) GetCheckpoint(shard protocol.ShardID) (*lightclient.Checkpoint, error) {
+	return c.verifier.GetCheckpoint(shard)
+}
+
+// GetHeader returns a recent verified header of shard. It does not check the header's age.
+func (c *Client) GetHeader(ctx context.Context, shard protocol.ShardID) (*protocol.Header, error) {
+	return c.verifier.GetHeader(ctx, shard)
+}
+
+// Prepare catches up with shards and connects to all their gateways, so that the first transactions
+// are as fast as later ones. It is optional. It fails only if a shard has no working gateway.
+func (c *Client) Prepare(ctx context.Context, shards ...protocol.ShardID) error {
+	var group errgroup.Group
+	for _, shard := range shards {
+		group.Go(func() error {
+			if _, err := c.openLanes(shard, shard); err != nil {
+				return err
+			}
+			if _, err := c.GetHeader(ctx, shard); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Balance is the verified state of an account, with the header that proves it.
+type Balance = lightclient.Balance
+
+// GetBalance returns the current state of the account of token. On a stalled shard the error is a
+// *lightclient.StaleError, which holds the last verified state.
+func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Balance, error) {
+	return c.verifier.GetBalance(ctx, token)
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/nalora/nalora/api"
+)
+
+var (
+	// ErrClosed means that the Client was closed.
+	ErrClosed = errors.New("client is closed")
+	// ErrNotFound means that no gateway returned a receipt. It is not a proof that there is none.
+	ErrNotFound = errors.New("no receipt found")
+	// ErrIncomplete means that a gateway omitted, repeated or altered entries of an account.
+	ErrIncomplete = errors.New("entries are not consecutive")
+)
+
+// maxMessageBytes bounds the text of an untrusted gateway in an error.
+const maxMessageBytes = 300
+
+// RefusalError is a gateway's unverified reason not to serve a request.
+type RefusalError struct {
+	Code       api.RefusalCode
+	Message    string
+	RetryAfter time.Duration // 0 if the cause is not transient.
+}
+
+func newRefusalError(refusal *api.Refusal) *RefusalError {
+	message := refusal.GetMessage()
+	return &RefusalError{Code: refusal.GetCode(), Message: message[:min(len(message), maxMessageBytes)], RetryAfter: refusal.GetRetryAfter()}
+}
+
+// GetCodeName returns the code in lower case without its prefix, such as "unknown_sender".
+func (e *RefusalError) GetCodeName() string {
+	return strings.ToLower(strings.TrimPrefix(e.Code.String(), "REFUSAL_CODE_"))
+}
+
+// GetRetryAfter returns RetryAfter.
+func (e *RefusalError) GetRetryAfter() time.Duration { return e.RetryAfter }
+
+// Is makes the code NOT_FOUND match ErrNotFound.
+func (e *RefusalError) Is(target error) bool {
+	return target == ErrNotFound && e.Code == api.RefusalCode_REFUSAL_CODE_NOT_FOUND
+}
+
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("gateway refused with %s: %q", e.GetCodeName(), e.Message)
+}
+
+// convertError returns the *RefusalError that an RPC error carries, or else err.
+func convertError(err error) error {
+	if refusal := api.FindRefusal(err); refusal != nil {
+		return newRefusalError(refusal)
+	}
+	return err
+}

@@ -1,0 +1,220 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	maxBatchTransfers = 2048
+	maxBatchBytes     = 1 << 20
+	maxLaneAttempts   = 384
+	// pacingAttempts is the number of open streams that doubles the interval between batches.
+	pacingAttempts = 64
+	// probeSize bounds a batch to a failing gateway or to a stalled shard.
+	probeSize = 256
+	// blockedPollInterval is how often a lane with work but no usable gateway checks again.
+	blockedPollInterval = 20 * time.Millisecond
+)
+
+// delayedTransfers become ready at readyAt.
+type delayedTransfers struct {
+	readyAt   time.Time
+	transfers []*transfer
+}
+
+// lane batches one kind of request to one shard, and spreads the batches over its gateways. It has one
+// goroutine, and one more for each open stream.
+type lane struct {
+	client    *Client
+	operation *operation
+	wakeUp    chan struct{}
+
+	mutex        sync.Mutex
+	routes       []*route
+	nextRoute    int
+	ready        []*transfer
+	delayed      []delayedTransfers
+	senders      senderWindows // Of the submission lane.
+	attemptCount int
+	latency      time.Duration // A moving average of the time to an attempt's first result.
+	// timeoutCount counts the rounds of timeouts since the newest result. From two on, the shard is taken
+	// to be stalled, and only one probe per gateway is in flight however many transfers wait.
+	timeoutCount int
+	isClosed     bool
+}
+
+func newLane(client *Client, shard protocol.ShardID, operation *operation) *lane {
+	l := &lane{client: client, operation: operation, wakeUp: make(chan struct{}, 1), senders: senderWindows{}, latency: initialLatency}
+	for index, opened := range client.connections[shard] {
+		l.routes = append(l.routes, &route{connection: opened, bit: 1 << index, window: maxRouteWindow})
+	}
+	l.nextRoute = rand.N(len(l.routes))
+	return l
+}
+
+func (l *lane) wakeDispatcher() {
+	select {
+	case l.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// admitTransfer queues a new submission, unless the lane is closed.
+func (l *lane) admitTransfer(pending *transfer) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return false
+	}
+	if l.ready = l.senders.admitTransfer(l.ready, pending); len(l.ready) == 1 {
+		l.wakeDispatcher()
+	}
+	return true
+}
+
+// enqueueTransfers makes transfers ready after delay, or abandons them if the lane is closed.
+func (l *lane) enqueueTransfers(transfers []*transfer, delay time.Duration) {
+	if len(transfers) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	isClosed := l.isClosed
+	if !isClosed && delay > 0 {
+		l.delayed = append(l.delayed, delayedTransfers{time.Now().Add(failover.AddJitter(delay)), transfers})
+	} else if !isClosed {
+		l.ready = append(l.ready, transfers...)
+	}
+	l.mutex.Unlock()
+	l.wakeDispatcher()
+	if isClosed {
+		l.abandonTransfers(transfers)
+	}
+}
+
+// releaseTransfers must be called once for each admitted transfer that leaves the lane.
+func (l *lane) releaseTransfers(transfers []*transfer) {
+	if l.operation != submitOperation || len(transfers) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isClosed {
+		for _, finished := range transfers {
+			l.ready = l.senders.releaseTransfer(l.ready, finished)
+		}
+		l.wakeDispatcher()
+	}
+}
+
+func (l *lane) abandonTransfers(transfers []*transfer) {
+	for _, pending := range transfers {
+		l.client.abandonTransfer(pending, context.Cause(l.client.ctx))
+	}
+}
+
+// runDispatcher sends the first transfer after a pause at once, and later ones in paced batches.
+func (l *lane) runDispatcher() {
+	defer l.closeLane()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		pause, isIdle := l.dispatchBatches(time.Now())
+		var wakeUp <-chan struct{}
+		if isIdle {
+			wakeUp = l.wakeUp
+		}
+		if timer.Stop(); pause > 0 {
+			timer.Reset(pause)
+		}
+		select {
+		case <-l.client.ctx.Done():
+			return
+		case <-wakeUp:
+		case <-timer.C:
+		}
+	}
+}
+
+// dispatchBatches starts attempts for the ready transfers. It returns the time until its next call, or 0
+// for none, and whether new transfers end that pause.
+func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.delayed = slices.DeleteFunc(l.delayed, func(group delayedTransfers) bool {
+		if !now.Before(group.readyAt) {
+			l.ready = append(l.ready, group.transfers...)
+		}
+		return !now.Before(group.readyAt)
+	})
+	initialCount := l.attemptCount
+	for skippedCount := 0; len(l.ready) > 0 && skippedCount < len(l.routes) && l.attemptCount < maxLaneAttempts; {
+		selected := l.routes[l.nextRoute]
+		l.nextRoute = (l.nextRoute + 1) % len(l.routes)
+		if batch := l.takeBatch(now, selected); len(batch) > 0 {
+			l.startAttempt(now, selected, batch)
+		} else {
+			skippedCount++
+		}
+	}
+	switch {
+	case l.attemptCount > initialCount:
+		return l.operation.batchInterval * time.Duration(pacingAttempts+l.attemptCount) / pacingAttempts, false
+	case len(l.ready) > 0:
+		return blockedPollInterval, false
+	case len(l.delayed) > 0:
+		return blockedPollInterval, true
+	}
+	return 0, true
+}
+
+// takeBatch removes the transfers for selected from the front of the queue. It passes over those that
+// selected has refused while another available gateway has not.
+func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
+	room := min(selected.computeRoom(now), maxBatchTransfers, len(l.ready))
+	if l.timeoutCount >= 2 {
+		if room = min(room, probeSize); selected.attemptCount > 0 {
+			return nil
+		}
+	}
+	var passedOver []*transfer
+	var takenCount int
+	for byteCount := 0; takenCount < room && byteCount < maxBatchBytes; takenCount++ {
+		pending := l.ready[takenCount]
+		if pending.refusedBy&selected.bit != 0 && !l.isRefusedByAvailable(now, pending) {
+			passedOver = append(passedOver, pending)
+		} else {
+			batch, byteCount = append(batch, pending), byteCount+len(pending.Transaction.Bytes())
+		}
+	}
+	consumedCount := takenCount - len(passedOver)
+	clear(l.ready[:consumedCount])
+	l.ready = l.ready[consumedCount:]
+	copy(l.ready, passedOver)
+	return batch
+}
+
+// isRefusedByAvailable requires the mutex.
+func (l *lane) isRefusedByAvailable(now time.Time, pending *transfer) bool {
+	return !slices.ContainsFunc(l.routes, func(other *route) bool { return pending.refusedBy&other.bit == 0 && other.isAvailable(now) })
+}
+
+func (l *lane) closeLane() {
+	l.mutex.Lock()
+	abandoned := l.ready
+	for _, group := range l.delayed {
+		abandoned = append(abandoned, group.transfers...)
+	}
+	for _, window := range l.senders {
+		abandoned = append(abandoned, window.waiting...)
+	}
+	l.isClosed, l.ready, l.delayed, l.senders = true, nil, nil, nil
+	l.mutex.Unlock()
+	l.abandonTransfers(abandoned)
+}

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+)
+
+// answers is one message of a result stream.
+type answers interface {
+	GetRefusals() []*api.Refusal
+	GetResults() []*api.ProvenReceipts
+}
+
+// operation is the kind of request that a lane sends.
+type operation struct {
+	batchInterval time.Duration
+	openStream    func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error]
+}
+
+var submitOperation = &operation{
+	batchInterval: 5 * time.Millisecond,
+	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
+		request := &api.SubmitRequest{Transactions: make([][]byte, len(batch))}
+		for index, pending := range batch {
+			request.Transactions[index] = pending.Transaction.Bytes()
+		}
+		return listMessages[answers](service.Submit(ctx, request))
+	},
+}
+
+// A credit is certified a block or more after its request could arrive, so a longer interval costs no latency.
+var creditOperation = &operation{
+	batchInterval: 10 * time.Millisecond,
+	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
+		request, queries := &api.WatchCreditsRequest{Credits: make([]*api.CreditQuery, len(batch))}, make([]api.CreditQuery, len(batch))
+		for index, pending := range batch {
+			query := &queries[index]
+			query.SourceShard, query.OutboxIndex, query.TransactionId = uint32(pending.debit.Account.Shard), pending.debit.OutboxIndex, pending.Transaction.ID[:]
+			request.Credits[index] = query
+		}
+		return listMessages[answers](service.WatchCredits(ctx, request))
+	},
+}
+
+// listMessages yields the messages of a stream, or the error with which it failed to open, and closes
+// it. *M must be assignable to T.
+func listMessages[T, M any](stream *connect.ServerStreamForClient[M], err error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		if err == nil {
+			defer func() { _ = stream.Close() }()
+			for stream.Receive() {
+				if message, _ := any(stream.Msg()).(T); !yield(message, nil) {
+					return
+				}
+			}
+			err = stream.Err()
+		}
+		if err != nil {
+			var none T
+			yield(none, convertError(err))
+		}
+	}
+}

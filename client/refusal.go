@@ -1,0 +1,94 @@
+package client
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// refusalRetryDelay separates attempts after a refusal that the client does not act on yet.
+const refusalRetryDelay = 250 * time.Millisecond
+
+// handleRefusal retries refused transfers or ends them. One gateway's refusal never ends a transfer,
+// unless the client can confirm the reason or knows no other gateway.
+func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *RefusalError, isWholeBatch bool) {
+	now, delay := time.Now(), failover.FindRetryAfter(refusal)
+	isPermanent := delay == 0 && l.operation == submitOperation
+	hasBadSignature := make([]bool, len(refused))
+	for index, pending := range refused {
+		hasBadSignature[index] = refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE && !signature.Verify(pending.Transaction.NewBatchItem())
+	}
+	var retried, delayed, ended []*transfer
+	l.mutex.Lock()
+	source.inFlightCount -= len(refused)
+	if refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
+		source.recordOverload()
+	}
+	if !isPermanent && isWholeBatch && source.inFlightCount == 0 && refusal.Code != api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT {
+		source.health.RecordFailure(now, refusal)
+	}
+	for index, pending := range refused {
+		pending.refusal = refusal
+		if isPermanent {
+			pending.refusedBy |= source.bit
+		}
+		switch {
+		case !isPermanent && !pending.wasDelayed && len(l.routes) > 1:
+			pending.wasDelayed, retried = true, append(retried, pending)
+		case !isPermanent:
+			delayed = append(delayed, pending)
+		case hasBadSignature[index]:
+			ended = append(ended, pending)
+		case !l.isRefusedByAvailable(now, pending):
+			retried = append(retried, pending)
+		case bits.OnesCount64(pending.refusedBy) < min(2, len(l.routes)):
+			delayed = append(delayed, pending)
+		default:
+			ended = append(ended, pending)
+		}
+	}
+	l.mutex.Unlock()
+	l.enqueueTransfers(retried, 0)
+	l.enqueueTransfers(delayed, max(delay, refusalRetryDelay))
+	l.releaseTransfers(ended)
+	l.client.reportRefused(ended)
+}
+
+// reportRefused ends transfers as StatusRefused, or as StatusNotExecuted where the sender's state proves
+// that they expired.
+func (c *Client) reportRefused(transfers []*transfer) {
+	senders := map[protocol.Address]*Balance{}
+	for _, pending := range transfers {
+		transaction, result := pending.Transaction, Result{Status: StatusRefused, Err: pending.refusal}
+		if pending.Sender != nil && protocol.NewTimestamp(time.Now().Add(protocol.MaxClockDrift)) > transaction.ValidUntil {
+			sender, isRead := senders[transaction.Sender]
+			if !isRead {
+				sender = c.readSender(pending.Sender)
+				senders[transaction.Sender] = sender
+			}
+			if sender != nil && lightclient.IsExpiryProved(transaction, sender) {
+				result = Result{Status: StatusNotExecuted}
+			}
+		}
+		c.finishTransfer(pending, result)
+	}
+}
+
+// readSender returns a verified state of any age, or nil if there is none: the refusal then stands.
+func (c *Client) readSender(sender TokenSource) *Balance {
+	token, err := sender.IssueToken(c.ctx, protocol.ScopeBalance)
+	if err != nil {
+		return nil
+	}
+	balance, err := c.GetBalance(c.ctx, token)
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
+		return stale.Balance
+	}
+	return balance
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// FileStore is a lightclient.Store with one file per network and shard.
+type FileStore struct {
+	directory string
+}
+
+// NewFileStore returns a store in directory, which is created when the first checkpoint is saved.
+func NewFileStore(directory string) *FileStore { return &FileStore{directory} }
+
+func (s *FileStore) buildPath(network protocol.NetworkID, shard protocol.ShardID) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%s-shard-%d.checkpoint", network, shard))
+}
+
+// LoadCheckpoint implements lightclient.Store.
+func (s *FileStore) LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*lightclient.Checkpoint, error) {
+	checkpoint := &lightclient.Checkpoint{}
+	if isFound, err := readRecord(s.buildPath(network, shard), checkpoint); !isFound {
+		return nil, err
+	}
+	return checkpoint, nil
+}
+
+// SaveCheckpoint implements lightclient.Store.
+func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	return writeRecord(s.buildPath(checkpoint.Network, checkpoint.Document.Shard), checkpoint)
+}
+
+// readRecord decodes a file that writeRecord wrote. A missing file is not an error.
+func readRecord(path string, value codec.Value) (isFound bool, err error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	length := len(data) - sha256.Size
+	if length < 0 || sha256.Sum256(data[:length]) != [sha256.Size]byte(data[length:]) {
+		return false, fmt.Errorf("%s is damaged: its checksum does not match", path)
+	}
+	if err := codec.Decode(data[:length], value); err != nil {
+		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	return true, nil
+}
+
+// writeRecord atomically and durably replaces the file at path with the encoding of value and its SHA-256.
+func writeRecord(path string, value codec.Value) error {
+	data := codec.Encode(value)
+	checksum := sha256.Sum256(data)
+	if err := renameio.WriteFile(path, append(data, checksum[:]...), 0o600); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Status is what is known about a transaction.
+type Status = lightclient.Status
+
+// Statuses, as package lightclient describes them.
+const (
+	StatusUnknown     = lightclient.StatusUnknown
+	StatusRefused     = lightclient.StatusRefused
+	StatusDebited     = lightclient.StatusDebited
+	StatusSettled     = lightclient.StatusSettled
+	StatusRejected    = lightclient.StatusRejected
+	StatusNotExecuted = lightclient.StatusNotExecuted
+)
+
+// Result is the verified state of a transaction.
+type Result struct {
+	ID     protocol.Hash
+	Status Status
+	// Receipt consumed the sender's nonce: the debit or the rejection, or with StatusNotExecuted another
+	// transaction's receipt or a void receipt. It is nil for an expired transaction.
+	Receipt *protocol.Receipt
+	Credit  *protocol.Receipt // The destination's receipt of a settled cross-shard transfer.
+	// Err says why a last result is not final: a *RefusalError, a *lightclient.ConflictError, an error
+	// of package protocol for an invalid transaction, or ErrClosed.
+	Err error
+}
+
+// TokenSource issues read tokens for one account. Account implements it.
+type TokenSource interface {
+	IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error)
+}
+
+// Submission is a signed transaction with the callbacks for its results. Callbacks run on the client's
+// goroutines, concurrently with those of other submissions, and must not block.
+type Submission struct {
+	Transaction *protocol.Transaction
+	// OnResult is called exactly once, with the final result or with the last known one.
+	OnResult func(Result)
+	// OnDebited, if not nil, is called before OnResult when a cross-shard transfer is debited.
+	OnDebited func(Result)
+	// Sender, if not nil, lets the client prove that an expired transaction is StatusNotExecuted.
+	// Without it such a transaction ends as StatusRefused.
+	Sender TokenSource
+}
+
+// transfer is a pending Submission. One queue or one attempt owns it at a time.
+type transfer struct {
+	Submission
+	debit      *protocol.Receipt
+	refusal    *RefusalError // The newest one.
+	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
+	isExposed  bool          // A gateway received it and did not refuse it, so it may be in a pool.
+	wasDelayed bool          // A gateway has refused it with a retry delay.
+}
+
+// Submit queues a transaction, and blocks only while Options.MaxPending others have no result. ctx
+// bounds that wait alone: the client retries until it has a result or is closed. After an error no
+// callback runs. Submitting the same transaction again is safe and gives the same result.
+func (c *Client) Submit(ctx context.Context, submission Submission) error {
+	transaction := submission.Transaction
+	if err := transaction.Validate(c.network.ID, len(c.shards)); err != nil {
+		submission.OnResult(Result{ID: transaction.ID, Status: StatusRefused, Err: err})
+		return nil
+	}
+	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
+	if err != nil {
+		return err
+	}
+	if transaction.Recipient.Shard != transaction.Sender.Shard && transaction.Kind == protocol.KindTransfer {
+		if _, err := c.openLanes(transaction.Recipient.Shard, transaction.Sender.Shard); err != nil {
+			return err
+		}
+	}
+	if err := c.capacity.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	if !source.submissions.admitTransfer(&transfer{Submission: submission}) {
+		c.capacity.Release(1)
+		return ErrClosed
+	}
+	return nil
+}
+
+// Execute submits a transaction and waits. The error is nil exactly if the result is final. If ctx ends
+// first, Execute returns the last known result, and the client keeps trying until it is closed.
+// submission.OnResult may be nil.
+func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
+	var latest atomic.Pointer[Result]
+	latest.Store(&Result{ID: submission.Transaction.ID, Status: StatusUnknown})
+	recordResult := func(callback func(Result), result Result) {
+		latest.Store(&result)
+		if callback != nil {
+			callback(result)
+		}
+	}
+	done := make(chan struct{})
+	err := c.Submit(ctx, Submission{
+		Transaction: submission.Transaction, Sender: submission.Sender,
+		OnDebited: func(result Result) { recordResult(submission.OnDebited, result) },
+		OnResult:  func(result Result) { recordResult(submission.OnResult, result); close(done) },
+	})
+	if err == nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	result := *latest.Load()
+	if result.Err == nil && !result.Status.IsFinal() {
+		result.Err = err
+	}
+	return result, result.Err
+}
+
+func (c *Client) finishTransfer(pending *transfer, result Result) {
+	result.ID = pending.Transaction.ID
+	c.capacity.Release(1)
+	pending.OnResult(result)
+}
+
+// abandonTransfer reports the last known result of a transfer that the client stops pursuing for cause.
+func (c *Client) abandonTransfer(pending *transfer, cause error) {
+	switch {
+	case pending.debit != nil:
+		c.finishTransfer(pending, Result{Status: StatusDebited, Receipt: pending.debit, Err: cause})
+	case pending.refusal != nil && !pending.isExposed:
+		c.finishTransfer(pending, Result{Status: StatusRefused, Err: pending.refusal})
+	default:
+		c.finishTransfer(pending, Result{Status: StatusUnknown, Err: cause})
+	}
+}
+
+// shardLanes are the two queues of requests to one shard.
+type shardLanes struct {
+	submissions, credits *lane
+}
+
+// openLanes starts the workers of shard at its first use. home is the shard of the transfer's sender.
+func (c *Client) openLanes(shard, home protocol.ShardID) (*shardLanes, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if int(shard) < len(c.shards) && c.shards[shard] != nil {
+		return c.shards[shard], nil
+	}
+	if _, err := c.verifier.GetCheckpoint(shard); err != nil {
+		return nil, err
+	}
+	lanes := &shardLanes{submissions: newLane(c, shard, submitOperation), credits: newLane(c, shard, creditOperation)}
+	c.shards[shard] = lanes
+	c.workers.Go(lanes.submissions.runDispatcher)
+	c.workers.Go(lanes.credits.runDispatcher)
+	// The remaining workers only save latency, so their failures need no handling.
+	c.workers.Go(func() {
+		_ = c.verifier.AdoptPeerCommittee(c.ctx, home, shard)
+		_ = c.verifier.FollowShard(c.ctx, shard)
+	})
+	for _, opened := range c.connections[shard] {
+		c.workers.Go(func() { _, _ = opened.FetchHeader(c.ctx) })
+	}
+	return lanes, nil
+}
+
+// getCreditLane returns the lane of a destination that Submit has opened.
+func (c *Client) getCreditLane(shard protocol.ShardID) *lane {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shards[shard].credits
+}

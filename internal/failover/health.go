@@ -1,0 +1,95 @@
+// Package failover chooses among interchangeable untrusted servers: it tracks their failures, and
+// hedges requests across them.
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The delay after an endpoint's first failure, which doubles with each further one, and its cap.
+const (
+	minBackoff = 250 * time.Millisecond
+	maxBackoff = 4 * time.Second
+)
+
+// maxRetryAfter caps the delay that an untrusted server can request.
+const maxRetryAfter = 5 * time.Second
+
+// Health is the failure record of one endpoint. The zero value is healthy. It is safe for concurrent use.
+type Health struct {
+	mutex   sync.Mutex
+	backoff time.Duration // 0 after a success.
+	retryAt time.Time
+}
+
+// RecordSuccess clears the record.
+func (h *Health) RecordSuccess() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.backoff, h.retryAt = 0, time.Time{}
+}
+
+// RecordFailure makes the endpoint unavailable for the delay that err requests, or else for a doubled
+// backoff. Failures of concurrent requests count once.
+func (h *Health) RecordFailure(now time.Time, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if now.Before(h.retryAt) {
+		return
+	}
+	h.backoff = min(max(2*h.backoff, minBackoff), maxBackoff)
+	h.retryAt = now.Add(AddJitter(cmp.Or(FindRetryAfter(err), h.backoff)))
+}
+
+// GetRetryTime returns the end of the backoff, or the zero time if the last request succeeded.
+func (h *Health) GetRetryTime() time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.retryAt
+}
+
+// Endpoint is a server with a failure record.
+type Endpoint interface {
+	GetHealth() *Health
+	String() string
+}
+
+// OrderEndpoints returns endpoints in random order, except that those in backoff come last.
+func OrderEndpoints[E Endpoint](endpoints []E) []E {
+	ordered, now := slices.Clone(endpoints), time.Now()
+	rand.Shuffle(len(ordered), func(left, right int) { ordered[left], ordered[right] = ordered[right], ordered[left] })
+	computeDelay := func(endpoint E) time.Duration { return max(0, endpoint.GetHealth().GetRetryTime().Sub(now)) }
+	slices.SortStableFunc(ordered, func(left, right E) int { return cmp.Compare(computeDelay(left), computeDelay(right)) })
+	return ordered
+}
+
+// TransientError is an error after which the same request may succeed.
+type TransientError interface {
+	error
+	// GetRetryAfter returns the delay before the next request, or 0 if the cause is not transient.
+	GetRetryAfter() time.Duration
+}
+
+// FindRetryAfter returns the shortest positive delay that an error in the tree of err requests, or 0.
+func FindRetryAfter(err error) (delay time.Duration) {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // This function walks the tree.
+		for _, child := range joined.Unwrap() {
+			if childDelay := FindRetryAfter(child); childDelay > 0 && (delay == 0 || childDelay < delay) {
+				delay = childDelay
+			}
+		}
+	} else if transient, ok := err.(TransientError); ok { //nolint:errorlint // This function walks the tree.
+		delay = min(transient.GetRetryAfter(), maxRetryAfter)
+	} else if err != nil {
+		delay = FindRetryAfter(errors.Unwrap(err))
+	}
+	return delay
+}
+
+// AddJitter returns a random duration from delay to 1.25 times delay, so that clients do not retry together.
+func AddJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/4+1) }

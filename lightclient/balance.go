@@ -1,0 +1,99 @@
+package lightclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// Balance is the verified state of one address.
+type Balance struct {
+	Account protocol.Account // Only its Address is set if Exists is false.
+	Exists  bool
+	Header  protocol.Header // The header under which it was proved.
+}
+
+// VerifyBalance checks view for address, given that its header's certificate is verified. The header
+// must extend checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
+func VerifyBalance(view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration) (*Balance, error) {
+	header := &view.Header.Header
+	switch {
+	case header.Height < checkpoint.Height:
+		return nil, fmt.Errorf("%w: height %d, expected at least %d", ErrBehind, header.Height, checkpoint.Height)
+	case checkpoint.Height == 0:
+	case header.Height == checkpoint.Height:
+		if protocol.HashValue(header) != checkpoint.HeaderHash {
+			return nil, fmt.Errorf("%w: the header at height %d is not the checkpoint's", protocol.ErrInvalidProof, header.Height)
+		}
+	default:
+		if err := header.History.VerifyLeaf(checkpoint.Height, checkpoint.HeaderHash, view.History); err != nil {
+			return nil, fmt.Errorf("header does not extend the checkpoint at height %d: %w", checkpoint.Height, err)
+		}
+	}
+	account, err := view.Account.Verify(header, address)
+	if err != nil {
+		return nil, err
+	}
+	balance := &Balance{Account: protocol.Account{Address: address}, Exists: account != nil, Header: *header}
+	if account != nil {
+		balance.Account = *account
+	}
+	if age := now.Sub(header.Time.Time()); age > maxAge {
+		return nil, &StaleError{Balance: balance, Age: age}
+	}
+	return balance, nil
+}
+
+// GetBalance returns the current state of the account of token. It reflects every result that this
+// client has verified. If no gateway proves a current state, but one proves an older state, the error
+// is the *StaleError with the newest.
+func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Balance, error) {
+	shard, err := c.openShard(token.Address.Shard)
+	if err != nil {
+		return nil, err
+	}
+	var newest struct {
+		sync.Mutex
+		stale *StaleError
+	}
+	balance, err := Query(ctx, c, shard.id, func(ctx context.Context, source *Gateway) (*Balance, error) {
+		balance, err := shard.readBalance(ctx, source, token)
+		if stale, ok := errors.AsType[*StaleError](err); ok {
+			newest.Lock()
+			defer newest.Unlock()
+			if newest.stale == nil || stale.Age < newest.stale.Age {
+				newest.stale = stale
+			}
+		}
+		return balance, err
+	})
+	newest.Lock()
+	defer newest.Unlock()
+	if _, isHalted := errors.AsType[*ConflictError](err); err != nil && !isHalted && newest.stale != nil {
+		return nil, newest.stale
+	}
+	return balance, err
+}
+
+func (s *shardState) readBalance(ctx context.Context, source *Gateway, token *protocol.ReadToken) (*Balance, error) {
+	checkpoint, minHeight := s.getCheckpoint(), s.getHighestHeight()
+	view, err := source.Provider.FetchAccount(ctx, token, checkpoint.Height, minHeight)
+	if err != nil {
+		return nil, err
+	}
+	if height := view.Header.Header.Height; height < minHeight {
+		return nil, fmt.Errorf("%w: height %d, expected at least %d", ErrBehind, height, minHeight)
+	}
+	if err := s.verifyHeader(ctx, source, &view.Header); err != nil {
+		return nil, err
+	}
+	balance, err := VerifyBalance(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
+	if err != nil {
+		return nil, err
+	}
+	return balance, s.extendCheckpoint(checkpoint.Height, &balance.Header)
+}

@@ -1,0 +1,38 @@
+package lightclient
+
+import (
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var tagCheckpoint = codec.Tag{Domain: "LC", Version: 1}
+
+// Checkpoint is all that a client remembers about one shard. A Client never modifies one in place.
+type Checkpoint struct {
+	Network  protocol.NetworkID
+	Document protocol.StakeDocument // The newest trusted document.
+	Closing  *protocol.Header       // The header that closed the previous epoch, if witnesses confirmed it.
+	// Height and HeaderHash name the header that every later balance must extend. Height 0 names none.
+	Height     uint64
+	HeaderHash protocol.Hash
+	Evidence   *Evidence // Not nil once the client has halted.
+}
+
+// Code implements codec.Value.
+func (k *Checkpoint) Code(c *codec.Codec) {
+	c.Tag(tagCheckpoint)
+	k.Network.Code(c)
+	k.Document.Code(c)
+	codec.Optional(c, &k.Closing, (*protocol.Header).Code)
+	c.Varint(&k.Height)
+	k.HeaderHash.Code(c)
+	codec.Optional(c, &k.Evidence, (*Evidence).Code)
+}
+
+// Store keeps checkpoints across restarts. Calls for different shards may be concurrent.
+type Store interface {
+	// LoadCheckpoint returns nil if the store has no checkpoint for shard.
+	LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*Checkpoint, error)
+	// SaveCheckpoint must be atomic: after a crash the store holds the old or the new checkpoint.
+	SaveCheckpoint(checkpoint *Checkpoint) error
+}

@@ -1,0 +1,132 @@
+package lightclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Defaults of Config.
+const (
+	DefaultWitnesses    = 2
+	DefaultMaxHeaderAge = 10 * time.Second
+	DefaultHedgeDelay   = 1500 * time.Millisecond
+	DefaultQueryTimeout = 30 * time.Second
+)
+
+// NoWitnesses is the value of Config.Witnesses that accepts a new epoch from a single gateway.
+const NoWitnesses = -1
+
+// Config describes a network and what the client requires of it. Genesis and Gateways are mandatory.
+type Config struct {
+	Genesis  *protocol.Genesis  // The root of trust of a shard without a checkpoint.
+	Network  protocol.NetworkID // Genesis.ComputeNetworkID(), to spare that computation.
+	Gateways []*Gateway         // They must not be shared with another Client.
+	Store    Store              // If nil, checkpoints live in memory.
+	Mode     protocol.ChainMode // The default is protocol.ChainHops.
+	// Witnesses is the number of other operators that must confirm a new epoch.
+	Witnesses    int
+	MaxHeaderAge time.Duration    // A balance under an older header is stale.
+	HedgeDelay   time.Duration    // A query asks one more gateway after this time without an answer.
+	QueryTimeout time.Duration    // Bounds one query with its retries.
+	Now          func() time.Time // The default is time.Now.
+}
+
+// Client verifies the shards of one network. It is safe for concurrent use.
+type Client struct {
+	config Config
+	mutex  sync.Mutex
+	shards []*shardState // Each is nil until its first use.
+}
+
+// New returns a client. It performs no I/O.
+func New(config Config) (*Client, error) {
+	if config.Genesis == nil {
+		return nil, errors.New("lightclient: Config.Genesis is nil")
+	}
+	if config.Mode = cmp.Or(config.Mode, protocol.ChainHops); config.Mode.PageEpochs() == 0 {
+		return nil, fmt.Errorf("lightclient: Config.Mode is %q, expected %q or %q", config.Mode, protocol.ChainHops, protocol.ChainStrict)
+	}
+	for _, gateway := range config.Gateways {
+		if int(gateway.Shard) >= len(config.Genesis.Shards) {
+			return nil, fmt.Errorf("gateway %s: %w %d", gateway, protocol.ErrUnknownShard, gateway.Shard)
+		}
+	}
+	if config.Network == (protocol.NetworkID{}) {
+		config.Network = config.Genesis.ComputeNetworkID()
+	}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	config.Witnesses = max(0, cmp.Or(config.Witnesses, DefaultWitnesses))
+	config.MaxHeaderAge = cmp.Or(config.MaxHeaderAge, DefaultMaxHeaderAge)
+	config.HedgeDelay = cmp.Or(config.HedgeDelay, DefaultHedgeDelay)
+	config.QueryTimeout = cmp.Or(config.QueryTimeout, DefaultQueryTimeout)
+	return &Client{config: config, shards: make([]*shardState, len(config.Genesis.Shards))}, nil
+}
+
+func (c *Client) openShard(id protocol.ShardID) (_ *shardState, err error) {
+	if int(id) >= len(c.shards) {
+		return nil, fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, id, len(c.shards))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.shards[id] == nil {
+		c.shards[id], err = loadShard(&c.config, id)
+	}
+	return c.shards[id], err
+}
+
+// GetCheckpoint returns the current checkpoint of shard. The caller must not modify it.
+func (c *Client) GetCheckpoint(shard protocol.ShardID) (*Checkpoint, error) {
+	state, err := c.openShard(shard)
+	if err != nil {
+		return nil, err
+	}
+	return state.getCheckpoint(), nil
+}
+
+// VerifyHeader checks that the shard of source finalized certified. If the header is from a later epoch
+// than the checkpoint, it first catches up through source. Each header's signatures are verified once.
+func (c *Client) VerifyHeader(ctx context.Context, source *Gateway, certified *protocol.CertifiedHeader) error {
+	shard, err := c.openShard(source.Shard)
+	if err != nil {
+		return err
+	}
+	return shard.verifyHeader(ctx, source, certified)
+}
+
+// Query returns the first result that sendRequest obtains from a gateway of shard. sendRequest must
+// verify what it fetches, and may run concurrently for several gateways.
+func Query[T any](ctx context.Context, c *Client, shard protocol.ShardID, sendRequest func(context.Context, *Gateway) (T, error)) (result T, err error) {
+	state, err := c.openShard(shard)
+	if err != nil {
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
+	defer cancel()
+	return failover.RetryTransient(ctx, func() (result T, err error) {
+		if err := state.checkHalted(); err != nil {
+			return result, err
+		}
+		result, err = failover.RequestFirst(ctx, state.gateways, c.config.HedgeDelay, sendRequest)
+		return result, cmp.Or(state.checkHalted(), err)
+	})
+}
+
+// GetHeader returns the newest header that one gateway of shard proves. It does not check the header's age.
+func (c *Client) GetHeader(ctx context.Context, shard protocol.ShardID) (*protocol.Header, error) {
+	return Query(ctx, c, shard, func(ctx context.Context, source *Gateway) (*protocol.Header, error) {
+		certified, err := source.Provider.FetchHeader(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &certified.Header, c.VerifyHeader(ctx, source, certified)
+	})
+}

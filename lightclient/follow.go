@@ -1,0 +1,61 @@
+package lightclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// prefetchLead is how long before a boundary the client requests the next document. Gateways hold
+	// such a request until the epoch closes, so the answer arrives with the epoch's first receipts.
+	prefetchLead = time.Second
+	// followRetryDelay separates attempts while a shard's epoch is overdue or its gateways fail.
+	followRetryDelay = time.Second
+)
+
+// AdoptPeerCommittee moves the checkpoint of peer forward to the stake document that the state of home
+// records for it, if the checkpoint's epoch is overdue. This replaces a download of peer's chain.
+func (c *Client) AdoptPeerCommittee(ctx context.Context, home, peer protocol.ShardID) error {
+	shard, err := c.openShard(peer)
+	if err != nil || home == peer || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
+		return err
+	}
+	document, err := Query(ctx, c, home, func(ctx context.Context, source *Gateway) (*protocol.StakeDocument, error) {
+		proof, err := source.Provider.FetchPeerCommittee(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		if err := proof.VerifyInclusion(peer); err != nil {
+			return nil, err
+		}
+		return &proof.Document, c.VerifyHeader(ctx, source, &proof.Header)
+	})
+	if err != nil {
+		return err
+	}
+	return shard.trustDocument(document, nil)
+}
+
+// FollowShard keeps the checkpoint of shard at the current epoch, so that no result waits for an epoch
+// change. It returns when ctx ends or the client halts. Verification does not depend on it.
+func (c *Client) FollowShard(ctx context.Context, shard protocol.ShardID) error {
+	state, err := c.openShard(shard)
+	for ; err == nil && ctx.Err() == nil; err = state.checkHalted() {
+		document := &state.getCheckpoint().Document
+		// Failures need no handling: the next round repeats the request.
+		if isOverdue(document, c.config.Now()) {
+			_, _ = c.GetHeader(ctx, shard)
+		} else if failover.Sleep(ctx, document.EndsAt.Time().Sub(c.config.Now())-prefetchLead) {
+			_, _ = failover.RequestFirst(ctx, state.gateways, witnessHedgeDelay, func(ctx context.Context, source *Gateway) (struct{}, error) {
+				return struct{}{}, state.awaitEpoch(ctx, source, document.Epoch+1)
+			})
+		}
+		if state.getCheckpoint().Document.Epoch == document.Epoch {
+			failover.Sleep(ctx, followRetryDelay)
+		}
+	}
+	return err
+}

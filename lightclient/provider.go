@@ -1,0 +1,40 @@
+package lightclient
+
+import (
+	"context"
+
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Provider fetches unverified data from one gateway. Its methods are called concurrently. If an error
+// has a method GetRetryAfter() time.Duration with a positive result, the request may be repeated.
+type Provider interface {
+	// FetchHeader returns the newest certified header of the gateway's shard.
+	FetchHeader(ctx context.Context) (*protocol.CertifiedHeader, error)
+	// FetchChain returns the chain between two stake documents of the gateway's shard.
+	FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error)
+	// FetchClosingHash returns the hash of the header that closed epoch on shard, or ErrEpochOpen.
+	FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error)
+	// FetchAccount returns the account of token under a header no lower than minHeight.
+	FetchAccount(ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64) (*protocol.AccountView, error)
+	// FetchPeerCommittee returns the stake document that the gateway's shard records for peer.
+	FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error)
+}
+
+// Gateway is a source of data and a witness. Its fields come from the application's configuration,
+// never from a server.
+type Gateway struct {
+	Name     string // Identifies the gateway in errors.
+	Operator string // Gateways of one operator count as one witness.
+	Shard    protocol.ShardID
+	Provider Provider
+
+	health  failover.Health
+	catchUp *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
+}
+
+// GetHealth returns the record of the gateway's failed requests.
+func (g *Gateway) GetHealth() *failover.Health { return &g.health }
+
+func (g *Gateway) String() string { return g.Name }

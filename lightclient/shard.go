@@ -1,0 +1,134 @@
+package lightclient
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// saveInterval limits how often a new header alone makes the client save its checkpoint.
+const saveInterval = time.Second
+
+// shardState is what a Client knows about one shard.
+type shardState struct {
+	id         protocol.ShardID
+	config     *Config
+	gateways   []*Gateway
+	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
+
+	mutex         sync.Mutex
+	epochChanged  chan struct{} // Closed and replaced when the trusted document changes, or the client halts.
+	savedAt       time.Time
+	highestHeight uint64
+	openUntil     time.Time // Witnesses recently confirmed that the overdue trusted epoch is open.
+	// accepted holds recent headers, each under its height modulo maxCachedHeaders.
+	accepted map[uint64]*protocol.CertifiedHeader
+}
+
+func loadShard(config *Config, id protocol.ShardID) (*shardState, error) {
+	shard := &shardState{id: id, config: config, epochChanged: make(chan struct{}), accepted: map[uint64]*protocol.CertifiedHeader{}}
+	for _, gateway := range config.Gateways {
+		if gateway.Shard == id {
+			shard.gateways = append(shard.gateways, gateway)
+		}
+	}
+	if len(shard.gateways) == 0 {
+		return nil, fmt.Errorf("no gateway is configured for shard %d", id)
+	}
+	var checkpoint *Checkpoint
+	if config.Store != nil {
+		var err error
+		if checkpoint, err = config.Store.LoadCheckpoint(config.Network, id); err != nil {
+			return nil, fmt.Errorf("load the checkpoint of shard %d: %w", id, err)
+		}
+	}
+	if checkpoint == nil {
+		checkpoint = &Checkpoint{Network: config.Network, Document: config.Genesis.BuildCommittee(id).Document}
+	}
+	if checkpoint.Network != config.Network || checkpoint.Document.Shard != id {
+		return nil, fmt.Errorf("%w: the checkpoint is for shard %d of %s, expected shard %d of %s",
+			protocol.ErrWrongNetwork, checkpoint.Document.Shard, checkpoint.Network, id, config.Network)
+	}
+	shard.checkpoint.Store(checkpoint)
+	shard.highestHeight = checkpoint.Height
+	return shard, nil
+}
+
+func (s *shardState) getCheckpoint() *Checkpoint { return s.checkpoint.Load() }
+
+func (s *shardState) getHighestHeight() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.highestHeight
+}
+
+func (s *shardState) checkHalted() error {
+	if evidence := s.getCheckpoint().Evidence; evidence != nil {
+		return &ConflictError{evidence}
+	}
+	return nil
+}
+
+// saveCheckpoint requires the mutex. The client uses checkpoint even if the store fails.
+func (s *shardState) saveCheckpoint(checkpoint *Checkpoint) error {
+	s.checkpoint.Store(checkpoint)
+	if s.config.Store == nil {
+		return nil
+	}
+	if err := s.config.Store.SaveCheckpoint(checkpoint); err != nil {
+		return fmt.Errorf("save the checkpoint of shard %d: %w", s.id, err)
+	}
+	return nil
+}
+
+// signalEpochChange requires the mutex.
+func (s *shardState) signalEpochChange() {
+	close(s.epochChanged)
+	s.epochChanged, s.openUntil = make(chan struct{}), time.Time{}
+}
+
+// extendCheckpoint records header, which is proved to extend the checkpoint at baseHeight, unless a
+// concurrent read has moved the checkpoint from there.
+func (s *shardState) extendCheckpoint(baseHeight uint64, header *protocol.Header) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	checkpoint := *s.getCheckpoint()
+	if checkpoint.Height != baseHeight || header.Height == baseHeight {
+		return nil
+	}
+	checkpoint.Height, checkpoint.HeaderHash = header.Height, protocol.HashValue(header)
+	now := s.config.Now()
+	if now.Sub(s.savedAt) < saveInterval {
+		s.checkpoint.Store(&checkpoint)
+		return nil
+	}
+	s.savedAt = now
+	return s.saveCheckpoint(&checkpoint)
+}
+
+// trustDocument makes document the trusted one, unless the client already trusts its epoch or a later one.
+func (s *shardState) trustDocument(document *protocol.StakeDocument, closing *protocol.Header) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	checkpoint := *s.getCheckpoint()
+	if checkpoint.Evidence != nil || checkpoint.Document.Epoch >= document.Epoch {
+		return s.checkHalted()
+	}
+	checkpoint.Document, checkpoint.Closing = *document, closing
+	defer s.signalEpochChange()
+	return s.saveCheckpoint(&checkpoint)
+}
+
+// haltOnConflict requires the mutex. It returns the *ConflictError.
+func (s *shardState) haltOnConflict(evidence *Evidence) error {
+	checkpoint := *s.getCheckpoint()
+	checkpoint.Evidence = evidence
+	defer s.signalEpochChange()
+	if err := s.saveCheckpoint(&checkpoint); err != nil {
+		return fmt.Errorf("%w; %w", s.checkHalted(), err)
+	}
+	return s.checkHalted()
+}
