@@ -1,0 +1,166 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+var (
+	startTime = time.Unix(1_800_000_000, 0)
+	senderKey = protocol.NewPrivateKey([32]byte{1})
+)
+
+func signTransfer(nonce uint64) *protocol.Transaction {
+	return protocol.TransactionContent{Amount: 1, Nonce: nonce}.Sign(senderKey)
+}
+
+func corruptSignature(transaction *protocol.Transaction) *protocol.Transaction {
+	return transaction.AttachSignature(senderKey.Sign([]byte("another message")))
+}
+
+type fixture struct {
+	*Pool
+	executor peertest.Executor
+}
+
+func newFixture() *fixture {
+	f := &fixture{}
+	f.Pool = New(Config{Executor: &f.executor, VerifierCount: 1})
+	return f
+}
+
+func (f *fixture) addBatch(t require.TestingT, gateway byte, salt uint64, transactions ...*protocol.Transaction) protocol.Hash {
+	batch := &Batch{Salt: salt, Transactions: transactions}
+	require.NoError(t, f.Add(startTime, peer.ID{gateway}, codec.Encode(batch)))
+	return batch.ComputeID()
+}
+
+func (f *fixture) verifyAll() {
+	for range len(f.unverified) {
+		f.Tick(startTime)
+		f.executor.RunAll(startTime)
+	}
+}
+
+func listIDs(transactions []*protocol.Transaction) (ids []protocol.Hash) {
+	for _, transaction := range transactions {
+		ids = append(ids, transaction.ID)
+	}
+	return ids
+}
+
+func TestResolveDropsOnlyInvalidSignatures(t *testing.T) {
+	f := newFixture()
+	valid := []*protocol.Transaction{signTransfer(1), signTransfer(2), signTransfer(3)}
+	ids := []protocol.Hash{
+		f.addBatch(t, 1, 0, corruptSignature(valid[0]), valid[0]),
+		f.addBatch(t, 2, 0, valid[1], corruptSignature(valid[1]), corruptSignature(valid[2]), valid[2]),
+	}
+	_, err := f.Resolve(ids)
+	require.ErrorIs(t, err, ErrUnverified)
+	require.Empty(t, f.Select(nil, MaxBatchTransactions, 0))
+	f.verifyAll()
+	resolved, err := f.Resolve(ids)
+	require.NoError(t, err)
+	require.Equal(t, listIDs(valid), listIDs(resolved))
+}
+
+func TestResolveNamesMissingBatches(t *testing.T) {
+	f := newFixture()
+	_, err := f.Resolve([]protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})
+	require.Equal(t, &MissingBatchesError{IDs: []protocol.Hash{{7}}}, err)
+}
+
+func TestResolveRefusesRepeatsBeyondTheBlockLimit(t *testing.T) {
+	f := newFixture()
+	id := f.addBatch(t, 1, 0, slices.Repeat([]*protocol.Transaction{signTransfer(1)}, 64)...)
+	_, err := f.Resolve(slices.Repeat([]protocol.Hash{id}, protocol.MaxBlockBatches))
+	require.ErrorContains(t, err, "65536 transactions")
+}
+
+func TestSelectTakesGatewaysInTurn(t *testing.T) {
+	f := newFixture()
+	transfer := signTransfer(1)
+	busy := []protocol.Hash{f.addBatch(t, 1, 1, transfer), f.addBatch(t, 1, 2, transfer), f.addBatch(t, 1, 3, transfer)}
+	quiet := f.addBatch(t, 2, 4, transfer)
+	f.verifyAll()
+	require.Equal(t, []protocol.Hash{busy[0], quiet}, f.Select(nil, 2, 0))
+	require.Equal(t, []protocol.Hash{quiet, busy[1], busy[2]}, f.Select(map[protocol.Hash]bool{busy[0]: true}, 9, 1))
+}
+
+func TestFullGatewayDoesNotBlockOthers(t *testing.T) {
+	f := newFixture()
+	for salt := range uint64(MaxGatewayBatches) {
+		f.addBatch(t, 1, salt)
+	}
+	extra := codec.Encode(&Batch{Salt: MaxGatewayBatches})
+	require.ErrorIs(t, f.Add(startTime, peer.ID{1}, extra), ErrFull)
+	require.NoError(t, f.Add(startTime, peer.ID{2}, extra))
+	require.ErrorIs(t, f.Add(startTime, peer.ID{2}, extra[1:]), codec.ErrMalformed)
+	require.ErrorContains(t, f.Add(startTime, peer.ID{2}, make([]byte, MaxBatchBytes+1)), "the limit is")
+}
+
+func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
+	f := newFixture()
+	first, skipped, last, forged := signTransfer(1), signTransfer(2), signTransfer(3), corruptSignature(signTransfer(4))
+	body := &protocol.Body{BatchIDs: []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last, forged)}, Transactions: []*protocol.Transaction{first, last, forged}}
+	require.Len(t, f.ListUnverified(body), 3)
+	f.verifyAll()
+	require.Equal(t, []protocol.Hash{forged.ID}, listIDs(f.ListUnverified(body)))
+}
+
+// Expiry, consumption and resubmission in any order must leave exactly the batches that the model holds.
+func TestPoolMatchesModel(t *testing.T) {
+	transfer := signTransfer(1)
+	rapid.Check(t, func(t *rapid.T) {
+		f, now := newFixture(), startTime
+		receivedAt, consumed := map[protocol.Hash]time.Time{}, map[protocol.Hash]bool{}
+		drawBatch := func(t *rapid.T) *Batch {
+			return &Batch{Salt: rapid.Uint64Range(0, 7).Draw(t, "salt"), Transactions: []*protocol.Transaction{transfer}}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				batch := drawBatch(t)
+				require.NoError(t, f.Add(now, peer.ID{byte(batch.Salt % 3)}, codec.Encode(batch)))
+				if id := batch.ComputeID(); !consumed[id] && receivedAt[id].IsZero() {
+					receivedAt[id] = now
+				}
+			},
+			"consume": func(t *rapid.T) {
+				id := drawBatch(t).ComputeID()
+				f.Consume([]protocol.Hash{id})
+				consumed[id] = true
+				delete(receivedAt, id)
+			},
+			"advance": func(*rapid.T) { now = now.Add(batchLifetime / 2) },
+			"": func(t *rapid.T) {
+				f.Tick(now)
+				f.executor.RunAll(now)
+				var expectedIDs []protocol.Hash
+				for id, instant := range receivedAt {
+					if now.Sub(instant) > batchLifetime {
+						delete(receivedAt, id)
+					} else {
+						expectedIDs = append(expectedIDs, id)
+					}
+				}
+				require.ElementsMatch(t, expectedIDs, f.Select(nil, MaxBatchTransactions, 0))
+				require.Equal(t, len(expectedIDs), f.CountTransactions())
+			},
+		})
+	})
+}
+
+func FuzzBatch(f *testing.F) {
+	codectest.Fuzz(f, &Batch{Salt: 1, Transactions: []*protocol.Transaction{signTransfer(1)}})
+}
