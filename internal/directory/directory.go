@@ -180,7 +180,7 @@ func (d *Directory) Tick(now time.Time) time.Time {
 		d.shouldAnnounce = false
 		d.sendMessage(&message{Sections: d.buildOwnRecordSections()}, d.listShardPeers()...)
 	}
-	return findEarliest(d.pollPeers(now), d.pushNews(now), d.saveFile(now))
+	return peer.PickEarliest(d.pollPeers(now), d.pushNews(now), d.saveFile(now))
 }
 
 func (d *Directory) handleCommitteeChange(shard protocol.ShardID, shouldForward bool) {
@@ -198,14 +198,4 @@ func (d *Directory) sendMessage(sent *message, recipients ...peer.ID) {
 	for _, recipient := range recipients {
 		d.config.Network.Send(recipient, peer.TopicDirectory, payload)
 	}
-}
-
-// findEarliest returns the earliest time that is not zero. first is never zero.
-func findEarliest(first time.Time, others ...time.Time) time.Time {
-	for _, other := range others {
-		if !other.IsZero() && other.Before(first) {
-			first = other
-		}
-	}
-	return first
 }

@@ -36,7 +36,7 @@ type summary struct {
 // section carries news of one shard.
 type section struct {
 	Shard     protocol.ShardID
-	Epoch     uint64                  // In a reply, the sender's newest epoch. Otherwise zero.
+	Epoch     uint64                  // The sender's newest epoch; zero in a request.
 	Directory *protocol.Directory     // The node keys of Epoch, for a requester that lacks them.
 	Changes   []*protocol.EpochChange // Consecutive.
 	Records   []record

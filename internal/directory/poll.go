@@ -14,7 +14,7 @@ const (
 	// overdueDelay is the time after the end of an epoch within which a push normally delivers its change.
 	overdueDelay     = 700 * time.Millisecond
 	referralInterval = 500 * time.Millisecond
-	// reversePollInterval limits requests to peers whose own request showed that they are ahead.
+	// reversePollInterval limits requests to peers whose message brought no news but showed that they are ahead.
 	reversePollInterval = time.Second
 	// remotePollPeriod is the number of polls per poll that leaves the shard while nothing is missing.
 	remotePollPeriod        = 12
@@ -51,9 +51,9 @@ func (d *Directory) pollPeers(now time.Time) time.Time {
 		d.pollReferrals()
 		p.nextReferralAt = now.Add(referralInterval)
 	}
-	next := findEarliest(p.lastPollAt.Add(p.interval), p.nextOverdueAt)
+	next := peer.PickEarliest(p.lastPollAt.Add(p.interval), p.nextOverdueAt)
 	if p.hasReferrals {
-		return findEarliest(next, p.nextReferralAt)
+		return peer.PickEarliest(next, p.nextReferralAt)
 	}
 	return next
 }
@@ -67,7 +67,7 @@ func (d *Directory) scheduleOverdueCheck(now time.Time) {
 	p.nextOverdueAt = now.Add(maxOverdueCheckInterval)
 	for index := range d.shards {
 		if overdueAt := d.shards[index].getOverdueTime(); overdueAt.After(now) {
-			p.nextOverdueAt = findEarliest(p.nextOverdueAt, overdueAt)
+			p.nextOverdueAt = peer.PickEarliest(p.nextOverdueAt, overdueAt)
 		}
 	}
 }
@@ -136,19 +136,22 @@ func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *messa
 	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
 		return epoch > d.shards[shard].getTrustedDocument().Epoch
 	}
-	if hasNews {
-		if received.IsTruncated || slices.ContainsFunc(received.Sections, func(news section) bool { return len(news.Changes) > 0 && isAhead(news.Shard, news.Epoch) }) {
-			d.sendRequest(from)
-		}
-		if len(d.listIncompleteShards(now)) > 0 {
-			d.poller.resetInterval()
-		}
-	}
+	isSenderAhead, hasMore := false, received.IsTruncated
 	for shard, known := range received.Summaries {
-		if isAhead(protocol.ShardID(shard), known.Epoch) && !now.Before(d.poller.nextReverseAt) {
-			d.poller.nextReverseAt = now.Add(reversePollInterval)
-			d.sendRequest(from)
-		}
+		isSenderAhead = isSenderAhead || isAhead(protocol.ShardID(shard), known.Epoch)
+	}
+	for _, news := range received.Sections {
+		hasMore = hasMore || len(news.Changes) > 0 && isAhead(news.Shard, news.Epoch)
+	}
+	switch {
+	case hasMore && hasNews:
+		d.sendRequest(from)
+	case (hasMore || isSenderAhead) && !now.Before(d.poller.nextReverseAt):
+		d.poller.nextReverseAt = now.Add(reversePollInterval)
+		d.sendRequest(from)
+	}
+	if hasNews && len(d.listIncompleteShards(now)) > 0 {
+		d.poller.resetInterval()
 	}
 }
 
@@ -163,6 +166,6 @@ func (d *Directory) sendRequest(targets ...peer.ID) {
 		request.Summaries = append(request.Summaries, summary{state.getTrustedDocument().Epoch, state.anchor != nil, digest})
 	}
 	recent := slices.DeleteFunc(d.poller.recentTargets, func(id peer.ID) bool { return slices.Contains(targets, id) })
-	d.poller.recentTargets = append(recent[max(0, len(recent)-maxRecentTargets):], targets...)
+	d.poller.recentTargets = slices.Concat(recent[max(0, len(recent)-maxRecentTargets):], targets)
 	d.sendMessage(request, targets...)
 }

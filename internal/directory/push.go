@@ -50,8 +50,8 @@ func (d *Directory) queueRecordPush(shard protocol.ShardID, id peer.ID) {
 	}
 }
 
-// pushNews sends news of the own shard to the counterparts, and news of other shards to the own shard. It
-// returns the time of the next push, or zero.
+// pushNews sends news of the own shard to the counterparts, news of other shards to the own shard, and both to
+// the followers. It returns the time of the next push, or zero.
 func (d *Directory) pushNews(now time.Time) time.Time {
 	if !d.hasUnpushedNews {
 		return time.Time{}
@@ -71,7 +71,7 @@ func (d *Directory) pushNews(now time.Time) time.Time {
 		}
 	}
 	if len(outbound) > 0 {
-		d.sendMessage(packSections(outbound), d.listAllCounterparts()...)
+		d.sendMessage(packSections(outbound), append(d.listAllCounterparts(), d.config.Followers...)...)
 	}
 	if len(inbound) > 0 && d.isValidator(d.self) {
 		d.sendMessage(packSections(inbound), append(d.listShardPeers(), d.config.Followers...)...)
@@ -80,7 +80,7 @@ func (d *Directory) pushNews(now time.Time) time.Time {
 }
 
 func (d *Directory) takeUnpushedNews(now time.Time, shard protocol.ShardID) section {
-	state, news := &d.shards[shard], section{Shard: shard}
+	state, news := &d.shards[shard], section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
 	owners := state.unpushedRecords
 	// A change whose epoch has already ended comes from catching up, and is not news to anyone else.
 	if state.hasUnpushedChange && len(state.recentChanges) > 0 && now.Before(state.getOverdueTime()) {

@@ -79,7 +79,7 @@ func (d *Directory) signFirstRecord(now time.Time) {
 func (d *Directory) signRecord(sequence uint64) {
 	signed := &record{NodeKey: d.self, Sequence: sequence, Address: d.config.Address}
 	signed.Signature = d.config.Key.Sign(signed.encodeStatement(d.network))
-	d.records[d.self], d.saver.isDirty = signed, true
+	d.records[d.self], d.areRoutesStale, d.saver.isDirty = signed, true, true
 	if d.isValidator(d.self) {
 		d.queueRecordPush(d.config.Shard, d.self)
 	}

@@ -89,7 +89,7 @@ func (d *Directory) indexMembers() {
 // listRecordOwners returns the nodes of shard whose records this node exchanges with a peer of peerShard.
 // Only a shard's own nodes know its candidates.
 func (d *Directory) listRecordOwners(shard, peerShard protocol.ShardID) []peer.ID {
-	if shard == d.config.Shard && shard == peerShard {
+	if shard == d.config.Shard && peerShard == d.config.Shard {
 		return slices.Concat(d.shards[shard].listMembers(), d.candidates)
 	}
 	return d.shards[shard].listMembers()

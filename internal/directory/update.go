@@ -69,11 +69,12 @@ func (d *Directory) verifyChanges(next *update, news *section) error {
 func (d *Directory) selectRecords(next *update, news *section, acceptsReferrals bool) {
 	state := &d.shards[news.Shard]
 	var newMembers []peer.ID
-	if len(next.changes) > 0 {
+	switch {
+	case len(next.changes) > 0:
 		newMembers = next.changes[len(next.changes)-1].Next.Directory.NodeKeys
-	} else if next.committee != nil {
+	case next.committee != nil:
 		newMembers = next.committee.Directory.NodeKeys
-	} else if acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getTrustedDocument().Epoch {
+	case acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getTrustedDocument().Epoch:
 		next.referralEpoch = news.Epoch
 		for _, index := range d.config.Random.Perm(len(news.Records))[:min(maxReferrals, len(news.Records))] {
 			next.referrals = append(next.referrals, news.Records[index].NodeKey)

@@ -65,7 +65,7 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
 	n := &Node{
 		Config: settings, Metrics: prometheus.NewRegistry(), Admin: http.NewServeMux(),
-		Random:         rand.New(rand.NewChaCha8(seed)), //nolint:gosec // ChaCha8 with a secret seed is cryptographically strong.
+		Random:         rand.New(rand.NewChaCha8(seed)),
 		Logger:         slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("shard", settings.Shard),
 		buildStatus:    func(time.Time) any { return struct{}{} },
 		checkReadiness: func(time.Time) error { return nil },

@@ -73,7 +73,7 @@ func newTLSConfig(certificate tls.Certificate, protocols []string) *tls.Config {
 		ClientAuth:   tls.RequireAnyClientCert,
 		// There is no certificate authority: the handshake proves possession of the key, and the caller of
 		// authenticatePeer compares that key with the expected one.
-		InsecureSkipVerify:          true, //nolint:gosec // See above.
+		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/protocol"
+)
+
+func writeTestConfig(t *testing.T) *config.Node {
+	root, key, settings := t.TempDir(), protocol.NewPrivateKey([32]byte{1}), config.NewNode(0)
+	config.ResolvePaths(filepath.Join(root, "node.toml"), &settings.Genesis, &settings.DataDirectory, &settings.SignerDirectory)
+	settings.Listen, settings.AdminListen, settings.Advertise, settings.LogLevel = "127.0.0.1:0", "127.0.0.1:0", "node.invalid:7400", slog.LevelError
+	require.NoError(t, keys.CreateSigner(vfs.Default, settings.SignerDirectory, key, nil))
+	require.NoError(t, genesis.Write(settings.Genesis, &protocol.Genesis{
+		Parameters: protocol.Parameters{EpochDurationMicros: time.Hour.Microseconds()},
+		Union:      protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{key.PublicKey()}},
+		Shards: []protocol.GenesisShard{{
+			Supply: 1, Validators: []protocol.GenesisValidator{{ConsensusKey: key.PublicKey(), NodeKey: key.PublicKey(), Stake: 1}},
+		}},
+	}))
+	return settings
+}
+
+func openTestNode(t *testing.T, settings *config.Node) *Node {
+	opened, err := Open(t.Context(), settings)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
+}
+
+func requireResponse(t *testing.T, n *Node, method, path, body string, expectedStatus int, expectedText string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+n.GetAdminAddress()+path, strings.NewReader(body))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, expectedStatus, response.StatusCode)
+	require.Contains(t, string(text), expectedText)
+}
+
+func TestAdminEndpointFollowsTheLifecycle(t *testing.T) {
+	n := openTestNode(t, writeTestConfig(t))
+	requireResponse(t, n, http.MethodGet, "/healthz", "", http.StatusOK, "healthy")
+	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "starting")
+	readinessErr := errors.New("catching up")
+	n.SetReadiness(func(time.Time) error { return readinessErr })
+	n.SetStatus(func(time.Time) any { return map[string]int{"height": 7} })
+	component, err := n.OpenDirectory(nil)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	result := make(chan error)
+	go func() { result <- n.Run(ctx, component) }()
+	require.NoError(t, n.Loop.Call(ctx, func(time.Time) {}))
+
+	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "catching up")
+	require.NoError(t, n.Loop.Call(ctx, func(time.Time) { readinessErr = nil }))
+	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusOK, "ready")
+	requireResponse(t, n, http.MethodGet, "/status", "", http.StatusOK, `{"height":7}`)
+	requireResponse(t, n, http.MethodGet, "/metrics", "", http.StatusOK, "nalora_peer_connections 0")
+	requireResponse(t, n, http.MethodPut, "/faults", "[]", http.StatusNotFound, "")
+	fatalErr := errors.New("disk failed")
+	cancel(fatalErr)
+	require.ErrorIs(t, <-result, fatalErr)
+}
+
+func TestFaultRulesAreValidated(t *testing.T) {
+	settings := writeTestConfig(t)
+	settings.Testing = config.Testing{AllowFaults: true, LinkFaults: filepath.Join(t.TempDir(), "faults.json")}
+	n := openTestNode(t, settings)
+	requireResponse(t, n, http.MethodPut, "/faults", `[{"drop_inbound":true}]`, http.StatusNoContent, "")
+	requireResponse(t, n, http.MethodPut, "/faults", `[{"drop":true}]`, http.StatusBadRequest, `unknown field "drop"`)
+	requireResponse(t, n, http.MethodPut, "/faults", `[{"delay_ns":-1}]`, http.StatusBadRequest, "negative")
+	require.NoError(t, n.Close())
+	require.NoError(t, os.WriteFile(settings.Testing.LinkFaults, []byte("{"), 0o600))
+	_, err := Open(t.Context(), settings)
+	require.ErrorContains(t, err, `key "testing.link_faults"`)
+}
+
+func TestOpenNamesTheInvalidKeyAndReleasesItsResources(t *testing.T) {
+	valid, other := writeTestConfig(t), openTestNode(t, writeTestConfig(t))
+	for expected, modify := range map[string]func(*config.Node){
+		`key "genesis"`:             func(settings *config.Node) { settings.Genesis += ".absent" },
+		`key "shard"`:               func(settings *config.Node) { settings.Shard = 1 },
+		`key "signer_directory"`:    func(settings *config.Node) { settings.SignerDirectory += ".absent" },
+		`key "listen"`:              func(settings *config.Node) { settings.Listen = other.Network.GetAddress() },
+		`key "admin_listen"`:        func(settings *config.Node) { settings.AdminListen = other.GetAdminAddress() },
+		`key "testing.region"`:      func(settings *config.Node) { settings.Testing.Region = "paris" },
+		"is in use by another node": func(settings *config.Node) { settings.SignerDirectory = other.Config.SignerDirectory },
+	} {
+		settings := *valid
+		modify(&settings)
+		_, err := Open(t.Context(), &settings)
+		require.ErrorContains(t, err, expected)
+	}
+	openTestNode(t, valid)
+}
