@@ -22,7 +22,9 @@ const jsonFlag = "json"
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora", Short: "A sharded, stake-weighted payment ledger"}
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
-	root.AddCommand()
+	root.AddCommand(
+		newGenesisCommand(),
+	)
 	return root
 }
 

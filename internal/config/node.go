@@ -147,3 +147,13 @@ func CheckDialAddress(address string) error {
 	}
 	return nil
 }
+
+// DeriveListenAddress returns the address on which to listen for connections to dialAddress: its port
+// on all interfaces, because a public name need not belong to a local one, or dialAddress if it is loopback.
+func DeriveListenAddress(dialAddress string) string {
+	host, port, _ := net.SplitHostPort(dialAddress)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return dialAddress
+	}
+	return ":" + port
+}

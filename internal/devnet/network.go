@@ -9,15 +9,14 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/latency"
+	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
 	// PortsPerNode is the number of consecutive ports of a node: peer links, admin and API.
 	PortsPerNode = 3
-	// directGatewayCount is the number of a shard's gateways that follow validators. The others follow those.
-	directGatewayCount = 3
-	loopbackHost       = "127.0.0.1"
+	loopbackHost = "127.0.0.1"
 )
 
 // Role is the purpose of a node.
@@ -51,7 +50,7 @@ type Node struct {
 }
 
 // ConfigPath returns the path of the configuration file.
-func (n *Node) ConfigPath() string { return filepath.Join(n.Directory, "config.toml") }
+func (n *Node) ConfigPath() string { return filepath.Join(n.Directory, provision.ConfigFileName) }
 
 // AdminURL returns the base URL of the admin server, which only the node's own host can reach.
 func (n *Node) AdminURL() string { return "http://" + n.Config.AdminListen }
@@ -61,10 +60,6 @@ func (n *Node) APIURL() string {
 	host, _, _ := net.SplitHostPort(n.Config.Advertise)
 	_, port, _ := net.SplitHostPort(n.Config.APIListen)
 	return "http://" + net.JoinHostPort(host, port)
-}
-
-func (n *Node) getPeer() config.Peer {
-	return config.Peer{NodeKey: n.Keys.Node.PublicKey(), Address: n.Config.Advertise}
 }
 
 // Network is a derived network. Use it in this order: New, Place or PlaceLocally, Write, a Supervisor, Close.
@@ -148,7 +143,9 @@ func (n *Network) ListNodes(role Role) (nodes []*Node) {
 func (n *Network) GenesisPath() string { return filepath.Join(n.Directory, genesis.FileName) }
 
 // ClientConfigPath returns the path of the file for client.LoadNetwork.
-func (n *Network) ClientConfigPath() string { return filepath.Join(n.Directory, "network.toml") }
+func (n *Network) ClientConfigPath() string {
+	return filepath.Join(n.Directory, provision.ClientConfigFileName)
+}
 
 // PlaceLocally places every node on loopback ports that stay reserved until Close.
 func (n *Network) PlaceLocally() error {
@@ -168,62 +165,39 @@ func (n *Network) Close() { n.ports.releaseFrom(0) }
 
 // Place sets the Config of every node. It calls getPlacement once per node, in the order of Nodes.
 func (n *Network) Place(getPlacement func(*Node) (Placement, error)) error {
+	var endpoints []provision.Endpoint
 	for _, node := range n.Nodes {
 		placement, err := getPlacement(node)
+		if err == nil {
+			node.Config, err = n.buildConfig(node, placement)
+		}
 		if err != nil {
 			return fmt.Errorf("place %s: %w", node.Name, err)
 		}
-		node.Config = n.buildConfig(node, placement)
+		endpoints = append(endpoints, provision.Endpoint{
+			NodeKey: node.Keys.Node.PublicKey(), Config: node.Config, IsGateway: node.Role == RoleGateway, IsSeed: node.Role == RoleValidator,
+		})
 	}
-	for _, node := range n.Nodes {
-		for _, other := range n.Nodes {
-			n.linkNodes(node, other)
-		}
-	}
+	provision.LinkEndpoints(endpoints)
 	return nil
 }
 
-func (n *Network) buildConfig(node *Node, placement Placement) *config.Node {
+func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, error) {
 	formatAddress := func(host string, offset int) string {
 		return net.JoinHostPort(host, strconv.Itoa(placement.FirstPort+offset))
 	}
-	listenHost := "" // A host's name can resolve to an address that none of its interfaces has.
-	if net.ParseIP(placement.Host).IsLoopback() {
-		listenHost = placement.Host
+	settings, err := provision.NewNodeConfig(node.Shard, formatAddress(placement.Host, 0))
+	if err != nil {
+		return nil, err
 	}
-	result := config.NewNode(node.Shard)
-	result.Genesis, result.Allocations = n.GenesisPath(), filepath.Join(n.Directory, genesis.GetAllocationsFileName(node.Shard))
-	config.ResolvePaths(node.ConfigPath(), &result.DataDirectory, &result.SignerDirectory)
-	result.Listen, result.Advertise = formatAddress(listenHost, 0), formatAddress(placement.Host, 0)
-	result.AdminListen = formatAddress(loopbackHost, 1)
+	config.ResolvePaths(n.GenesisPath(), &settings.Genesis, &settings.Allocations)
+	config.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
+	settings.AdminListen = formatAddress(loopbackHost, 1)
 	if node.Role == RoleGateway {
-		result.APIListen = formatAddress(listenHost, 2)
+		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
-		result.Testing = config.Testing{Region: latency.GetShardRegion(node.Shard).String(), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
+		settings.Testing = config.Testing{Region: latency.GetShardRegion(node.Shard).String(), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
 	}
-	return result
-}
-
-// linkNodes adds other to the seeds, followers and upstreams of node, as far as their roles require.
-func (n *Network) linkNodes(node, other *Node) {
-	if other.Role == RoleTwin || other.Keys.Node.PublicKey() == node.Keys.Node.PublicKey() {
-		return
-	}
-	isSameShard := node.Shard == other.Shard
-	isDirect := func(gateway *Node) bool { return gateway.Role == RoleGateway && gateway.Slot < directGatewayCount }
-	// One gateway is the seed for each other shard, because gateways outlast every change of committee.
-	seedSlot := node.Slot % min(directGatewayCount, n.Spec.GatewaysPerShard)
-	if isSameShard && other.Role == RoleValidator || isDirect(other) && (isSameShard || other.Slot == seedSlot) {
-		node.Config.Seeds = append(node.Config.Seeds, other.getPeer())
-	}
-	if !isSameShard || other.Role != RoleGateway {
-		return
-	}
-	switch {
-	case node.Role != RoleGateway, isDirect(node):
-		node.Config.Followers = append(node.Config.Followers, other.Keys.Node.PublicKey())
-	case isDirect(other):
-		node.Config.Upstreams = append(node.Config.Upstreams, other.getPeer())
-	}
+	return settings, nil
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -62,19 +64,12 @@ func (n *Network) writeAllocations(shard protocol.ShardID, path string) error {
 }
 
 func (n *Network) writeClientConfig() error {
-	type gateway struct {
-		Shard    protocol.ShardID `toml:"shard"`
-		URL      string           `toml:"url"`
-		Operator string           `toml:"operator"`
-	}
-	file := struct {
-		Genesis  string    `toml:"genesis"`
-		Faucet   string    `toml:"faucet,omitempty"`
-		Gateways []gateway `toml:"gateway"`
-	}{Genesis: genesis.FileName, Faucet: n.FaucetURL}
+	var gateways []client.Gateway
 	for _, node := range n.ListNodes(RoleGateway) {
-		file.Gateways = append(file.Gateways, gateway{Shard: node.Shard, URL: node.APIURL(), Operator: fmt.Sprintf("operator-%d", node.Slot)})
+		gateways = append(gateways, client.Gateway{Shard: node.Shard, URL: node.APIURL(), Operator: node.Name})
 	}
+	file := provision.NewClientConfig(gateways)
+	file.Faucet = n.FaucetURL
 	return config.EncodeFile(n.ClientConfigPath(), file)
 }
 
@@ -92,7 +87,10 @@ func (n *Node) createSigner() error {
 	if err := os.RemoveAll(n.Config.SignerDirectory); err != nil {
 		return err
 	}
-	return keys.CreateSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	if n.Role == RoleGateway || n.Role == RoleCandidate { // A candidate starts with empty disks.
+		return keys.CreateSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	}
+	return provision.CreateValidatorSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
 }
 
 // WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.

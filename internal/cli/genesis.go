@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/provision"
+)
+
+func newGenesisCommand() *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "genesis INVENTORY.toml",
+		Short: "Create a network's genesis and one directory per host from an inventory",
+		Long: `Create a network's genesis and one directory per host from an inventory.
+
+A node that names an identity file keeps its keys on its operator's machine. For a node that names a
+shard and an address instead, this command generates the keys.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			inventory, err := provision.LoadInventory(arguments[0])
+			if err != nil {
+				return err
+			}
+			created, err := provision.Generate(inventory, outputDirectory)
+			if err != nil {
+				return err
+			}
+			for shard, entry := range created.Shards {
+				if len(entry.Validators) < 4 {
+					command.PrintErrf("warning: shard %d has %d validators; with fewer than 4, one failure can stall it\n", shard, len(entry.Validators))
+				}
+			}
+			network := created.ComputeNetworkID()
+			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory},
+				"Wrote network %s with %d shards to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
+				network, len(created.Shards), outputDirectory)
+		},
+	}
+	command.Flags().StringVarP(&outputDirectory, "output", "o", "network", "the directory to create")
+	command.AddCommand(newGenesisVerifyCommand())
+	return command
+}
+
+func newGenesisVerifyCommand() *cobra.Command {
+	return withNodeConfig(&cobra.Command{
+		Use: "verify", Short: "Check a node's keys and allocations against its genesis, and print the network id",
+	}, func(command *cobra.Command, settings *config.Node) error {
+		result, err := provision.VerifyNode(settings)
+		if err != nil {
+			return err
+		}
+		role := "a gateway"
+		if validator := result.Validator; validator != nil {
+			role = fmt.Sprintf("a validator with stake %d of %d, owned by %s,", validator.Stake, result.TotalStake, validator.Owner)
+		}
+		return printResult(command, result, "Network %s: compare this id with the other operators.\nThis node is %s on shard %d.", result.Network, role, result.Shard)
+	})
+}

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/provision"
+	"github.com/nalora/nalora/protocol"
+)
+
+// withNodeConfig gives command the flag --config and no arguments, and makes it call run with that configuration.
+func withNodeConfig(command *cobra.Command, run func(*cobra.Command, *config.Node) error) *cobra.Command {
+	path := command.Flags().StringP("config", "c", provision.ConfigFileName, "the node's configuration file")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		return run(command, settings)
+	}
+	return command
+}
+
+// newInitCommand returns the init subcommand of validator, or of gateway.
+func newInitCommand(isValidator bool) *cobra.Command {
+	var address string
+	var owner protocol.Address
+	command := &cobra.Command{
+		Use:   "init DIRECTORY",
+		Short: "Generate a node's keys, configuration and public identity file",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			settings, err := provision.NewNodeConfig(owner.Shard, address)
+			if err != nil {
+				return err
+			}
+			validatorOwner := &owner
+			if !isValidator {
+				validatorOwner, settings.APIListen = nil, config.DefaultAPIListen
+			}
+			identity, err := provision.InitializeNode(arguments[0], settings, validatorOwner)
+			if err != nil {
+				return err
+			}
+			return printResult(command, identity, "Created node %s on shard %d.\n%s is public. %s never leaves this machine.", identity.NodeKey, identity.Shard,
+				filepath.Join(arguments[0], provision.IdentityFileName), filepath.Join(arguments[0], settings.SignerDirectory))
+		},
+	}
+	command.Flags().StringVar(&address, "address", "", "the HOST:PORT at which peers dial this node")
+	if isValidator {
+		command.Flags().Func("owner", "the `address` of the account that owns the stake; its shard is the validator's", func(text string) error { return owner.UnmarshalText([]byte(text)) })
+		requireFlags(command, "address", "owner")
+	} else {
+		command.Flags().Uint16Var((*uint16)(&owner.Shard), "shard", 0, "the shard that this gateway follows")
+		requireFlags(command, "address", "shard")
+	}
+	return command
+}

@@ -1,0 +1,85 @@
+// Package provision creates the files that nodes start from: signer directories, configurations, and
+// the genesis of a network whose operators each made their own keys.
+package provision
+
+import (
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// directGatewayCount is the number of a shard's gateways that follow validators. The others follow those.
+const directGatewayCount = 3
+
+// Endpoint is a node as the other nodes' configurations see it.
+type Endpoint struct {
+	NodeKey   protocol.PublicKey
+	Config    *config.Node // With Shard and Advertise set.
+	IsGateway bool
+	IsSeed    bool // Of a validator: whether it runs from the start, so that others can list it as a seed.
+}
+
+func (e *Endpoint) getPeer() config.Peer {
+	return config.Peer{NodeKey: e.NodeKey, Address: e.Config.Advertise}
+}
+
+// LinkEndpoints sets the seeds, followers and upstreams in the Config of each endpoint.
+func LinkEndpoints(endpoints []Endpoint) {
+	directGateways := map[protocol.ShardID][]config.Peer{}
+	isDirect := make([]bool, len(endpoints))
+	var lastShard protocol.ShardID
+	for index, endpoint := range endpoints {
+		shard := endpoint.Config.Shard
+		if isDirect[index] = endpoint.IsGateway && len(directGateways[shard]) < directGatewayCount; isDirect[index] {
+			directGateways[shard] = append(directGateways[shard], endpoint.getPeer())
+		}
+		lastShard = max(lastShard, shard)
+	}
+	for index, endpoint := range endpoints {
+		settings := endpoint.Config
+		for otherIndex, other := range endpoints {
+			if other.Config.Shard != settings.Shard || other.NodeKey == endpoint.NodeKey {
+				continue
+			}
+			if other.IsSeed || isDirect[otherIndex] {
+				settings.Seeds = append(settings.Seeds, other.getPeer())
+			}
+			if other.IsGateway && (!endpoint.IsGateway || isDirect[index]) {
+				settings.Followers = append(settings.Followers, other.NodeKey)
+			} else if isDirect[otherIndex] {
+				settings.Upstreams = append(settings.Upstreams, other.getPeer())
+			}
+		}
+		// The seed for each other shard is a gateway, because gateways outlast every change of committee.
+		for shard := range lastShard + 1 {
+			if gateways := directGateways[shard]; shard != settings.Shard && len(gateways) > 0 {
+				settings.Seeds = append(settings.Seeds, gateways[index%len(gateways)])
+			}
+		}
+	}
+}
+
+// ClientConfigFileName is the conventional name of the file for client.LoadNetwork.
+const ClientConfigFileName = "network.toml"
+
+// NewClientConfig returns the client configuration for gateways. It lowers the number of witnesses
+// if a shard has too few operators for the default.
+func NewClientConfig(gateways []client.Gateway) *client.NetworkFile {
+	operators := map[protocol.ShardID]map[string]bool{}
+	for _, gateway := range gateways {
+		if operators[gateway.Shard] == nil {
+			operators[gateway.Shard] = map[string]bool{}
+		}
+		operators[gateway.Shard][gateway.Operator] = true
+	}
+	file := &client.NetworkFile{Genesis: genesis.FileName, Gateways: gateways}
+	witnessCount := lightclient.DefaultWitnesses
+	for _, names := range operators {
+		if len(names) <= witnessCount {
+			witnessCount, file.Witnesses = len(names)-1, &witnessCount
+		}
+	}
+	return file
+}
