@@ -24,6 +24,7 @@ type viewState struct {
 type roundState struct {
 	enteredAt    time.Time
 	proposalAt   time.Time    // Zero until the proposal arrives.
+	votedAt      time.Time    // Zero until the notarize vote is sent.
 	timedOutAt   time.Time    // Zero unless the view timeout expired.
 	isRejected   bool         // The proposal is invalid, or this leader failed to build one.
 	sentVotes    []SignedVote // Durable votes, to be sent again.

@@ -79,37 +79,6 @@ func (e *Engine) shouldSkipLeader(now time.Time) bool {
 	return false
 }
 
-// recordViewOutcome updates demotions and the back-off when a certificate for vote ends the current view.
-func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
-	epoch, round := e.epoch, &e.epoch.round
-	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
-	hasTimedOut := vote.View == epoch.view && !round.timedOutAt.IsZero()
-	if hasTimedOut {
-		e.timeouts.increaseBackoff()
-	}
-	if vote.Kind != protocol.VoteNullify {
-		if !hasTimedOut {
-			leader.demotionTurns, leader.remainingTurns = 0, 0
-		}
-		return
-	}
-	e.nullifiedViewCount++
-	// A nullification long after the timeout shows that the quorum was missing, not the leader.
-	if hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout() || round.isRejected {
-		leader.demotionTurns = min(max(2*leader.demotionTurns, minDemotionTurns), maxDemotionTurns)
-		leader.remainingTurns = leader.demotionTurns
-	} else if leader.remainingTurns > 0 {
-		leader.remainingTurns--
-	}
-	// Two rotations without a block mean that the members disagree about which leaders are usable.
-	if (vote.View-epoch.notarizedView)%uint64(2*len(epoch.leaderIndexes)+1) == 0 {
-		e.timeouts.increaseBackoff()
-		for _, index := range epoch.leaderIndexes {
-			epoch.members[index].remainingTurns = 0
-		}
-	}
-}
-
 // ListUpcomingLeaders returns at most count distinct leaders in the order of their turns, starting with the
 // current view. It leaves out those that this validator expects to skip, unless that is all of them.
 func (e *Engine) ListUpcomingLeaders(now time.Time, count int) []peer.ID {

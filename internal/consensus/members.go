@@ -20,8 +20,9 @@ type memberState struct {
 	answeredAt   time.Time   // When it was last sent requested certificates.
 	newestVote   *SignedVote // Not verified.
 
-	demotionTurns  int // The length of its last demotion, or zero after a successful turn.
-	remainingTurns int // Of that demotion.
+	collectionTime time.Duration // In its last notarized turn.
+	demotionTurns  int           // The length of its last demotion, or zero after a successful turn.
+	remainingTurns int           // Of that demotion.
 }
 
 func (m *memberState) recordStatus(now time.Time, status SenderStatus, currentView uint64) {

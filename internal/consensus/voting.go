@@ -44,6 +44,8 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 			epoch.round.sentVotes = append(epoch.round.sentVotes, *signed)
 			if kind == protocol.VoteNullify {
 				epoch.round.nullifiedAt = now
+			} else {
+				epoch.round.votedAt = now
 			}
 		}
 		if kind == protocol.VoteNotarize && leaderIndex == epoch.selfIndex {

@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	testBlockInterval = 50 * time.Millisecond
+	testFetchDelay    = 20 * time.Millisecond
+)
+
+// testChain is an Application. A payload is a block time, and fetching copies from the source's memory.
+type testChain struct {
+	node         *testNode
+	headers      map[protocol.Hash]*protocol.Header
+	tip          Tip
+	executedAt   time.Time
+	isFetching   bool
+	isStuck      bool // BuildProposal never succeeds.
+	buildPayload func() []byte
+}
+
+func newTestChain(node *testNode) testChain {
+	genesis := &protocol.Header{}
+	hash := protocol.HashValue(genesis)
+	return testChain{node: node, headers: map[protocol.Hash]*protocol.Header{hash: genesis}, tip: Tip{Hash: hash, Committee: node.cluster.buildCommittee(0)}}
+}
+
+func (h *testChain) GetTip() Tip              { return h.tip }
+func (h *testChain) IsValidator(peer.ID) bool { return true }
+func (h *testChain) SyncBlocks() error        { return nil }
+
+func (h *testChain) HasWork(now time.Time) bool {
+	if wait := h.executedAt.Add(testBlockInterval).Sub(now); wait > 0 && h.node.cluster.hasWork {
+		h.node.wakeAfter(wait)
+		return false
+	}
+	return h.node.cluster.hasWork
+}
+
+func (h *testChain) LoadHeader(_ time.Time, hash protocol.Hash, source peer.ID) *protocol.Header {
+	if h.headers[hash] == nil {
+		h.fetchBlocks(source, false)
+	}
+	return h.headers[hash]
+}
+
+func (h *testChain) fetchBlocks(source peer.ID, includesTip bool) {
+	if h.isFetching {
+		return
+	}
+	h.isFetching = true
+	c := h.node.cluster
+	c.RunAfter(testFetchDelay, func() {
+		h.isFetching = false
+		for _, other := range c.nodes {
+			if other.id == source && other.engine != nil && c.getDelay(other, h.node, &Message{}) >= 0 {
+				maps.Copy(h.headers, other.headers)
+				if includesTip && other.tip.Committee.Document.Epoch > h.tip.Committee.Document.Epoch {
+					h.tip = other.tip
+				}
+			}
+		}
+		h.node.runOnLoop(0, func(time.Time) {})
+	})
+}
+
+func (h *testChain) BuildProposal(now time.Time, _ protocol.Hash) ([]byte, error) {
+	if h.isStuck {
+		return nil, ErrNotReady
+	}
+	if h.buildPayload != nil {
+		return h.buildPayload(), nil
+	}
+	blockTime := protocol.NewTimestamp(now)
+	return codec.Encode(&blockTime), nil
+}
+
+func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error) {
+	parent, epoch := h.headers[parentHash], h.tip.Committee.Document.Epoch
+	if parent.IsClosing() && parent.Epoch == epoch {
+		h.node.cluster.t.Error("the engine executed a child of a closing block in the same epoch")
+	}
+	header := &protocol.Header{Network: testNetworkID, Epoch: epoch, Height: parent.Height + 1, ParentHash: parentHash}
+	if err := codec.Decode(payload, &header.Time); err != nil {
+		return nil, errors.New("payload is no block time")
+	}
+	if header.Time.Time().Sub(testStart) >= time.Duration(epoch+1)*h.node.cluster.epochDuration {
+		header.NextDocumentHash = protocol.Hash{1}
+	}
+	h.headers[protocol.HashValue(header)], h.executedAt = header, now
+	return header, nil
+}
+
+func (h *testChain) Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID) {
+	c, hash := h.node.cluster, finalization.Vote.HeaderHash
+	header := h.LoadHeader(now, hash, source)
+	if header == nil {
+		return
+	}
+	certified := &protocol.CertifiedHeader{Header: *header, Certificate: *finalization}
+	if _, isKnown := c.finalizedHashes[header.Height]; !isKnown {
+		require.NoError(c.t, finalization.Verify(testNetworkID, &h.tip.Committee.Document))
+		c.finalized, c.finalizedAt = append(c.finalized, certified), append(c.finalizedAt, c.Now())
+	}
+	for ancestor := hash; ancestor != h.tip.Hash; ancestor = h.headers[ancestor].ParentHash {
+		height := h.headers[ancestor].Height
+		if known, isKnown := c.finalizedHashes[height]; isKnown && known != ancestor || height == 0 {
+			c.t.Fatalf("conflicting blocks are finalized at height %d", height)
+		}
+		c.finalizedHashes[height] = ancestor
+	}
+	h.tip.Hash, h.tip.Certified = hash, certified
+	if header.IsClosing() {
+		h.tip.Committee = c.buildCommittee(header.Epoch + 1)
+	}
+	h.feedFollowers()
+}
+
+// feedFollowers passes the tip to the running nodes that are not members of their epoch.
+func (h *testChain) feedFollowers() {
+	tip := h.tip
+	for _, follower := range h.node.cluster.nodes {
+		if follower.engine == nil || follower.engine.epoch.isMember() {
+			continue
+		}
+		follower.runOnLoop(2*time.Millisecond, func(time.Time) {
+			if current := follower.tip.Certified; current == nil || current.Header.Height < tip.Certified.Header.Height {
+				follower.tip, follower.headers[tip.Hash] = tip, &tip.Certified.Header
+			}
+		})
+	}
+}
+
+func (h *testChain) CatchUp(_ time.Time, source peer.ID) { h.fetchBlocks(source, true) }
+
+func (h *testChain) ReportEvidence(_ time.Time, evidence *protocol.Evidence) {
+	h.node.cluster.evidence = append(h.node.cluster.evidence, evidence)
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// All durations in these tests are virtual, so the bounds are deterministic.
+
+var equalStakes = slices.Repeat([]uint64{1}, 25)
+
+func TestMessagesPerBlockAreLinear(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.messageCount = 0
+	const blockCount = 40
+	c.requireBlocks(blockCount, 3*time.Second)
+	t.Logf("%d messages per block", c.messageCount/blockCount)
+	assert.Less(t, c.messageCount/blockCount, 9*24, "five per member, and the heartbeats")
+}
+
+func TestIdleShardCertifiesEverySecond(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasWork = false
+	nullifiedViewCount, start := c.nodes[0].getStatus().NullifiedViewCount, c.Now()
+	assert.Less(t, c.requireBlocks(10, 11*time.Second), 1050*time.Millisecond)
+	assert.Greater(t, c.Now()-start, 9*time.Second)
+	assert.Equal(t, nullifiedViewCount, c.nodes[0].getStatus().NullifiedViewCount)
+}
+
+func TestDeadLeadersShareOneDetectionInterval(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.RunUntil(time.Second, func() bool { return c.nodes[8].getStatus().View%9 == 1 })
+	c.killNodes(c.nodes[:8]...)
+	gap := c.requireBlocks(10, 3*time.Second)
+	t.Logf("longest gap: %s", gap)
+	assert.Less(t, gap, 700*time.Millisecond)
+	assert.Equal(t, c.nodes[8].id, c.nodes[20].engine.ListUpcomingLeaders(c.getTime(), 2)[0])
+}
+
+func TestDistantValidatorsNeedNoTimeout(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.getDelay = fixDelay(100 * time.Millisecond)
+	c.requireBlocks(3, 3*time.Second)
+	nullifiedViewCount := c.nodes[0].getStatus().NullifiedViewCount
+	assert.Less(t, c.requireBlocks(20, 10*time.Second), 500*time.Millisecond)
+	assert.Equal(t, nullifiedViewCount, c.nodes[0].getStatus().NullifiedViewCount)
+	c.killNodes(c.nodes[:8]...)
+	assert.Less(t, c.requireBlocks(3, 10*time.Second), 3*time.Second)
+}
+
+func TestFaultyLeaderIsSkippedOrDemoted(t *testing.T) {
+	for name, injectFault := range map[string]func(c *testCluster, leader *testNode){
+		"never proposes":    func(_ *testCluster, leader *testNode) { leader.isStuck = true },
+		"invalid proposals": func(_ *testCluster, leader *testNode) { leader.buildPayload = func() []byte { return nil } },
+		"slow":              func(_ *testCluster, leader *testNode) { leader.schedulingDelay = 450 * time.Millisecond },
+		"receives nothing": func(c *testCluster, leader *testNode) {
+			c.dropMessages(func(_, to *testNode, _ *Message) bool { return to == leader })
+		},
+		"receives no votes": func(c *testCluster, leader *testNode) {
+			c.dropMessages(func(_, to *testNode, message *Message) bool { return to == leader && len(message.Votes) > 0 })
+		},
+		"reaches half": func(c *testCluster, leader *testNode) {
+			c.dropMessages(func(from, to *testNode, _ *Message) bool { return from == leader && to.index > 3 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			injectFault(c, c.nodes[0])
+			// Without demotion, every second or third block would cost a timeout.
+			gap := c.requireBlocks(120, 16*time.Second)
+			t.Logf("longest gap %s, total %s", gap, c.Now())
+			assert.Less(t, gap, 2*time.Second)
+		})
+	}
+}
+
+func TestExactlyTwoThirdsCertifyNothing(t *testing.T) {
+	c := startTestCluster(t, []uint64{100, 100, 99, 1})
+	c.killNodes(c.nodes[2])
+	c.requireBlocks(5, 3*time.Second)
+	c.killNodes(c.nodes[3])
+	c.requireStall(20 * time.Second)
+	assert.EqualValues(t, 200, c.nodes[0].getStatus().OnlineStake)
+}
+
+func TestQuorumResumesAfterLongStallWithStagedRestarts(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.killNodes(c.nodes[:2]...)
+	c.requireStall(10 * time.Minute)
+	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return true })
+	for _, node := range c.nodes[1:4] {
+		node.start(false)
+		c.requireStall(time.Minute)
+	}
+	c.getDelay = fixDelay(time.Millisecond)
+	c.requireBlocks(1, 3*time.Second)
+}
+
+func TestOverloadedMachineKeepsCertifying(t *testing.T) {
+	c := newTestCluster(t, stallStakes)
+	for _, node := range c.nodes {
+		node.schedulingDelay = time.Second
+	}
+	c.startNodes(c.nodes...)
+	c.requireBlocks(20, 4*time.Minute)
+}
+
+func TestMembersFetchMissingCertificates(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.killNodes(c.nodes[0])
+	// Node 6 receives no nullify vote, so it needs the certificates of others to leave the dead leader's views.
+	c.dropMessages(func(_, to *testNode, message *Message) bool {
+		return to.index == 6 && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteNullify
+	})
+	c.requireBlocks(20, 5*time.Second)
+	c.RunFor(time.Second)
+	require.InDelta(t, c.nodes[1].getStatus().FinalizedView, c.nodes[6].getStatus().FinalizedView, 3)
+}
+
+func TestRandomLossKeepsOneHistory(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.epochDuration = 5 * time.Second
+	c.getDelay = func(_, _ *testNode, _ *Message) time.Duration {
+		return time.Duration(c.random.IntN(100)-25) * time.Millisecond
+	}
+	c.requireBlocks(30, 3*time.Minute)
+	c.getDelay = fixDelay(time.Millisecond)
+	assert.Less(t, c.requireBlocks(10, 10*time.Second), 3*time.Second)
+	assert.Empty(t, c.evidence)
+}

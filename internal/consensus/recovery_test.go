@@ -1,0 +1,159 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// backUpDisk returns a function that restores the current content of the node's disk.
+func (n *testNode) backUpDisk() (restore func()) {
+	records, headers, tip := slices.Clone(n.records), maps.Clone(n.headers), n.tip
+	return func() { n.records, n.headers, n.tip = records, headers, tip }
+}
+
+// requireConsistentVotes checks all votes that the node's processes have ever sent.
+func (n *testNode) requireConsistentVotes(t *testing.T) {
+	t.Helper()
+	notarized := map[[2]uint64]protocol.Hash{}
+	for _, vote := range n.sentVotes {
+		if key := [2]uint64{vote.Epoch, vote.View}; vote.Kind == protocol.VoteNotarize {
+			if hash, isKnown := notarized[key]; isKnown {
+				require.Equal(t, hash, vote.HeaderHash, "view %d", vote.View)
+			}
+			notarized[key] = vote.HeaderHash
+		}
+	}
+}
+
+func TestStalledShardResumesWithAnyDisk(t *testing.T) {
+	for _, disk := range []string{"current", "old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			restores := []func(){c.nodes[0].backUpDisk(), c.nodes[1].backUpDisk()}
+			c.requireBlocks(10, time.Second)
+			c.killNodes(c.nodes[:2]...)
+			c.requireStall(20 * time.Second)
+			for index, node := range c.nodes[:2] {
+				switch disk {
+				case "old":
+					restores[index]()
+				case "empty":
+					node.wipeDisk()
+				}
+			}
+			c.startNodes(c.nodes[:2]...)
+			t.Logf("first block after %s", c.requireBlocks(1, time.Second))
+			c.requireRecovery(time.Second, c.nodes...)
+			assert.True(t, c.nodes[0].getStatus().IsLogComplete)
+		})
+	}
+}
+
+func TestWholeCommitteeSurvivesPowerLossAtEveryStep(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.epochDuration = 700 * time.Millisecond
+	for offset := time.Duration(0); offset < 60*time.Millisecond; offset += time.Millisecond {
+		c.RunFor(offset)
+		c.killNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.requireBlocks(2, 3*time.Second)
+	}
+	for _, node := range c.nodes {
+		node.requireConsistentVotes(t)
+	}
+	assert.Empty(t, c.evidence)
+}
+
+func TestRestartedValidatorOnlyNullifiesUpToItsFence(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[3]
+	for range 10 {
+		c.RunFor(time.Duration(c.random.IntN(100)) * time.Millisecond)
+		highestSignedView := node.sentVotes[len(node.sentVotes)-1].View
+		node.wipeDisk()
+		node.sentVotes = nil
+		node.start(false)
+		c.requireRecovery(2*time.Second, node)
+		c.requireBlocks(3, time.Second)
+		require.GreaterOrEqual(t, node.engine.recovery.fence, highestSignedView)
+		for _, vote := range node.sentVotes {
+			require.True(t, vote.View > node.engine.recovery.fence || vote.Kind == protocol.VoteNullify, "%+v", vote)
+		}
+	}
+}
+
+func TestNoProbeSucceedsWithoutAThirdOfCompleteLogs(t *testing.T) {
+	for name, startNode := range map[string]func(node *testNode){
+		"empty":    func(node *testNode) { node.wipeDisk(); node.start(false) },
+		"restored": func(node *testNode) { node.start(true); node.start(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			c.killNodes(c.nodes...)
+			for _, node := range c.nodes[:5] {
+				startNode(node)
+			}
+			c.startNodes(c.nodes[5:]...)
+			c.requireStall(10 * time.Second)
+			for _, node := range c.nodes {
+				assert.Equal(t, PhaseProbing, node.getStatus().Phase)
+			}
+		})
+	}
+}
+
+func TestColdProbeWaitsForActiveResponders(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.killNodes(c.nodes[:5]...)
+	c.RunFor(time.Second)
+	c.startNodes(c.nodes[:3]...) // 48% restarted and 26% active.
+	c.RunFor(warmWait - 50*time.Millisecond)
+	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
+	c.requireBlocks(1, time.Second)
+}
+
+func TestPeersExposeAnOldVoteLog(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[4]
+	restore := node.backUpDisk()
+	c.requireBlocks(5, time.Second)
+	c.killNodes(c.nodes[0], c.nodes[1], node)
+	restore()
+	node.start(false)
+	assert.True(t, node.getStatus().IsLogComplete)
+	c.RunFor(100 * time.Millisecond)
+	node.start(false)
+	assert.False(t, node.getStatus().IsLogComplete)
+}
+
+func TestFullDiskStopsVotesUntilWritesSucceed(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[0]
+	node.diskErr, node.sentVotes = syscall.ENOSPC, nil
+	assert.Less(t, c.requireBlocks(20, 3*time.Second), time.Second)
+	require.ErrorIs(t, node.getStatus().Err, syscall.ENOSPC)
+	c.killNodes(c.nodes[1])
+	node.sentVotes = nil
+	c.requireStall(5 * time.Second)
+	assert.Empty(t, node.sentVotes)
+	node.diskErr = nil
+	c.requireBlocks(1, 3*time.Second)
+	assert.NoError(t, node.getStatus().Err)
+}
+
+func TestVoteLogStaysBounded(t *testing.T) {
+	c := startTestCluster(t, []uint64{1})
+	c.requireBlocks(maxLogBytes/250, time.Hour)
+	assert.Less(t, len(slices.Concat(c.nodes[0].records...)), maxLogBytes+4096)
+	assert.Less(t, len(c.nodes[0].engine.epoch.views), 2*viewWindow)
+	c.startNodes(c.nodes...)
+	c.requireBlocks(1, time.Second)
+}
