@@ -76,7 +76,7 @@ func TestClosingBlockIsProposedAgainAfterItsLeaderCrashes(t *testing.T) {
 func TestUnrecoveredCandidatesProbeTheirFirstEpoch(t *testing.T) {
 	c := startTestCluster(t, disjointStakes...)
 	c.epochDuration = time.Second
-	c.dropMessages(func(from, _ *testNode, message *Message) bool {
+	c.dropMessages(func(_, _ *testNode, message *Message) bool {
 		return message.ProbeNonce != 0 && message.Sender.Epoch == 0
 	})
 	c.startNodes(c.nodes[4:]...)

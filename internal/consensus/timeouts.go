@@ -14,7 +14,7 @@ const (
 // makes progress at once. Only measured scheduling delay of this process extends an interval further,
 // which keeps an overloaded machine from timing out in every view.
 type timeoutPolicy struct {
-	backoffLevel time.Duration
+	backoffLevel int
 	lateness     time.Duration // The moving average of how late the periodic work runs.
 	// resumedAt is the end of the last long gap in this process. Messages may have been waiting during
 	// it, so silence counts from then.
@@ -32,12 +32,16 @@ func (p *timeoutPolicy) increaseBackoff() { p.backoffLevel = min(p.backoffLevel+
 
 func (p *timeoutPolicy) decreaseBackoff() { p.backoffLevel = max(p.backoffLevel-1, 0) }
 
+func (p *timeoutPolicy) applyBackoff(base time.Duration) time.Duration {
+	return base * time.Duration(2+p.backoffLevel) / 2
+}
+
 func (p *timeoutPolicy) getViewTimeout() time.Duration {
-	return baseViewTimeout*(2+p.backoffLevel)/2 + delaysPerView*p.lateness
+	return p.applyBackoff(baseViewTimeout) + delaysPerView*p.lateness
 }
 
 func (p *timeoutPolicy) getDetectionInterval() time.Duration {
-	return baseDetectionInterval*(2+p.backoffLevel)/2 + delaysPerView/2*p.lateness
+	return p.applyBackoff(baseDetectionInterval) + delaysPerView/2*p.lateness
 }
 
 func (p *timeoutPolicy) getResendInterval() time.Duration {
