@@ -1,0 +1,102 @@
+package check
+
+import (
+	"github.com/nalora/nalora/internal/scenario/history"
+	"github.com/nalora/nalora/internal/scenario/record"
+	"github.com/nalora/nalora/protocol"
+)
+
+// checkExactlyOnce requires each debit to have its credit, each nonce to pay at most once, and the final
+// balances and channel sizes to be what the verified results add up to.
+func checkExactlyOnce(h *history.History, ledger *ledger, verdict *Verdict) {
+	for index := range h.Rows {
+		checkRow(h, ledger, index, verdict)
+	}
+	for _, group := range h.NonceGroups {
+		executedCount := 0
+		for _, index := range group {
+			if h.IsDistinct(index) && h.IsExecuted(index) {
+				executedCount++
+			}
+		}
+		if row := h.Rows[group[0]]; verdict.fails(executedCount <= 1) {
+			verdict.addViolation("%d transfers of account %d executed under nonce %d", executedCount, row.Sender, row.Nonce)
+		}
+	}
+	checkFinalBalances(h, ledger, verdict)
+	checkChannels(h, verdict)
+}
+
+func checkRow(h *history.History, ledger *ledger, index int, verdict *Verdict) {
+	row, outcome, network := &h.Rows[index], &h.Outcomes[index], &h.Scenario.Network
+	initialBalance := int64(network.GetInitialBalance(row.Sender))
+	switch {
+	case !h.IsWellFormed(index):
+		if verdict.fails(!h.IsExecuted(index)) {
+			verdict.addViolation("row %d has an invalid signature or amount, and was executed", index)
+		}
+	case !h.IsDistinct(index) || !h.IsExecuted(index):
+	case outcome.Result == record.ResultRejected:
+		// The lowest balance includes this transfer's own fee, so it is compared with the amount alone.
+		lowestBalance := initialBalance + ledger.getLowestChange(row.Sender, outcome.SourceBlockMicros)
+		canLackFunds := float64(lowestBalance-int64(row.Amount)) < ledger.uncertainDebits[row.Sender]
+		if outcome.Reason == int64(protocol.ReasonInsufficientFunds) && verdict.fails(lowestBalance < 0 || canLackFunds) {
+			verdict.addViolation("row %d: amount %d was rejected, but account %d held at least %d", index, row.Amount, row.Sender, lowestBalance)
+		}
+	default:
+		if verdict.fails(outcome.Result == record.ResultSettled) {
+			verdict.addViolation("row %d was debited at %s, and its result is %s", index, formatMicros(outcome.DebitedMicros), outcome.Result)
+		}
+		if balance := initialBalance + ledger.getChange(row.Sender, outcome.SourceBlockMicros); verdict.fails(float64(balance)+ledger.uncertainCredits[row.Sender] >= 0) {
+			verdict.addViolation("row %d overdrew account %d to %d", index, row.Sender, balance)
+		}
+	}
+}
+
+func checkFinalBalances(h *history.History, ledger *ledger, verdict *Verdict) {
+	isRead := make([]bool, h.Scenario.Network.Accounts)
+	for _, read := range h.FinalBalances {
+		account := uint32(read.Account)
+		if isRead[account] = read.VerifiedMicros != record.Never; !isRead[account] {
+			continue
+		}
+		if expected := ledger.getFinalChange(account); verdict.fails(ledger.canExplain(account, read.BalanceChange, expected)) {
+			verdict.addViolation("the balance of account %d changed by %d, its history adds up to %d", account, read.BalanceChange, expected)
+		}
+	}
+	for _, row := range h.Rows {
+		for _, account := range [...]uint32{row.Sender, row.Recipient} {
+			if !isRead[account] {
+				isRead[account] = true
+				verdict.addViolation("account %d has no verified final balance", account)
+			}
+		}
+	}
+}
+
+func checkChannels(h *history.History, verdict *Verdict) {
+	debitCounts, unknownCounts := map[[2]int]uint64{}, map[[2]int]uint64{}
+	for index := range h.Rows {
+		source, destination := h.GetRoute(index)
+		if outcome := &h.Outcomes[index]; source == destination || !h.IsDistinct(index) {
+			continue
+		} else if outcome.DebitedMicros != record.Never {
+			debitCounts[[2]int{source, destination}]++
+		} else if outcome.Result == record.ResultUnknown {
+			unknownCounts[[2]int{source, destination}]++
+		}
+	}
+	for _, source := range h.Shards {
+		for _, destination := range h.Shards {
+			if source == destination || source.Channels.Height == 0 || destination.Channels.Height == 0 {
+				continue
+			}
+			route := [2]int{source.Index, destination.Index}
+			sentCount, creditedCount := source.Channels.OutboxSizes[destination.Index], destination.Channels.InboxSizes[source.Index]
+			if verdict.fails(debitCounts[route] <= creditedCount && creditedCount <= sentCount && sentCount <= debitCounts[route]+unknownCounts[route]) {
+				verdict.addViolation("channel from shard %d to %d: clients verified %d debits, the outbox has %d entries, and %d were credited",
+					source.Index, destination.Index, debitCounts[route], sentCount, creditedCount)
+			}
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package history
+
+import (
+	"math/big"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/record"
+)
+
+// Period is an interval in which a shard had a connected quorum throughout, or had none.
+type Period struct {
+	Interval
+	HasQuorum bool
+}
+
+// ExceedsTwoThirds repeats the quorum rule in arbitrary precision, independently of the code under test.
+func ExceedsTwoThirds(stake, totalStake uint64) bool {
+	multiply := func(factor int64, value uint64) *big.Int {
+		return new(big.Int).Mul(big.NewInt(factor), new(big.Int).SetUint64(value))
+	}
+	return multiply(3, stake).Cmp(multiply(2, totalStake)) > 0
+}
+
+func (h *History) buildPeriods(shard *Shard) (periods []Period) {
+	changes := []int64{0}
+	for _, node := range shard.Nodes {
+		for _, event := range node.Events {
+			changes = append(changes, event.Micros)
+		}
+	}
+	for index := range h.Scenario.Faults {
+		changes = append(changes, h.Scenario.Faults[index].At.Microseconds(), h.Scenario.Faults[index].ComputeEnd().Microseconds())
+	}
+	for _, committee := range shard.Committees {
+		if closing := shard.FindClosingBlock(committee.Epoch - 1); closing != nil {
+			changes = append(changes, closing.ObservedMicros)
+		}
+	}
+	slices.Sort(changes)
+	for _, micros := range slices.Compact(changes) {
+		if micros < 0 || micros >= h.EndMicros {
+			continue
+		}
+		hasQuorum := h.hasQuorum(shard, micros)
+		if len(periods) > 0 {
+			if periods[len(periods)-1].HasQuorum == hasQuorum {
+				continue
+			}
+			periods[len(periods)-1].EndMicros = micros
+		}
+		periods = append(periods, Period{Interval{micros, h.EndMicros}, hasQuorum})
+	}
+	return periods
+}
+
+// GetMembers returns the committee in office at micros. Without any log it is the scenario's.
+func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Member) {
+	for _, committee := range shard.Committees {
+		if closing := shard.FindClosingBlock(committee.Epoch - 1); members == nil || closing != nil && closing.ObservedMicros <= micros {
+			members = committee.Members
+		}
+	}
+	if members == nil {
+		for index, stake := range h.Scenario.Network.Stakes {
+			members = append(members, record.Member{Process: scenario.Process{Role: scenario.RoleValidator, Shard: shard.Index, Index: index}, Stake: stake})
+		}
+	}
+	return members
+}
+
+// hasQuorum reports whether running members on one side of every partition hold more than 2/3 of the stake.
+func (h *History) hasQuorum(shard *Shard, micros int64) bool {
+	var totalStake, largestStake uint64
+	stakeBySide := map[string]uint64{}
+	for _, member := range h.GetMembers(shard, micros) {
+		totalStake += member.Stake
+		if side, canReceive := h.findSide(member.Process, micros); canReceive && shard.isRunning(member.Process, micros) {
+			stakeBySide[side] += member.Stake
+			largestStake = max(largestStake, stakeBySide[side])
+		}
+	}
+	return ExceedsTwoThirds(largestStake, totalStake)
+}
+
+// findSide names the partitions that hold process at micros.
+func (h *History) findSide(process scenario.Process, micros int64) (side string, canReceive bool) {
+	for index := range h.Scenario.Faults {
+		fault := &h.Scenario.Faults[index]
+		if !fault.IsActive(time.Duration(micros)*time.Microsecond) || !fault.Targets(process) {
+			continue
+		}
+		stopsProcess := fault.Type == scenario.FaultKill || fault.Type == scenario.FaultPause
+		if fault.Type == scenario.FaultDropInbound || stopsProcess && fault.External {
+			return "", false
+		}
+		if fault.Type == scenario.FaultPartition {
+			side += strconv.Itoa(index) + " "
+		}
+	}
+	return side, true
+}
+
+// isRunning reports whether a process with member's keys was running. A node whose host left no record
+// counts as running, which can only make the liveness check stricter.
+func (s *Shard) isRunning(member scenario.Process, micros int64) bool {
+	hasRecord := false
+	for _, node := range s.Nodes {
+		isTwin := node.Process.Role == scenario.RoleTwin && member.Role == scenario.RoleValidator && node.Process.Index == member.Index
+		if node.Process != member && !isTwin {
+			continue
+		}
+		hasRecord = hasRecord || !isTwin
+		if !slices.ContainsFunc(ListDowntimes(node), func(downtime Interval) bool { return downtime.Contains(micros) }) {
+			return true
+		}
+	}
+	return !hasRecord
+}
+
+// ListDowntimes returns the intervals in which node was not started, stopped or paused. The first has no
+// beginning, and the last can have no end.
+func ListDowntimes(node *record.Node) []Interval {
+	const unbounded = 1 << 60
+	downtimes := []Interval{{-unbounded, unbounded}}
+	for _, event := range node.Events {
+		last := &downtimes[len(downtimes)-1]
+		isUp, wasUp := event.Kind == record.EventStarted || event.Kind == record.EventResumed, last.EndMicros != unbounded
+		if isUp && !wasUp {
+			last.EndMicros = event.Micros
+		} else if !isUp && wasUp {
+			downtimes = append(downtimes, Interval{event.Micros, unbounded})
+		}
+	}
+	return downtimes
+}
+
+// ListDisturbances returns the intervals in which a fault, or an outage that the scenario does not name,
+// affected a node of shard. A replacement is routine, and not a disturbance.
+func (h *History) ListDisturbances(shard *Shard) (disturbances []Interval) {
+	for index := range h.Scenario.Faults {
+		if fault := &h.Scenario.Faults[index]; fault.Type != scenario.FaultReplace && slices.Contains(fault.Shards, shard.Index) {
+			disturbances = append(disturbances, Interval{fault.At.Microseconds(), fault.ComputeEnd().Microseconds()})
+		}
+	}
+	for _, node := range shard.Nodes {
+		for _, downtime := range ListDowntimes(node)[1:] {
+			if downtime.EndMicros < h.EndMicros { // A retired validator never returns.
+				disturbances = append(disturbances, downtime)
+			}
+		}
+	}
+	return disturbances
+}
