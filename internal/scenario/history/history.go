@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/record"
@@ -131,4 +132,9 @@ func (h *History) Analyze() {
 // GetRoute returns the source and destination shard of the row at index.
 func (h *History) GetRoute(index int) (source, destination int) {
 	return h.Scenario.Network.GetShard(h.Rows[index].Sender), h.Scenario.Network.GetShard(h.Rows[index].Recipient)
+}
+
+// SearchRow returns the index of the first row that is scheduled at or after micros.
+func (h *History) SearchRow(micros int64) int {
+	return sort.Search(len(h.Rows), func(index int) bool { return h.Rows[index].OffsetMicros >= micros })
 }
