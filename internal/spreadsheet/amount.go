@@ -26,11 +26,16 @@ type AmountFormat struct {
 	DecimalSeparator string
 }
 
-// numberPatterns match a number for each decimal separator. Digits are ungrouped or grouped by
-// thousands; the submatches are the whole and fractional parts.
-var numberPatterns = map[string]*regexp.Regexp{
-	".": regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[, '’\x{a0}\x{202f}]\d{3})+)(?:\.(\d+))?$`),
-	",": regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[. '’\x{a0}\x{202f}]\d{3})+)(?:,(\d+))?$`),
+// numberPatterns match a number for each decimal separator. The submatches are the whole and fractional parts.
+var numberPatterns = map[string]*regexp.Regexp{".": compileNumberPattern(`\.`, ","), ",": compileNumberPattern(",", `\.`)}
+
+// compileNumberPattern admits ungrouped digits, or groups of three with one kind of separator.
+func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regexp {
+	wholePattern := `\d+`
+	for _, separator := range []string{groupSeparator, `[ \x{a0}\x{202f}]`, `['’]`} {
+		wholePattern += `|[1-9]\d{0,2}(?:` + separator + `\d{3})+`
+	}
+	return regexp.MustCompile(`^(` + wholePattern + `)(?:` + decimalSeparator + `(\d+))?$`)
 }
 
 // Validate checks the range of each field.
