@@ -106,11 +106,8 @@ func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
 // handleReceipts trusts the indexes of proven only to find the receipt to compare with a transaction.
 func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts) error {
 	client := a.lane.client
-	proof, err := decodeResponse[protocol.ReceiptProof](proven.GetReceiptProof(), nil)
+	proof, err := client.verifyReceipts(ctx, &a.route.connection.source, proven.GetReceiptProof())
 	if err != nil {
-		return err
-	}
-	if err := client.verifier.VerifyReceipts(ctx, &a.route.connection.source, proof); err != nil {
 		return err
 	}
 	indexes, positions := proven.GetIndexes(), proven.GetReceiptPositions()
@@ -157,7 +154,7 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 			pending.debit, pending.refusedBy, pending.wasDelayed = receipt, 0, false
 			debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
 			if pending.OnDebited != nil {
-				pending.OnDebited(Result{ID: pending.Transaction.ID, Status: status, Receipt: receipt})
+				pending.OnDebited(Result{ID: pending.Transaction.ID, Nonce: pending.Transaction.Nonce, Status: status, Receipt: receipt})
 			}
 		case pending.debit != nil:
 			c.finishTransfer(pending, Result{Status: status, Receipt: pending.debit, Credit: receipt})

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -126,4 +127,12 @@ type Balance = lightclient.Balance
 // *lightclient.StaleError, which holds the last verified state.
 func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Balance, error) {
 	return c.verifier.GetBalance(ctx, token)
+}
+
+// acceptStale converts the results of GetBalance for a caller that can use a state of any age.
+func acceptStale(balance *Balance, err error) (*Balance, error) {
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
+		return stale.Balance, nil
+	}
+	return balance, err
 }

@@ -14,8 +14,6 @@ var (
 	ErrClosed = errors.New("client is closed")
 	// ErrNotFound means that no gateway returned a receipt. It is not a proof that there is none.
 	ErrNotFound = errors.New("no receipt found")
-	// ErrIncomplete means that a gateway omitted, repeated or altered entries of an account.
-	ErrIncomplete = errors.New("entries are not consecutive")
 )
 
 // maxMessageBytes bounds the text of an untrusted gateway in an error.

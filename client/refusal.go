@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"math/bits"
 	"time"
 
@@ -86,9 +85,6 @@ func (c *Client) readSender(sender TokenSource) *Balance {
 	if err != nil {
 		return nil
 	}
-	balance, err := c.GetBalance(c.ctx, token)
-	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
-		return stale.Balance
-	}
+	balance, _ := acceptStale(c.GetBalance(c.ctx, token))
 	return balance
 }

@@ -69,7 +69,11 @@ func writeRecord(path string, value codec.Value) error {
 	if err := renameio.WriteFile(path, append(data, checksum[:]...), 0o600); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

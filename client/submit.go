@@ -24,6 +24,7 @@ const (
 // Result is the verified state of a transaction.
 type Result struct {
 	ID     protocol.Hash
+	Nonce  uint64
 	Status Status
 	// Receipt consumed the sender's nonce: the debit or the rejection, or with StatusNotExecuted another
 	// transaction's receipt or a void receipt. It is nil for an expired transaction.
@@ -68,7 +69,7 @@ type transfer struct {
 func (c *Client) Submit(ctx context.Context, submission Submission) error {
 	transaction := submission.Transaction
 	if err := transaction.Validate(c.network.ID, len(c.shards)); err != nil {
-		submission.OnResult(Result{ID: transaction.ID, Status: StatusRefused, Err: err})
+		submission.OnResult(Result{ID: transaction.ID, Nonce: transaction.Nonce, Status: StatusRefused, Err: err})
 		return nil
 	}
 	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
@@ -95,7 +96,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 // submission.OnResult may be nil.
 func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
 	var latest atomic.Pointer[Result]
-	latest.Store(&Result{ID: submission.Transaction.ID, Status: StatusUnknown})
+	latest.Store(&Result{ID: submission.Transaction.ID, Nonce: submission.Transaction.Nonce, Status: StatusUnknown})
 	recordResult := func(callback func(Result), result Result) {
 		latest.Store(&result)
 		if callback != nil {
@@ -123,7 +124,7 @@ func (c *Client) Execute(ctx context.Context, submission Submission) (Result, er
 }
 
 func (c *Client) finishTransfer(pending *transfer, result Result) {
-	result.ID = pending.Transaction.ID
+	result.ID, result.Nonce = pending.Transaction.ID, pending.Transaction.Nonce
 	c.capacity.Release(1)
 	pending.OnResult(result)
 }

@@ -13,6 +13,8 @@ var (
 	ErrRetired = errors.New("certified by a retired committee")
 	// ErrBehind means that a header is lower than one that the client has accepted.
 	ErrBehind = errors.New("header is below the checkpoint")
+	// ErrIncomplete means that a gateway omitted, repeated or altered entries of an account.
+	ErrIncomplete = errors.New("entries are not consecutive")
 	// ErrEpochOpen is a Provider's statement that an epoch has not closed.
 	ErrEpochOpen = errors.New("epoch has not closed")
 )

@@ -163,8 +163,8 @@ func (t *ReadToken) Verify(network NetworkID, now time.Time, scope Scope) error 
 	return nil
 }
 
-// CheckKey checks that the token derives from the current key of account, which is the state of
-// t.Address, or nil if that address has no account.
+// CheckKey checks that the token derives from the current key or the recovery key of account, which
+// is the state of t.Address, or nil if that address has no account.
 func (t *ReadToken) CheckKey(account *Account) error {
 	if account == nil {
 		account = &Account{Address: t.Address}
@@ -173,7 +173,8 @@ func (t *ReadToken) CheckKey(account *Account) error {
 	if t.Delegation != nil {
 		key = t.Delegation.Key
 	}
-	if account.Address != t.Address || !account.HasKey(key) {
+	isRecoveryKey := account.RecoveryKey != PublicKey{} && account.RecoveryKey == key
+	if account.Address != t.Address || !account.HasKey(key) && !isRecoveryKey {
 		return fmt.Errorf("%w: %s is not the current key of %s", ErrInvalidToken, key, t.Address)
 	}
 	return nil

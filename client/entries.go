@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// entryTimeout is how long a stream may go without a verified message. A feed gets one each second.
+	entryTimeout    = 4 * time.Second
+	entryRetryDelay = 500 * time.Millisecond
+	// maxFailedRounds ends a statement after this many rounds over all gateways without a new entry.
+	maxFailedRounds = 3
+)
+
+var errEntriesEnded = fmt.Errorf("%w: the stream ended early", lightclient.ErrIncomplete)
+
+// entryReader reads the entries of one account without a gap, across any number of gateways.
+type entryReader struct {
+	account     *Account
+	start, end  protocol.Timestamp // Hints for the gateway, or 0.
+	isFollowing bool
+	handleEntry func(*protocol.Receipt) (isDone bool, err error)
+
+	sequence uint64 // Of the last handled entry.
+	isDone   bool
+	result   error // Of handleEntry, once isDone.
+}
+
+func (r *entryReader) readEntries(ctx context.Context) error {
+	client, shard := r.account.client, r.account.config.Address.Shard
+	if _, err := client.verifier.GetCheckpoint(shard); err != nil {
+		return err
+	}
+	var sources []*lightclient.Gateway
+	for _, opened := range client.connections[shard] {
+		sources = append(sources, &opened.source)
+	}
+	for failedRounds := 1; ; failedRounds++ {
+		var errs []error
+		isRefused, initialSequence := true, r.sequence
+		for _, source := range failover.OrderEndpoints(sources) {
+			err := r.readStream(ctx, source)
+			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
+			case r.isDone:
+				return r.result
+			case isHalted:
+				return err
+			case ctx.Err() != nil:
+				return context.Cause(ctx)
+			}
+			source.GetHealth().RecordFailure(time.Now(), err)
+			refusal, isRefusal := errors.AsType[*RefusalError](err)
+			isRefused, errs = isRefused && isRefusal && refusal.RetryAfter == 0, append(errs, fmt.Errorf("%s: %w", source, err))
+		}
+		if r.sequence > initialSequence {
+			failedRounds = 0
+		}
+		err := errors.Join(errs...)
+		if isRefused || !r.isFollowing && failedRounds >= maxFailedRounds {
+			return err
+		}
+		if !failover.Sleep(ctx, failover.AddJitter(max(entryRetryDelay, failover.FindRetryAfter(err)))) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// readStream returns nil only if the reader is done.
+func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gateway) error {
+	token, err := r.account.IssueToken(ctx, protocol.ScopeHistory)
+	if err != nil {
+		r.isDone, r.result = true, err
+		return nil
+	}
+	streamCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(entryTimeout, func() { cancel(errNoProgress) })
+	defer watchdog.Stop()
+	request := &api.StreamEntriesRequest{Token: codec.Encode(token), AfterSequence: r.sequence, EndTimeUs: int64(r.end), Follow: r.isFollowing}
+	if r.sequence == 0 {
+		request.StartTimeUs = int64(r.start)
+	}
+	for message, err := range listMessages[*api.StreamEntriesResponse](getService(source).StreamEntries(streamCtx, request)) {
+		if err != nil {
+			return errors.Join(context.Cause(streamCtx), err)
+		}
+		watchdog.Stop() // A slow handleEntry is not the gateway's failure.
+		if err := r.handleMessage(ctx, source, message); err != nil || r.isDone {
+			cancel(nil)
+			return err
+		}
+		watchdog.Reset(entryTimeout)
+	}
+	return errEntriesEnded
+}
+
+func (r *entryReader) handleMessage(ctx context.Context, source *lightclient.Gateway, message *api.StreamEntriesResponse) error {
+	client, address := r.account.client, r.account.config.Address
+	if len(message.GetReceiptProof()) == 0 {
+		view := &protocol.AccountView{}
+		if err := codec.Decode(message.GetAccountView(), view); err != nil {
+			return err
+		}
+		if !r.isFollowing {
+			return errEntriesEnded
+		}
+		return client.verifier.VerifyEntryCount(ctx, source, view, address, r.sequence)
+	}
+	proof, err := client.verifyReceipts(ctx, source, message.GetReceiptProof())
+	if err != nil {
+		return err
+	}
+	entries, err := lightclient.VerifyEntries(address, message.GetReceipts(), &proof.Receipts[0])
+	if err != nil {
+		return err
+	}
+	// An entry before the period's start proves that nothing which it skips belongs to the period.
+	if first := &entries[0]; first.Sequence != r.sequence+1 && (r.sequence > 0 || first.Time >= r.start) {
+		return fmt.Errorf("%w: sequence %d follows %d", lightclient.ErrIncomplete, first.Sequence, r.sequence)
+	}
+	for index := 0; index < len(entries) && !r.isDone; index++ {
+		r.sequence = entries[index].Sequence
+		r.isDone, r.result = r.handleEntry(&entries[index])
+		r.isDone = r.isDone || r.result != nil
+	}
+	return nil
+}

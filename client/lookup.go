@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// LookUpID returns the verified state of the transaction id, given the shard of its sender or of its
+// recipient. On the recipient's shard the Result has only a Credit. The error wraps ErrNotFound if no
+// gateway has a receipt.
+func (c *Client) LookUpID(ctx context.Context, shard protocol.ShardID, id protocol.Hash) (Result, error) {
+	receipt, err := c.findReceipt(ctx, shard, id)
+	if err != nil {
+		return Result{ID: id, Status: StatusUnknown, Err: err}, err
+	}
+	return c.resolveReceipt(ctx, receipt), nil
+}
+
+// LookUpNonce returns the verified state of whichever transaction used nonce, or StatusNotExecuted if
+// the nonce is void. The error wraps ErrNotFound if no gateway has a receipt.
+func (a *Account) LookUpNonce(ctx context.Context, nonce uint64) (Result, error) {
+	var receipt *protocol.Receipt
+	token, err := a.IssueToken(ctx, protocol.ScopeHistory)
+	if err == nil {
+		receipt, err = a.client.queryReceipt(ctx, token.Address.Shard, func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
+			response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: nonce})
+			return response.GetReceiptProof(), err
+		}, func(receipt *protocol.Receipt) bool { return lightclient.ConsumesNonce(receipt, token.Address, nonce) })
+	}
+	switch {
+	case err != nil:
+		return Result{Nonce: nonce, Status: StatusUnknown, Err: err}, err
+	case receipt.Kind == protocol.ReceiptVoid:
+		return Result{Nonce: nonce, Status: StatusNotExecuted, Receipt: receipt}, nil
+	}
+	return a.client.resolveReceipt(ctx, receipt), nil
+}
+
+// resolveReceipt looks up the credit of a cross-shard debit. Without one the result is StatusDebited.
+func (c *Client) resolveReceipt(ctx context.Context, receipt *protocol.Receipt) Result {
+	result := Result{ID: receipt.TransactionID, Nonce: receipt.Nonce, Status: lightclient.ClassifyOwnReceipt(receipt), Receipt: receipt}
+	if receipt.Kind == protocol.ReceiptCredit {
+		result.Receipt, result.Credit = nil, receipt
+	}
+	if result.Status == StatusDebited {
+		destination := receipt.Counterparty.Shard
+		adoptionErr := c.verifier.AdoptPeerCommittee(ctx, receipt.Account.Shard, destination)
+		if credit, err := c.findReceipt(ctx, destination, result.ID); err != nil {
+			result.Err = errors.Join(err, adoptionErr)
+		} else {
+			result.Status, result.Credit = StatusSettled, credit
+		}
+	}
+	return result
+}
+
+func (c *Client) findReceipt(ctx context.Context, shard protocol.ShardID, id protocol.Hash) (*protocol.Receipt, error) {
+	return c.queryReceipt(ctx, shard, func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
+		response, err := service.GetReceipt(ctx, &api.GetReceiptRequest{TransactionId: id.String()})
+		return response.GetReceiptProof(), err
+	}, func(receipt *protocol.Receipt) bool {
+		return receipt.TransactionID == id && lightclient.ClassifyOwnReceipt(receipt) != StatusUnknown
+	})
+}
+
+// queryReceipt returns the first verified receipt that isAnswer accepts.
+func (c *Client) queryReceipt(ctx context.Context, shard protocol.ShardID,
+	fetchProof func(context.Context, api.GatewayServiceClient) ([]byte, error), isAnswer func(*protocol.Receipt) bool,
+) (*protocol.Receipt, error) {
+	return lightclient.Query(ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
+		encoded, err := fetchProof(ctx, getService(source))
+		if err != nil {
+			return nil, convertError(err)
+		}
+		proof, err := c.verifyReceipts(ctx, source, encoded)
+		if err != nil {
+			return nil, err
+		}
+		for index := range proof.Receipts {
+			if isAnswer(&proof.Receipts[index]) {
+				return &proof.Receipts[index], nil
+			}
+		}
+		return nil, fmt.Errorf("%w: the receipts answer another request", protocol.ErrInvalidProof)
+	})
+}
+
+func (c *Client) verifyReceipts(ctx context.Context, source *lightclient.Gateway, encoded []byte) (*protocol.ReceiptProof, error) {
+	proof := &protocol.ReceiptProof{}
+	if err := codec.Decode(encoded, proof); err != nil {
+		return nil, err
+	}
+	return proof, c.verifier.VerifyReceipts(ctx, source, proof)
+}

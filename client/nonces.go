@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const lockRetryDelay = 2 * time.Millisecond
+
+var tagNonceCounter = codec.Tag{Domain: "NC", Version: 1}
+
+// NonceAllocator hands out the nonces of one account. All processes that pay from an account must share
+// one. If they do not, payments collide and end as StatusNotExecuted; nothing is paid twice.
+type NonceAllocator interface {
+	// ReserveNonces returns the first of count consecutive nonces that are above highestUsed and above
+	// every nonce that it has returned before. A shared allocator stores that fact before it returns.
+	ReserveNonces(ctx context.Context, count, highestUsed uint64) (first uint64, err error)
+}
+
+// nonceCounter is the highest reserved nonce.
+type nonceCounter uint64
+
+func (n *nonceCounter) Code(c *codec.Codec) {
+	c.Tag(tagNonceCounter)
+	c.Uint64((*uint64)(n))
+}
+
+func (n *nonceCounter) advanceCounter(count, highestUsed uint64) (first uint64) {
+	first = max(uint64(*n), highestUsed) + 1
+	*n = nonceCounter(first + count - 1)
+	return first
+}
+
+type memoryAllocator struct {
+	mutex   sync.Mutex
+	counter nonceCounter
+}
+
+func (a *memoryAllocator) ReserveNonces(_ context.Context, count, highestUsed uint64) (uint64, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.counter.advanceCounter(count, highestUsed), nil
+}
+
+type fileAllocator struct {
+	mutex sync.Mutex // Spares the goroutines of one process from polling the file lock.
+	path  string
+}
+
+// NewFileAllocator returns a durable allocator that keeps its counter in directory. Processes share it
+// through a file lock, and machines do if their shared file system supports flock.
+func NewFileAllocator(directory string, network protocol.NetworkID, address protocol.Address) NonceAllocator {
+	return &fileAllocator{path: filepath.Join(directory, fmt.Sprintf("%s-%s.nonce", network, address))}
+}
+
+func (a *fileAllocator) ReserveNonces(ctx context.Context, count, highestUsed uint64) (uint64, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := os.MkdirAll(filepath.Dir(a.path), 0o700); err != nil {
+		return 0, err
+	}
+	lock := flock.New(a.path + ".lock")
+	if _, err := lock.TryLockContext(ctx, lockRetryDelay); err != nil {
+		return 0, fmt.Errorf("lock %s: %w", lock.Path(), err)
+	}
+	defer lock.Close()
+	var counter nonceCounter
+	if _, err := readRecord(a.path, &counter); err != nil {
+		return 0, err
+	}
+	first := counter.advanceCounter(count, highestUsed)
+	return first, writeRecord(a.path, &counter)
+}

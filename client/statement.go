@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Period is the block times from Start up to but not including End. A zero time is no bound.
+type Period struct {
+	Start, End time.Time
+}
+
+// Statement summarizes entries that are proved to be all the entries of a period.
+type Statement struct {
+	EntryCount uint64
+	// LastSequence is that of the newest entry before CompleteUntil, or 0. FollowEntries continues from it.
+	LastSequence uint64
+	// CompleteUntil is the end of the period, or if that is later, the time just after Current's header.
+	CompleteUntil time.Time
+	BalanceChange int64    // The sum of the entries' ComputeBalanceChange.
+	Current       *Balance // The account when the statement was started.
+}
+
+// ReadStatement calls visitEntry for each entry of period, in order. Each entry is verified before that
+// call, and memory does not grow with their number. Only a nil error proves that none is missing.
+func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry func(*protocol.Receipt) error) (*Statement, error) {
+	start, end := protocol.Timestamp(0), protocol.Timestamp(math.MaxInt64)
+	if !period.Start.IsZero() {
+		start = max(0, protocol.NewTimestamp(period.Start))
+	}
+	if !period.End.IsZero() {
+		end = protocol.NewTimestamp(period.End)
+	}
+	if end <= start {
+		return nil, fmt.Errorf("period ends at %s, expected a time after its start %s", end.Time().Format(time.RFC3339), start.Time().Format(time.RFC3339))
+	}
+	current, err := a.GetBalance(ctx)
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale && stale.Balance.Header.Time+1 >= end {
+		current, err = stale.Balance, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	end = min(end, current.Header.Time+1)
+	statement := &Statement{CompleteUntil: end.Time(), Current: current}
+	if current.Account.EntryCount == 0 {
+		return statement, nil
+	}
+	reader := &entryReader{account: a, start: min(start, end), end: end, handleEntry: func(entry *protocol.Receipt) (isDone bool, err error) {
+		if entry.Time >= end {
+			return true, nil
+		}
+		if statement.LastSequence = entry.Sequence; entry.Time >= start {
+			statement.EntryCount++
+			statement.BalanceChange += entry.ComputeBalanceChange()
+			err = visitEntry(entry)
+		}
+		return entry.Sequence == current.Account.EntryCount, err
+	}}
+	if err := reader.readEntries(ctx); err != nil {
+		return nil, err
+	}
+	return statement, nil
+}
+
+// FollowEntries calls visitEntry for each verified entry after the sequence number afterSequence, in order
+// and without a gap, and waits for new ones. To resume, store the Sequence of the last handled entry.
+// It outlasts failing gateways and a stalled shard, and returns when ctx ends, visitEntry fails, every
+// gateway refuses for good, or the client halts.
+func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {
+	if afterSequence > 0 {
+		current, err := acceptStale(a.GetBalance(ctx))
+		if err != nil {
+			return err
+		}
+		if afterSequence > current.Account.EntryCount {
+			return fmt.Errorf("afterSequence is %d, but the account has %d entries", afterSequence, current.Account.EntryCount)
+		}
+	}
+	reader := &entryReader{account: a, sequence: afterSequence, isFollowing: true, handleEntry: func(entry *protocol.Receipt) (bool, error) {
+		return false, visitEntry(entry)
+	}}
+	return reader.readEntries(ctx)
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
+)
+
+// resultOutput is the JSON form of a client.Result.
+type resultOutput struct {
+	ID       protocol.Hash `json:"id,omitzero"`
+	Nonce    uint64        `json:"nonce,omitzero"`
+	Status   client.Status `json:"status"`
+	IsFinal  bool          `json:"final"`
+	ISO20022 string        `json:"iso20022"`
+	Reason   string        `json:"reason,omitzero"`
+	// The remaining fields come from the transaction's own receipt.
+	Sender    protocol.Address `json:"sender,omitzero"`
+	Recipient protocol.Address `json:"recipient,omitzero"`
+	Amount    uint64           `json:"amount,string,omitzero"`
+	Fee       uint64           `json:"fee,string,omitzero"`
+	Reference string           `json:"reference,omitzero"`
+	Time      time.Time        `json:"time,omitzero"`
+}
+
+func newResultOutput(result client.Result) resultOutput {
+	output := resultOutput{ID: result.ID, Nonce: result.Nonce, Status: result.Status, IsFinal: result.Status.IsFinal(), ISO20022: result.Status.GetISO20022Code()}
+	switch receipt := cmp.Or(result.Receipt, result.Credit); {
+	case result.Status == client.StatusNotExecuted && receipt == nil:
+		output.Reason = "expired"
+	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
+		output.Reason = "nonce_void"
+	case result.Status == client.StatusNotExecuted:
+		output.Reason = "nonce_used_by_" + receipt.TransactionID.String()
+	case receipt != nil:
+		output.Sender, output.Recipient = receipt.Account, receipt.Counterparty
+		if receipt.Kind == protocol.ReceiptCredit {
+			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
+		}
+		output.Amount, output.Fee, output.Reference = receipt.Amount, receipt.Fee, string(receipt.Reference)
+		output.Time = cmp.Or(result.Credit, receipt).Time.Time()
+		if result.Status == client.StatusRejected {
+			output.Reason = receipt.Reason.String()
+		}
+	default:
+		if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
+			output.Reason = refusal.GetCodeName()
+		}
+	}
+	return output
+}
+
+func printTransferResult(command *cobra.Command, result client.Result) error {
+	output := newResultOutput(result)
+	text := string(output.Status)
+	if output.Reason != "" {
+		text += " (" + output.Reason + ")"
+	}
+	if output.Amount > 0 {
+		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q", output.Amount, output.Sender, output.Recipient, output.Fee, output.Reference)
+	}
+	if output.ID != (protocol.Hash{}) {
+		text += "\nid " + output.ID.String()
+	}
+	return printResult(command, output, "%s\nnonce %d", text, output.Nonce)
+}
+
+// reportSettlement prints result, and returns an error unless it is settled.
+func reportSettlement(command *cobra.Command, result client.Result) error {
+	if result.ID == (protocol.Hash{}) {
+		return result.Err // Nothing was signed.
+	}
+	if err := printTransferResult(command, result); err != nil || result.Status == client.StatusSettled {
+		return err
+	}
+	switch {
+	case result.Status == client.StatusDebited:
+		return fmt.Errorf("debited, and the recipient's shard will credit it; do not send it again, and check 'nalora wallet status %s': %w", result.ID, result.Err)
+	case result.Status.IsFinal():
+		return fmt.Errorf("final result is %s (%s)", result.Status, newResultOutput(result).Reason)
+	}
+	return fmt.Errorf("no final result, so it may still execute; repeat it only with --nonce %d: %w", result.Nonce, result.Err)
+}
+
+func newWalletSendCommand(flags *walletFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "send ADDRESS AMOUNT", Short: "Pay AMOUNT minor units and wait for the verified result", Args: cobra.ExactArgs(2),
+		Long: "The exit code is 0 only if the payment is settled.",
+	}
+	reference := command.Flags().String("reference", "", fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
+	nonce := command.Flags().Uint64("nonce", 0, "repeat a payment under its earlier nonce; at most one of the two executes")
+	validity := command.Flags().Duration("valid-for", client.DefaultValidity, "time after which the payment can no longer execute")
+	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
+		payment := client.Payment{Reference: []byte(*reference), Nonce: *nonce, ValidUntil: time.Now().Add(*validity)}
+		if *validity <= 0 {
+			return fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
+		}
+		if payment.Recipient, err = protocol.ParseAddress(run.arguments[0]); err != nil {
+			return err
+		}
+		if payment.Amount, err = parseMinorUnits(run.arguments[1]); err != nil {
+			return err
+		}
+		result, _ := run.account.Pay(ctx, payment)
+		if result.Status == client.StatusNotExecuted && result.Receipt != nil && *nonce != 0 && repeatsPayment(result.Receipt, payment) {
+			if earlier, err := run.account.LookUpNonce(ctx, *nonce); err == nil {
+				result = earlier
+			}
+		}
+		return reportSettlement(run.command, result)
+	})
+}
+
+// repeatsPayment reports whether receipt belongs to an earlier signing of payment.
+func repeatsPayment(receipt *protocol.Receipt, payment client.Payment) bool {
+	return receipt.UsesNonce() && receipt.Operation == protocol.KindTransfer && receipt.Counterparty == payment.Recipient &&
+		receipt.Amount == payment.Amount && string(receipt.Reference) == string(payment.Reference)
+}
+
+func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
+	command := &cobra.Command{Use: "status [ID]", Short: "Print the verified result of a payment from or to this wallet", Args: cobra.MaximumNArgs(1)}
+	nonce := command.Flags().Uint64("nonce", 0, "look up this wallet's payment with this nonce instead of an ID")
+	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
+		var result client.Result
+		switch {
+		case (len(run.arguments) == 0) == (*nonce == 0):
+			return errors.New("expected either an ID or --nonce")
+		case *nonce != 0:
+			result, err = run.account.LookUpNonce(ctx, *nonce)
+		default:
+			if err := result.ID.UnmarshalText([]byte(run.arguments[0])); err != nil {
+				return fmt.Errorf("ID: %w", err)
+			}
+			result, err = run.client.LookUpID(ctx, run.account.GetAddress().Shard, result.ID)
+		}
+		if errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("%w on shard %d; a payment that has not expired may still execute", client.ErrNotFound, run.account.GetAddress().Shard)
+		} else if err != nil {
+			return err
+		}
+		return printTransferResult(run.command, result)
+	})
+}
