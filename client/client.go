@@ -57,13 +57,14 @@ func New(network *Network, options Options) (*Client, error) {
 		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
 	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	config := lightclient.Config{
 		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
 		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
 		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout,
 	}
 	for _, gateway := range network.Gateways {
-		opened := newConnection(gateway, options.DialGateway)
+		opened := newConnection(c.ctx, gateway, options.DialGateway)
 		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)
 		config.Gateways = append(config.Gateways, &opened.source)
 	}
@@ -71,7 +72,6 @@ func New(network *Network, options Options) (*Client, error) {
 	if c.verifier, err = lightclient.New(config); err != nil {
 		return nil, err
 	}
-	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
 
@@ -82,11 +82,6 @@ func (c *Client) Close() {
 	c.cancel(ErrClosed)
 	c.mutex.Unlock()
 	c.workers.Wait()
-	for _, connections := range c.connections {
-		for _, opened := range connections {
-			opened.closeTransport()
-		}
-	}
 }
 
 // GetNetwork returns the network that the client was created with.

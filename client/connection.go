@@ -33,9 +33,10 @@ type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.
 
 // connection is the HTTP/2 client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
-	gateway Gateway
-	source  lightclient.Gateway
-	dial    dialFunc
+	gateway   Gateway
+	source    lightclient.Gateway
+	dial      dialFunc
+	clientCtx context.Context // Ends with Client.Close.
 
 	// The clients are created on first use, because a wallet uses few of a network's gateways.
 	httpOnce, serviceOnce sync.Once
@@ -43,9 +44,9 @@ type connection struct {
 	service               api.GatewayServiceClient
 }
 
-func newConnection(gateway Gateway, dial dialFunc) *connection {
+func newConnection(clientCtx context.Context, gateway Gateway, dial dialFunc) *connection {
 	gateway.URL = strings.TrimSuffix(gateway.URL, "/")
-	opened := &connection{gateway: gateway, dial: dial}
+	opened := &connection{gateway: gateway, dial: dial, clientCtx: clientCtx}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
 }
@@ -63,14 +64,7 @@ func (n *connection) getHTTPClient() *http.Client {
 			// Requests that arrive during the first dial share it instead of each opening a connection.
 			MaxConnsPerHost: 1,
 			HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-				defer cancel()
-				if n.dial != nil {
-					return n.dial(ctx, n.gateway, address)
-				}
-				return new(net.Dialer).DialContext(ctx, network, address)
-			},
+			DialContext:     n.dialGateway,
 		}
 		transport.Protocols.SetHTTP2(true)
 		transport.Protocols.SetUnencryptedHTTP2(true)
@@ -88,14 +82,33 @@ func (n *connection) getService() api.GatewayServiceClient {
 	return n.service
 }
 
-func (n *connection) closeTransport() {
-	n.httpOnce.Do(func() { n.httpClient = &http.Client{Transport: closedTransport{}} })
-	n.httpClient.CloseIdleConnections()
+// dialGateway returns a connection that closes with the client.
+func (n *connection) dialGateway(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	if n.clientCtx.Err() != nil {
+		return nil, ErrClosed
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if n.dial != nil {
+		conn, err = n.dial(ctx, n.gateway, address)
+	} else {
+		conn, err = new(net.Dialer).DialContext(ctx, network, address)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &ownedConn{conn, context.AfterFunc(n.clientCtx, func() { _ = conn.Close() })}, nil
 }
 
-type closedTransport struct{}
+type ownedConn struct {
+	net.Conn
+	unregister func() bool
+}
 
-func (closedTransport) RoundTrip(*http.Request) (*http.Response, error) { return nil, ErrClosed }
+func (c *ownedConn) Close() error {
+	c.unregister()
+	return c.Conn.Close()
+}
 
 // fetchPath returns the body of a plain GET. The status 404 means that the epoch in path has not closed.
 func (n *connection) fetchPath(ctx context.Context, path string) ([]byte, error) {

@@ -1,9 +1,9 @@
 package lightclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -92,17 +92,19 @@ func (s *shardState) fetchPage(ctx context.Context, source *Gateway, trusted *pr
 func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) error {
 	witnessCtx, cancelWitnesses := context.WithCancel(ctx)
 	defer cancelWitnesses()
-	awaitPage := sync.OnceValues(func() (*page, error) { return s.fetchPage(ctx, source, trusted, lastEpoch) })
+	var verified *page
+	var pageErr error
+	pageDone := make(chan struct{})
 	go func() {
-		if _, err := awaitPage(); err != nil {
+		defer close(pageDone)
+		if verified, pageErr = s.fetchPage(ctx, source, trusted, lastEpoch); pageErr != nil {
 			cancelWitnesses()
 		}
 	}()
 	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, func(witness *Gateway, closingHash *protocol.Hash) error {
-		verified, err := awaitPage()
-		switch {
-		case err != nil:
-			return err
+		switch <-pageDone; {
+		case pageErr != nil:
+			return pageErr
 		case closingHash == nil:
 			return ErrEpochOpen
 		case *closingHash != protocol.HashValue(&verified.closing):
@@ -110,12 +112,9 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 		}
 		return nil
 	})
-	verified, err := awaitPage()
-	if err != nil {
+	<-pageDone
+	if err := cmp.Or(pageErr, witnessErr); err != nil {
 		return err
-	}
-	if witnessErr != nil {
-		return witnessErr
 	}
 	return s.trustDocument(verified.document, new(verified.closing))
 }

@@ -23,6 +23,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora", Short: "A sharded, stake-weighted payment ledger"}
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(
+		newWalletCommand(),
 		newGenesisCommand(),
 	)
 	return root
