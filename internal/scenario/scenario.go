@@ -89,16 +89,6 @@ type Wake struct {
 	Strict         bool     `toml:"strict" json:"strict"` // Verify every link of the chain instead of hops.
 }
 
-// ComputeFaultEnd returns the offset by which the load period, every fault and every wake-up have ended
-// or, for those without an end, begun.
-func (s *Scenario) ComputeFaultEnd() time.Duration {
-	end := s.Duration.Duration
-	for index := range s.Faults {
-		end = max(end, s.Faults[index].ComputeEnd())
-	}
-	return end
-}
-
 func newDefaultScenario() *Scenario {
 	return &Scenario{
 		Seed:         1,

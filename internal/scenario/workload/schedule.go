@@ -5,6 +5,7 @@ package workload
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/scenario"
 )
@@ -66,6 +67,14 @@ func (s *Schedule) ListRows() iter.Seq[Row] {
 		return slices.Values(s.trace)
 	}
 	return generateRows(s.scenario)
+}
+
+// GetTraceEnd returns the offset of the trace's last row, which can lie after the load period, or 0.
+func (s *Schedule) GetTraceEnd() time.Duration {
+	if len(s.trace) == 0 {
+		return 0
+	}
+	return time.Duration(s.trace[len(s.trace)-1].OffsetMicros) * time.Microsecond
 }
 
 // ListReads yields the balance reads in order of time.

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/host"
+	"github.com/nalora/nalora/internal/scenario/record"
+)
+
+func newHostCommand() *cobra.Command {
+	var flags hostFlags
+	var inventoryPath, startText string
+	options := &flags.options
+	command := &cobra.Command{
+		Use: "host SCENARIO.toml --inventory FILE --name HOST --start TIME --data DIRECTORY --output DIRECTORY", Args: cobra.ExactArgs(1),
+		Short: "Run this host's processes of a scenario on several machines",
+		Long: "Run this host's processes of a scenario on several machines, and write HOST.record for the merge command.\n" +
+			"After a crash or power loss, the same command restarts the host's nodes and continues its record.",
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if options.Start, err = parseStartTime(startText); err != nil {
+				return err
+			}
+			if options.Scenario, options.Schedule, err = flags.readScenario(arguments[0]); err != nil {
+				return err
+			}
+			if options.Inventory, err = scenario.ReadInventory(inventoryPath, options.Scenario); err != nil {
+				return err
+			}
+			if err := flags.completeOptions(command); err != nil {
+				return err
+			}
+			// Each run has its own subdirectory, so that consecutive runs can be given the same directories.
+			runName := "run-" + strconv.FormatInt(options.Start.Unix(), 10)
+			if options.JournalDirectory, err = filepath.Abs(filepath.Join(cmp.Or(options.JournalDirectory, options.DataDirectory), runName)); err != nil {
+				return err
+			}
+			options.DataDirectory = filepath.Join(options.DataDirectory, runName)
+			hostRecord, err := host.Run(command.Context(), *options)
+			if err != nil {
+				return err
+			}
+			return record.WriteFile(filepath.Join(options.OutputDirectory, options.HostName+record.FileExtension), hostRecord)
+		},
+	}
+	flags.register(command)
+	addRequiredFlag(command, &inventoryPath, "inventory", "the inventory `FILE`")
+	addRequiredFlag(command, &options.HostName, "name", "the `HOST`'s name in the inventory")
+	addRequiredFlag(command, &startText, "start", "the common start `TIME`, in RFC 3339 or Unix seconds")
+	addRequiredFlag(command, &options.DataDirectory, "data", "`DIRECTORY` for the nodes' disks")
+	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "`DIRECTORY` for commit logs and process events, if the data disk is under test (default: --data)")
+	return command
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseUint(text, 10, 33); err == nil {
+		return time.Unix(int64(seconds), 0), nil
+	}
+	start, err := time.Parse(time.RFC3339, text)
+	if err != nil || start.Unix() < 0 {
+		return start, fmt.Errorf("--start: expected a time such as 2027-01-31T12:00:00Z, or Unix seconds, got %.40q", text)
+	}
+	return start, nil
+}

@@ -1,0 +1,52 @@
+// Command nalora-bench runs scenarios against networks of real processes, and checks every promise.
+package main
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/cli"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/workload"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
+	root.AddCommand(newRunCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
+	// A run starts its processes by executing this program again.
+	for _, command := range []*cobra.Command{cli.NewNodeCommand(), cli.NewGatewayCommand()} {
+		command.Hidden = true
+		root.AddCommand(command)
+	}
+	return root
+}
+
+// scenarioFlags are the flags of every command whose first argument is a scenario file.
+type scenarioFlags struct{ overrides []string }
+
+func (f *scenarioFlags) register(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.overrides, "set", nil, "override a scenario `KEY=VALUE`, such as load.rate=30000 or fault.0.disk=empty")
+}
+
+func (f *scenarioFlags) readScenario(path string) (*scenario.Scenario, *workload.Schedule, error) {
+	s, err := scenario.ReadFile(path, f.overrides)
+	if err != nil {
+		return nil, nil, err
+	}
+	schedule, err := workload.NewSchedule(s)
+	return s, schedule, err
+}
+
+func newLogger(command *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+}
+
+// addRequiredFlag registers a string flag without a default.
+func addRequiredFlag(command *cobra.Command, target *string, name, usage string) {
+	command.Flags().StringVar(target, name, "", usage)
+	cobra.CheckErr(command.MarkFlagRequired(name))
+}

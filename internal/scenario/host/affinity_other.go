@@ -1,0 +1,10 @@
+//go:build !linux
+
+package host
+
+import "errors"
+
+// listAllowedCPUs returns no core, so nothing is pinned on this system.
+func listAllowedCPUs() []int { return nil }
+
+func setProcessCPUs([]int) error { return errors.ErrUnsupported }

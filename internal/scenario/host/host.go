@@ -1,0 +1,255 @@
+// Package host runs one machine's share of a scenario: its nodes with their faults, its load processes
+// and its wallets. It never contacts another host except as a peer or client of the ledger.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/load"
+	"github.com/nalora/nalora/internal/scenario/record"
+	"github.com/nalora/nalora/internal/scenario/workload"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	logDirectoryName = "logs"
+	readyTimeout     = 5 * time.Minute
+	// startDelay separates the last step of the setup from the start of a run on one machine.
+	startDelay = 200 * time.Millisecond
+	// recoveryObservation keeps a run going after its last fault for longer than a shard may take to resume.
+	recoveryObservation = 4 * time.Second
+	progressInterval    = 5 * time.Second
+	maxRecordedErrors   = 20
+)
+
+// Options describe one host's part in a run.
+type Options struct {
+	Scenario  *scenario.Scenario
+	Schedule  *workload.Schedule
+	Inventory *scenario.Inventory
+	HostName  string
+	// Start is the common start time. If it is zero, the inventory has one host, which takes free loopback
+	// ports, starts as soon as its nodes are ready, and ends as soon as it has drained.
+	Start time.Time
+	// DataDirectory holds the nodes' disks. JournalDirectory holds the commit logs and process events,
+	// from which a host that was restarted completes its record. OutputDirectory receives logs and profiles.
+	DataDirectory, JournalDirectory, OutputDirectory string
+	Profiles                                         []scenario.Process // Processes whose CPU to profile during the load period.
+	PinValidators                                    bool
+	Logger                                           *slog.Logger
+}
+
+type runner struct {
+	Options
+	host        *scenario.Host
+	setupTime   time.Time
+	network     *devnet.Network
+	endpoints   map[scenario.Process]scenario.Endpoint
+	environment load.Environment
+	supervisor  devnet.Supervisor
+	journal     *journal
+	nodes       []*nodeRunner
+	generators  []*load.Generator
+	clock       record.Clock
+
+	mutex  sync.Mutex
+	record *record.Host
+}
+
+// Run runs the host until the scenario or ctx ends. It returns an error only if the run could not start;
+// later failures are in the record. It leaves no process behind.
+func Run(ctx context.Context, options Options) (*record.Host, error) {
+	r := &runner{Options: options, host: options.Inventory.FindHost(options.HostName), setupTime: time.Now(), clock: record.Clock{Start: options.Start}}
+	if r.host == nil {
+		return nil, fmt.Errorf("the inventory has no host named %q", options.HostName)
+	}
+	if !r.isLocal() {
+		r.setupTime = r.Start.Add(-r.Inventory.SetupDuration.Duration)
+	}
+	r.record = &record.Host{Name: r.HostName, Fingerprint: r.Inventory.ComputeFingerprint(r.Scenario), SetupTime: protocol.NewTimestamp(r.setupTime)}
+	r.supervisor.OnCrash = func(_ *devnet.Process, err error) { r.recordError(err) }
+	r.Logger.Info("creating the network", "accounts", r.Scenario.Network.Accounts)
+	err := r.createNetwork()
+	if r.network != nil {
+		defer r.network.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.journal, err = openJournal(r.JournalDirectory); err != nil {
+		return nil, err
+	}
+	defer r.journal.close()
+	cores := r.reserveCores()
+	defer cores.release()
+	defer r.supervisor.Close()
+	if err := r.runProcesses(ctx, cores); err != nil {
+		return nil, err
+	}
+	r.record.Start, r.record.Network = protocol.NewTimestamp(r.clock.Start), r.environment.Network.ID
+	r.record.Nodes, err = r.collectNodes()
+	return r.record, err
+}
+
+func (r *runner) isLocal() bool { return r.Start.IsZero() }
+
+// recordError notes a failure of the run itself. A nil err is ignored.
+func (r *runner) recordError(err error) {
+	if err == nil {
+		return
+	}
+	r.Logger.Error(err.Error())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.record.Errors) < maxRecordedErrors {
+		r.record.Errors = append(r.record.Errors, err.Error())
+	}
+}
+
+func (r *runner) listOwnIndexes(role scenario.Role) (indexes []int) {
+	for _, process := range r.host.Processes {
+		if process.Role == role {
+			indexes = append(indexes, process.Index)
+		}
+	}
+	return indexes
+}
+
+func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error {
+	// Background tasks last until the clients have finished, or on a host without clients until the run's end.
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	taskContext, stopTasks := context.WithCancel(ctx)
+	defer stopTasks()
+	defer func() {
+		for _, generator := range r.generators {
+			generator.Close()
+		}
+	}()
+	if err := r.prepareRun(ctx); err != nil {
+		return err
+	}
+	r.recordError(cores.excludeThisProcess())
+	r.Logger.Info("starting the load", "at", r.clock.Start.Format(time.RFC3339Nano), "duration", r.Scenario.Duration)
+	for _, node := range r.nodes {
+		tasks.Go(func() { node.applyFaults(taskContext) })
+	}
+	tasks.Go(func() { r.sampleUsage(taskContext) })
+	tasks.Go(func() { r.logProgress(taskContext) })
+	earliestEnd, latestEnd := r.computeDrainBounds()
+	var clients sync.WaitGroup
+	for _, process := range r.Profiles {
+		clients.Go(func() { r.recordError(r.captureProfile(ctx, process)) })
+	}
+	if slices.Contains(r.listOwnIndexes(scenario.RoleLoad), 0) {
+		replaceContext, cancel := context.WithDeadline(ctx, r.clock.Start.Add(latestEnd))
+		defer cancel()
+		clients.Go(func() { r.recordError(r.replaceValidators(replaceContext)) })
+	}
+	r.record.Loads = make([]*record.Load, len(r.generators))
+	for index, generator := range r.generators {
+		clients.Go(func() {
+			r.record.Loads[index] = generator.Run(ctx, r.clock, earliestEnd, latestEnd)
+			r.Logger.Info("drained; reading the final balances")
+			r.recordError(generator.Audit(ctx))
+		})
+	}
+	clients.Wait()
+	if !r.isLocal() && len(r.nodes) > 0 {
+		r.clock.WaitUntil(ctx, (latestEnd + r.Inventory.BalanceDuration.Duration).Microseconds())
+	}
+	if r.isLocal() {
+		return context.Cause(ctx)
+	}
+	return nil // An interrupted host still contributes what it has seen.
+}
+
+// computeDrainBounds returns the offsets between which the drain ends. Hosts cannot tell each other that
+// they have drained, so with several the two are equal.
+func (r *runner) computeDrainBounds() (earliestEnd, latestEnd time.Duration) {
+	earliestEnd = max(r.Scenario.Duration.Duration, r.Schedule.GetTraceEnd())
+	latestEnd = earliestEnd + r.Scenario.DrainTimeout.Duration
+	for index := range r.Scenario.Faults {
+		faultEnd := r.Scenario.Faults[index].ComputeEnd()
+		earliestEnd = max(earliestEnd, faultEnd+recoveryObservation)
+		latestEnd = max(latestEnd, earliestEnd, faultEnd+r.Scenario.DrainTimeout.Duration)
+	}
+	if !r.isLocal() {
+		earliestEnd = latestEnd
+	}
+	return earliestEnd, latestEnd
+}
+
+// prepareRun starts the nodes and connects the clients. On one machine it then fixes the start time.
+func (r *runner) prepareRun(ctx context.Context) error {
+	deadline := r.Start
+	if r.isLocal() {
+		deadline = time.Now().Add(readyTimeout)
+	} else if err := r.scheduleLinkFaults(ctx); err != nil {
+		return err
+	} else if time.Now().After(r.Start) {
+		if len(r.listOwnIndexes(scenario.RoleLoad))+len(r.listOwnIndexes(scenario.RoleWallets)) > 0 {
+			return errors.New("the start time has passed, and only a host without load or wallet processes can join a run late")
+		}
+		return nil // applyFaults starts the nodes that should be running by now.
+	}
+	if indexes := r.listOwnIndexes(scenario.RoleLoad); len(indexes) > 0 {
+		r.Logger.Info("signing the transfers")
+		partition := r.Schedule.NewPartition(r.Inventory.CountProcesses(scenario.RoleLoad))
+		for _, index := range indexes {
+			r.generators = append(r.generators, load.NewGenerator(r.environment, index, partition.BuildShare(index), r.record.SetupTime))
+		}
+	}
+	readyContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := r.startNodes(readyContext)
+	if !r.isLocal() {
+		r.recordError(err) // The other hosts start regardless.
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	r.clock.Start = time.Now().Add(startDelay)
+	return r.scheduleLinkFaults(ctx)
+}
+
+func (r *runner) startNodes(ctx context.Context) error {
+	r.Logger.Info("starting the nodes")
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range r.nodes {
+		if node.shouldRun(-1) {
+			group.Go(func() error {
+				if err := node.start(); err != nil {
+					return err
+				}
+				return r.supervisor.WaitUntilReady(ctx, []*devnet.Node{node.node})
+			})
+		}
+	}
+	for _, generator := range r.generators {
+		group.Go(func() error { return generator.Connect(ctx) })
+	}
+	return group.Wait()
+}
+
+func (r *runner) logProgress(ctx context.Context) {
+	for offset := progressInterval; len(r.generators) > 0 && r.clock.WaitUntil(ctx, offset.Microseconds()); offset += progressInterval {
+		var submittedSum, finishedSum int64
+		for _, generator := range r.generators {
+			submittedCount, finishedCount := generator.GetProgress()
+			submittedSum, finishedSum = submittedSum+submittedCount, finishedSum+finishedCount
+		}
+		r.Logger.Info("running", "elapsed", offset, "submitted", submittedSum, "pending", submittedSum-finishedSum)
+	}
+}

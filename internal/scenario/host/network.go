@@ -1,0 +1,95 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/protocol"
+)
+
+// NewSpec returns the network of s with its genesis at setupTime.
+func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
+	network := &s.Network
+	spec := devnet.Spec{
+		Seed: uint64(s.Seed), GenesisTime: setupTime, ShardCount: network.Shards, Stakes: network.Stakes,
+		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
+		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee,
+		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == scenario.LatencyRegions,
+		AllowFaults: slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return slices.Contains(linkFaultTypes, fault.Type) }),
+	}
+	for _, process := range s.ListNodes() {
+		if process.Role == scenario.RoleCandidate {
+			spec.Candidates = append(spec.Candidates, getValidatorID(process))
+		} else if process.Role == scenario.RoleTwin {
+			spec.Twins = append(spec.Twins, getValidatorID(process))
+		}
+	}
+	return spec
+}
+
+func getValidatorID(process scenario.Process) devnet.ValidatorID {
+	return devnet.ValidatorID{Shard: protocol.ShardID(process.Shard), Slot: process.Index, Generation: process.Generation}
+}
+
+func getProcess(node *devnet.Node) scenario.Process {
+	return scenario.Process{Role: scenario.Role(node.Role), Shard: int(node.Shard), Index: node.Slot, Generation: node.Generation}
+}
+
+func (r *runner) findNode(process scenario.Process) *devnet.Node {
+	return r.network.FindNode(devnet.Role(process.Role), getValidatorID(process))
+}
+
+// createNetwork derives the whole network, and writes the directories of this host's nodes.
+func (r *runner) createNetwork() (err error) {
+	spec := NewSpec(r.Scenario, r.setupTime)
+	spec.AllocationsHashes = r.Inventory.AllocationsHashes
+	if r.network, err = devnet.New(r.DataDirectory, spec); err != nil {
+		return err
+	}
+	r.endpoints = r.Inventory.ListEndpoints()
+	err = r.network.Place(func(node *devnet.Node) (placement devnet.Placement, err error) {
+		endpoint := r.endpoints[getProcess(node)]
+		if r.isLocal() {
+			endpoint.Address = "127.0.0.1"
+			endpoint.FirstPort, err = r.network.ReservePorts(scenario.PortsPerNode)
+			r.endpoints[getProcess(node)] = endpoint
+		}
+		return devnet.Placement{Host: endpoint.Address, FirstPort: endpoint.FirstPort}, err
+	})
+	if err != nil {
+		return err
+	}
+	var ownNodes []*devnet.Node
+	for _, node := range r.network.Nodes {
+		if !slices.Contains(r.host.Processes, getProcess(node)) {
+			continue
+		}
+		node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
+		node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
+		if spec.AllowFaults {
+			node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")
+		}
+		if r.isLocal() {
+			_ = os.Remove(node.LogPath) // An earlier run into the same directory may have left one.
+		}
+		ownNodes, r.nodes = append(ownNodes, node), append(r.nodes, &nodeRunner{runner: r, node: node, process: getProcess(node)})
+	}
+	err = errors.Join(os.MkdirAll(filepath.Join(r.OutputDirectory, logDirectoryName), 0o750), os.MkdirAll(r.JournalDirectory, 0o750))
+	if err = errors.Join(err, r.network.Write(ownNodes)); err != nil {
+		return fmt.Errorf("write the network: %w", err)
+	}
+	if !r.isLocal() {
+		syscall.Sync() // The host must be able to restart its nodes after a power loss.
+	}
+	r.environment.Scenario = r.Scenario
+	r.environment.Network, err = client.LoadNetwork(r.network.ClientConfigPath())
+	return err
+}

@@ -1,0 +1,155 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/record"
+)
+
+const retirementPollInterval = 250 * time.Millisecond
+
+// nodeRunner keeps one node in the state that the scenario's faults prescribe.
+type nodeRunner struct {
+	*runner
+	node     *devnet.Node
+	process  scenario.Process
+	cpus     []int
+	isPinned bool
+
+	stateMutex sync.Mutex
+	running    *devnet.Process // Nil while the node is stopped on purpose.
+	isPaused   bool
+	isRetired  bool
+}
+
+// listFaults returns the faults of the given types that this host applies to the node.
+func (n *nodeRunner) listFaults(types ...scenario.FaultType) (faults []*scenario.Fault) {
+	for index := range n.Scenario.Faults {
+		if fault := &n.Scenario.Faults[index]; !fault.External && slices.Contains(types, fault.Type) && fault.Targets(n.process) {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
+}
+
+func (n *nodeRunner) hasActiveFault(faultType scenario.FaultType, offset time.Duration) bool {
+	return slices.ContainsFunc(n.listFaults(faultType), func(fault *scenario.Fault) bool { return fault.IsActive(offset) })
+}
+
+func (n *nodeRunner) shouldRun(offset time.Duration) bool {
+	if n.process.Role == scenario.RoleTwin && !n.hasActiveFault(scenario.FaultTwin, offset) {
+		return false
+	}
+	for _, replacement := range n.Scenario.ListReplacements() {
+		if replacement.Candidate == n.process && offset < replacement.Fault.At.Duration {
+			return false
+		}
+	}
+	return !n.hasActiveFault(scenario.FaultKill, offset)
+}
+
+// applyFaults follows the node's timeline from now, and stops the node when ctx ends.
+func (n *nodeRunner) applyFaults(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { n.recordError(n.copyOldDisks(ctx)) })
+	tasks.Go(func() { n.stopWhenRetired(ctx) })
+	joinOffset := max(-1, time.Since(n.clock.Start))
+	offsets := []time.Duration{joinOffset}
+	for _, fault := range n.listFaults(scenario.FaultKill, scenario.FaultPause, scenario.FaultTwin, scenario.FaultReplace) {
+		offsets = append(offsets, fault.At.Duration, fault.ComputeEnd())
+	}
+	slices.Sort(offsets)
+	for _, offset := range slices.Compact(offsets) {
+		if offset >= joinOffset && n.clock.WaitUntil(ctx, offset.Microseconds()) {
+			n.recordError(n.reconcileState(offset))
+		}
+	}
+	<-ctx.Done()
+	tasks.Wait()
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.stop((*devnet.Process).Stop)
+}
+
+func (n *nodeRunner) reconcileState(offset time.Duration) error {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	if n.isRetired || !n.shouldRun(offset) {
+		n.stop((*devnet.Process).Kill)
+		return n.replaceDisk(offset)
+	}
+	if n.running == nil {
+		if err := n.start(); err != nil {
+			return err
+		}
+	}
+	shouldPause := n.hasActiveFault(scenario.FaultPause, offset)
+	if shouldPause == n.isPaused {
+		return nil
+	}
+	if n.isPaused = shouldPause; shouldPause {
+		defer n.journal.recordEvent(n.process, record.EventPaused)
+		return n.running.Pause()
+	}
+	n.journal.recordEvent(n.process, record.EventResumed)
+	return n.running.Resume()
+}
+
+func (n *nodeRunner) start() (err error) {
+	options := devnet.StartOptions{CPUs: n.cpus}
+	if cores := n.getCoreLimit(); cores > 0 {
+		options.Environment = []string{"GOMAXPROCS=" + strconv.Itoa(cores)}
+	}
+	n.journal.recordEvent(n.process, record.EventStarted)
+	n.isPaused = false
+	n.running, err = n.supervisor.Start(n.node, options)
+	return err
+}
+
+// stop ends the node's process, if it has one, after a last reading of its usage.
+func (n *nodeRunner) stop(endProcess func(*devnet.Process)) {
+	if n.running != nil {
+		n.recordUsage()
+		endProcess(n.running)
+		n.running = nil
+		n.journal.recordEvent(n.process, record.EventStopped)
+	}
+}
+
+// stopWhenRetired does what an operator would: it stops a replaced validator once that says it may stop.
+func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
+	for _, replacement := range n.Scenario.ListReplacements() {
+		if replacement.Leaving != n.process {
+			continue
+		}
+		for offset := replacement.Fault.At.Microseconds(); n.clock.WaitUntil(ctx, offset); offset = n.clock.Now() + retirementPollInterval.Microseconds() {
+			var status struct {
+				MayStop bool `json:"may_stop"`
+			}
+			body, err := n.callAdmin(ctx, http.MethodGet, "/status", nil)
+			if err == nil && json.Unmarshal(body, &status) == nil && status.MayStop {
+				n.stateMutex.Lock()
+				n.isRetired = true
+				n.stop((*devnet.Process).Stop)
+				n.stateMutex.Unlock()
+				return
+			}
+		}
+	}
+}
+
+func (n *nodeRunner) wrapError(action string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s of %s: %w", action, n.process, err)
+}

@@ -1,0 +1,68 @@
+// Package load plays the clients of a run through the real SDK: firms and wallets that submit transfers
+// and read balances open-loop, and wallets that wake.
+package load
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/latency"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/record"
+	"github.com/nalora/nalora/protocol"
+)
+
+const tokenLifetime = 10 * time.Minute
+
+// Environment is what every client of a run knows.
+type Environment struct {
+	Scenario *scenario.Scenario
+	Network  *client.Network
+}
+
+type dialFunc = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error)
+
+// newDialer returns the dialer of a client in the region of homeShard.
+func (e Environment) newDialer(homeShard int) dialFunc {
+	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+		var dialer latency.Dialer
+		if e.Scenario.Network.Latency == scenario.LatencyRegions {
+			dialer.Delay = latency.OneWay(latency.GetShardRegion(protocol.ShardID(homeShard)), latency.GetShardRegion(gateway.Shard))
+		}
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+}
+
+// NewClient returns a client in the region of homeShard. It never blocks a submission.
+func (e Environment) NewClient(homeShard int) (*client.Client, error) {
+	return client.New(e.Network, client.Options{DialGateway: e.newDialer(homeShard), MaxPending: scenario.MaxRows})
+}
+
+// readBalance completes read, whose Account and ScheduledMicros are set, unless it returns an error.
+func (e Environment) readBalance(ctx context.Context, sdk *client.Client, key *protocol.PrivateKey, clock record.Clock, read *record.BalanceRead) error {
+	account := uint32(read.Account)
+	balance, err := sdk.GetBalance(ctx, protocol.NewReadToken(protocol.ReadGrant{
+		Network: e.Network.ID, Address: protocol.NewAddress(protocol.ShardID(e.Scenario.Network.GetShard(account)), key.PublicKey()),
+		Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
+	}, key))
+	if err != nil {
+		return err
+	}
+	read.VerifiedMicros, read.Height, read.BlockMicros = clock.Now(), int64(balance.Header.Height), clock.Convert(balance.Header.Time)
+	read.BalanceChange = int64(balance.Account.Balance - e.Scenario.Network.GetInitialBalance(account))
+	return nil
+}
+
+func newBalanceRead(account uint32, scheduledMicros int64) record.BalanceRead {
+	return record.BalanceRead{Account: int64(account), ScheduledMicros: scheduledMicros, VerifiedMicros: record.Never}
+}
+
+// measureProcessCPU returns the CPU time of this process in microseconds.
+func measureProcessCPU() int64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return (usage.Utime.Nano() + usage.Stime.Nano()) / time.Microsecond.Nanoseconds()
+}
