@@ -18,9 +18,10 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
 	root.AddCommand(newRunCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
 	// A run starts its processes by executing this program again.
-	for _, command := range []*cobra.Command{cli.NewNodeCommand(), cli.NewGatewayCommand()} {
-		command.Hidden = true
-		root.AddCommand(command)
+	for _, command := range cli.NewRootCommand().Commands() {
+		if command.Hidden = true; command.Name() == "node" || command.Name() == "gateway" {
+			root.AddCommand(command)
+		}
 	}
 	return root
 }
