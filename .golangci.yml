@@ -50,6 +50,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/nalora/nalora/internal/config
+            - github.com/nalora/nalora/internal/failover
             - github.com/nalora/nalora/internal/genesis
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}

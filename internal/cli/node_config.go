@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ func withNodeConfig(command *cobra.Command, run func(*cobra.Command, *config.Nod
 
 // newInitCommand returns the init subcommand of validator, or of gateway.
 func newInitCommand(isValidator bool) *cobra.Command {
-	var address string
+	var address, templatePath string
 	var owner protocol.Address
 	command := &cobra.Command{
 		Use:   "init DIRECTORY",
@@ -41,7 +42,15 @@ func newInitCommand(isValidator bool) *cobra.Command {
 			if !isValidator {
 				validatorOwner, settings.APIListen = nil, config.DefaultAPIListen
 			}
-			identity, err := provision.InitializeNode(arguments[0], settings, validatorOwner)
+			initializeNode := provision.InitializeNode
+			if templatePath != "" {
+				template, err := provision.LoadTemplate(templatePath)
+				if err != nil {
+					return fmt.Errorf("--template: %w", err)
+				}
+				initializeNode = template.InitializeNode
+			}
+			identity, err := initializeNode(arguments[0], settings, validatorOwner)
 			if err != nil {
 				return err
 			}
@@ -50,8 +59,9 @@ func newInitCommand(isValidator bool) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&address, "address", "", "the HOST:PORT at which peers dial this node")
+	command.Flags().StringVar(&templatePath, "template", "", "to join a running network: take the genesis, allocations, seeds and followers from this configuration `file` of the same shard")
 	if isValidator {
-		command.Flags().Func("owner", "the `address` of the account that owns the stake; its shard is the validator's", func(text string) error { return owner.UnmarshalText([]byte(text)) })
+		addTextFlag(command, "owner", &owner, "the `address` of the account that owns the stake; its shard is the validator's")
 		requireFlags(command, "address", "owner")
 	} else {
 		command.Flags().Uint16Var((*uint16)(&owner.Shard), "shard", 0, "the shard that this gateway follows")

@@ -6,6 +6,7 @@ package cli
 
 import (
 	"context"
+	"encoding"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,6 +26,9 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newWalletCommand(),
 		newGenesisCommand(),
+		newDevnetCommand(),
+		newValidatorCommand(),
+		newUnionCommand(),
 	)
 	return root
 }
@@ -78,4 +82,16 @@ func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+}
+
+// addTextFlag adds a flag without a default value that parses into target.
+func addTextFlag(command *cobra.Command, name string, target encoding.TextUnmarshaler, usage string) {
+	command.Flags().Func(name, usage, func(text string) error { return target.UnmarshalText([]byte(text)) })
+}
+
+// newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group.AddCommand(subcommands...)
+	return group
 }

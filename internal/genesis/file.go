@@ -3,13 +3,12 @@
 package genesis
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -31,18 +30,9 @@ func GetAllocationsFileName(shard protocol.ShardID) string {
 
 // Load reads and validates a genesis file.
 func Load(path string) (*protocol.Genesis, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the genesis file: %w", err)
-	}
 	var file genesisFile
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&file); err != nil {
-		return nil, fmt.Errorf("%s: %w: %w", path, protocol.ErrInvalidGenesis, err)
-	}
-	if file.Version != fileVersion {
-		return nil, fmt.Errorf("%s: %w: unsupported version %d, expected %d", path, protocol.ErrInvalidGenesis, file.Version, fileVersion)
+	if err := config.DecodeJSONFile(path, fileVersion, &file); err != nil {
+		return nil, fmt.Errorf("read the genesis file: %w", err)
 	}
 	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -52,11 +42,7 @@ func Load(path string) (*protocol.Genesis, error) {
 
 // Write atomically writes a genesis file.
 func Write(path string, genesis *protocol.Genesis) error {
-	data, err := json.MarshalIndent(genesisFile{Version: fileVersion, Genesis: *genesis}, "", "  ")
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, append(data, '\n'), 0o644)
+	return config.EncodeJSONFile(path, genesisFile{Version: fileVersion, Genesis: *genesis})
 }
 
 // LoadAllocations reads an allocations file. ledger.NewState checks the result against the genesis.

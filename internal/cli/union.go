@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const resolutionFileVersion = 1
+
+type resolutionFile struct {
+	Version int `json:"version"`
+	protocol.Resolution
+}
+
+func newUnionCommand() *cobra.Command {
+	return newCommandGroup("union", "Propose, approve offline and submit the union's resolutions",
+		newUnionKeyCommand(), newUnionProposeCommand(), newUnionShowCommand(), newUnionApproveCommand(), newUnionSubmitCommand())
+}
+
+func loadResolution(path string) (*protocol.Resolution, error) {
+	var file resolutionFile
+	if err := config.DecodeJSONFile(path, resolutionFileVersion, &file); err != nil {
+		return nil, err
+	}
+	if err := file.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	message := codec.Encode(&file.ResolutionContent)
+	for _, approval := range file.Approvals {
+		if !approval.Key.Verify(message, &approval.Signature) {
+			return nil, fmt.Errorf("%s: %w: the resolution was edited after %s approved it", path, protocol.ErrInvalidSignature, approval.Key)
+		}
+	}
+	return &file.Resolution, nil
+}
+
+func saveResolution(command *cobra.Command, path string, resolution *protocol.Resolution) error {
+	if err := config.EncodeJSONFile(path, resolutionFile{resolutionFileVersion, *resolution}); err != nil {
+		return err
+	}
+	return printResolution(command, resolution)
+}
+
+// printResolution prints everything that an approval signs.
+func printResolution(command *cobra.Command, resolution *protocol.Resolution) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Resolution %d for shard %d of network %s, valid until %s",
+		resolution.Nonce, resolution.Shard, resolution.Network, resolution.ValidUntil.Time().Format(time.RFC3339))
+	for _, admission := range resolution.Admissions {
+		fmt.Fprintf(&text, "\n  admit validator %s, owned by %s", admission.NodeKey, admission.Owner)
+	}
+	for _, nodeKey := range resolution.Removals {
+		fmt.Fprintf(&text, "\n  remove validator %s", nodeKey)
+	}
+	if parameters := resolution.Parameters; parameters != nil {
+		fmt.Fprintf(&text, "\n  set the fee to %d and the epoch duration to %s", parameters.Fee, time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
+	}
+	if union := resolution.Union; union != nil {
+		fmt.Fprintf(&text, "\n  set the union to %d of the keys %v", union.Threshold, union.Keys)
+	}
+	if resolution.ProtocolVersion != 0 {
+		fmt.Fprintf(&text, "\n  move to protocol version %d", resolution.ProtocolVersion)
+	}
+	for _, approval := range resolution.Approvals {
+		fmt.Fprintf(&text, "\nApproved by %s", approval.Key)
+	}
+	return printResult(command, resolution, "%s", text.String())
+}
+
+func newUnionKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "new-key FILE", Short: "Generate a union key and print its public half", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			key := protocol.GeneratePrivateKey()
+			if err := keys.CreateFile(vfs.Default, arguments[0], key); err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"public_key": key.PublicKey()}, "%s", key.PublicKey())
+		},
+	}
+}
+
+func newUnionShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "show FILE", Short: "Print a resolution and its verified approvals", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			resolution, err := loadResolution(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResolution(command, resolution)
+		},
+	}
+}
+
+func newUnionApproveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "approve FILE", Short: "Add one union key's signature to a resolution, offline", Args: cobra.ExactArgs(1)}
+	keyPath := command.Flags().String("key", "", "the union key `file`")
+	requireFlags(command, "key")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		resolution, err := loadResolution(arguments[0])
+		if err != nil {
+			return err
+		}
+		key, err := keys.ReadFile(vfs.Default, *keyPath)
+		if err != nil {
+			return err
+		}
+		resolution.Approve(key)
+		return saveResolution(command, arguments[0], resolution)
+	}
+	return command
+}
+
+func newUnionSubmitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "submit FILE...", Short: "Submit a resolution with the approvals of all its copies", Args: cobra.MinimumNArgs(1),
+		Long: "Submit a resolution with the approvals of all its copies. Any funded wallet on its shard can do so.",
+	}
+	wallet := &walletFlags{}
+	wallet.addFlags(command)
+	return wallet.setWalletAction(command, func(ctx context.Context, run walletRun) error {
+		var merged protocol.Resolution
+		hasApproved := map[protocol.PublicKey]bool{}
+		for index, path := range run.arguments {
+			resolution, err := loadResolution(path)
+			if err != nil {
+				return err
+			}
+			if index > 0 && !bytes.Equal(codec.Encode(&resolution.ResolutionContent), codec.Encode(&merged.ResolutionContent)) {
+				return fmt.Errorf("%s and %s are different resolutions", run.arguments[0], path)
+			}
+			merged.ResolutionContent = resolution.ResolutionContent
+			for _, approval := range resolution.Approvals {
+				if !hasApproved[approval.Key] {
+					hasApproved[approval.Key], merged.Approvals = true, append(merged.Approvals, approval)
+				}
+			}
+		}
+		return executeOperation(ctx, run, protocol.NewResolutionOperation(&merged),
+			"Admitted validators can join now; everything else takes effect at an epoch boundary.")
+	})
+}
