@@ -1,0 +1,143 @@
+// Package jsonview defines the JSON forms of verified results that the commands and the proxy share.
+// Amounts are strings of minor units, because they can exceed the precision of JSON numbers.
+package jsonview
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Reference is a payment reference. Exactly one field is set unless it is empty.
+type Reference struct {
+	Text string `json:"reference,omitzero"`
+	Hex  string `json:"reference_hex,omitzero"` // Of a reference that is not UTF-8.
+}
+
+func newReference(reference []byte) Reference {
+	if utf8.Valid(reference) {
+		return Reference{Text: string(reference)}
+	}
+	return Reference{Hex: hex.EncodeToString(reference)}
+}
+
+// Result is the state of a transaction.
+type Result struct {
+	ID       protocol.Hash `json:"id,omitzero"`
+	Nonce    uint64        `json:"nonce,omitzero"`
+	Status   client.Status `json:"status"`
+	IsFinal  bool          `json:"final"`
+	ISO20022 string        `json:"iso20022"`
+	Reason   string        `json:"reason,omitzero"`
+	// The remaining fields come from the transaction's own receipt.
+	Sender    protocol.Address `json:"sender,omitzero"`
+	Recipient protocol.Address `json:"recipient,omitzero"`
+	Amount    uint64           `json:"amount,string,omitzero"`
+	Fee       uint64           `json:"fee,string,omitzero"`
+	Reference
+	Time time.Time `json:"time,omitzero"`
+}
+
+// NewResult converts result.
+func NewResult(result client.Result) Result {
+	output := Result{ID: result.ID, Nonce: result.Nonce, Status: result.Status, IsFinal: result.Status.IsFinal(), ISO20022: result.Status.GetISO20022Code()}
+	switch receipt := cmp.Or(result.Receipt, result.Credit); {
+	case result.Status == client.StatusNotExecuted && receipt == nil:
+		output.Reason = "expired"
+	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
+		output.Reason = "nonce_void"
+	case result.Status == client.StatusNotExecuted:
+		output.Reason = "nonce_used_by_" + receipt.TransactionID.String()
+	case receipt != nil:
+		output.Sender, output.Recipient = receipt.Account, receipt.Counterparty
+		if receipt.Kind == protocol.ReceiptCredit {
+			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
+		}
+		output.Amount, output.Fee, output.Reference = receipt.Amount, receipt.Fee, newReference(receipt.Reference)
+		output.Time = cmp.Or(result.Credit, receipt).Time.Time()
+		if result.Status == client.StatusRejected {
+			output.Reason = receipt.Reason.String()
+		}
+	default:
+		if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
+			output.Reason = refusal.GetCodeName()
+		}
+	}
+	return output
+}
+
+// Balance is a verified balance with the block that proves it.
+type Balance struct {
+	Address protocol.Address `json:"address"`
+	Balance uint64           `json:"balance,string"`
+	Exists  bool             `json:"exists"`
+	IsStale bool             `json:"stale"`
+	Shard   protocol.ShardID `json:"shard"`
+	Epoch   uint64           `json:"epoch"`
+	Height  uint64           `json:"height"`
+	Time    time.Time        `json:"time"`
+}
+
+// NewBalance converts balance. isStale states that it came from a lightclient.StaleError.
+func NewBalance(balance *client.Balance, isStale bool) Balance {
+	header := &balance.Header
+	return Balance{balance.Account.Address, balance.Account.Balance, balance.Exists, isStale, header.Shard, header.Epoch, header.Height, header.Time.Time()}
+}
+
+// Entry is one line of an account's history.
+type Entry struct {
+	Sequence      uint64           `json:"sequence"`
+	Time          time.Time        `json:"time"`
+	Kind          string           `json:"kind"`
+	Counterparty  protocol.Address `json:"counterparty,omitzero"`
+	Amount        uint64           `json:"amount,string"`
+	Fee           uint64           `json:"fee,string"`
+	BalanceChange int64            `json:"balance_change,string"`
+	Reference
+	ID     protocol.Hash `json:"id,omitzero"`
+	Nonce  uint64        `json:"nonce,omitzero"`  // The payer's.
+	Reason string        `json:"reason,omitzero"` // Of a rejection.
+}
+
+// NewEntry converts receipt.
+func NewEntry(receipt *protocol.Receipt) Entry {
+	entry := Entry{
+		Sequence: receipt.Sequence, Time: receipt.Time.Time(), Kind: receipt.Kind.String(), Counterparty: receipt.Counterparty,
+		Amount: receipt.Amount, Fee: receipt.Fee, BalanceChange: receipt.ComputeBalanceChange(),
+		Reference: newReference(receipt.Reference), ID: receipt.TransactionID, Nonce: receipt.Nonce,
+	}
+	if receipt.Kind == protocol.ReceiptRejected {
+		entry.Reason = receipt.Reason.String()
+	}
+	return entry
+}
+
+// Statement summarizes entries that are proved to be all those of a period.
+type Statement struct {
+	Address       protocol.Address `json:"address"`
+	EntryCount    uint64           `json:"entry_count"`
+	LastSequence  uint64           `json:"last_sequence"`
+	CompleteUntil time.Time        `json:"complete_until"`
+	BalanceChange int64            `json:"balance_change,string"`
+	// OpeningBalance and ClosingBalance are known only if the account has no entry after the period.
+	OpeningBalance *uint64 `json:"opening_balance,string,omitzero"`
+	ClosingBalance *uint64 `json:"closing_balance,string,omitzero"`
+}
+
+// NewStatement converts statement.
+func NewStatement(statement *client.Statement) Statement {
+	account := &statement.Current.Account
+	output := Statement{
+		Address: account.Address, EntryCount: statement.EntryCount, LastSequence: statement.LastSequence,
+		CompleteUntil: statement.CompleteUntil, BalanceChange: statement.BalanceChange,
+	}
+	if statement.LastSequence == account.EntryCount {
+		output.OpeningBalance, output.ClosingBalance = new(account.Balance-uint64(statement.BalanceChange)), &account.Balance
+	}
+	return output
+}
