@@ -100,6 +100,16 @@ func (d *Directory) GetCommittee(shard protocol.ShardID) *protocol.Committee {
 	return d.shards[shard].committee
 }
 
+// GetEpochChange returns the change that closes closedEpoch of shard if it is among the newest few, or nil.
+func (d *Directory) GetEpochChange(shard protocol.ShardID, closedEpoch uint64) *protocol.EpochChange {
+	if int(shard) < len(d.shards) {
+		if changes := d.shards[shard].listChangesFrom(closedEpoch); len(changes) > 0 {
+			return changes[0]
+		}
+	}
+	return nil
+}
+
 // FindShard returns the shard whose newest or previous committee has the node key id.
 func (d *Directory) FindShard(id peer.ID) (shard protocol.ShardID, isMember bool) {
 	shard, isMember = d.memberShards[id]

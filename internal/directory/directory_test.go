@@ -181,6 +181,8 @@ func TestInvalidMessageChangesNothing(t *testing.T) {
 	}
 	require.NoError(t, target.directory.Handle(c.now, source.id, peer.TopicDirectory, valid))
 	require.Equal(t, change.Next, *target.directory.GetCommittee(1))
+	require.Equal(t, change, target.directory.GetEpochChange(1, 0))
+	require.Nil(t, target.directory.GetEpochChange(1, 1))
 }
 
 func writeCacheFile(t testing.TB, node *testNode, data []byte) {

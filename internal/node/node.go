@@ -47,9 +47,11 @@ type Node struct {
 	Network *transport.Transport
 	Loop    *eventloop.Loop // Also the peer.Executor for work that blocks on the disk.
 	Compute peer.Executor   // For CPU-bound work.
-	Metrics *prometheus.Registry
-	Admin   *http.ServeMux
-	Random  *rand.Rand // For use on the loop only.
+	// ComputeWorkers is the number of goroutines of Compute, which is the number of cores.
+	ComputeWorkers int
+	Metrics        *prometheus.Registry
+	Admin          *http.ServeMux
+	Random         *rand.Rand // For use on the loop only.
 
 	closers        []func() error
 	adminAddress   string
@@ -72,7 +74,8 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	}
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
-	n.Compute = n.Loop.NewPool(configureRuntime())
+	n.ComputeWorkers = configureRuntime()
+	n.Compute = n.Loop.NewPool(n.ComputeWorkers)
 	for _, step := range []func(context.Context) error{n.loadIdentity, n.lockDirectories, n.openTransport, n.startAdminServer} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, n.Close())

@@ -108,6 +108,14 @@ func (t *Transport) SetRoutes(routes peer.Routes) {
 
 func (t *Transport) getRoute(id peer.ID) peer.Route { return (*t.routes.Load())[id] }
 
+// IsConnected reports whether a control connection to id is open. It is safe for concurrent use.
+func (t *Transport) IsConnected(id peer.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	target := t.channels[channelKey{id, classControl}]
+	return target != nil && len(target.links) > 0
+}
+
 // Send implements peer.Network. A message to the node's own key is dropped.
 func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	if to == t.self {

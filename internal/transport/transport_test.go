@@ -70,9 +70,11 @@ func TestRestartedPeerIsDialedAtItsFallbackAddress(t *testing.T) {
 	restarted.admitPeer(dialer)
 	acceptor.Close()
 	dialer.waitForLinks(t, 0)
+	require.False(t, dialer.IsConnected(acceptor.self))
 	dialer.SetRoutes(peer.Routes{acceptor.self: {Addresses: []string{otherNode.GetAddress(), restarted.GetAddress()}, IsKnown: true}})
 	dialer.sendText(acceptor, peer.TopicConsensus, "after")
 	require.Equal(t, "after", restarted.receiveMessage(t).payload)
+	require.True(t, dialer.IsConnected(acceptor.self))
 	dialer.waitForLog(t, ErrWrongPeer.Error())
 	require.Empty(t, otherNode.received)
 }
