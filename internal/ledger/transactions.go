@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -14,10 +12,8 @@ import (
 // block's time gives the reason that still holds. Nil then means that a later transaction of the block
 // removed the cause, for example by funding the sender, and that the transaction should be sent again.
 func (s *State) CheckTransaction(transaction *protocol.Transaction, blockTime protocol.Timestamp) error {
-	if _, err := s.accounts.authorizeTransaction(s.Head(), transaction, blockTime); err != nil {
-		return fmt.Errorf("%w (sender %s, nonce %d, valid_until %d, block time %d)", err, transaction.Sender, transaction.Nonce, transaction.ValidUntil, blockTime)
-	}
-	return nil
+	_, err := s.accounts.authorizeTransaction(s.Head(), transaction, blockTime)
+	return err
 }
 
 // authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no

@@ -1,6 +1,8 @@
 package ledgertest
 
 import (
+	"cmp"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/protocol"
@@ -26,7 +28,8 @@ func (c *Chain) ApproveResolution(content protocol.ResolutionContent) *protocol.
 // SignReady returns the notice of the validator with nodeKey for the current epoch, without a key change.
 func (c *Chain) SignReady(nodeKey protocol.PublicKey) protocol.Notice {
 	head := c.State.Head()
-	key := c.Network.FindKey(head.Registry.FindValidator(nodeKey).ConsensusKey)
+	validator := head.Registry.FindValidator(nodeKey)
+	key := c.Network.FindKey(cmp.Or(validator.PendingConsensusKey, validator.ConsensusKey))
 	return protocol.ReadyContent{
 		Network: c.Network.ID, Shard: c.Shard, Epoch: head.Committee.Document.Epoch, NodeKey: nodeKey, MaxProtocolVersion: protocol.Version,
 	}.Sign(key, key)

@@ -1,0 +1,90 @@
+package staking_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestResolutionNeedsTheThresholdAndExecutesOnce(t *testing.T) {
+	f := newFixture(t)
+	content := protocol.ResolutionContent{Nonce: 5, Removals: []protocol.PublicKey{f.getNodeKey(0)}}
+	for _, alter := range []func(*protocol.Resolution){
+		func(r *protocol.Resolution) { r.Approvals = r.Approvals[:1] },
+		func(r *protocol.Resolution) { r.Approvals[1] = r.Approvals[0] },
+		func(r *protocol.Resolution) { r.Approvals = r.Approvals[:1]; r.Approve(f.owner.Key) },
+		func(r *protocol.Resolution) { r.Removals = []protocol.PublicKey{f.getNodeKey(1)} },
+		func(r *protocol.Resolution) { r.Nonce++ },
+	} {
+		resolution := f.ApproveResolution(content)
+		alter(resolution)
+		f.requireReason(protocol.ReasonNotApproved, protocol.NewResolutionOperation(resolution))
+	}
+	operation := f.approveResolution(content)
+	f.applyOperation(operation)
+	require.Equal(t, protocol.ReasonResolutionNonce, f.submitOperation(f.GetAccount(1), operation))
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Nonce: 2}))
+	f.requireReason(protocol.ReasonResolutionExpired, f.approveResolution(protocol.ResolutionContent{ValidUntil: f.State.Head().Header.Time}))
+
+	for _, alter := range []func(*protocol.Resolution){
+		func(r *protocol.Resolution) { r.Shard++ },
+		func(r *protocol.Resolution) { r.Network[0]++ },
+		func(r *protocol.Resolution) { r.Parameters = &protocol.Parameters{} },
+		func(r *protocol.Resolution) { r.Union = &protocol.Union{} },
+	} {
+		resolution := f.ApproveResolution(protocol.ResolutionContent{})
+		alter(resolution)
+		result := f.AppendTransactions(f.SignOperation(f.owner, protocol.NewResolutionOperation(resolution)))
+		require.ErrorIs(t, result.Skipped[0].Err, protocol.ErrInvalidPayload)
+	}
+}
+
+func TestResolutionExecutesCompletelyOrNotAtAll(t *testing.T) {
+	f := newFixture(t)
+	f.requireReason(protocol.ReasonUnknownValidator, f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0), f.getNodeKey(9)}}))
+	f.requireReason(protocol.ReasonKeyInUse, f.approveResolution(protocol.ResolutionContent{Admissions: []protocol.Admission{
+		{Owner: f.owner.Address, NodeKey: f.getNodeKey(4)}, {Owner: f.GetAccount(1).Address, NodeKey: f.getNodeKey(0)},
+	}}))
+}
+
+func TestParametersAndUnionChangeAtTheBoundary(t *testing.T) {
+	f := newFixture(t)
+	unionKey := f.Network.DeriveKey("new union")
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{
+		Parameters: &protocol.Parameters{Fee: 9, EpochDurationMicros: time.Minute.Microseconds()},
+		Union:      &protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{unionKey.PublicKey()}},
+	}))
+	f.applyOperation(f.approveAdmission(4))
+	closing := f.AppendBlockAt(f.getDocument().EndsAt, protocol.Body{Transactions: []*protocol.Transaction{f.SignTransfer(f.owner, f.owner.Address, 1)}})
+	require.Zero(t, closing.Receipts[0].Fee)
+	require.Equal(t, f.Network.Genesis.Time.Add(time.Minute), f.getDocument().EndsAt)
+	require.Equal(t, f.getDocument().EndsAt.Add(-6*time.Second), closing.Version.Registry.ComputeReadyTime(f.getDocument()))
+
+	resolution := f.ApproveResolution(protocol.ResolutionContent{})
+	f.requireReason(protocol.ReasonNotApproved, protocol.NewResolutionOperation(resolution))
+	resolution.Approvals = nil
+	resolution.Approve(unionKey)
+	f.applyOperation(protocol.NewResolutionOperation(resolution))
+	require.Equal(t, uint64(18), f.GetBalance(f.Network.Genesis.Shards[0].UnionAccount))
+}
+
+func TestProtocolVersionWaitsForAQuorumThatSupportsIt(t *testing.T) {
+	f := newFixture(t, 10, 10, 9, 1)
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{ProtocolVersion: protocol.Version + 1}))
+	closeWithUpgraded := func(indexes ...int) uint64 {
+		for _, index := range indexes {
+			content, key := f.SignReady(f.getNodeKey(index)).Ready.ReadyContent, f.Network.GetConsensusKey(0, index)
+			content.MaxProtocolVersion++
+			f.applyNotice(new(content.Sign(key, key)))
+		}
+		return f.CloseEpoch(f.SignAllReady()...).Version.Committee.Document.ProtocolVersion
+	}
+	require.Equal(t, uint64(protocol.Version), closeWithUpgraded(0, 1))
+	require.Equal(t, uint64(protocol.Version+1), closeWithUpgraded(0, 1, 3))
+	_, err := f.State.Execute(f.State.Head().Header.Time+1, &protocol.Body{})
+	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
+}

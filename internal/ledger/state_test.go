@@ -1,0 +1,188 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func TestSkippedTransactionNamesItsReasonAndChangesNothing(t *testing.T) {
+	chain, other := newChains(t, ledgertest.Options{Fee: 2})
+	sender, unfunded, poor := chain.GetAccount(1), chain.GetAccount(100), chain.GetAccount(101)
+	chain.AppendTransactions(chain.SignTransfer(sender, poor.Address, 1))
+	valid, head := chain.SignTransfer(sender, poor.Address, 5).TransactionContent, chain.State.Head()
+	blockTime := head.Header.Time + 1
+	for expected, alter := range map[error]func(*protocol.TransactionContent){
+		protocol.ErrWrongNetwork:   func(c *protocol.TransactionContent) { c.Network[0]++ },
+		protocol.ErrUnknownShard:   func(c *protocol.TransactionContent) { c.Recipient.Shard = 2 },
+		protocol.ErrInvalidAmount:  func(c *protocol.TransactionContent) { c.Amount = protocol.MaxAmount + 1 },
+		protocol.ErrInvalidNonce:   func(c *protocol.TransactionContent) { c.Nonce = 0 },
+		protocol.ErrInvalidPayload: func(c *protocol.TransactionContent) { c.Kind = protocol.KindBond },
+		ledger.ErrWrongShard:       func(c *protocol.TransactionContent) { c.Sender = other.GetAccount(1).Address },
+		ledger.ErrExpired:          func(c *protocol.TransactionContent) { c.ValidUntil = blockTime - 1 },
+		ledger.ErrValidityTooLong:  func(c *protocol.TransactionContent) { c.ValidUntil = blockTime.Add(protocol.MaxValidity) + 1 },
+		ledger.ErrNonceUsed:        func(c *protocol.TransactionContent) { c.Nonce, c.ValidUntil = 1, 0 },
+		ledger.ErrNonceTooHigh:     func(c *protocol.TransactionContent) { c.Nonce = 2 + protocol.NonceWindow },
+		ledger.ErrWrongKey:         func(c *protocol.TransactionContent) { c.Key = poor.Key.PublicKey() },
+		ledger.ErrUnknownSender:    func(c *protocol.TransactionContent) { c.Sender, c.Key = unfunded.Address, unfunded.Key.PublicKey() },
+		ledger.ErrCannotPayFee:     func(c *protocol.TransactionContent) { c.Sender, c.Key = poor.Address, poor.Key.PublicKey() },
+	} {
+		content := valid
+		alter(&content)
+		transaction := content.AttachSignature(protocol.Signature{})
+		result, err := chain.State.Execute(blockTime, &protocol.Body{Transactions: []*protocol.Transaction{transaction}})
+		require.NoError(t, err)
+		require.ErrorIs(t, result.Skipped[0].Err, expected)
+		require.ErrorIs(t, chain.State.CheckTransaction(transaction, blockTime), expected)
+		require.Equal(t, head.Header.Accounts, result.Block.Header.Accounts)
+		require.Empty(t, result.Receipts)
+		chain.State.Rollback()
+	}
+}
+
+func TestTransferSkippedBeforeItsSenderWasFundedCanBeSentAgain(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	early := chain.SignTransfer(chain.GetAccount(100), chain.GetAccount(1).Address, 5)
+	result := chain.AppendTransactions(early, chain.SignTransfer(chain.GetAccount(1), early.Sender, 5))
+	require.Equal(t, []ledger.Skip{{ID: early.ID, Err: ledger.ErrUnknownSender}}, result.Skipped)
+	require.NoError(t, chain.State.CheckTransaction(early, result.Block.Header.Time))
+	require.Equal(t, []protocol.ReceiptKind{protocol.ReceiptDebit, protocol.ReceiptCredit}, listReceiptKinds(chain.AppendTransactions(early)))
+}
+
+func TestRecoveryKeyAloneRotatesKeysAndCannotSpend(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	first := chain.GetAccount(1)
+	second := ledgertest.Account{Address: first.Address, Key: chain.Network.DeriveKey("second")}
+	recovery := ledgertest.Account{Address: first.Address, Key: chain.Network.DeriveKey("recovery")}
+	rotate := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: second.Key.PublicKey(), RecoveryKey: recovery.Key.PublicKey()})
+	rotateBack := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: first.Key.PublicKey()})
+	transactions := []*protocol.Transaction{
+		chain.SignOperation(first, rotate), chain.SignTransfer(second, first.Address, 1),
+		chain.SignTransfer(first, first.Address, 1), chain.SignTransfer(recovery, first.Address, 1), chain.SignOperation(second, rotateBack),
+		chain.SignOperation(recovery, rotateBack), chain.SignTransfer(first, first.Address, 1),
+	}
+	result := chain.AppendTransactions(transactions...)
+	require.Equal(t, slices.Concat(transactions[:2], transactions[5:]), result.Block.Body.Transactions)
+	for _, skip := range result.Skipped {
+		require.ErrorIs(t, skip.Err, ledger.ErrWrongKey)
+	}
+}
+
+func TestInvalidBlockLeavesTheStateUnchanged(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	transfer := chain.SignTransfer(chain.GetAccount(1), chain.GetAccount(100).Address, 5)
+	block, follower := chain.AppendTransactions(transfer).Block, chain.Network.NewState(t, 0)
+	genesis := follower.Head()
+	for name, alter := range map[string]func(*protocol.Block){
+		"parent":         func(b *protocol.Block) { b.Header.ParentHash[0]++ },
+		"time":           func(b *protocol.Block) { b.Header.Time = genesis.Header.Time },
+		"extreme time":   func(b *protocol.Block) { b.Header.Time = 1<<63 - 1 },
+		"state root":     func(b *protocol.Block) { b.Header.Accounts.Root[0]++ },
+		"batch":          func(b *protocol.Block) { b.Body.BatchIDs = make([]protocol.Hash, 1) },
+		"repeated":       func(b *protocol.Block) { b.Body.Transactions = append(b.Body.Transactions, transfer) },
+		"invalid slice":  func(b *protocol.Block) { b.Body.Slices = make([]protocol.Slice, 1) },
+		"invalid notice": func(b *protocol.Block) { b.Body.Notices = make([]protocol.Notice, 1) },
+		"too many": func(b *protocol.Block) {
+			b.Body.Transactions = make([]*protocol.Transaction, protocol.MaxBlockTransfers+1)
+		},
+		"too many credits": func(b *protocol.Block) {
+			b.Body.Slices = []protocol.Slice{{Entries: make([]protocol.OutboxEntry, protocol.MaxBlockCredits+1)}}
+		},
+	} {
+		altered := copyValue(t, block)
+		alter(altered)
+		_, err := follower.Replay(altered)
+		require.ErrorIs(t, err, ledger.ErrInvalidBlock, name)
+		require.Same(t, genesis, follower.Head(), name)
+	}
+	_, err := follower.Replay(block)
+	require.NoError(t, err)
+}
+
+func TestClosingBlockChainsTheNextDocumentOnTheGrid(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{EpochDuration: 10 * time.Second})
+	first, origin := &chain.State.Head().Committee.Document, chain.Network.Genesis.Time
+	require.False(t, chain.AppendBlockAt(first.EndsAt-1, protocol.Body{}).Block.Header.IsClosing())
+
+	// The shard stalls across several boundaries.
+	closing, err := chain.State.Execute(origin.Add(50*time.Second), &protocol.Body{})
+	require.NoError(t, err)
+	_, err = chain.State.Execute(closing.Block.Header.Time+1, &protocol.Body{})
+	require.ErrorIs(t, err, ledger.ErrEpochClosing)
+	chain.State.Rollback()
+	require.Equal(t, closing.Version, chain.AppendBlockAt(closing.Block.Header.Time, protocol.Body{}).Version)
+
+	change := chain.BuildEpochChange(0)
+	require.NoError(t, change.Verify(chain.Network.ID, first))
+	expected := *first
+	expected.Epoch, expected.PreviousHash, expected.EndsAt = 1, protocol.HashValue(first), origin.Add(time.Minute)
+	require.Equal(t, expected, change.Next.Document)
+
+	header := chain.AppendTransactions().Block.Header
+	require.Equal(t, uint64(1), header.Epoch)
+	require.Equal(t, protocol.NewTree([]protocol.Hash{protocol.HashValue(first), protocol.HashValue(&expected)}), header.Documents)
+	require.Equal(t, header.Documents, closing.Block.Header.Documents)
+	proof := chain.ProveHeader(1)
+	_, err = proof.VerifyInclusion()
+	require.NoError(t, err)
+}
+
+func TestNewStateChecksTheAllocations(t *testing.T) {
+	for expected, alter := range map[string]func(protocol.Allocations){
+		"more than one allocation": func(a protocol.Allocations) { a[1].Address = a[0].Address },
+		"on another shard":         func(a protocol.Allocations) { a[1].Address.Shard = 1 },
+		"overflows":                func(a protocol.Allocations) { a[1].Balance = protocol.MaxAmount },
+		"expected the supply":      func(a protocol.Allocations) { a[1].Balance++ },
+	} {
+		network := ledgertest.NewNetwork(ledgertest.Options{})
+		alter(network.Allocations[0])
+		_, err := ledger.NewState(network.Genesis, 0, network.Allocations[0])
+		require.ErrorContains(t, err, "allocations have the hash")
+		network.Genesis.Shards[0].AllocationsHash = protocol.HashValue(&network.Allocations[0])
+		_, err = ledger.NewState(network.Genesis, 0, network.Allocations[0])
+		require.ErrorIs(t, err, protocol.ErrInvalidGenesis)
+		require.ErrorContains(t, err, expected)
+		_, err = ledger.NewState(network.Genesis, 2, nil)
+		require.ErrorIs(t, err, protocol.ErrUnknownShard)
+	}
+}
+
+// FuzzExecute decodes any body and executes it on a state with staking and handoff history.
+func FuzzExecute(f *testing.F) {
+	source, chain := buildSampleChains(f)
+	sender, nodeKey := chain.GetAccount(0), chain.State.Head().Committee.Directory.NodeKeys[0]
+	body := protocol.Body{Notices: chain.SignAllReady(), Transactions: chain.SignReplacement(1), Slices: []protocol.Slice{source.BuildSlice(1, 1, 0, 9)}}
+	f.Add(codec.Encode(&body), false)
+	for _, amount := range []uint64{0, 1, protocol.MaxAmount, 1<<64 - 1} {
+		f.Add(codec.Encode(&protocol.Body{Transactions: []*protocol.Transaction{
+			chain.SignTransfer(sender, sender.Address, amount), chain.SignTransfer(sender, source.GetAccount(0).Address, amount),
+			chain.SignOperation(sender, protocol.NewBondOperation(nodeKey, amount)), chain.SignOperation(sender, protocol.NewUnbondOperation(nodeKey, amount)),
+			chain.SignOperation(sender, protocol.NewLeaveOperation(nodeKey)),
+		}}), true)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, isClosing bool) {
+		var candidates protocol.Body
+		if codec.Decode(data, &candidates) != nil {
+			return
+		}
+		blockTime := chain.State.Head().Header.Time + 1
+		if isClosing {
+			blockTime = chain.State.Head().Committee.Document.EndsAt
+		}
+		result, err := chain.State.Execute(blockTime, &candidates)
+		require.NoError(t, err)
+		requireSupply(t, chain)
+		require.NoError(t, result.Version.Committee.Document.Validate())
+		chain.State.Rollback()
+		_, err = chain.State.Replay(copyValue(t, result.Block))
+		require.NoError(t, err)
+		chain.State.Rollback()
+	})
+}

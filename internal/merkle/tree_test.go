@@ -1,0 +1,78 @@
+package merkle_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func makeLeaves(first, count int) []protocol.Hash {
+	leaves := make([]protocol.Hash, count)
+	for index := range leaves {
+		binary.BigEndian.PutUint64(leaves[index][:], uint64(first+index))
+	}
+	return leaves
+}
+
+func TestUpdateMatchesARebuiltTree(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := makeLeaves(0, rapid.IntRange(0, 700).Draw(t, "size"))
+		tree := merkle.NewTree(slices.Clone(expected))
+		for round := 1; round <= 6; round++ {
+			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
+			size, stride := rapid.IntRange(0, 700).Draw(t, "size"), rapid.IntRange(1, 800).Draw(t, "stride")
+			replacements := makeLeaves(1000*round, size)
+			var indexes []uint32
+			var leaves []protocol.Hash
+			for index := range size {
+				if index >= len(expected) || (index+round)%stride == 0 {
+					indexes, leaves = append(indexes, uint32(index)), append(leaves, replacements[index])
+				} else {
+					replacements[index] = expected[index]
+				}
+			}
+			tree.Update(size, indexes, leaves)
+			if expected = replacements; size > 0 {
+				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")
+				require.NoError(t, protocol.NewTree(expected).VerifyLeaf(index, expected[index], tree.ProveLeaves(index)))
+			}
+		}
+	})
+}
+
+func TestExtendFrontierMatchesSingleAppends(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var frontier, expected protocol.Frontier
+		for _, count := range rapid.SliceOfN(rapid.IntRange(0, 300), 1, 4).Draw(t, "counts") {
+			leaves, previous := makeLeaves(int(frontier.Size), count), frontier.ComputeTree()
+			extended := merkle.ExtendFrontier(&frontier, leaves)
+			require.Equal(t, previous, frontier.ComputeTree())
+			for _, leaf := range leaves {
+				expected.AppendLeaf(leaf)
+			}
+			require.Equal(t, expected, extended)
+			frontier = extended
+		}
+	})
+}
+
+func TestHasherMatchesHashValue(t *testing.T) {
+	var hasher merkle.Hasher
+	for _, count := range []int{0, 1, 300, 129} {
+		entries, digests := make([]protocol.OutboxEntry, count), make([]protocol.Hash, count)
+		for index := range entries {
+			entries[index] = protocol.OutboxEntry{Nonce: uint64(index), Reference: make([]byte, index%protocol.MaxReferenceBytes)}
+		}
+		hasher.HashValues(digests, func(index int, c *codec.Codec) { entries[index].Code(c) })
+		for index := range entries {
+			require.Equal(t, protocol.HashValue(&entries[index]), digests[index])
+		}
+	}
+}
