@@ -37,8 +37,8 @@ type Log struct {
 // OpenLog returns the log in the directory at path, and its records. It writes nothing: the first
 // Sync creates the directory. It drops a torn tail, and fails with ErrDamaged if synced data is invalid.
 func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
-	segments := &Segments{fileSystem: fileSystem, directory: path, segmentBytes: logSegmentBytes, needsSegment: true}
-	if err := segments.listSegments(); err != nil {
+	segments, err := ListSegments(fileSystem, path, logSegmentBytes)
+	if err != nil {
 		return nil, nil, err
 	}
 	// A crash can undo any subset of the removals of a Rewrite, so segments before the newest
@@ -46,7 +46,7 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	for index := len(segments.bases) - 1; index >= 0; index-- {
 		var records [][]byte
 		hasFirstRecord := segments.bases[index] == 0
-		err := segments.recoverRecords(segments.bases[index], func(_ Position, payload []byte) error {
+		err := segments.Recover(segments.bases[index], func(_ Position, payload []byte) error {
 			var entry logEntry
 			if err := codec.Decode(payload, &entry); err != nil {
 				return fmt.Errorf("read %s: %w", path, err)
@@ -95,4 +95,7 @@ func (l *Log) Rewrite(records [][]byte) error {
 }
 
 // Close syncs and releases the log.
-func (l *Log) Close() error { return errors.Join(l.Sync(), l.segments.Close()) }
+func (l *Log) Close() error { return errors.Join(l.Sync(), l.Abandon()) }
+
+// Abandon releases the log without writing. It discards the records appended since the last Sync.
+func (l *Log) Abandon() error { return l.segments.Close() }

@@ -50,17 +50,6 @@ type buffer struct {
 
 func (b buffer) getEnd() Position { return b.begin + uint64(len(b.data)) }
 
-// OpenSegments opens the records in directory without writing anything. The caller guarantees that
-// those before start are durable; visit receives each later one, and may retain it. A new segment
-// begins once the current one holds segmentBytes.
-func OpenSegments(fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error) (*Segments, error) {
-	s := &Segments{fileSystem: fileSystem, directory: directory, segmentBytes: segmentBytes, needsSegment: true}
-	if err := s.listSegments(); err != nil {
-		return nil, err
-	}
-	return s, s.recoverRecords(start, visit)
-}
-
 func (s *Segments) getPath(base Position) string {
 	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, base))
 }

@@ -3,22 +3,38 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func (s *Segments) listSegments() error {
-	names, err := ListDirectory(s.fileSystem, s.directory)
+// OpenSegments is ListSegments followed by Recover.
+func OpenSegments(fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error) (*Segments, error) {
+	s, err := ListSegments(fileSystem, directory, segmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.Recover(start, visit)
+}
+
+// ListSegments finds the segments in directory, which need not exist. Recover must be called next. A
+// new segment begins once the current one holds segmentBytes.
+func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Segments, error) {
+	s := &Segments{fileSystem: fileSystem, directory: directory, segmentBytes: segmentBytes, needsSegment: true}
+	names, err := ListDirectory(fileSystem, directory)
 	for _, name := range names {
 		var base Position
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &base); err != nil || name != fmt.Sprintf(segmentNameFormat, base) {
-			return fmt.Errorf("%s holds %q, which is not a segment in format version 1", s.directory, name)
+			return nil, fmt.Errorf("%s holds %q, which is not a segment in format version 1", directory, name)
 		}
 		s.bases = append(s.bases, base)
 	}
-	return err
+	return s, err
 }
 
-// recoverRecords visits the records from start on, and positions the write buffer after the last valid one.
-func (s *Segments) recoverRecords(start Position, visit func(Position, []byte) error) error {
+// Recover finds the end of the valid records, and writes nothing. The caller guarantees that those
+// before start are durable. Unless visit is nil, it receives each later one, and may retain it and Read
+// earlier ones.
+func (s *Segments) Recover(start Position, visit func(Position, []byte) error) error {
 	s.open.begin = start
 	if len(s.bases) == 0 && start == 0 {
 		return nil
@@ -51,7 +67,9 @@ func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error)
 	if !isNewest {
 		segment.end = s.bases[index+1]
 	}
-	position, err := segment.scanRecords(s.open.begin, visit)
+	start := s.open.begin
+	s.open.begin = segment.end // Read takes it as the end of the newest segment.
+	position, err := segment.scanRecords(start, visit)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,177 @@
+package chain
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const hashesPerRun = 1 << 14
+
+// Gap is a range of heights that a snapshot skipped. The header hashes from NextHash and the blocks
+// from NextBlock are missing, up to End-1. Hashes come first: they are small, wallets need them to
+// connect old checkpoints to the tip, and every node keeps them whatever its retention.
+type Gap struct {
+	NextHash, NextBlock, End uint64
+}
+
+// HashRun holds consecutive header hashes, and the proof of the rest of a history tree.
+type HashRun struct {
+	Hashes    []protocol.Hash
+	Remainder protocol.Proof
+}
+
+// Code implements codec.Value.
+func (r *HashRun) Code(c *codec.Codec) {
+	codec.List(c, &r.Hashes, hashesPerRun, (*protocol.Hash).Code)
+	r.Remainder.Code(c)
+}
+
+// ListGaps returns the ranges that remain to be backfilled. The caller must not modify them.
+func (c *Chain) ListGaps() []Gap { return c.manifest.Load().gaps }
+
+// IsHistoryComplete reports whether no gap remains and Config.OnBackfill has received every skipped
+// block. It is safe off the loop.
+func (c *Chain) IsHistoryComplete() bool {
+	stored := c.manifest.Load()
+	return len(stored.gaps) == 0 && stored.replayEnd == 0
+}
+
+// ReadHashRun returns header hashes from firstHeight on, proved in the tree of the first treeSize
+// hashes. It is safe off the loop.
+func (c *Chain) ReadHashRun(firstHeight, treeSize uint64) (*HashRun, error) {
+	if firstHeight >= treeSize || treeSize > c.GetCommitted().Header.Height+1 {
+		return nil, fmt.Errorf("%w: header hashes from height %d to %d", ErrUnavailable, firstHeight, treeSize)
+	}
+	isComplete := c.manifest.Load().hasAllHeaderHashes()
+	run, end := new(HashRun), min(firstHeight+hashesPerRun, treeSize)
+	hashes, err := c.files.history.buildProof(func(readNode protocol.NodeReader) (leaves protocol.Proof) {
+		for height := firstHeight; height < end; height++ {
+			leaves = append(leaves, readNode(0, height))
+		}
+		return leaves
+	})
+	if run.Hashes = hashes; err == nil {
+		run.Remainder, err = c.files.history.proveRange(end, treeSize)
+	}
+	return run, c.checkRowRead(err, isComplete)
+}
+
+// BackfillHashes verifies and stores the result of ReadHashRun(gap.NextHash, gap.End) off the loop,
+// and then calls done.
+func (c *Chain) BackfillHashes(gap Gap, run *HashRun, done func(now time.Time, err error)) {
+	c.startJob(func() error { return c.storeHashes(gap, run) }, func(now time.Time, err error) {
+		if err == nil {
+			c.advanceGap(Gap{NextHash: gap.NextHash + uint64(len(run.Hashes)), End: gap.End}, 0)
+		}
+		done(now, err)
+	})
+}
+
+func (c *Chain) storeHashes(gap Gap, run *HashRun) error {
+	if expected := min(gap.End-gap.NextHash, hashesPerRun); uint64(len(run.Hashes)) != expected {
+		return fmt.Errorf("%w: %d header hashes, expected %d", protocol.ErrInvalidProof, len(run.Hashes), expected)
+	}
+	prefix, err := c.files.history.readFrontier(gap.NextHash)
+	if err != nil {
+		return c.checkRowRead(err, true)
+	}
+	trusted, err := c.files.history.readFrontier(gap.End)
+	if err != nil {
+		return c.checkRowRead(err, true)
+	}
+	extended := prefix.Clone()
+	for _, hash := range run.Hashes {
+		extended.AppendLeaf(hash)
+	}
+	if err := extended.VerifyPrefix(trusted.ComputeTree(), run.Remainder); err != nil {
+		return err
+	}
+	for _, hash := range run.Hashes {
+		c.files.history.appendLeaf(&prefix, hash)
+	}
+	return c.files.history.table.Sync()
+}
+
+// BackfillBlocks verifies and stores a run that starts at gap.NextBlock off the loop, and then calls
+// done. With a retention, the run may start later if its first block has expired.
+func (c *Chain) BackfillBlocks(gap Gap, run *Run, done func(now time.Time, err error)) {
+	var firstHeight, end uint64
+	c.startJob(func() (err error) {
+		firstHeight, end, err = c.storeBlocks(gap, run)
+		return err
+	}, func(now time.Time, err error) {
+		if firstHeight == gap.NextBlock {
+			firstHeight = 0
+		}
+		if err == nil {
+			c.advanceGap(Gap{NextBlock: end, End: gap.End}, firstHeight)
+		}
+		done(now, err)
+	})
+}
+
+// storeBlocks returns the range of heights that it has stored.
+func (c *Chain) storeBlocks(gap Gap, run *Run) (firstHeight, end uint64, err error) {
+	committee, err := c.ReadCommittee(run.Last.Certified.Header.Epoch)
+	if err != nil {
+		return 0, 0, err
+	}
+	blocks, err := run.Verify(c.network, &committee.Document)
+	if err != nil {
+		return 0, 0, err
+	}
+	firstHeight = blocks[0].Header.Height
+	maySkip := c.config.OnBackfill == nil && c.isExpired(&blocks[0].Header, &c.GetCommitted().Header)
+	if firstHeight < gap.NextBlock || firstHeight > gap.NextBlock && !maySkip {
+		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
+	}
+	firstHeight = min(firstHeight, gap.End)
+	for index, block := range blocks[:min(uint64(len(blocks)), gap.End-firstHeight)] {
+		// A retired quorum can sign any block of its epoch, so the certificate alone is not enough.
+		if err := c.checkHeaderHash(&block.Header); err != nil {
+			return 0, 0, err
+		}
+		record := commitRecord{header: block.Header}
+		if index == len(blocks)-1 && run.Last.Ancestor == nil {
+			record.certificate = &run.Last.Certified.Certificate
+		}
+		if record.blockPosition, err = c.files.backfill.Append(rawRecord(run.Blocks[index])); err != nil {
+			return 0, 0, err
+		}
+		position, err := c.files.backfill.Append(&record)
+		if err != nil {
+			return 0, 0, err
+		}
+		c.files.heightIndex.Put(block.Header.Height, location{position: position, isBackfilled: true}.encodeRow())
+	}
+	if err := c.files.backfill.Sync(); err != nil {
+		return 0, 0, err
+	}
+	return firstHeight, min(firstHeight+uint64(len(blocks)), gap.End), c.files.heightIndex.Sync()
+}
+
+func (c *Chain) checkHeaderHash(header *protocol.Header) error {
+	hash, err := c.files.history.table.Get(computeNodeRow(0, header.Height))
+	if err != nil {
+		return c.checkRowRead(err, c.manifest.Load().hasAllHeaderHashes())
+	}
+	if hash != protocol.HashValue(header) {
+		return fmt.Errorf("%w: height %d", ErrConflict, header.Height)
+	}
+	return nil
+}
+
+// advanceGap records progress in the gap with the same End. It gives up the blocks below firstHeight.
+func (c *Chain) advanceGap(progress Gap, firstHeight uint64) {
+	c.updateManifest(progress.NextBlock >= progress.End || progress.NextHash >= progress.End, func(next *manifest) {
+		for index := range next.gaps {
+			if gap := &next.gaps[index]; gap.End == progress.End {
+				gap.NextHash, gap.NextBlock = max(gap.NextHash, progress.NextHash), max(gap.NextBlock, progress.NextBlock)
+			}
+		}
+		c.applyRetention(next, retentionBoundary{height: firstHeight})
+	})
+}

@@ -1,0 +1,75 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Config holds the arguments of Open. The fields after Logger are optional.
+type Config struct {
+	FS        vfs.FS
+	Directory string // Owned by the chain; created if it does not exist.
+	Genesis   *protocol.Genesis
+	Shard     protocol.ShardID
+	// LoadAllocations is called only when there is no checkpoint to start from.
+	LoadAllocations func() (protocol.Allocations, error)
+	Executor        peer.Executor
+	Logger          *slog.Logger
+
+	Limits Limits
+	// Retention is the age beyond which blocks are deleted. Zero keeps all blocks.
+	Retention time.Duration
+
+	// OnReplay receives each finalized block that Open replays after the checkpoint.
+	OnReplay func(*ledger.Result)
+	// OnBackfill receives the blocks that a snapshot skipped, off the loop, in ascending order and at
+	// least once. Setting it makes the chain re-execute them on a second state.
+	OnBackfill func(*ledger.Result) error
+	// BeforeCheckpoint runs off the loop. It must make the effects of all results delivered so far
+	// durable, because a restart will no longer replay them.
+	BeforeCheckpoint func() error
+}
+
+// Limits trade disk writes and memory against restart time. A zero field selects its default.
+type Limits struct {
+	SegmentBytes uint64 // The size of a segment file; 64 MiB.
+	// A checkpoint starts after CheckpointBlocks blocks (4,096), or after the block log has grown by
+	// CheckpointBytes (128 MiB) and by the size of the previous checkpoint.
+	CheckpointBlocks, CheckpointBytes uint64
+	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
+	ResidentOutboxPages int
+}
+
+func (l Limits) applyDefaults() Limits {
+	return Limits{
+		SegmentBytes:        cmp.Or(l.SegmentBytes, 64<<20),
+		CheckpointBlocks:    cmp.Or(l.CheckpointBlocks, 4096),
+		CheckpointBytes:     cmp.Or(l.CheckpointBytes, 128<<20),
+		ResidentOutboxPages: cmp.Or(l.ResidentOutboxPages, 32),
+	}
+}
+
+var (
+	// ErrUnavailable reports data that is not finalized yet, not backfilled yet, or deleted.
+	ErrUnavailable = errors.New("not available on this node")
+	// ErrConflict reports a block that does not descend from the newest finalized block.
+	ErrConflict = errors.New("block conflicts with the finalized chain")
+	// ErrClosed is returned to background work that outlives Close.
+	ErrClosed = errors.New("chain is closed")
+)
+
+// MissingBlockError names an unfinalized block that must be imported first.
+type MissingBlockError struct {
+	Hash protocol.Hash
+}
+
+func (e *MissingBlockError) Error() string { return fmt.Sprintf("block %s is missing", e.Hash) }

@@ -1,0 +1,12 @@
+// Package chain keeps one shard's ledger state together with its blocks on disk.
+//
+// Every executed or imported block is appended once to the block log, so one fsync of one file makes
+// it durable before a vote. Finalizing appends a small commit record per block. Everything else (the
+// height index, the Merkle accumulators, the epoch records and the outbox backlog) is derived from
+// the block log, is synced only with a checkpoint, and is rebuilt by replay after a crash. The
+// manifest names the newest checkpoint and is the only file that is ever replaced.
+//
+// Methods run on the event loop unless they are documented as safe off the loop. The loop writes only
+// to memory; disk writes happen in Sync and in jobs given to the Executor. Readers off the loop work
+// on an immutable view of the newest finalization.
+package chain

@@ -1,0 +1,129 @@
+package chain
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nalora/nalora/internal/store"
+)
+
+const (
+	// Buffered records that no vote waits for are written after flushInterval, or at flushBytes.
+	flushInterval = time.Second
+	flushBytes    = 4 << 20
+	// retryInterval is the pause after a failed background job.
+	retryInterval = time.Second
+)
+
+// task allows one job of a kind at a time.
+type task struct {
+	isRunning bool
+	retryAt   time.Time
+}
+
+func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t.retryAt) }
+
+// maintenance is the state of the background jobs.
+type maintenance struct {
+	flush, checkpoint, save task
+	flushAt                 time.Time
+	dueRevision             uint64 // The manifest revision that must be saved.
+	nextID                  uint64
+	// reservations protects, for each ID, its checkpoint directory and the outbox log from a position on.
+	reservations map[uint64]store.Position
+}
+
+// reserveID returns a new checkpoint ID, which protects files from deletion until releaseID.
+func (c *Chain) reserveID() uint64 {
+	id := c.maintenance.nextID
+	c.maintenance.nextID++
+	c.maintenance.reservations[id] = findOutboxFloor(c.view.Load().outboxes, c.files.outbox.GetEnd())
+	return id
+}
+
+func (c *Chain) releaseID(id uint64) { delete(c.maintenance.reservations, id) }
+
+// Maintain starts the background jobs that are due. The chain calls it after each finalization; its
+// owner calls it at least every second besides. It is cheap when nothing is due.
+func (c *Chain) Maintain(now time.Time) {
+	if c.damageErr.Load() != nil {
+		return
+	}
+	c.startFlush(now)
+	c.startCheckpoint(now)
+	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
+		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {})
+	}
+	c.startReplay(now)
+	c.expireSnapshots(now)
+}
+
+// runTask runs work off the loop, then done on the loop, and then whatever has become due.
+func (c *Chain) runTask(running *task, description string, work func() error, done func(error)) {
+	running.isRunning = true
+	c.startJob(work, func(now time.Time, err error) {
+		if running.isRunning = false; err != nil {
+			running.retryAt = now.Add(retryInterval)
+			c.config.Logger.Error("cannot "+description, "error", err)
+		}
+		done(err)
+		c.Maintain(now)
+	})
+}
+
+func (c *Chain) startFlush(now time.Time) {
+	if !c.maintenance.flush.isIdle(now) {
+		return
+	}
+	blockBytes := c.files.blocks.CountBufferedBytes()
+	shouldSyncBlocks, shouldSyncOutbox := blockBytes >= flushBytes, c.files.outbox.CountBufferedBytes() >= flushBytes
+	if !now.Before(c.maintenance.flushAt) {
+		c.maintenance.flushAt = now.Add(flushInterval)
+		shouldSyncBlocks = !c.wasSynced.Swap(false) && blockBytes > 0 || shouldSyncBlocks || c.syncErr.Load() != nil
+	}
+	if !shouldSyncBlocks && !shouldSyncOutbox {
+		return
+	}
+	c.runTask(&c.maintenance.flush, "write to the data directory", func() (err error) {
+		if shouldSyncBlocks {
+			err = c.syncBlocks()
+		}
+		if shouldSyncOutbox {
+			err = errors.Join(err, c.files.outbox.Sync())
+		}
+		return err
+	}, func(error) {})
+}
+
+func (c *Chain) startCheckpoint(now time.Time) {
+	current, previous := c.view.Load(), &c.manifest.Load().restart
+	blockCount := current.version.Header.Height - previous.header.Height
+	// A checkpoint starts only once the previous one is in effect, so at most two exist at a time.
+	if blockCount == 0 || !c.maintenance.checkpoint.isIdle(now) || c.savedRevision.Load() < c.maintenance.dueRevision {
+		return
+	}
+	limits := &c.config.Limits
+	if blockCount < limits.CheckpointBlocks && c.files.blocks.GetEnd()-previous.replayPosition < max(limits.CheckpointBytes, previous.bytes) {
+		return
+	}
+	id, snapshot := c.reserveID(), c.state.Snapshot()
+	point := restartPoint{
+		certificate: &current.tip.Certificate, outboxes: current.outboxes,
+		replayPosition: c.findReplayPosition(), outboxFloor: c.maintenance.reservations[id],
+	}
+	var retained retentionBoundary
+	c.runTask(&c.maintenance.checkpoint, "write a checkpoint", func() (err error) {
+		if retained, err = c.findRetentionBoundary(&current.version.Header); err == nil {
+			point.checkpoint, err = c.writeCheckpoint(id, snapshot)
+		}
+		return err
+	}, func(err error) {
+		c.releaseID(id)
+		if err == nil && point.header.Height > c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
+			c.updateManifest(true, func(next *manifest) {
+				next.restart = point
+				c.applyRetention(next, retained)
+			})
+		}
+	})
+}

@@ -1,0 +1,163 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const maxGaps = 1 << 16
+
+// manifest is the root of the stored data. It is immutable once published.
+type manifest struct {
+	genesisHeader protocol.Header
+	restart       restartPoint
+	ends          logEnds
+	firstHeight   uint64 // Retention has deleted the blocks below it.
+	gaps          []Gap  // In ascending order.
+	backfillEnd   uint64 // The backfill log holds only blocks below it.
+	// The blocks above replayBase and below replayEnd are still owed to Config.OnBackfill.
+	replayBase checkpoint
+	replayEnd  uint64
+
+	// The rest is not stored.
+	revision uint64
+	// requiredRevision must be saved before a vote, because the block log is unreadable without it.
+	requiredRevision uint64
+	garbage          garbage
+}
+
+// checkpoint names a stored ledger snapshot. ID 0 is the genesis state, which is not stored.
+type checkpoint struct {
+	id     uint64
+	header protocol.Header
+	bytes  uint64
+}
+
+// restartPoint is the state from which Open replays the block log.
+type restartPoint struct {
+	checkpoint
+	certificate    *protocol.Certificate // Nil at height 0.
+	outboxes       []outbox
+	replayPosition store.Position
+	outboxFloor    store.Position // The lowest position of the outbox log that a restart needs.
+}
+
+// logEnds are positions up to which the derived logs were durable when the manifest was saved.
+type logEnds struct {
+	backfill, epochs, outbox store.Position
+}
+
+// garbage describes the files that become unreachable once a manifest is saved.
+type garbage struct {
+	nextCheckpointID           uint64   // Checkpoints from this ID on are newer than the manifest.
+	liveCheckpointIDs          []uint64 // In use, or being written.
+	outboxFloor                store.Position
+	blocksFloor, backfillFloor store.Position
+}
+
+func (p *checkpoint) Code(c *codec.Codec) {
+	c.Varint(&p.id)
+	p.header.Code(c)
+	c.Varint(&p.bytes)
+}
+
+func (m *manifest) Code(c *codec.Codec) {
+	c.Tag(tagManifest)
+	m.genesisHeader.Code(c)
+	m.restart.checkpoint.Code(c)
+	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
+	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox).Code)
+	m.replayBase.Code(c)
+	for _, field := range [...]*uint64{
+		&m.restart.replayPosition, &m.restart.outboxFloor, &m.ends.backfill, &m.ends.epochs, &m.ends.outbox,
+		&m.firstHeight, &m.backfillEnd, &m.replayEnd,
+	} {
+		c.Varint(field)
+	}
+	codec.List(c, &m.gaps, maxGaps, func(gap *Gap, c *codec.Codec) {
+		c.Varint(&gap.NextHash)
+		c.Varint(&gap.NextBlock)
+		c.Varint(&gap.End)
+	})
+}
+
+func (m *manifest) hasBlock(height uint64) bool {
+	return height >= m.firstHeight && !slices.ContainsFunc(m.gaps, func(gap Gap) bool { return gap.NextBlock <= height && height < gap.End })
+}
+
+func (m *manifest) hasAllHeaderHashes() bool {
+	return !slices.ContainsFunc(m.gaps, func(gap Gap) bool { return gap.NextHash < gap.End })
+}
+
+// updateManifest publishes a copy of the manifest with the effects of modify. Maintain saves it if
+// shouldSave is set; otherwise it is saved with a later revision.
+func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
+	next := *c.manifest.Load()
+	next.revision++
+	next.gaps = slices.Clone(next.gaps)
+	modify(&next)
+	next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
+	next.ends = logEnds{backfill: c.files.backfill.GetEnd(), epochs: c.files.epochs.GetEnd(), outbox: c.files.outbox.GetEnd()}
+
+	reservations := c.maintenance.reservations
+	next.garbage.nextCheckpointID = c.maintenance.nextID
+	next.garbage.liveCheckpointIDs = append(slices.Collect(maps.Keys(reservations)), next.restart.id, next.replayBase.id)
+	next.garbage.outboxFloor = slices.Min(append(slices.Collect(maps.Values(reservations)), next.restart.outboxFloor))
+	if shouldSave {
+		c.maintenance.dueRevision = next.revision
+	}
+	c.manifest.Store(&next)
+}
+
+// saveManifest makes the newest manifest and everything that it refers to durable, and then deletes
+// what it no longer refers to. It runs off the loop.
+func (c *Chain) saveManifest() error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	newest := c.manifest.Load()
+	if c.savedRevision.Load() >= newest.revision {
+		return nil
+	}
+	if err := c.files.syncAll(); err != nil {
+		return err
+	}
+	if c.config.BeforeCheckpoint != nil {
+		if err := c.config.BeforeCheckpoint(); err != nil {
+			return fmt.Errorf("prepare the checkpoint at height %d: %w", newest.restart.header.Height, err)
+		}
+	}
+	if err := c.files.manifests.Rewrite([][]byte{codec.Encode(newest)}); err != nil {
+		return err
+	}
+	c.savedRevision.Store(newest.revision)
+	if err := c.files.removeGarbage(newest.garbage); err != nil {
+		c.config.Logger.Warn("cannot delete obsolete chain files", "error", err)
+	}
+	return nil
+}
+
+func (f *files) removeGarbage(unreachable garbage) error {
+	ids, err := f.listCheckpoints()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if id < unreachable.nextCheckpointID && !slices.Contains(unreachable.liveCheckpointIDs, id) {
+			if err := f.fileSystem.RemoveAll(f.getCheckpointPath(id)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := f.outbox.RemoveBefore(unreachable.outboxFloor); err != nil {
+		return err
+	}
+	if err := f.backfill.RemoveBefore(unreachable.backfillFloor); err != nil {
+		return err
+	}
+	return f.blocks.RemoveBefore(unreachable.blocksFloor)
+}

@@ -1,0 +1,199 @@
+package chain
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// An outbox page is an aligned, perfect subtree of the outbox's Merkle tree.
+const (
+	outboxPageLevel   = 8
+	outboxPageEntries = 1 << outboxPageLevel
+	maxOutboxPages    = 2 * protocol.MaxChannelBacklog / outboxPageEntries
+)
+
+// outbox holds the entries of one channel from the page with the first unacknowledged entry onwards.
+// In steady state they are acknowledged while still in memory and never reach the disk. A backlog
+// costs 40 bytes of memory per page.
+//
+// Its slices only grow at the end and shrink at the front, so a copy of the value is an immutable view.
+type outbox struct {
+	base     protocol.Frontier // Of the dropped pages.
+	spilled  []spilledPage
+	resident []*outboxPage // Full pages after the spilled ones.
+	tail     outboxPage    // Never full.
+}
+
+type spilledPage struct {
+	root     protocol.Hash
+	position store.Position
+}
+
+type outboxPage struct {
+	entries []protocol.OutboxEntry
+	leaves  []protocol.Hash // Nil in a decoded page.
+	root    protocol.Hash   // Only of a resident page.
+}
+
+func (p *outboxPage) Code(c *codec.Codec) {
+	c.Tag(tagOutboxPage)
+	codec.List(c, &p.entries, outboxPageEntries, (*protocol.OutboxEntry).Code)
+}
+
+func hashEntries(entries []protocol.OutboxEntry) []protocol.Hash {
+	leaves := make([]protocol.Hash, len(entries))
+	for index := range entries {
+		leaves[index] = protocol.HashValue(&entries[index])
+	}
+	return leaves
+}
+
+// Code serves the manifest.
+func (o *outbox) Code(c *codec.Codec) {
+	o.base.Code(c)
+	codec.List(c, &o.spilled, maxOutboxPages, func(page *spilledPage, c *codec.Codec) {
+		page.root.Code(c)
+		c.Varint(&page.position)
+	})
+	var pages []outboxPage
+	for _, page := range o.resident {
+		pages = append(pages, *page)
+	}
+	pages = append(pages, o.tail)
+	codec.List(c, &pages, maxOutboxPages, (*outboxPage).Code)
+	if c.IsDecoding() {
+		for _, page := range pages {
+			o.appendEntries(page.entries, hashEntries(page.entries))
+		}
+	}
+}
+
+func (o *outbox) getSize() uint64 {
+	return o.base.Size + uint64((len(o.spilled)+len(o.resident))*outboxPageEntries+len(o.tail.entries))
+}
+
+func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol.Hash) {
+	for index, entry := range entries {
+		entry.Reference = bytes.Clone(entry.Reference) // It would otherwise keep its whole block in memory.
+		o.tail.entries, o.tail.leaves = append(o.tail.entries, entry), append(o.tail.leaves, leaves[index])
+		if len(o.tail.entries) == outboxPageEntries {
+			o.resident = append(o.resident, &outboxPage{o.tail.entries, o.tail.leaves, protocol.NewTree(o.tail.leaves).Root})
+			o.tail = outboxPage{entries: make([]protocol.OutboxEntry, 0, outboxPageEntries), leaves: make([]protocol.Hash, 0, outboxPageEntries)}
+		}
+	}
+}
+
+// dropAcknowledged drops the pages whose entries are all below acknowledged.
+func (o *outbox) dropAcknowledged(acknowledged uint64) {
+	if o.base.Size+outboxPageEntries > acknowledged {
+		return
+	}
+	for o.base = o.base.Clone(); o.base.Size+outboxPageEntries <= acknowledged; {
+		o.base.AppendSubtree(outboxPageLevel, o.getPageRoot(0), nil)
+		if len(o.spilled) > 0 {
+			o.spilled = o.spilled[1:]
+		} else {
+			o.resident = o.resident[1:]
+		}
+	}
+}
+
+// spillPages moves the oldest resident pages above maxResidentPages to log. While the log's buffer is
+// full they stay in memory.
+func (o *outbox) spillPages(log *store.Segments, maxResidentPages int) {
+	for len(o.resident) > maxResidentPages {
+		position, err := log.Append(o.resident[0])
+		if err != nil {
+			return
+		}
+		o.spilled, o.resident = append(o.spilled, spilledPage{o.resident[0].root, position}), o.resident[1:]
+	}
+}
+
+// getPageRoot returns the root of the full page that has pageOffset retained pages before it.
+func (o *outbox) getPageRoot(pageOffset int) protocol.Hash {
+	if pageOffset < len(o.spilled) {
+		return o.spilled[pageOffset].root
+	}
+	return o.resident[pageOffset-len(o.spilled)].root
+}
+
+// loadPage returns the page that holds the retained entry at index.
+func (o *outbox) loadPage(log *store.Segments, index uint64) (*outboxPage, error) {
+	switch pageOffset := int((index - o.base.Size) >> outboxPageLevel); {
+	case pageOffset < len(o.spilled):
+		page := new(outboxPage)
+		err := log.Decode(o.spilled[pageOffset].position, page)
+		if err == nil && len(page.entries) != outboxPageEntries {
+			err = fmt.Errorf("%w: the outbox page of entry %d has %d entries", store.ErrDamaged, index, len(page.entries))
+		}
+		return page, err
+	case pageOffset < len(o.spilled)+len(o.resident):
+		return o.resident[pageOffset-len(o.spilled)], nil
+	}
+	return &o.tail, nil
+}
+
+// readRange returns up to maxEntries entries from firstIndex, and the proof of the rest of the first size entries.
+func (o *outbox) readRange(log *store.Segments, firstIndex uint64, maxEntries int, size uint64) ([]protocol.OutboxEntry, protocol.Proof, error) {
+	if firstIndex < o.base.Size || firstIndex > size {
+		return nil, nil, fmt.Errorf("%w: outbox entry %d is outside the range from %d to %d", ErrUnavailable, firstIndex, o.base.Size, size)
+	}
+	end := firstIndex + min(uint64(max(maxEntries, 0)), size-firstIndex)
+	var entries []protocol.OutboxEntry
+	if end > firstIndex {
+		entries = make([]protocol.OutboxEntry, 0, end-firstIndex)
+	}
+	for index := firstIndex; index < end; index = firstIndex + uint64(len(entries)) {
+		page, err := o.loadPage(log, index)
+		if err != nil {
+			return nil, nil, err
+		}
+		unread := page.entries[index%outboxPageEntries:]
+		entries = append(entries, unread[:min(uint64(len(unread)), end-index)]...)
+	}
+	remainder, err := o.proveRange(log, end, size)
+	return entries, remainder, err
+}
+
+func (o *outbox) proveRange(log *store.Segments, begin, end uint64) (proof protocol.Proof, err error) {
+	var page *outboxPage
+	var pageNumber uint64
+	for level, index := range protocol.CoverRange(begin, end) {
+		firstIndex, leafCount := index<<level, uint64(1)<<level
+		if level >= outboxPageLevel {
+			var roots protocol.Frontier
+			for offset := range leafCount >> outboxPageLevel {
+				roots.AppendLeaf(o.getPageRoot(int((firstIndex-o.base.Size)>>outboxPageLevel + offset)))
+			}
+			proof = append(proof, roots.Roots[0])
+			continue
+		}
+		if page == nil || pageNumber != firstIndex>>outboxPageLevel {
+			if page, err = o.loadPage(log, firstIndex); err != nil {
+				return nil, err
+			}
+			pageNumber = firstIndex >> outboxPageLevel
+		}
+		if offset := firstIndex % outboxPageEntries; page.leaves != nil {
+			proof = append(proof, protocol.NewTree(page.leaves[offset:offset+leafCount]).Root)
+		} else {
+			proof = append(proof, protocol.NewTree(hashEntries(page.entries[offset:offset+leafCount])).Root)
+		}
+	}
+	return proof, nil
+}
+
+// findOutboxFloor returns the lowest position in the outbox log that outboxes need, given the log's end.
+func findOutboxFloor(outboxes []outbox, end store.Position) store.Position {
+	for _, box := range outboxes {
+		if len(box.spilled) > 0 {
+			end = min(end, box.spilled[0].position)
+		}
+	}
+	return end
+}

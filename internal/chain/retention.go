@@ -1,0 +1,67 @@
+package chain
+
+import (
+	"sort"
+
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Retention deletes only blocks and their headers. Epoch records, the accumulators and the
+// unacknowledged outboxes, which channels and wallets need however old they are, have their own files.
+
+// retentionBoundary is the oldest block to keep. The zero value keeps everything.
+type retentionBoundary struct {
+	height   uint64
+	position store.Position // Of the block in the block log, or zero if it is in the backfill log.
+}
+
+func (c *Chain) isExpired(header, newest *protocol.Header) bool {
+	return c.config.Retention > 0 && header.Time.Add(c.config.Retention) < newest.Time
+}
+
+// findRetentionBoundary returns the newest stored block that has expired at newest. That block stays,
+// as the proof to a joining node that it needs no older one. It runs off the loop.
+func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retentionBoundary, err error) {
+	stored := c.manifest.Load()
+	// A gateway keeps the blocks that it has yet to re-execute.
+	if c.config.Retention == 0 || stored.replayEnd > 0 {
+		return boundary, nil
+	}
+	sort.Search(int(newest.Height-min(stored.firstHeight, newest.Height)), func(offset int) bool {
+		height := stored.firstHeight + uint64(offset)
+		for _, gap := range stored.gaps {
+			if gap.NextBlock <= height && height < gap.End {
+				height = gap.End
+			}
+		}
+		if err != nil || height >= newest.Height {
+			return true
+		}
+		var record *commitRecord
+		var log *store.Segments
+		if record, log, err = c.readCommitRecord(height); err != nil || !c.isExpired(&record.header, newest) {
+			return true
+		}
+		if boundary = (retentionBoundary{height: height}); log == c.files.blocks {
+			boundary.position = record.blockPosition
+		}
+		return false
+	})
+	return boundary, err
+}
+
+// applyRetention makes the blocks below boundary unreachable in next.
+func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
+	if boundary.height <= next.firstHeight || next.replayEnd > 0 {
+		return
+	}
+	next.firstHeight = boundary.height
+	for index := range next.gaps {
+		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
+	}
+	next.garbage.blocksFloor = min(boundary.position, next.restart.replayPosition)
+	if boundary.height >= next.backfillEnd {
+		next.garbage.backfillFloor = c.files.backfill.GetEnd()
+	}
+}

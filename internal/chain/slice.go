@@ -1,0 +1,39 @@
+package chain
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// BuildSlice returns up to maxEntries entries for destination from firstIndex on, under a header of
+// peerEpoch: its closing header if that epoch has closed, and otherwise the tip. It is safe off the loop.
+func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error) {
+	current := c.view.Load()
+	if int(destination) >= len(current.outboxes) {
+		return nil, fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, destination, len(current.outboxes))
+	}
+	source, channels, next := current.tip, current.version.Channels, current.version.Committee
+	if source == nil || peerEpoch > source.Header.Epoch {
+		return nil, fmt.Errorf("%w: no block of epoch %d is final", ErrUnavailable, peerEpoch)
+	}
+	if peerEpoch < source.Header.Epoch {
+		record, err := c.readEpochRecord(peerEpoch)
+		if err != nil {
+			return nil, err
+		}
+		source, channels, next = &record.change.Closing, record.channels, &record.change.Next
+	}
+	size := channels[destination].Outbox.Size
+	entries, remainder, err := current.outboxes[destination].readRange(c.files.outbox, firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
+	if err != nil {
+		return nil, c.checkRead(err)
+	}
+	slice := &protocol.Slice{
+		Source: *source, Channel: protocol.ProveChannel(channels, destination), FirstIndex: firstIndex, Entries: entries, Remainder: remainder,
+	}
+	if source.Header.IsClosing() && firstIndex+uint64(len(entries)) == size {
+		slice.NextDocument = &next.Document
+	}
+	return slice, nil
+}
