@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -21,6 +22,26 @@ type Run struct {
 	// Last proves the last block: by its own certificate, unless the next one is too far ahead.
 	Last   protocol.HeaderProof
 	Blocks [][]byte
+}
+
+// NewRun returns the blocks of one finalization as a Run, or nil if there are none or too many.
+func NewRun(results []*ledger.Result, tip *protocol.CertifiedHeader) *Run {
+	if len(results) == 0 || len(results) > MaxRunBlocks {
+		return nil
+	}
+	run, totalBytes := &Run{Last: protocol.HeaderProof{Certified: *tip}}, 0
+	for _, result := range results {
+		capacity := 1024
+		for _, transaction := range result.Block.Body.Transactions {
+			capacity += len(transaction.Bytes())
+		}
+		block := codec.Append(make([]byte, 0, capacity), result.Block)
+		if totalBytes += len(block); totalBytes > MaxRunBytes {
+			return nil
+		}
+		run.Blocks = append(run.Blocks, block)
+	}
+	return run
 }
 
 // Code implements codec.Value.
@@ -111,17 +132,12 @@ func (c *Chain) proveInEpoch(height uint64) (protocol.HeaderProof, error) {
 	return c.ProveHeader(height, under)
 }
 
-// EstimateBytesFrom returns the approximate size of the blocks from height to the tip. It returns
-// false unless they are all stored in the block log. It is safe off the loop.
-func (c *Chain) EstimateBytesFrom(height uint64) (uint64, bool) {
-	for _, gap := range c.manifest.Load().gaps {
-		if height < gap.End {
-			return 0, false
-		}
-	}
+// EstimateBytesFrom returns the approximate size of the blocks from height to the tip, or zero if the
+// block at height is not in the block log. It is safe off the loop.
+func (c *Chain) EstimateBytesFrom(height uint64) uint64 {
 	found, err := c.locateCommitRecord(height)
 	if err != nil || found.isBackfilled {
-		return 0, false
+		return 0
 	}
-	return c.files.blocks.GetEnd() - found.position, true
+	return c.files.blocks.GetEnd() - found.position
 }

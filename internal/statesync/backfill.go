@@ -1,0 +1,88 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// backfillInterval limits backfill to about 20 MB/s, so that it leaves the core and the disk to consensus.
+	backfillInterval = 50 * time.Millisecond
+	// The pause doubles with each consecutive failure.
+	maxBackfillDoublings = 7
+)
+
+// backfill fetches what a snapshot skipped, one request at a time.
+type backfill struct {
+	exchange
+	gap          chain.Gap // Of the outstanding request.
+	nextAt       time.Time
+	failureCount int
+}
+
+func (s *Syncer) tickBackfill(now time.Time) time.Time {
+	b, gaps := &s.backfill, s.chain.ListGaps()
+	if b.checkTimeout(now) {
+		s.finishBackfill(now, errTimeout)
+	}
+	switch {
+	case b.isBusy || len(gaps) == 0 || s.download.isBusy:
+		return b.deadline
+	case now.Before(b.nextAt):
+		return b.nextAt
+	}
+	if b.source == (peer.ID{}) {
+		var isFound bool
+		if b.source, isFound = s.sources.selectNext(now); !isFound {
+			return time.Time{}
+		}
+	}
+	// The oldest gap comes first, but one that no source can fill must not block the others.
+	if b.gap = gaps[0]; b.failureCount > 0 {
+		b.gap = gaps[s.config.Random.IntN(len(gaps))]
+	}
+	if b.gap.NextHash < b.gap.End {
+		s.sendRequest(now, &b.exchange, kindGetHashes, &rangeRequest{b.gap.NextHash, b.gap.End})
+	} else {
+		s.sendRequest(now, &b.exchange, kindGetBackfill, &rangeRequest{firstHeight: b.gap.NextBlock})
+	}
+	return b.deadline
+}
+
+func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (err error) {
+	gap := s.backfill.gap
+	switch {
+	case header.kind != kindData:
+		s.finishBackfill(now, errRefused)
+	case gap.NextHash < gap.End:
+		run := new(chain.HashRun)
+		if err = codec.Decode(body, run); err == nil {
+			s.chain.BackfillHashes(gap, run, s.finishBackfill)
+		}
+	default:
+		run := new(chain.Run)
+		if err = codec.Decode(body, run); err == nil {
+			s.chain.BackfillBlocks(gap, run, s.finishBackfill)
+		}
+	}
+	if err != nil {
+		s.finishBackfill(now, err)
+	}
+	return err
+}
+
+func (s *Syncer) finishBackfill(now time.Time, err error) {
+	b := &s.backfill
+	if b.isBusy = false; err != nil {
+		if b.failureCount++; b.failureCount == maxBackfillDoublings {
+			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock, "reason", err)
+		}
+		b.source = peer.ID{}
+	} else if b.failureCount = 0; len(s.chain.ListGaps()) == 0 {
+		s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
+	}
+	b.nextAt = now.Add(backfillInterval << min(b.failureCount, maxBackfillDoublings))
+}

@@ -1,0 +1,168 @@
+package statesync
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+)
+
+const (
+	// maxDownloadAttempts bounds the sources that one download tries in a row. Polling starts the next.
+	maxDownloadAttempts = 4
+	// refusalsBeforeSnapshot keeps a single source from forcing a snapshot.
+	refusalsBeforeSnapshot = 2
+	// minDownloadInterval spaces downloads that find nothing.
+	minDownloadInterval = 20 * time.Millisecond
+)
+
+var (
+	errTimeout    = errors.New("the source did not answer in time")
+	errBusy       = errors.New("the source is busy")
+	errRefused    = errors.New("the source does not have the data")
+	errNoProgress = errors.New("the source did not send the requested blocks")
+)
+
+// download pulls blocks or a snapshot until a source has nothing newer.
+type download struct {
+	exchange
+	restore      *chain.Restore // Nil while pulling blocks.
+	firstHeight  uint64         // Of the outstanding request for blocks.
+	attemptCount int
+	refusalCount int
+	allowedAt    time.Time
+}
+
+// CatchUp starts a download unless one is running. The hint is a peer that seems to be ahead, or zero.
+func (s *Syncer) CatchUp(now time.Time, hint peer.ID) {
+	if s.download.isBusy || now.Before(s.download.allowedAt) {
+		return
+	}
+	if hint == (peer.ID{}) || s.sources.hasPenalty(now, hint) {
+		var isFound bool
+		if hint, isFound = s.sources.selectNext(now); !isFound {
+			return
+		}
+	}
+	s.beginDownload(now, hint)
+}
+
+func (s *Syncer) beginDownload(now time.Time, source peer.ID) {
+	s.download.attemptCount = 0
+	s.requestBlocks(now, source)
+}
+
+func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
+	d := &s.download
+	d.source, d.firstHeight = source, s.getNextHeight()
+	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, s.config.MaxCatchUpBytes})
+}
+
+func (s *Syncer) requestPart(now time.Time) {
+	s.sendRequest(now, &s.download.exchange, kindGetPart, new(s.download.restore.GetNextPart()))
+}
+
+func (s *Syncer) endDownload(now time.Time) {
+	s.download.isBusy, s.download.allowedAt = false, now.Add(minDownloadInterval)
+}
+
+// failDownload gives up on the current source.
+func (s *Syncer) failDownload(now time.Time, cause error) {
+	d := &s.download
+	s.config.Logger.Info("cannot sync from a source", "source", d.source, "height", s.getHeight(), "reason", cause)
+	s.sources.addPenalty(now, d.source)
+	if d.restore != nil {
+		d.restore.Abort()
+		d.restore = nil
+	}
+	s.retryDownload(now)
+}
+
+func (s *Syncer) retryDownload(now time.Time) {
+	s.download.attemptCount++
+	if source, isFound := s.selectDownloadSource(now); isFound && s.download.attemptCount < maxDownloadAttempts {
+		s.requestBlocks(now, source)
+	} else {
+		s.endDownload(now)
+	}
+}
+
+// selectDownloadSource prefers a source that has just answered a poll.
+func (s *Syncer) selectDownloadSource(now time.Time) (peer.ID, bool) {
+	if open := s.follower.claim; open != nil && open.source != s.download.source {
+		s.follower.claim = nil
+		return open.source, true
+	}
+	return s.sources.selectNext(now)
+}
+
+func (s *Syncer) expireDownload(now time.Time) {
+	if s.download.checkTimeout(now) {
+		s.failDownload(now, errTimeout)
+	}
+}
+
+func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) error {
+	switch d := &s.download; {
+	case header.kind == kindBusy:
+		s.failDownload(now, errBusy)
+	case header.kind == kindData && d.restore != nil:
+		d.restore.AddPart(body, s.finishPart)
+	case header.kind == kindData:
+		return s.enqueueRun(now, body, func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header.height, err) })
+	case d.restore != nil:
+		s.failDownload(now, errRefused)
+	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
+		s.endDownload(now)
+	case d.refusalCount+1 < refusalsBeforeSnapshot:
+		d.refusalCount++
+		s.retryDownload(now)
+	default:
+		s.config.Logger.Info("downloading a snapshot", "source", d.source, "height", s.getHeight(), "source_height", header.height)
+		d.restore = s.chain.BeginRestore()
+		s.requestPart(now)
+	}
+	return nil
+}
+
+func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
+	d := &s.download
+	if !isFinished {
+		s.requestPart(now)
+		return
+	}
+	if d.restore = nil; err != nil {
+		s.failDownload(now, err)
+		return
+	}
+	d.refusalCount = 0
+	s.beginDownload(now, d.source)
+}
+
+func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, sourceHeight uint64, err error) {
+	d := &s.download
+	if err == nil && s.getNextHeight() <= d.firstHeight {
+		err = errNoProgress
+	}
+	if err != nil {
+		s.failDownload(now, err)
+		return
+	}
+	d.refusalCount = 0
+	if s.follower.isEnabled && run.isApplied && slices.Contains(s.sources.list(), d.source) {
+		s.setFeedSource(d.source) // It has delivered what the feed had not.
+	}
+	switch open := s.follower.claim; {
+	case sourceHeight <= s.getHeight():
+		s.follower.hasReachedTip = true
+		s.endDownload(now)
+	case open != nil && open.height >= s.getNextHeight() && !s.sources.hasPenalty(now, open.source):
+		// Changing sources keeps one that sends valid blocks slowly from holding the node back.
+		s.follower.claim = nil
+		s.beginDownload(now, open.source)
+	default:
+		s.beginDownload(now, d.source)
+	}
+}

@@ -1,0 +1,198 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+)
+
+const (
+	subscriptionInterval = time.Second
+	// A follower that has seen no new block for fastPollInterval polls that often. Otherwise it polls
+	// every slowPollInterval, to notice a slow source; a member does so only while it is not progressing.
+	fastPollInterval = 200 * time.Millisecond
+	slowPollInterval = time.Second
+	// memberQuietPeriod exceeds the block interval of an idle shard.
+	memberQuietPeriod = 1500 * time.Millisecond
+	// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
+	claimGracePeriod = 100 * time.Millisecond
+
+	// maxTipAge is the age up to which a tip proves by itself that the node is not far behind.
+	maxTipAge = 5 * time.Second
+	// On a stalled shard, up to requiredConfirmations sources must report this node's height instead.
+	requiredConfirmations = 3
+	confirmationLifetime  = 10 * time.Second
+)
+
+// follower holds the subscription and what the sources have reported.
+type follower struct {
+	isEnabled bool
+	source    peer.ID // Zero without a subscription.
+	renewAt   time.Time
+
+	progressAt, polledAt time.Time
+	claim                *claim
+	hasReachedTip        bool // Since the start.
+	confirmations        []confirmation
+}
+
+// claim is a source's unverified report of a height above this node's.
+type claim struct {
+	source peer.ID
+	height uint64
+	dueAt  time.Time
+}
+
+type confirmation struct {
+	source peer.ID
+	at     time.Time
+}
+
+// SetFollowing starts or ends the subscription to a source's feed. It is cheap to repeat.
+func (s *Syncer) SetFollowing(isEnabled bool) {
+	if s.follower.isEnabled = isEnabled; !isEnabled {
+		s.setFeedSource(peer.ID{})
+	}
+}
+
+// GetFeedSource returns the node whose feed this node subscribes to, or the zero ID.
+func (s *Syncer) GetFeedSource() peer.ID { return s.follower.source }
+
+// IsCaughtUp reports whether the node has reached its shard's tip and that tip is recent, or, on a
+// stalled shard, whether several sources have just reported the node's own height. It is false at height 0.
+func (s *Syncer) IsCaughtUp(now time.Time) bool {
+	tip := s.chain.Tip()
+	return tip != nil && (s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < maxTipAge || s.isHeightConfirmed(now))
+}
+
+func (s *Syncer) isHeightConfirmed(now time.Time) bool {
+	s.follower.confirmations = slices.DeleteFunc(s.follower.confirmations, func(entry confirmation) bool {
+		return now.Sub(entry.at) > confirmationLifetime
+	})
+	count := len(s.follower.confirmations)
+	return count >= requiredConfirmations || count > 0 && count > len(s.sources.list())/3
+}
+
+func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
+	f := &s.follower
+	f.progressAt, f.confirmations = now, f.confirmations[:0]
+	// Blocks that come neither from a download nor from a snapshot are the shard's newest.
+	f.hasReachedTip = f.hasReachedTip || hasBlocks && !s.download.isBusy
+}
+
+func (s *Syncer) setFeedSource(source peer.ID) {
+	if previous := s.follower.source; previous != source {
+		if previous != (peer.ID{}) {
+			s.sendMessage(previous, kindUnsubscribe, 0, nil)
+		}
+		s.follower.source, s.follower.renewAt = source, time.Time{}
+	}
+}
+
+func (s *Syncer) tickSubscription(now time.Time) time.Time {
+	f := &s.follower
+	if !f.isEnabled {
+		return time.Time{}
+	}
+	if now.Before(f.renewAt) {
+		return f.renewAt
+	}
+	if !slices.Contains(s.sources.list(), f.source) {
+		source, _ := s.sources.selectNext(now)
+		s.setFeedSource(source)
+	}
+	if f.renewAt = now.Add(subscriptionInterval); f.source != (peer.ID{}) {
+		s.sendMessage(f.source, kindSubscribe, 0, nil)
+	}
+	return f.renewAt
+}
+
+func (s *Syncer) computePollTime() time.Time {
+	f := &s.follower
+	slowPollAt := f.polledAt.Add(slowPollInterval)
+	switch {
+	case f.isEnabled:
+		return peer.PickEarliest(slowPollAt, pickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
+	case s.download.isBusy:
+		return slowPollAt
+	}
+	return pickLatest(slowPollAt, f.progressAt.Add(memberQuietPeriod))
+}
+
+func pickLatest(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+func (s *Syncer) tickPolling(now time.Time) time.Time {
+	if !now.Before(s.computePollTime()) {
+		s.follower.polledAt = now
+		if source, isFound := s.sources.selectNext(now); isFound {
+			s.sendMessage(source, kindPoll, 0, nil)
+		}
+	}
+	return s.computePollTime()
+}
+
+func (s *Syncer) handleStatus(now time.Time, from peer.ID, height uint64) {
+	f := &s.follower
+	if height < s.getHeight() || !slices.Contains(s.sources.list(), from) {
+		return
+	}
+	if height > s.getHeight() {
+		s.recordClaim(now, from, height)
+		return
+	}
+	f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
+	f.confirmations = append(f.confirmations, confirmation{from, now})
+	f.hasReachedTip = f.hasReachedTip || s.isHeightConfirmed(now)
+}
+
+// recordClaim keeps the oldest open claim, and prefers one from a source without a penalty.
+func (s *Syncer) recordClaim(now time.Time, from peer.ID, height uint64) {
+	previous := s.follower.claim
+	if previous != nil && previous.height > s.getHeight() && !s.sources.hasPenalty(now, previous.source) {
+		return
+	}
+	if s.download.isBusy && from == s.download.source {
+		return
+	}
+	s.follower.claim = &claim{from, height, now.Add(claimGracePeriod)}
+	if from == s.follower.source && !s.sources.hasPenalty(now, from) {
+		s.follower.claim.dueAt = now // Its blocks would have arrived before its report.
+	}
+}
+
+// tickClaim requests the claimed blocks if they have not arrived by other means.
+func (s *Syncer) tickClaim(now time.Time) time.Time {
+	open := s.follower.claim
+	switch {
+	case open == nil:
+	case open.height <= s.getHeight():
+		s.follower.claim = nil
+	case now.Before(open.dueAt):
+		return open.dueAt
+	case !s.download.isBusy && len(s.importer.queue) == 0:
+		s.follower.claim = nil
+		s.beginDownload(now, open.source)
+	}
+	return time.Time{}
+}
+
+func (s *Syncer) handleFeed(now time.Time, from peer.ID, body []byte) error {
+	if from != s.follower.source {
+		return nil // An earlier source has not seen the end of the subscription yet.
+	}
+	return s.enqueueRun(now, body, func(now time.Time, run *queuedRun, err error) {
+		if err != nil {
+			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
+			s.sources.addPenalty(now, from)
+			s.setFeedSource(peer.ID{})
+		} else if run.lastHeight > s.getHeight() {
+			s.recordClaim(now, from, run.lastHeight)
+		}
+	})
+}

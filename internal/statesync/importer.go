@@ -1,0 +1,119 @@
+package statesync
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Bounds on the runs that wait for verification. A run beyond them is dropped, and pulled later.
+const (
+	maxQueuedRuns  = 256
+	maxQueuedBytes = 2 * peer.MaxPayloadBytes
+)
+
+// importer verifies received runs off the loop and applies them on it, one at a time and in order.
+type importer struct {
+	queue       []*queuedRun // The first is in progress.
+	queuedBytes int
+	// provedHeight is the highest imported block that is proved final but has no certificate of its own.
+	provedHeight uint64
+}
+
+type queuedRun struct {
+	chain.Run
+	bytes      int
+	lastHeight uint64
+	isApplied  bool // It extended the chain.
+	// done receives an error only if the run is invalid or cannot be stored.
+	done func(now time.Time, run *queuedRun, err error)
+}
+
+func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
+
+// enqueueRun calls done exactly once, at the latest when the run has been processed.
+func (s *Syncer) enqueueRun(now time.Time, body []byte, done func(time.Time, *queuedRun, error)) error {
+	run, i := &queuedRun{bytes: len(body), done: done}, &s.importer
+	err := codec.Decode(body, &run.Run)
+	if run.lastHeight = run.Last.Certified.Header.Height; run.Last.Ancestor != nil {
+		run.lastHeight = run.Last.Ancestor.Height
+	}
+	if err != nil || len(i.queue) == maxQueuedRuns || i.queuedBytes+run.bytes > maxQueuedBytes {
+		done(now, run, err)
+		return err
+	}
+	if i.queue, i.queuedBytes = append(i.queue, run), i.queuedBytes+run.bytes; len(i.queue) == 1 {
+		s.verifyRun(now, run)
+	}
+	return nil
+}
+
+func (s *Syncer) finishRun(now time.Time, err error) {
+	i := &s.importer
+	run := i.queue[0]
+	i.queue, i.queuedBytes = slices.Delete(i.queue, 0, 1), i.queuedBytes-run.bytes
+	if run.done(now, run, err); len(i.queue) > 0 {
+		s.verifyRun(now, i.queue[0])
+	}
+}
+
+// verifyRun skips a run that does not contain the next block.
+func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
+	nextHeight := s.getNextHeight()
+	if run.lastHeight < nextHeight || run.lastHeight-nextHeight >= uint64(len(run.Blocks)) {
+		s.finishRun(now, nil)
+		return
+	}
+	document := &s.chain.GetCommitted().Committee.Document
+	var blocks []*protocol.Block
+	var err error
+	s.config.Executor.Go(func() { blocks, err = run.Verify(s.network, document) }, func(now time.Time) {
+		if err != nil {
+			s.finishRun(now, err)
+		} else {
+			s.verifySignatures(now, run, blocks)
+		}
+	})
+}
+
+func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
+	var unverified []*protocol.Transaction
+	for _, block := range blocks {
+		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() && !s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
+			unverified = append(unverified, s.config.ListUnverified(&block.Body)...)
+		}
+	}
+	if len(unverified) == 0 {
+		s.finishRun(now, s.applyRun(now, run, blocks))
+		return
+	}
+	var invalidIndexes []int
+	s.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(unverified) }, func(now time.Time) {
+		if len(invalidIndexes) > 0 {
+			s.finishRun(now, fmt.Errorf("%w: finalized transaction %s", protocol.ErrInvalidSignature, unverified[invalidIndexes[0]].ID))
+		} else {
+			s.finishRun(now, s.applyRun(now, run, blocks))
+		}
+	})
+}
+
+func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Block) error {
+	if run.lastHeight <= s.getHeight() {
+		return nil // Consensus has finalized the blocks meanwhile.
+	}
+	for _, block := range blocks {
+		if err := s.chain.Import(block); err != nil {
+			return err
+		}
+	}
+	if run.isApplied = true; run.Last.Ancestor != nil {
+		s.importer.provedHeight = run.lastHeight
+		return nil
+	}
+	return s.chain.Finalize(now, &run.Last.Certified.Certificate)
+}

@@ -1,0 +1,99 @@
+package statesync
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var tagMessage = codec.Tag{Domain: "SY", Version: 1}
+
+type messageKind uint8
+
+// Message kinds. Those up to kindFeed use peer.TopicFeed, and the others peer.TopicSync.
+const (
+	kindPoll        messageKind = iota + 1 // Answered by kindStatus.
+	kindSubscribe                          // Starts or renews a subscription; answered by kindStatus.
+	kindUnsubscribe                        // Not answered.
+	kindStatus                             // No body.
+	kindFeed                               // A chain.Run.
+	kindGetBlocks                          // A rangeRequest for a chain.Run.
+	kindGetBackfill                        // The same, but starting at the source's first block if that is later.
+	kindGetHashes                          // A rangeRequest for a chain.HashRun.
+	kindGetPart                            // A chain.PartID.
+	kindData                               // The answer to a request.
+	kindRefusal                            // The source lacks the data, or the requester is too far behind.
+	kindBusy                               // The source is serving too many requests.
+)
+
+// envelopeBytes is the size of an encoded envelope.
+const envelopeBytes = 21
+
+// envelope starts every message. The body follows without a length, so that it is never copied.
+type envelope struct {
+	kind      messageKind
+	requestID uint64
+	height    uint64 // The sender's claim about its finalized height.
+}
+
+func (e *envelope) Code(c *codec.Codec) {
+	c.Tag(tagMessage)
+	c.Uint8((*uint8)(&e.kind))
+	if e.kind < kindPoll || e.kind > kindBusy {
+		c.Failf("unknown sync message kind %d", e.kind)
+	}
+	c.Uint64(&e.requestID)
+	c.Uint64(&e.height)
+}
+
+func (k messageKind) getTopic() peer.Topic {
+	if k <= kindFeed {
+		return peer.TopicFeed
+	}
+	return peer.TopicSync
+}
+
+func decodeMessage(topic peer.Topic, payload []byte) (header envelope, body []byte, err error) {
+	length := min(envelopeBytes, len(payload))
+	if err := codec.Decode(payload[:length], &header); err != nil {
+		return header, nil, err
+	}
+	if header.kind.getTopic() != topic {
+		return header, nil, fmt.Errorf("%w: sync message kind %d on topic %d", codec.ErrMalformed, header.kind, topic)
+	}
+	return header, payload[length:], nil
+}
+
+// encodeMessage is safe off the loop. The body may be nil.
+func (s *Syncer) encodeMessage(kind messageKind, requestID uint64, body codec.Value) []byte {
+	capacity := 64
+	if run, isRun := body.(*chain.Run); isRun {
+		capacity += 4096
+		for _, block := range run.Blocks {
+			capacity += len(block) + 4
+		}
+	}
+	payload := codec.Append(make([]byte, 0, capacity), &envelope{kind, requestID, s.getHeight()})
+	if body != nil {
+		payload = codec.Append(payload, body)
+	}
+	return payload
+}
+
+func (s *Syncer) sendMessage(to peer.ID, kind messageKind, requestID uint64, body codec.Value) {
+	s.config.Network.Send(to, kind.getTopic(), s.encodeMessage(kind, requestID, body))
+}
+
+// rangeRequest asks for data from firstHeight on.
+type rangeRequest struct {
+	firstHeight uint64
+	// limit is Config.MaxCatchUpBytes for kindGetBlocks, and the tree size for kindGetHashes.
+	limit uint64
+}
+
+func (r *rangeRequest) Code(c *codec.Codec) {
+	c.Varint(&r.firstHeight)
+	c.Varint(&r.limit)
+}

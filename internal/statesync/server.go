@@ -1,0 +1,146 @@
+package statesync
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	maxSubscribers       = 256
+	subscriptionLifetime = 3 * subscriptionInterval
+	// A well-behaved peer has one download and one backfill request outstanding.
+	maxJobsPerPeer = 2
+	maxJobs        = 16
+	// targetRunBytes bounds the time for which one run occupies its receiver's event loop.
+	targetRunBytes = 1 << 20
+	// blockOverheadBytes expresses the fixed cost of a block as a size.
+	blockOverheadBytes = 4096
+)
+
+var errTooFarBehind = errors.New("a snapshot is cheaper than these blocks")
+
+type server struct {
+	subscribers []subscriber
+	jobCounts   map[peer.ID]int
+	jobCount    int
+}
+
+type subscriber struct {
+	id        peer.ID
+	expiresAt time.Time
+}
+
+func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, body []byte) error {
+	if !s.config.MayServe(from) {
+		return fmt.Errorf("%w: %s", ErrNotPermitted, from)
+	}
+	switch header.kind {
+	case kindSubscribe, kindUnsubscribe:
+		s.server.subscribers = slices.DeleteFunc(s.server.subscribers, func(entry subscriber) bool {
+			return entry.id == from || now.After(entry.expiresAt)
+		})
+		if header.kind == kindUnsubscribe || len(s.server.subscribers) == maxSubscribers {
+			return nil
+		}
+		s.server.subscribers = append(s.server.subscribers, subscriber{from, now.Add(subscriptionLifetime)})
+		fallthrough
+	case kindPoll:
+		s.sendMessage(from, kindStatus, 0, nil)
+		return nil
+	case kindGetPart:
+		return s.servePart(now, from, header, body)
+	default:
+		return s.serveRange(from, header, body)
+	}
+}
+
+// admitRequest reserves a job for the request, or answers that the server is busy.
+func (s *Syncer) admitRequest(from peer.ID, header envelope) bool {
+	if s.server.jobCount == maxJobs || s.server.jobCounts[from] == maxJobsPerPeer {
+		s.sendMessage(from, kindBusy, header.requestID, nil)
+		return false
+	}
+	s.server.jobCount++
+	s.server.jobCounts[from]++
+	return true
+}
+
+// finishRequest releases the job, and sends answer or, after an error, a refusal.
+func (s *Syncer) finishRequest(to peer.ID, header envelope, answer []byte, err error) {
+	s.server.jobCount--
+	if s.server.jobCounts[to]--; s.server.jobCounts[to] == 0 {
+		delete(s.server.jobCounts, to)
+	}
+	if err != nil {
+		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.kind, "reason", err)
+		answer = s.encodeMessage(kindRefusal, header.requestID, nil)
+	}
+	s.config.Network.Send(to, peer.TopicSync, answer)
+}
+
+func (s *Syncer) servePart(now time.Time, from peer.ID, header envelope, body []byte) error {
+	var id chain.PartID
+	if err := codec.Decode(body, &id); err != nil || !s.admitRequest(from, header) {
+		return err
+	}
+	s.chain.ServePart(now, id, func(part []byte, err error) {
+		s.finishRequest(from, header, append(s.encodeMessage(kindData, header.requestID, nil), part...), err)
+	})
+	return nil
+}
+
+func (s *Syncer) serveRange(from peer.ID, header envelope, body []byte) error {
+	var request rangeRequest
+	if err := codec.Decode(body, &request); err != nil || !s.admitRequest(from, header) {
+		return err
+	}
+	var answer []byte
+	var err error
+	s.config.Executor.Go(func() {
+		var data codec.Value
+		if data, err = s.readRange(header.kind, request); err == nil {
+			answer = s.encodeMessage(kindData, header.requestID, data)
+		}
+	}, func(time.Time) { s.finishRequest(from, header, answer, err) })
+	return nil
+}
+
+// readRange runs off the loop.
+func (s *Syncer) readRange(kind messageKind, request rangeRequest) (codec.Value, error) {
+	switch kind {
+	case kindGetHashes:
+		return s.chain.ReadHashRun(request.firstHeight, request.limit)
+	case kindGetBackfill:
+		return s.chain.ReadRun(max(request.firstHeight, s.chain.GetFirstHeight()), targetRunBytes)
+	default:
+		if height := s.getHeight(); height > request.firstHeight &&
+			s.chain.EstimateBytesFrom(request.firstHeight)+(height-request.firstHeight)*blockOverheadBytes > request.limit {
+			return nil, errTooFarBehind
+		}
+		return s.chain.ReadRun(request.firstHeight, targetRunBytes)
+	}
+}
+
+// publishBlocks sends newly finalized blocks to the subscribers. If they do not fit one run, it sends
+// only the height, and the subscribers pull them.
+func (s *Syncer) publishBlocks(now time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
+	s.server.subscribers = slices.DeleteFunc(s.server.subscribers, func(entry subscriber) bool { return now.After(entry.expiresAt) })
+	if len(s.server.subscribers) == 0 {
+		return
+	}
+	payload := s.encodeMessage(kindStatus, 0, nil)
+	if run := chain.NewRun(results, tip); run != nil {
+		payload = s.encodeMessage(kindFeed, 0, run)
+	}
+	for _, entry := range s.server.subscribers {
+		s.config.Network.Send(entry.id, peer.TopicFeed, payload)
+	}
+}
