@@ -66,3 +66,11 @@ func PickEarliest(deadlines ...time.Time) (earliest time.Time) {
 	}
 	return earliest
 }
+
+// PickLatest returns the later of two times.
+func PickLatest(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}

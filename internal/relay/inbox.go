@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// windowEntries bounds the buffered entries of one channel beyond the committed cursor.
+	windowEntries = 1 << 15
+	// segmentEntries is the size of the largest delivered slice, and the size up to which small ones merge.
+	segmentEntries = 2048
+	maxSegments    = 64
+	// maxEarlySlices bounds the offers that wait for this validator to execute the block before them.
+	maxEarlySlices = 4
+)
+
+var errGap = errors.New("slice starts beyond the buffered entries")
+
+// inbox buffers the verified slices of one source. They are consecutive, and end at frontier under document.
+type inbox struct {
+	source      protocol.ShardID
+	segments    []protocol.Slice
+	frontier    protocol.Frontier
+	document    *protocol.StakeDocument
+	earlySlices []protocol.Slice // Not verified.
+}
+
+func getCursor(version *ledger.Version, source protocol.ShardID) position {
+	channel := &version.Channels[source]
+	return position{Epoch: channel.PeerEpoch, Index: channel.Inbox.Size}
+}
+
+func (b *inbox) getEnd() position { return position{Epoch: b.document.Epoch, Index: b.frontier.Size} }
+
+// isUseful reports whether executing slice at cursor, with the given acknowledgement on record, changes the state.
+func isUseful(slice *protocol.Slice, cursor position, acknowledged uint64) bool {
+	end := getEnd(slice)
+	return cursor.isBefore(end) || end == cursor && getStart(slice).Epoch == cursor.Epoch && getAcknowledgement(slice) > acknowledged
+}
+
+// align drops what committed has credited, and restarts the buffer at head unless it covers head's cursor.
+func (b *inbox) align(committed, head *ledger.Version) {
+	committedCursor, acknowledged := getCursor(committed, b.source), committed.Channels[b.source].Acknowledged
+	b.segments = slices.DeleteFunc(b.segments, func(segment protocol.Slice) bool { return !isUseful(&segment, committedCursor, acknowledged) })
+	cursor := getCursor(head, b.source)
+	if b.document != nil {
+		start := b.getEnd()
+		if len(b.segments) > 0 {
+			b.segments[0] = trimSlice(b.segments[0], committedCursor.Index)
+			start = getStart(&b.segments[0])
+		}
+		if !cursor.isBefore(start) && !b.getEnd().isBefore(cursor) {
+			return
+		}
+	}
+	b.segments, b.frontier, b.document = nil, head.Inboxes[b.source], head.PeerDocuments[b.source]
+}
+
+// trimSlice drops the entries below index, which must not exceed the end of slice.
+func trimSlice(slice protocol.Slice, index uint64) protocol.Slice {
+	if index > slice.FirstIndex {
+		slice.Entries, slice.FirstIndex = slice.Entries[index-slice.FirstIndex:], index
+	}
+	return slice
+}
+
+// joinSlices returns the entries of both under the proof of second, which must start at the end of first.
+func joinSlices(first, second protocol.Slice) protocol.Slice {
+	second.FirstIndex, second.Entries = first.FirstIndex, slices.Concat(first.Entries, second.Entries)
+	return second
+}
+
+// add verifies and buffers slice. It ignores one that adds nothing or exceeds the window, and returns
+// errGap for one that does not connect.
+func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error {
+	end, acknowledged := b.getEnd(), head.Channels[b.source].Acknowledged
+	if end.isBefore(getStart(&slice)) {
+		return errGap
+	}
+	last := len(b.segments) - 1
+	if last >= 0 {
+		acknowledged = max(acknowledged, getAcknowledgement(&b.segments[last]))
+	}
+	if getStart(&slice).Epoch != end.Epoch || !isUseful(&slice, end, acknowledged) || getEnd(&slice).Index < end.Index ||
+		getEnd(&slice).Index > getCursor(committed, b.source).Index+2*windowEntries || len(b.segments) >= maxSegments {
+		return nil
+	}
+	slice = trimSlice(slice, end.Index)
+	frontier, err := slice.Verify(head.Header.Network, b.document, head.Header.Shard, &b.frontier)
+	if err != nil {
+		return err
+	}
+	if b.frontier = frontier; slice.NextDocument != nil {
+		b.document = slice.NextDocument
+	}
+	if last >= 0 && b.segments[last].NextDocument == nil && len(b.segments[last].Entries)+len(slice.Entries) <= segmentEntries {
+		b.segments[last] = joinSlices(b.segments[last], slice)
+	} else {
+		b.segments = append(b.segments, slice)
+	}
+	return nil
+}
+
+// addOffer is add for a slice from this shard, whose sender may have executed one block more than head.
+func (b *inbox) addOffer(slice protocol.Slice, committed, head *ledger.Version) error {
+	err := b.add(slice, committed, head)
+	if errors.Is(err, errGap) {
+		b.earlySlices = append(b.earlySlices[max(0, len(b.earlySlices)+1-maxEarlySlices):], slice)
+		return nil
+	}
+	return err
+}
+
+func (b *inbox) retryEarlySlices(committed, head *ledger.Version) {
+	earlySlices := b.earlySlices
+	b.earlySlices = nil
+	for _, slice := range earlySlices {
+		_ = b.addOffer(slice, committed, head) // An invalid slice is dropped; its sender is no longer known.
+	}
+}
+
+// hasPending reports whether collect would return a slice.
+func (b *inbox) hasPending(head *ledger.Version) bool {
+	return len(b.segments) > 0 && isUseful(&b.segments[len(b.segments)-1], getCursor(head, b.source), head.Channels[b.source].Acknowledged)
+}
+
+// collect returns the slices that continue head's cursor, one per source epoch. It takes whole
+// segments while fewer than entryBudget entries are taken.
+func (b *inbox) collect(head *ledger.Version, entryBudget int) (collected []protocol.Slice, entryCount int) {
+	cursor, acknowledged := getCursor(head, b.source), head.Channels[b.source].Acknowledged
+	for _, segment := range b.segments {
+		if !isUseful(&segment, cursor, acknowledged) {
+			continue
+		}
+		if entryCount >= entryBudget {
+			break
+		}
+		segment = trimSlice(segment, cursor.Index)
+		entryCount += len(segment.Entries)
+		if last := len(collected) - 1; last >= 0 && collected[last].NextDocument == nil {
+			collected[last] = joinSlices(collected[last], segment)
+		} else {
+			collected = append(collected, segment)
+		}
+	}
+	return collected, entryCount
+}

@@ -1,0 +1,175 @@
+package relay
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// blockEntries is the number of credits at which a proposal takes no further segment. It leaves local
+	// transfers their share of a block while a backlog drains.
+	blockEntries = 8192
+	carrierCount = 2
+	// carrierTerm is how long one leader carries a channel. The carriers' terms are staggered.
+	carrierTerm = 20 * time.Second
+)
+
+// Chain is the shard's state and outbox storage.
+type Chain interface {
+	State() *ledger.State
+	BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error)
+}
+
+// Directory knows the committees of all shards.
+type Directory interface {
+	GetCommittee(shard protocol.ShardID) *protocol.Committee
+	FindShard(id peer.ID) (shard protocol.ShardID, isMember bool)
+}
+
+// Config holds the dependencies of a Relay.
+type Config struct {
+	Self      peer.ID
+	Chain     Chain
+	Directory Directory
+	Network   peer.Network
+	Executor  peer.Executor
+	Logger    *slog.Logger
+}
+
+// Leaders is what consensus knows about this shard's leaders.
+type Leaders struct {
+	// Online lists, in rotation order, the leaders that can propose.
+	Online []peer.ID
+	// NextProposers lists the leaders that may build the next block: one, if the view is known.
+	NextProposers []peer.ID
+}
+
+// Relay serves this shard's outboxes and fills its inboxes. All methods run on the event loop.
+type Relay struct {
+	config    Config
+	exporter  exporter
+	importers []*importer // By source shard; nil for this shard.
+	// alignedWith holds the committed and head versions at the last alignment of the inboxes.
+	alignedWith [2]*ledger.Version
+}
+
+// New returns a relay for the shard of config.Chain.
+func New(config Config) *Relay {
+	r := &Relay{config: config}
+	r.exporter.config = &r.config
+	head := config.Chain.State().Head()
+	r.importers = make([]*importer, len(head.Channels))
+	for index := range r.importers {
+		if source := protocol.ShardID(index); source != head.Header.Shard {
+			r.importers[index] = &importer{inbox: inbox{source: source}, config: &r.config}
+		}
+	}
+	return r
+}
+
+func (r *Relay) alignInboxes() (committed, head *ledger.Version) {
+	state := r.config.Chain.State()
+	committed, head = state.Committed(), state.Head()
+	if versions := [2]*ledger.Version{committed, head}; versions != r.alignedWith {
+		r.alignedWith = versions
+		for _, channel := range r.importers {
+			if channel != nil {
+				channel.align(committed, head)
+				channel.retryEarlySlices(committed, head)
+			}
+		}
+	}
+	return committed, head
+}
+
+// Handle processes a message of peer.TopicRelay.
+func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
+	shard, isMember := r.config.Directory.FindShard(from)
+	if !isMember {
+		return fmt.Errorf("relay message from %s, which is in no known committee", from)
+	}
+	var received message
+	if err := codec.Decode(payload, &received); err != nil {
+		return err
+	}
+	committed, head := r.alignInboxes()
+	if isLocal := shard == head.Header.Shard; isLocal != (received.Offer != nil) {
+		return fmt.Errorf("relay message of the wrong kind from a member of shard %d", shard)
+	}
+	if received.Subscription != nil {
+		r.exporter.renewStream(now, from, shard, received.Subscription)
+	} else if received.Delivery != nil {
+		return r.importers[shard].handleDelivery(now, from, received.Delivery, committed, head)
+	}
+	for _, slice := range received.Offer {
+		source := slice.Source.Header.Shard
+		if int(source) >= len(r.importers) || r.importers[source] == nil {
+			return fmt.Errorf("%w %d as the source of a slice", protocol.ErrUnknownShard, source)
+		}
+		if err := r.importers[source].addOffer(slice, committed, head); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Tick serves streams, maintains subscriptions and sends offers. It returns the time of the next due work.
+func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
+	committed, head := r.alignInboxes()
+	var offer []protocol.Slice
+	for _, channel := range r.importers {
+		if channel != nil {
+			channel.updateSubscription(now, r.isCarrier(now, channel.source, leaders.Online), committed, head)
+			offer = append(offer, channel.collectOffer(now, leaders.NextProposers, head)...)
+		}
+	}
+	if len(offer) > 0 {
+		payload := codec.Encode(&message{Offer: offer[:min(len(offer), protocol.MaxBlockSlices)]})
+		for _, proposer := range leaders.NextProposers {
+			if proposer != r.config.Self {
+				r.config.Network.Send(proposer, peer.TopicRelay, payload)
+			}
+		}
+	}
+	return peer.PickEarliest(r.exporter.tick(now, committed), now.Add(renewalInterval/2))
+}
+
+func (r *Relay) isCarrier(now time.Time, source protocol.ShardID, online []peer.ID) bool {
+	if len(online) == 0 {
+		return false
+	}
+	// In each step the carrier of the older slot is replaced by the next leader.
+	step := uint64(now.UnixMicro()) / uint64((carrierTerm / carrierCount).Microseconds())
+	for slot := range uint64(carrierCount) {
+		if online[(carrierCount*uint64(source)+step+slot)%uint64(len(online))] == r.config.Self {
+			return true
+		}
+	}
+	return false
+}
+
+// CollectSlices returns the slices for a proposal on top of the state's head.
+func (r *Relay) CollectSlices() (collected []protocol.Slice) {
+	_, head := r.alignInboxes()
+	entryCount := 0
+	// The first source rotates, and the budget leaves every later source one segment, so that a backlog
+	// from one shard does not delay the others.
+	for offset := range r.importers {
+		channel := r.importers[(head.Header.Height+uint64(offset))%uint64(len(r.importers))]
+		if channel == nil || !channel.hasPending(head) {
+			continue
+		}
+		taken, count := channel.collect(head, max(1, blockEntries-entryCount))
+		if entryCount+count > protocol.MaxBlockCredits || len(collected)+len(taken) > protocol.MaxBlockSlices {
+			break
+		}
+		collected, entryCount = append(collected, taken...), entryCount+count
+	}
+	return collected
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// maxTipAge is the age beyond which the committed state may no longer describe the present.
+	maxTipAge          = 10 * time.Second
+	readyRetryInterval = time.Second
+)
+
+// isLocalValidator reports whether id is a member of this shard's newest or previous committee, or a candidate.
+func (r *Replica) isLocalValidator(id peer.ID) bool {
+	shard, isMember := r.directory.FindShard(id)
+	return isMember && shard == r.config.Chain.Shard || r.directory.IsCandidate(id)
+}
+
+// mayReadChain reports whether id may read blocks and snapshots, which hold account data.
+func (r *Replica) mayReadChain(id peer.ID) bool {
+	return r.isLocalValidator(id) || slices.Contains(r.config.Directory.Followers, id)
+}
+
+// listSyncSources returns the other members of the newest committee that is known, which may be ahead of the chain.
+func (r *Replica) listSyncSources() []peer.ID {
+	nodeKeys := slices.Clone(r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys)
+	return slices.DeleteFunc(nodeKeys, func(id peer.ID) bool { return id == r.self })
+}
+
+// getConsensusKey also finds a replacement key that the operator wrote after this process started.
+func (r *Replica) getConsensusKey(document *protocol.StakeDocument) *protocol.PrivateKey {
+	r.loadReplacementKey()
+	return r.config.Signer.GetConsensusKey(document)
+}
+
+func (r *Replica) loadReplacementKey() {
+	if err := r.config.Signer.LoadReplacementKey(); err != nil {
+		r.config.Logger.Error("cannot read the replacement consensus key", "error", err)
+	}
+}
+
+// applyMembership tells the directory about the committed state.
+func (r *Replica) applyMembership(committed *ledger.Version) {
+	r.directory.ObserveDocuments(committed.PeerDocuments)
+	if committed.Registry == r.appliedRegistry {
+		return
+	}
+	r.appliedRegistry = committed.Registry
+	r.directory.SetCandidates(committed.Registry.ListCandidates())
+	if epoch := committed.Committee.Document.Epoch; epoch > r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {
+		change, err := r.chain.ReadEpochChange(epoch - 1)
+		if err != nil {
+			r.config.Logger.Error("cannot read the newest epoch change", "epoch", epoch-1, "error", err)
+			return
+		}
+		r.directory.Observe(change)
+	}
+}
+
+// isRetired reports whether this validator has no further duty: it is neither a member nor a candidate
+// of a committee that has recently finalized a block.
+func (r *Replica) isRetired(now time.Time) bool {
+	committed := r.chain.State().Committed()
+	record := committed.Registry.FindValidator(r.self)
+	return (record == nil || record.Stake == 0 && !record.IsCandidate()) &&
+		!committed.Header.IsClosing() && now.Sub(committed.Header.Time.Time()) < maxTipAge
+}
+
+// eraseRetiredKeys erases the consensus keys that finalized state has superseded.
+func (r *Replica) eraseRetiredKeys(now time.Time) {
+	committed, signer := r.chain.State().Committed(), r.config.Signer
+	record, epoch := committed.Registry.FindValidator(r.self), committed.Committee.Document.Epoch
+	if record == nil || record.NodeKey != r.self {
+		return
+	}
+	key := signer.FindConsensusKey(record.ConsensusKey, epoch)
+	var err error
+	switch {
+	case key == nil: // The key file is newer than this state, or is already erased.
+	case !record.IsAdmitted && r.isRetired(now):
+		err = signer.EraseConsensusKeys()
+	case key != signer.StoredConsensusKey():
+		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)
+	}
+	if err != nil {
+		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)
+	}
+}
+
+// announceReady adds this validator's Ready notice when it is due, and returns when to check again.
+func (r *Replica) announceReady(now time.Time, phase consensus.Phase) time.Time {
+	committed := r.chain.State().Committed()
+	document := &committed.Committee.Document
+	if dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(readyRetryInterval)); now.Before(dueAt) {
+		return dueAt
+	}
+	if phase != consensus.PhaseRecovered || r.notices.contains(noticeKey{sender: r.self}) || !committed.Registry.NeedsReady(r.self) {
+		return time.Time{}
+	}
+	r.readyAttemptAt = now
+	r.loadReplacementKey()
+	record, signer := committed.Registry.FindValidator(r.self), r.config.Signer
+	key := signer.FindConsensusKey(record.ConsensusKey, document.Epoch)
+	var nextKey *protocol.PrivateKey
+	if record.PendingConsensusKey != (protocol.PublicKey{}) {
+		nextKey = signer.FindConsensusKey(record.PendingConsensusKey, document.Epoch)
+		key = nextKey
+	} else if key != nil {
+		nextKey = signer.GetNextConsensusKey(key, document.Epoch)
+	}
+	if key == nil {
+		r.config.Logger.Error("cannot announce ready: the signer directory lacks the registered consensus key",
+			"consensus_key", record.ConsensusKey, "pending_consensus_key", record.PendingConsensusKey)
+		return now.Add(readyRetryInterval)
+	}
+	content := protocol.ReadyContent{
+		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
+		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
+	}
+	message := codec.Encode(&content)
+	r.notices.addOwn(protocol.Notice{Ready: &protocol.Ready{ReadyContent: content, Signature: key.Sign(message), NextSignature: nextKey.Sign(message)}})
+	return now.Add(readyRetryInterval)
+}

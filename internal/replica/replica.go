@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/mempool"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/relay"
+	"github.com/nalora/nalora/internal/statesync"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+// ErrNotPermitted means that the sender's role does not allow the message's topic.
+var ErrNotPermitted = errors.New("sender is not permitted")
+
+// Config holds the dependencies of a Replica.
+type Config struct {
+	// Chain also supplies the file system, the shard and the executor for blocking I/O.
+	Chain chain.Config
+	// Directory needs no Archive. Its Followers may send batches and read the chain.
+	Directory       directory.Config
+	Signer          *keys.Signer
+	SignerDirectory string // Holds the vote log.
+	IsRestored      bool   // Declares that the vote log may be an old copy.
+
+	Network        peer.Network
+	Compute        peer.Executor // For CPU-bound work.
+	ComputeWorkers int           // The number of jobs that Compute runs at once; at least 1 is assumed.
+	Random         *rand.Rand    // Its seed must differ at every start.
+	Logger         *slog.Logger
+}
+
+// Replica is one validator or candidate. It is the peer.Component for every topic.
+type Replica struct {
+	config  Config
+	self    peer.ID
+	voteLog *store.Log
+
+	chain       *chain.Chain
+	directory   *directory.Directory
+	syncer      *statesync.Syncer
+	pool        *mempool.Pool
+	relay       *relay.Relay
+	engine      *consensus.Engine
+	application application
+	fetcher     fetcher
+	notices     noticePool
+
+	appliedRegistry *protocol.Registry
+	readyAttemptAt  time.Time
+}
+
+// Open restores a validator from its directories. The caller must call Close after the event loop has stopped.
+func Open(now time.Time, config Config) (_ *Replica, err error) {
+	r := &Replica{config: config, self: config.Signer.NodeKey().PublicKey()}
+	r.application = application{Replica: r}
+	r.fetcher = fetcher{Replica: r, batches: map[protocol.Hash]*fetch{}, blocks: map[protocol.Hash]*fetch{}}
+	r.notices = noticePool{Replica: r}
+	if r.chain, err = chain.Open(config.Chain); err != nil {
+		return nil, fmt.Errorf("open the data directory: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, r.Close())
+		}
+	}()
+	config.Directory.Archive = r.chain
+	if r.directory, err = directory.Open(config.Directory); err != nil {
+		return nil, err
+	}
+	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers)})
+	r.syncer = statesync.New(statesync.Config{
+		Chain: r.chain, Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
+		ListSources: r.listSyncSources, MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified,
+	})
+	r.relay = relay.New(relay.Config{
+		Self: r.self, Chain: r.chain, Directory: r.directory, Network: config.Network, Executor: config.Chain.Executor, Logger: config.Logger,
+	})
+	r.applyMembership(r.chain.State().Committed())
+	r.chain.OnCommit(r.handleCommit)
+	records, err := r.openVoteLog()
+	if err != nil {
+		return nil, fmt.Errorf("open the vote log: %w", err)
+	}
+	r.engine, err = consensus.New(now, consensus.Config{
+		NetworkID: r.chain.State().Committed().Header.Network, Self: r.self, Application: &r.application,
+		Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
+		GetConsensusKey: r.getConsensusKey, Log: r.voteLog, Records: records, IsRestored: config.IsRestored,
+	})
+	return r, err
+}
+
+// openVoteLog replaces a damaged log by an empty one, which restart recovery treats as incomplete.
+func (r *Replica) openVoteLog() (records [][]byte, err error) {
+	fileSystem := r.config.Chain.FS
+	path := fileSystem.PathJoin(r.config.SignerDirectory, consensus.LogFileName)
+	if r.voteLog, records, err = store.OpenLog(fileSystem, path); errors.Is(err, store.ErrDamaged) {
+		r.config.Logger.Error("discarding the damaged vote log", "error", err)
+		if err = fileSystem.RemoveAll(path); err == nil {
+			r.voteLog, records, err = store.OpenLog(fileSystem, path)
+		}
+	}
+	return records, err
+}
+
+// Close syncs and releases the files.
+func (r *Replica) Close() error {
+	err := r.chain.Close()
+	if r.voteLog != nil {
+		err = errors.Join(err, r.voteLog.Close())
+	}
+	return err
+}
+
+// Chain returns the validator's chain, for reading and for OnCommit.
+func (r *Replica) Chain() *chain.Chain { return r.chain }
+
+func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+	for _, result := range results {
+		r.pool.Consume(result.Block.Body.BatchIDs)
+	}
+	r.applyMembership(r.chain.State().Committed())
+	r.eraseRetiredKeys(now)
+}
+
+// Handle implements peer.Component.
+func (r *Replica) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
+	switch {
+	case topic == peer.TopicConsensus:
+		return r.engine.Handle(now, from, topic, payload)
+	case topic == peer.TopicDirectory:
+		return r.directory.Handle(now, from, topic, payload)
+	case topic == peer.TopicFeed || topic == peer.TopicSync:
+		return r.syncer.Handle(now, from, topic, payload)
+	case topic == peer.TopicRelay:
+		return r.relay.Handle(now, from, payload)
+	case topic == peer.TopicBatch && slices.Contains(r.config.Directory.Followers, from):
+		return r.pool.Add(now, from, payload)
+	case topic == peer.TopicNotice && r.isLocalValidator(from):
+		return r.notices.handle(from, payload)
+	case topic == peer.TopicFetch && r.isLocalValidator(from):
+		return r.fetcher.handle(now, from, payload)
+	}
+	return fmt.Errorf("%w to send on the topic %s", ErrNotPermitted, topic)
+}
+
+// Tick implements peer.Component.
+func (r *Replica) Tick(now time.Time) time.Time {
+	r.application.tickAt = time.Time{}
+	r.pool.Tick(now)
+	r.fetcher.tick(now)
+	r.application.retryFinalization(now)
+	engineAt := r.engine.Tick(now)
+	status := r.engine.GetStatus(now)
+	r.syncer.SetFollowing(!status.IsMember)
+	leaders := r.describeLeaders(now, &status)
+	return peer.PickEarliest(
+		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
+		r.announceReady(now, status.Phase), r.notices.tick(now, leaders.Online),
+	)
+}
+
+func (r *Replica) describeLeaders(now time.Time, status *consensus.Status) relay.Leaders {
+	upcoming := r.engine.ListUpcomingLeaders(now, protocol.MaxCommitteeSize)
+	leaders := relay.Leaders{Online: slices.Clone(upcoming), NextProposers: upcoming}
+	slices.SortFunc(leaders.Online, func(first, second peer.ID) int { return bytes.Compare(first[:], second[:]) })
+	if r.application.executedLeader == upcoming[0] {
+		r.application.executedView = status.View
+	}
+	r.application.executedLeader = peer.ID{}
+	if status.IsMember {
+		index := 0
+		if r.application.executedView == status.View {
+			index = 1 % len(upcoming)
+		}
+		leaders.NextProposers = upcoming[index : index+1]
+	}
+	return leaders
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Role is a validator's relation to its shard's committee.
+type Role string
+
+// Roles.
+const (
+	RoleMember    Role = "member"
+	RoleCandidate Role = "candidate"
+	RoleFollower  Role = "follower" // Retired, or not yet registered.
+)
+
+// ChannelStatus describes the handoffs to one other shard.
+type ChannelStatus struct {
+	Destination protocol.ShardID `json:"destination"`
+	Backlog     uint64           `json:"backlog"` // Entries that the destination has not acknowledged.
+}
+
+// Status is what a validator reports to its operator.
+type Status struct {
+	NodeKey         peer.ID          `json:"node_key"`
+	Shard           protocol.ShardID `json:"shard"`
+	Role            Role             `json:"role"`
+	Phase           string           `json:"phase"` // Of restart recovery.
+	Epoch           uint64           `json:"epoch"`
+	EpochEndsAt     time.Time        `json:"epoch_ends_at"`
+	View            uint64           `json:"view"`
+	Height          uint64           `json:"height"`
+	BlockTime       time.Time        `json:"block_time"`
+	IsLogComplete   bool             `json:"is_vote_log_complete"`
+	IsHistoryStored bool             `json:"is_history_stored"` // False while a backfill runs.
+
+	// Only a member measures OnlineStake, and ActiveStake, which is the part of it that can vote.
+	OwnStake    uint64 `json:"own_stake,string"`
+	OnlineStake uint64 `json:"online_stake,string"`
+	ActiveStake uint64 `json:"active_stake,string"`
+	TotalStake  uint64 `json:"total_stake,string"`
+	// Registration is this validator's record in the ledger, or nil.
+	Registration *protocol.Validator `json:"registration,omitempty"`
+	// CanPause means that the other active members are a quorum, or that this validator is no member.
+	CanPause bool `json:"can_pause"`
+	// CanStop means that it is neither a member nor a candidate, and that the committee has finalized a block.
+	CanStop bool `json:"can_stop"`
+
+	PoolTransactions   int             `json:"pool_transactions"`
+	NullifiedViewCount uint64          `json:"nullified_views"`
+	Channels           []ChannelStatus `json:"channels"`
+	// Error is the failure that currently prevents voting.
+	Error string `json:"error,omitempty"`
+}
+
+// GetStatus runs on the event loop.
+func (r *Replica) GetStatus(now time.Time) Status {
+	committed, engine := r.chain.State().Committed(), r.engine.GetStatus(now)
+	status := Status{
+		NodeKey: r.self, Shard: committed.Header.Shard, Role: RoleFollower, Phase: engine.Phase.String(),
+		Epoch: engine.Epoch, EpochEndsAt: committed.Committee.Document.EndsAt.Time(), View: engine.View,
+		Height: committed.Header.Height, BlockTime: committed.Header.Time.Time(),
+		IsLogComplete: engine.IsLogComplete, IsHistoryStored: r.chain.IsHistoryComplete(),
+		OwnStake: engine.OwnStake, OnlineStake: engine.OnlineStake, ActiveStake: engine.ActiveStake, TotalStake: engine.TotalStake,
+		Registration: committed.Registry.FindValidator(r.self), CanStop: r.isRetired(now),
+		PoolTransactions: r.pool.CountTransactions(), NullifiedViewCount: engine.NullifiedViewCount,
+	}
+	otherActiveStake := engine.ActiveStake
+	if engine.Phase >= consensus.PhaseActive {
+		otherActiveStake -= min(otherActiveStake, engine.OwnStake)
+	}
+	status.CanPause = !engine.IsMember || protocol.IsQuorum(otherActiveStake, engine.TotalStake)
+	if engine.IsMember {
+		status.Role = RoleMember
+	} else if r.directory.IsCandidate(r.self) || status.Registration != nil && status.Registration.IsCandidate() {
+		status.Role = RoleCandidate
+	}
+	for index, channel := range committed.Channels {
+		if destination := protocol.ShardID(index); destination != status.Shard {
+			status.Channels = append(status.Channels, ChannelStatus{Destination: destination, Backlog: channel.Outbox.Size - channel.Acknowledged})
+		}
+	}
+	if err := cmp.Or(r.chain.Err(), engine.Err); err != nil {
+		status.Error = err.Error()
+	}
+	return status
+}
