@@ -8,7 +8,6 @@ import (
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -124,7 +123,6 @@ func (r *Replica) announceReady(now time.Time, phase consensus.Phase) time.Time 
 		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
 		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
 	}
-	message := codec.Encode(&content)
-	r.notices.addOwn(protocol.Notice{Ready: &protocol.Ready{ReadyContent: content, Signature: key.Sign(message), NextSignature: nextKey.Sign(message)}})
+	r.notices.addOwn(content.Sign(key, nextKey))
 	return now.Add(readyRetryInterval)
 }

@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+func TestCreditsAndAcknowledges(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	h.sendTransfers(5)
+	h.runFor(3 * stepDuration)
+	require.Equal(t, 5, h.getCreditedAmount())
+	h.runFor(time.Second)
+	require.Equal(t, 5, h.getAcknowledgedCount())
+	require.Empty(t, h.handleErrors)
+}
+
+func TestRecoversFromLostMessages(t *testing.T) {
+	h, random := newHarness(t), rand.New(rand.NewPCG(1, 2))
+	h.filterMessage = func(*peertest.Message) bool { return random.IntN(2) == 0 }
+	for range 40 {
+		h.sendTransfers(3)
+		h.step()
+	}
+	h.filterMessage = func(*peertest.Message) bool { return true }
+	h.runFor(3 * time.Second)
+	require.Equal(t, 120, h.getCreditedAmount())
+	require.Equal(t, 120, h.getAcknowledgedCount())
+}
+
+func TestReplacesSilentSourceMembers(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	var silentIDs []peer.ID
+	for _, carrier := range h.listMembers(destinationShard)[:2] {
+		silentIDs = append(silentIDs, h.getRelay(carrier).importers[sourceShard].member)
+	}
+	h.filterMessage = func(sent *peertest.Message) bool { return !slices.Contains(silentIDs, sent.From) }
+	h.sendTransfers(5)
+	h.runFor(memberTimeout / 2)
+	require.Zero(t, h.getCreditedAmount())
+	h.runFor(memberTimeout)
+	require.Equal(t, 5, h.getCreditedAmount())
+}
+
+func TestRefusesAlteredEntries(t *testing.T) {
+	h := newHarness(t)
+	h.filterMessage = func(sent *peertest.Message) bool {
+		var decoded message
+		require.NoError(t, codec.Decode(sent.Payload, &decoded))
+		if received := decoded.Delivery; received != nil && received.Slice != nil && len(received.Slice.Entries) > 0 {
+			received.Slice.Entries[0].Amount++
+			sent.Payload = codec.Encode(&decoded)
+		}
+		return true
+	}
+	h.sendTransfers(2)
+	h.runFor(time.Second)
+	require.Zero(t, h.getCreditedAmount())
+	require.ErrorIs(t, h.handleErrors[0], protocol.ErrInvalidProof)
+	h.filterMessage = func(*peertest.Message) bool { return true }
+	h.runFor(time.Second)
+	require.Equal(t, 2, h.getCreditedAmount())
+}
+
+func TestBuffersOneWindowOfABacklog(t *testing.T) {
+	const backlog = 2 * windowEntries
+	h := newHarness(t)
+	h.isDestinationStalled = true
+	h.sendTransfers(backlog / 2)
+	h.sendTransfers(backlog / 2)
+	h.runFor(1500 * time.Millisecond)
+	carrier := h.getRelay(h.listMembers(destinationShard)[0]).importers[sourceShard]
+	require.EqualValues(t, windowEntries, carrier.frontier.Size)
+	h.isDestinationStalled = false
+	h.runFor(1500 * time.Millisecond)
+	require.Equal(t, backlog, h.getCreditedAmount())
+	for _, result := range h.chains[destinationShard].Results[1:] {
+		require.Less(t, len(result.Receipts), blockEntries+segmentEntries)
+	}
+}
+
+// Every first delivery is lost, and every member that certified the transfers has stopped.
+func TestCreditsAcrossReplacedCommittees(t *testing.T) {
+	h := newHarness(t)
+	h.filterMessage = func(*peertest.Message) bool { return false }
+	for range 3 {
+		h.sendTransfers(4)
+		h.step()
+		h.chains[sourceShard].ReplaceMembers(0, 1, 2, 3)
+		h.now = h.chains[sourceShard].State.Head().Header.Time.Time()
+	}
+	h.sendTransfers(1)
+	h.filterMessage = func(*peertest.Message) bool { return true }
+	h.runFor(3 * time.Second)
+	require.Equal(t, 13, h.getCreditedAmount())
+	require.EqualValues(t, 3, h.chains[destinationShard].State.Head().Channels[sourceShard].PeerEpoch)
+}
+
+func TestRefusesSlicesOfARetiredQuorum(t *testing.T) {
+	h, fork := newHarness(t), newHarness(t)
+	fork.sendTransfers(3)
+	forged := fork.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 3)
+	h.chains[sourceShard].ReplaceMembers(0, 1, 2, 3)
+	h.chains[destinationShard].ReceiveFrom(h.chains[sourceShard])
+	members := h.listMembers(destinationShard)
+	proposer := h.getRelay(members[3])
+	require.NoError(t, proposer.Handle(h.now, members[0], codec.Encode(&message{Offer: []protocol.Slice{forged}})))
+	require.Empty(t, proposer.CollectSlices())
+}
+
+func TestRefusesMessagesFromTheWrongRole(t *testing.T) {
+	h := newHarness(t)
+	h.sendTransfers(1)
+	members := h.listMembers(destinationShard)
+	receiver := h.getRelay(members[0])
+	request := codec.Encode(&message{Subscription: &subscription{StreamID: 1}})
+	offer := codec.Encode(&message{Offer: []protocol.Slice{h.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 1)}})
+	require.ErrorContains(t, receiver.Handle(h.now, peer.ID{9}, request), "no known committee")
+	require.ErrorContains(t, receiver.Handle(h.now, members[1], request), "wrong kind")
+	require.ErrorContains(t, receiver.Handle(h.now, h.listMembers(sourceShard)[0], offer), "wrong kind")
+	require.ErrorIs(t, receiver.Handle(h.now, members[1], offer[1:]), codec.ErrMalformed)
+}
+
+func FuzzMessage(f *testing.F) {
+	slice := protocol.Slice{Entries: []protocol.OutboxEntry{{Amount: 1}}}
+	slice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
+	codectest.Fuzz(f, &message{Subscription: &subscription{StreamID: 1}}, &message{Delivery: &delivery{Slice: &slice}}, &message{Offer: []protocol.Slice{slice}})
+}
