@@ -1,0 +1,36 @@
+# Relay: subscriptions by the destination's leaders
+
+## Problem
+
+Slices must reach the destination's next proposer within one network delay, for 240 channels, on machines
+where a message costs 0.25 ms of CPU at each end. The starting design has fixed pairs that push, plus pulls
+when a channel is silent or behind.
+
+## Options (message counts are computed for 15 sources, 20 slices/s each, 9 leaders)
+
+| Option | Messages per second into one shard | Why not |
+| --- | --- | --- |
+| Two source validators push to all 9 leaders | 5,400, or 600 per leader (15% of its core) | Cost |
+| Fixed pairs push and forward to the next leader, plus pulls | 1,200, plus 60 polls | Two mechanisms. With 16 of 25 light validators dead, which is still under a third of the stake, most fixed pairs are dead and every credit waits for a poll. An idle channel looks the same as a dead one. |
+| **Two online leaders subscribe; the source streams within a window** | 1,200, plus 75 renewals | Chosen |
+
+Leaders already send heartbeats, so every validator knows which of them are online and can derive the
+carriers without agreement. A subscription is both the push and the pull: a backlog is a stream that is far
+behind, and the window is its flow control. Keep-alives separate idle from dead.
+
+## The destination keeps its inbox frontier
+
+With a self-contained range proof per slice, a slice is useless once the cursor has moved into it, and a
+leader with three consecutive slices has to include three certificates. The source cannot know the
+destination's speculative cursor, so both cases are the normal ones. Keeping the frontier of the credited
+prefix (at most 64 hashes) in the destination's state makes the left half of the proof unnecessary. Slices
+then trim and concatenate freely, and a live slice has an empty proof.
+
+A plain hash chain over the outbox would be simpler still, but a backlog could then be cut only at heights
+that have their own certificate, and those would all have to be kept.
+
+## A race that shaped the inbox
+
+A carrier that has executed view v offers the entries after v's cursor to the leader of v+1, which may not
+have executed v yet. Dropping that offer as a gap would delay the credits by a whole view, so the leader
+keeps the last four such slices unverified and retries them whenever its head moves.
