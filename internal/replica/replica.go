@@ -20,6 +20,7 @@ import (
 	"github.com/nalora/nalora/internal/statesync"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // ErrNotPermitted means that the sender's role does not allow the message's topic.
@@ -40,6 +41,8 @@ type Config struct {
 	ComputeWorkers int           // The number of jobs that Compute runs at once; at least 1 is assumed.
 	Random         *rand.Rand    // Its seed must differ at every start.
 	Logger         *slog.Logger
+	// FindInvalidSignatures checks votes. Nil selects signature.FindInvalid.
+	FindInvalidSignatures func([]signature.Item) []int
 }
 
 // Replica is one validator or candidate. It is the peer.Component for every topic.
@@ -98,6 +101,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 		NetworkID: r.chain.State().Committed().Header.Network, Self: r.self, Application: &r.application,
 		Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
 		GetConsensusKey: r.getConsensusKey, Log: r.voteLog, Records: records, IsRestored: config.IsRestored,
+		FindInvalidSignatures: config.FindInvalidSignatures,
 	})
 	return r, err
 }

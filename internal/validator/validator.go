@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,7 +95,7 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 			Executor:        process.Loop, Logger: process.Logger,
 		},
 		Directory: process.NewDirectoryConfig(nil), Signer: signer, SignerDirectory: settings.SignerDirectory, IsRestored: options.Restored,
-		Network: process.Network, Compute: process.Compute, ComputeWorkers: runtime.NumCPU(), Random: process.Random, Logger: process.Logger,
+		Network: process.Network, Compute: process.Compute, ComputeWorkers: process.ComputeWorkers, Random: process.Random, Logger: process.Logger,
 	})
 }
 
