@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -28,7 +29,7 @@ func Open(config Config) (*Chain, error) {
 	c, err := load(config)
 	if errors.Is(err, store.ErrDamaged) {
 		config.Logger.Error("discarding damaged chain data and resynchronizing", "error", err)
-		if err = quarantineData(config); err == nil {
+		if err = Quarantine(config); err == nil {
 			c, err = load(config)
 		}
 	}
@@ -39,13 +40,17 @@ func Open(config Config) (*Chain, error) {
 	return c, nil
 }
 
-// quarantineData keeps the damaged data for inspection, in place of any earlier copy.
-func quarantineData(config Config) error {
-	target := config.FS.PathJoin(config.Directory, quarantineName)
+// Quarantine moves the data of a closed chain, if it has any, to the subdirectory "damaged", where it
+// replaces any earlier copy.
+func Quarantine(config Config) error {
+	source, target := config.FS.PathJoin(config.Directory, dataName), config.FS.PathJoin(config.Directory, quarantineName)
+	if _, err := config.FS.Stat(source); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err := config.FS.RemoveAll(target); err != nil {
 		return err
 	}
-	if err := config.FS.Rename(config.FS.PathJoin(config.Directory, dataName), target); err != nil {
+	if err := config.FS.Rename(source, target); err != nil {
 		return err
 	}
 	return store.SyncDirectory(config.FS, config.Directory)

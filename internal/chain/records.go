@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	tagCommitRecord = codec.Tag{Domain: "CM", Version: 1}
+	tagCommitRecord = codec.Tag{Domain: "FC", Version: 1}
 	tagEpochRecord  = codec.Tag{Domain: "ER", Version: 1}
 	tagManifest     = codec.Tag{Domain: "MF", Version: 1}
 	tagOutboxPage   = codec.Tag{Domain: "OP", Version: 1}

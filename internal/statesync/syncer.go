@@ -113,6 +113,6 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 func (s *Syncer) Tick(now time.Time) time.Time {
 	s.chain.Maintain(now)
 	s.expireDownload(now)
-	return peer.PickEarliest(
-		now.Add(maxTickInterval), s.tickSubscription(now), s.tickPolling(now), s.tickClaim(now), s.tickBackfill(now), s.download.deadline)
+	dueAt := peer.PickEarliest(now.Add(maxTickInterval), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now), s.tickBackfill(now))
+	return peer.PickEarliest(dueAt, s.download.deadline)
 }

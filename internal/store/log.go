@@ -14,7 +14,7 @@ const (
 	maxRecordsPerEntry = 1 << 20
 )
 
-var tagLogEntry = codec.Tag{Domain: "LE", Version: 1}
+var tagLogEntry = codec.Tag{Domain: "WL", Version: 1}
 
 // logEntry is one atomic change to a Log.
 type logEntry struct {
