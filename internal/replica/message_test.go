@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+func TestProposalMustNotCarryTransactions(t *testing.T) {
+	transaction := protocol.TransactionContent{Amount: 1, Nonce: 1}.AttachSignature(protocol.Signature{})
+	encoded := codec.Encode(&proposal{Time: 1, Body: protocol.Body{Transactions: []*protocol.Transaction{transaction}}})
+	require.ErrorContains(t, codec.Decode(encoded, new(proposal)), "expected only batch IDs")
+}
+
+func FuzzProposal(f *testing.F) {
+	codectest.Fuzz(f, &proposal{Time: 1, Body: protocol.Body{BatchIDs: []protocol.Hash{{1}}}})
+}
+
+func FuzzFetchMessage(f *testing.F) {
+	codectest.Fuzz(f,
+		&fetchMessage{Kind: fetchBatchRequest, BatchIDs: []protocol.Hash{{1}}}, &fetchMessage{Kind: fetchBatchReply, Batch: []byte{1}},
+		&fetchMessage{Kind: fetchBlockRequest, Hash: protocol.Hash{1}}, &fetchMessage{Kind: fetchBlockReply, Block: &protocol.Block{}})
+}
+
+func FuzzNoticeMessage(f *testing.F) {
+	codectest.Fuzz(f, &noticeMessage{Notice: protocol.Notice{Ready: &protocol.Ready{}}})
+}
