@@ -18,7 +18,9 @@ type MissingBatchesError struct {
 	IDs []protocol.Hash
 }
 
-func (e *MissingBatchesError) Error() string { return fmt.Sprintf("%d batches are missing", len(e.IDs)) }
+func (e *MissingBatchesError) Error() string {
+	return fmt.Sprintf("%d batches are missing", len(e.IDs))
+}
 
 // Select returns the IDs of verified batches for a proposal, oldest first and from each source in turn.
 // They hold at most transactionLimit transactions, which must be at least MaxBatchTransactions.

@@ -41,6 +41,8 @@ type Config struct {
 	ComputeWorkers int           // The number of jobs that Compute runs at once; at least 1 is assumed.
 	Random         *rand.Rand    // Its seed must differ at every start.
 	Logger         *slog.Logger
+	// MaxCatchUpBytes is statesync.Config.MaxCatchUpBytes.
+	MaxCatchUpBytes uint64
 	// FindInvalidSignatures checks votes. Nil selects signature.FindInvalid.
 	FindInvalidSignatures func([]signature.Item) []int
 }
@@ -86,7 +88,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers)})
 	r.syncer = statesync.New(statesync.Config{
 		Chain: r.chain, Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
-		ListSources: r.listSyncSources, MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified,
+		ListSources: r.listSyncSources, MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified, MaxCatchUpBytes: config.MaxCatchUpBytes,
 	})
 	r.relay = relay.New(relay.Config{
 		Self: r.self, Chain: r.chain, Directory: r.directory, Network: config.Network, Executor: config.Chain.Executor, Logger: config.Logger,
