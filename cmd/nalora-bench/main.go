@@ -16,7 +16,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
-	root.AddCommand(newRunCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
+	root.AddCommand(newRunCommand(), newSimulateCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
 	// A run starts its processes by executing this program again.
 	for _, command := range cli.NewRootCommand().Commands() {
 		if command.Hidden = true; command.Name() == "node" || command.Name() == "gateway" {

@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// The checks in this file belong to FINALITY. They look at every vote that a replica sends, and add the
+// votes that the Byzantine validators could sign, so they fail long before an actual fork would.
+
+type viewKey struct{ epoch, view uint64 }
+
+// sentVotes holds the newest vote of each protocol.VoteKind.
+type sentVotes [protocol.VoteFinalize + 1]protocol.Vote
+
+// signedVote is one vote and a bit for each member index that has signed it.
+type signedVote struct {
+	vote       protocol.Vote
+	signerMask uint64
+}
+
+type voteHistory struct {
+	votes        map[viewKey][]*signedVote
+	proposals    map[viewKey]string // The payloads of honest leaders.
+	lastObserved *byte              // Identifies a payload that goes to several peers.
+}
+
+func newVoteHistory() voteHistory {
+	return voteHistory{votes: map[viewKey][]*signedVote{}, proposals: map[viewKey]string{}}
+}
+
+func (v *voteHistory) addSigner(vote protocol.Vote, memberIndex int) {
+	key := viewKey{vote.Epoch, vote.View}
+	index := slices.IndexFunc(v.votes[key], func(known *signedVote) bool { return known.vote == vote })
+	if index < 0 {
+		index, v.votes[key] = len(v.votes[key]), append(v.votes[key], &signedVote{vote: vote})
+	}
+	v.votes[key][index].signerMask |= 1 << memberIndex
+}
+
+func (v *voteHistory) hasBlockVote(key viewKey, hash protocol.Hash) bool {
+	return slices.ContainsFunc(v.votes[key], func(known *signedVote) bool { return known.vote.HeaderHash == hash })
+}
+
+// observeMessage sees each consensus message as the replica built it, before any Byzantine behaviour.
+func (p *process) observeMessage(payload []byte) {
+	h, s := p.host, p.host.shard
+	if s.votes.lastObserved == &payload[0] {
+		return
+	}
+	s.votes.lastObserved = &payload[0]
+	var message consensus.Message
+	requireSuccess(codec.Decode(payload, &message))
+	for _, certificate := range message.Certificates {
+		s.checkThreshold(h, certificate)
+		for memberIndex := range certificate.ListSignatures() {
+			s.votes.addSigner(certificate.Vote, memberIndex)
+		}
+		p.considerClosingCrash(&message, &certificate.Vote)
+	}
+	if len(message.Votes) > 0 || message.Proposal != nil {
+		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{&message})
+	}
+	if h.isByzantine() {
+		return
+	}
+	for index := range message.Votes {
+		p.observeVote(message.Votes[index].Vote)
+	}
+	if key := (viewKey{message.Sender.Epoch, message.Sender.View}); message.Proposal != nil {
+		known, isKnown := s.votes.proposals[key]
+		s.votes.proposals[key] = string(message.Proposal.Payload)
+		s.checkFact(TagFinality, !isKnown || known == s.votes.proposals[key], "%s proposes twice in view %d of epoch %d", h, key.view, key.epoch)
+	}
+}
+
+func (p *process) observeVote(vote protocol.Vote) {
+	h, s := p.host, p.host.shard
+	s.votes.addSigner(vote, slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id))
+	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
+		if vote.Epoch > newest.Epoch || vote.Epoch == newest.Epoch && vote.View > newest.View {
+			*newest = vote
+		}
+	}
+	// Only a restart excuses both votes in one view.
+	nullify, finalize := &p.newestVotes[protocol.VoteNullify], &p.newestVotes[protocol.VoteFinalize]
+	s.checkFact(TagFinality, nullify.View == 0 || nullify.Epoch != finalize.Epoch || nullify.View != finalize.View,
+		"%s signs nullify and finalize in view %d of epoch %d", h, vote.View, vote.Epoch)
+}
+
+// checkVoteHistory checks that no set of the votes could form conflicting certificates.
+func (s *shard) checkVoteHistory() {
+	var finalized viewKey
+	for _, key := range slices.SortedFunc(maps.Keys(s.votes.votes), func(first, second viewKey) int {
+		return cmp.Or(cmp.Compare(first.epoch, second.epoch), cmp.Compare(first.view, second.view))
+	}) {
+		if key.epoch >= uint64(len(s.committees)) {
+			continue // The threshold checker has reported this.
+		}
+		certified := s.checkViewVotes(key)
+		if notarized := certified[protocol.VoteNotarize]; notarized.View != 0 && finalized.epoch == key.epoch {
+			s.checkFact(TagFinality, notarized.ParentView >= finalized.view,
+				"shard %d can notarize view %d of epoch %d on view %d, and finalize view %d", s.id, key.view, key.epoch, notarized.ParentView, finalized.view)
+		}
+		if certified[protocol.VoteFinalize].View != 0 {
+			finalized = key
+		}
+	}
+}
+
+// checkViewVotes returns the votes of a view that could be certified.
+func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
+	committee := s.committees[key.epoch]
+	var byzantineMask, notarizerMask uint64
+	for index, id := range committee.Directory.NodeKeys {
+		if s.hostsByID[id][0].isByzantine() {
+			byzantineMask |= 1 << index
+		}
+	}
+	for _, signed := range s.votes.votes[key] {
+		if signed.vote.Kind == protocol.VoteNotarize {
+			s.checkFact(TagFinality, notarizerMask&signed.signerMask&^byzantineMask == 0,
+				"an honest validator of shard %d notarizes two blocks in view %d of epoch %d", s.id, key.view, key.epoch)
+			notarizerMask |= signed.signerMask
+		}
+		if hasQuorum(&committee.Document, func(index int) bool { return (signed.signerMask|byzantineMask)>>index&1 == 1 }) {
+			certified[signed.vote.Kind] = signed.vote
+		}
+	}
+	s.checkFact(TagFinality, certified[protocol.VoteFinalize].View == 0 || certified[protocol.VoteNullify].View == 0,
+		"shard %d can both finalize and nullify view %d of epoch %d", s.id, key.view, key.epoch)
+	return certified
+}
+
+// messageSummary formats the proposal and the votes of a message for the trace.
+type messageSummary struct{ *consensus.Message }
+
+func (m messageSummary) String() (text string) {
+	if m.Proposal != nil {
+		text = fmt.Sprintf("proposal(parent %d) ", m.Proposal.ParentView)
+	}
+	for _, signed := range m.Votes {
+		text += fmt.Sprintf("%s(%d) ", [...]string{"", "notarize", "nullify", "finalize"}[signed.Vote.Kind], signed.Vote.View)
+	}
+	return text
+}

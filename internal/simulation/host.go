@@ -1,0 +1,146 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	dataDirectory   = "/data"
+	signerDirectory = "/signer"
+	segmentBytes    = 16 << 10
+)
+
+// host is one machine. It outlives its processes.
+type host struct {
+	shard        *shard
+	index        int // In world.hosts.
+	name         string
+	id           peer.ID
+	nodeKey      *protocol.PrivateKey
+	consensusKey *protocol.PrivateKey // Nil for the follower.
+	clockOffset  time.Duration
+	behaviour    behaviour
+	mayLoseDisk  bool
+
+	disk    disk
+	process *process // Nil while the host is down.
+	// restartAt keeps a host down that a fault has stopped.
+	restartAt time.Duration
+	isRetired bool // Stopped for good.
+	isPaused  bool
+	// impairmentCount counts the active faults under which no promise counts on this host.
+	impairmentCount int
+	healthySince    time.Duration
+	newestVotes     sentVotes
+}
+
+func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
+	h := &host{
+		shard: s, index: len(s.hosts), name: fmt.Sprintf("s%dv%d", s.id, len(s.validators)), id: nodeKey.PublicKey(),
+		nodeKey: nodeKey, consensusKey: consensusKey, clockOffset: time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
+	}
+	if consensusKey == nil {
+		h.name = fmt.Sprintf("s%df", s.id)
+	} else {
+		s.consensusKeys[consensusKey.PublicKey()] = consensusKey
+	}
+	s.hosts, s.hostsByID[h.id] = append(s.hosts, h), append(s.hostsByID[h.id], h)
+	return h
+}
+
+func (h *host) String() string { return h.name }
+
+func (h *host) getTime() time.Time { return startTime.Add(h.shard.Now() + h.clockOffset) }
+
+func (h *host) isByzantine() bool { return h.behaviour != "" }
+
+// isHealthy reports whether the host counts as online and connected.
+func (h *host) isHealthy() bool {
+	return h.process != nil && h.impairmentCount == 0 && !h.isByzantine()
+}
+
+// listSeeds follows the devnet: the own shard's current nodes, and one stable node of every other shard.
+func (h *host) listSeeds() (seeds []directory.Contact) {
+	for _, other := range h.shard.hosts {
+		if other.id != h.id && !other.isRetired && (other.shard == h.shard || other == other.shard.follower) {
+			seeds = append(seeds, directory.Contact{NodeKey: other.id, Address: other.getAddress()})
+		}
+	}
+	return seeds
+}
+
+func (h *host) getAddress() string { return h.shard.hostsByID[h.id][0].name + ":1" }
+
+func (h *host) startProcess() {
+	s := h.shard
+	if h.process != nil || h.isRetired || s.Now() < h.restartAt {
+		return
+	}
+	s.logEvent("%s starts", h)
+	p := &process{host: h, inboundPeers: map[peer.ID]bool{}}
+	h.process, h.healthySince = p, s.Now()
+	opened, err := p.openReplica()
+	switch {
+	case p.isDead:
+	case err != nil && h.disk.isFull:
+		h.restartProcess(checkInterval)
+	case err != nil:
+		s.reportViolation(TagRuntime, "%s cannot start: %v", h, err)
+	default:
+		p.replica, h.disk.needsRestoredFlag = opened, false
+		opened.Chain().OnCommit(p.checkCommit)
+		p.checkDurability()
+		p.scheduleTick(0)
+	}
+}
+
+func (p *process) openReplica() (*replica.Replica, error) {
+	h, s := p.host, p.host.shard
+	fileSystem, logger := p.mountDisk(), newLogger(p)
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	signer, err := keys.LoadSigner(fileSystem, signerDirectory)
+	if err = errors.Join(err, store.MakeDirectory(fileSystem, dataDirectory)); err != nil {
+		return nil, err
+	}
+	return replica.Open(h.getTime(), replica.Config{
+		Chain: chain.Config{
+			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
+			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
+			Limits:          chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1},
+		},
+		Directory: directory.Config{
+			Genesis: s.genesis, Shard: s.id, Key: h.nodeKey, Address: h.getAddress(), Seeds: h.listSeeds(), Followers: []peer.ID{s.follower.id},
+			FS: fileSystem, Path: dataDirectory + "/directory", Network: p, Executor: p, Random: random, Logger: logger,
+			Publish: func(routes peer.Routes) { p.routes = routes },
+		},
+		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
+		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
+	})
+}
+
+// killProcess ends the process at once, even in the middle of a callback. The disk keeps unsynced writes.
+func (h *host) killProcess() {
+	if h.process != nil {
+		h.shard.logEvent("%s stops", h)
+		h.process.isDead, h.process = true, nil
+	}
+}
+
+// restartProcess kills the process, and starts another after downtime or at the end of the fault period.
+func (h *host) restartProcess(downtime time.Duration) {
+	s := h.shard
+	h.killProcess()
+	h.restartAt = max(h.restartAt, s.Now()+s.limitDuration(downtime))
+	s.RunAt(h.restartAt, h.startProcess)
+}

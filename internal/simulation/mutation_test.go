@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutationSeeds = flag.String("mutation-seeds", "", "run TestMutationsAreCaught with at most this many seeds per mutation")
+
+// mutation is a protocol bug: one replacement in one production file. It exists only in a build overlay.
+type mutation struct {
+	name, path, original, replacement string
+}
+
+var mutations = []mutation{
+	{"lowered quorum", "protocol/document.go", "bits.Mul64(3, stake)", "bits.Mul64(4, stake)"},
+	{"certificate signatures unchecked", "internal/consensus/certificates.go", "len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0"},
+	{"no fence", "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
+	{"fence one view too low", "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
+	{"no fsync of the vote log", "internal/consensus/votelog.go", "err = config.Log.Sync()", "err = nil"},
+	{"no fsync of the block", "internal/consensus/votelog.go", " || kind == protocol.VoteNotarize\n", "\n"},
+	{"finalize after nullify", "internal/consensus/votelog.go", "kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false"},
+	{"fenced validator nullifies at once", "internal/consensus/voting.go", "return e.recovery.isCold && e.log.signer.IsComplete", "return true"},
+	{"parent without nullifications", "internal/consensus/proposal.go", "view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView"},
+	{"closing block is not proposed again", "internal/consensus/proposal.go", "return header.Epoch == s.number && header.IsClosing()", "return false"},
+	{"missing certificates are not served", "internal/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
+	{"block time unchecked", "internal/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
+	{"skipped cursor check", "internal/ledger/channels.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
+		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
+	{"slice certificate unchecked", "protocol/channel.go", "return extended, s.Source.Verify(network, document)", "return extended, nil"},
+	{"outbox released before the credit", "internal/ledger/channels.go", "max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size"},
+	{"nonce not recorded", "internal/ledger/transactions.go", "e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)"},
+	{"wallet ignores its checkpoint", "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
+	{"account proof for any address", "protocol/account.go", "p.Account.Address != address || p.Link.AddressHash != addressHash", "false"},
+}
+
+// TestMutationsAreCaught shows that the simulator can fail. `make mutations` runs it.
+func TestMutationsAreCaught(t *testing.T) {
+	if *mutationSeeds == "" {
+		t.Skip("it compiles the simulator once per mutation; set -mutation-seeds")
+	}
+	violationPattern := regexp.MustCompile(`seed \d+ violates .*`)
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("..", "..", m.path))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.path)
+
+			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
+				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds).CombinedOutput()
+			violation := violationPattern.Find(output)
+			require.NotNil(t, violation, "no seed failed:\n%s", output)
+			t.Log(string(violation))
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+)
+
+const (
+	maxLocalDelay  = 4 * time.Millisecond
+	minRemoteDelay = 20 * time.Millisecond
+	maxRemoteDelay = 150 * time.Millisecond
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// linkRule is an active network fault. It returns the extra delay of a message, or a negative value to drop it.
+type linkRule func(from, to *host) time.Duration
+
+const dropMessage time.Duration = -1
+
+type channelKey struct {
+	from, to int
+	topic    peer.Topic
+}
+
+// network delivers messages at most once and in order per peer and topic, like the transport.
+type network struct {
+	world       *world
+	rules       []*linkRule
+	deliveredAt map[channelKey]time.Duration // Of the newest message.
+	traceHash   uint64
+}
+
+// addRule activates rule for duration.
+func (n *network) addRule(duration time.Duration, rule linkRule) {
+	n.rules = append(n.rules, &rule)
+	n.world.RunAfter(duration, func() { n.rules = slices.DeleteFunc(n.rules, func(active *linkRule) bool { return active == &rule }) })
+}
+
+// transmitMessage applies the transport's rule that a peer is reachable by address or over its own connection.
+func (n *network) transmitMessage(from *process, to peer.ID, topic peer.Topic, payload []byte) {
+	for _, receiver := range n.world.hostsByID[to] {
+		if receiver.process == nil || to == from.host.id {
+			continue
+		}
+		route := receiver.process.routes[from.host.id]
+		if len(from.routes[to].Addresses) > 0 || from.inboundPeers[to] || route.KeepControlOpen && len(route.Addresses) > 0 {
+			n.deliverMessage(from.host, receiver, topic, payload)
+		}
+	}
+}
+
+func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byte) {
+	w, receiver := n.world, to.process
+	delay := 1 + time.Duration(w.random.Int64N(int64(maxLocalDelay)))
+	if from.shard != to.shard {
+		delay = minRemoteDelay + time.Duration(w.random.Int64N(int64(maxRemoteDelay-minRemoteDelay)))
+	}
+	for _, rule := range n.rules {
+		extraDelay := (*rule)(from, to)
+		if extraDelay < 0 {
+			return
+		}
+		delay += extraDelay
+	}
+	key := channelKey{from.index, to.index, topic}
+	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
+	n.deliveredAt[key] = deliveryTime
+	for _, field := range [...]uint64{uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli))} {
+		const fnvPrime = 1099511628211
+		n.traceHash = (n.traceHash ^ field) * fnvPrime
+	}
+	w.RunAt(deliveryTime, func() {
+		if topic == peer.TopicDirectory || receiver.routes[from.id].IsKnown {
+			receiver.inboundPeers[from.id] = true
+			receiver.receiveMessage(from, topic, payload)
+		}
+	})
+}

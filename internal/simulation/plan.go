@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// profile selects which faults a shard may suffer. Each is one of the mixes that restart recovery tolerates.
+type profile string
+
+const (
+	// Byzantine validators and those that lose or roll back a disk together hold less than a third.
+	profileMixed profile = "mixed"
+	// Less than two thirds lose their disks or restore them with a declaration. Nobody is Byzantine.
+	profileEmptyDisks profile = "empty_disks"
+	// A third or more stops for the rest of the fault period, and returns with current, old or empty disks.
+	profileStall profile = "stall"
+	// The shard exchanges no message with other shards for the whole fault period.
+	profileIsolated profile = "isolated"
+	// Staking transactions replace two fifths of the members again and again. Disks stay current.
+	profileTurnover profile = "turnover"
+	// The same, with all members at once.
+	profileDisjoint profile = "disjoint"
+)
+
+// plan holds the choices that are made before a run starts.
+type plan struct {
+	seed          uint64
+	faultPeriod   time.Duration
+	epochDuration time.Duration
+	fee           uint64
+	maxClockSkew  time.Duration // Between any two hosts.
+	meanBatchGap  time.Duration // Per shard.
+	// checkpointBlocks is small in most runs, so that restarts and joins go through checkpoints and snapshots.
+	checkpointBlocks uint64
+	shards           []shardPlan
+}
+
+type shardPlan struct {
+	profile      profile
+	stakes       []uint64
+	behaviours   []behaviour // By validator; empty for an honest one.
+	mayLoseDisk  []bool      // By validator.
+	meanFaultGap time.Duration
+}
+
+func (p *shardPlan) replacesMembers() bool {
+	return p.profile == profileTurnover || p.profile == profileDisjoint
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawDuration draws from a log-uniform distribution, so that every time scale is exercised.
+func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
+	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), random.Float64()))
+}
+
+func drawPlan(seed uint64) *plan {
+	random := rand.New(rand.NewPCG(seed, 0))
+	p := &plan{
+		seed: seed, faultPeriod: drawDuration(random, 4*time.Second, 10*time.Second),
+		epochDuration:    drawElement(random, 1500*time.Millisecond, 2*time.Second, 3*time.Second, 5*time.Second, 24*time.Hour),
+		fee:              drawElement[uint64](random, 0, 3),
+		maxClockSkew:     drawElement(random, 0, 50*time.Millisecond, protocol.MaxClockDrift),
+		meanBatchGap:     drawDuration(random, 150*time.Millisecond, time.Second),
+		checkpointBlocks: drawElement[uint64](random, 4, 16, 4096),
+	}
+	for range drawElement(random, 1, 2, 2, 2, 3) {
+		shard := drawShardPlan(random, drawElement(random,
+			profileMixed, profileMixed, profileMixed, profileEmptyDisks, profileStall, profileIsolated, profileTurnover, profileDisjoint))
+		if shard.replacesMembers() {
+			p.epochDuration = min(p.epochDuration, 2*time.Second)
+		}
+		p.shards = append(p.shards, shard)
+	}
+	return p
+}
+
+func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
+	p := shardPlan{profile: profile, meanFaultGap: drawDuration(random, 300*time.Millisecond, 4*time.Second)}
+	// In the first three no member holds a third, which a member that joins by staking must not.
+	stakeSets := [][]uint64{{25, 25, 25, 25}, {20, 20, 20, 20, 20}, {32, 23, 23, 22}, {20, 15, 13, 13, 13, 13, 13}, {35, 32, 31, 2}, {10, 10, 10, 10, 10, 10}}
+	if p.replacesMembers() {
+		stakeSets = stakeSets[:3]
+	}
+	p.stakes = drawElement(random, stakeSets...)
+	p.behaviours, p.mayLoseDisk = make([]behaviour, len(p.stakes)), make([]bool, len(p.stakes))
+	var totalStake, faultyStake uint64
+	for _, stake := range p.stakes {
+		totalStake += stake
+	}
+	order := random.Perm(len(p.stakes))
+	if random.IntN(2) == 0 {
+		// Validator 0 is a leader, and most behaviours need one.
+		for position := range order {
+			if order[position] == 0 {
+				order[0], order[position] = 0, order[0]
+			}
+		}
+	}
+	for _, index := range order {
+		switch stake := faultyStake + p.stakes[index]; {
+		case profile == profileEmptyDisks && 3*stake < 2*totalStake:
+			p.mayLoseDisk[index], faultyStake = true, stake
+		case (profile == profileMixed || profile == profileIsolated) && 3*stake < totalStake:
+			if faultyStake = stake; random.IntN(3) == 0 {
+				p.mayLoseDisk[index] = true
+			} else {
+				p.behaviours[index] = drawElement(random, behaviours...)
+			}
+		}
+	}
+	return p
+}

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// tickDelay lets several inputs share one Tick, as on the production event loop.
+	tickDelay       = 200 * time.Microsecond
+	maxTickInterval = time.Second
+	// maxIdleTicks is the number of consecutive ticks without input or waiting that counts as a busy loop.
+	maxIdleTicks = 50
+)
+
+// process is one run of a replica on a host, and its event loop, executor and network endpoint.
+type process struct {
+	host    *host
+	replica *replica.Replica
+	isDead  bool
+
+	routes       peer.Routes
+	inboundPeers map[peer.ID]bool // Peers that have connected, and so are reachable without an address.
+	backlog      []func(now time.Time)
+
+	tickAt        time.Duration // Zero unless a Tick is scheduled.
+	idleTickCount int
+
+	sendsUntilCrash int // Zero unless a fault has set it.
+	newestVotes     sentVotes
+	tampering       tamperingState
+}
+
+// runOnLoop runs callback now, or when the host resumes.
+func (p *process) runOnLoop(callback func(now time.Time)) {
+	switch {
+	case p.isDead:
+	case p.host.isPaused:
+		p.backlog = append(p.backlog, callback)
+	default:
+		callback(p.host.getTime())
+	}
+}
+
+func (p *process) resumeLoop() {
+	backlog := p.backlog
+	p.backlog = nil
+	for _, callback := range backlog {
+		p.runOnLoop(callback)
+	}
+}
+
+// handleInput runs callback on the loop, followed by a Tick.
+func (p *process) handleInput(callback func(now time.Time)) {
+	p.runOnLoop(func(now time.Time) {
+		callback(now)
+		p.idleTickCount = 0
+		p.scheduleTick(0)
+	})
+}
+
+func (p *process) scheduleTick(delay time.Duration) {
+	s := p.host.shard
+	tickAt := s.Now() + max(delay, tickDelay)
+	if p.tickAt != 0 && p.tickAt <= tickAt {
+		return
+	}
+	p.tickAt = tickAt
+	s.RunAt(tickAt, func() {
+		if p.tickAt == tickAt {
+			p.runOnLoop(p.runTick)
+		}
+	})
+}
+
+func (p *process) runTick(now time.Time) {
+	p.tickAt = 0
+	if errors.Is(p.replica.Chain().Err(), store.ErrDamaged) && p.host.disk.wasDamaged {
+		p.host.disk.isIntact = false
+		p.host.restartProcess(time.Millisecond)
+		return
+	}
+	delay := maxTickInterval
+	if deadline := p.replica.Tick(now); !deadline.IsZero() {
+		delay = min(delay, deadline.Sub(now))
+	}
+	if p.idleTickCount++; delay > 0 {
+		p.idleTickCount = 0
+	} else if p.idleTickCount > maxIdleTicks {
+		p.host.shard.reportViolation(TagRuntime, "%s is in a busy loop: Tick returns a time %s in the past", p.host, -delay)
+	}
+	p.scheduleTick(delay)
+}
+
+// Go implements peer.Executor. Jobs finish in any order.
+func (p *process) Go(work func(), done func(now time.Time)) {
+	s := p.host.shard
+	s.RunAfter(drawDuration(s.random, 100*time.Microsecond, max(5*time.Millisecond, p.host.disk.maxLatency)), func() {
+		p.runOnLoop(func(time.Time) {
+			work()
+			s.RunAfter(drawDuration(s.random, time.Microsecond, time.Millisecond), func() { p.handleInput(done) })
+		})
+	})
+}
+
+// Send implements peer.Network.
+func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
+	if p.isDead {
+		return
+	}
+	if topic == peer.TopicConsensus {
+		p.observeMessage(payload)
+	}
+	for _, sent := range p.applyBehaviour(to, topic, payload) {
+		p.host.shard.network.transmitMessage(p, to, topic, sent)
+	}
+	if p.sendsUntilCrash > 0 {
+		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
+			p.host.cutPower(p.host.shard.drawDowntime())
+		}
+	}
+}
+
+func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
+	p.handleInput(func(now time.Time) {
+		err := p.replica.Handle(now, from.id, topic, payload)
+		if err == nil {
+			return
+		}
+		s := p.host.shard
+		s.logEvent("%s refuses a %s message of %s: %v", p.host, topic, from, err)
+		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() {
+			s.reportViolation(TagRuntime, "%s cannot decode a %s message of %s: %v", p.host, topic, from, err)
+		}
+	})
+}
+
+// logHandler traces a replica's log. An error that no disk fault explains is a violation.
+type logHandler struct {
+	process *process
+}
+
+func newLogger(p *process) *slog.Logger { return slog.New(logHandler{p}) }
+
+func (l logHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return !l.process.isDead && (level >= slog.LevelError || l.process.host.shard.trace != nil)
+}
+
+func (l logHandler) Handle(_ context.Context, record slog.Record) error {
+	h, fields := l.process.host, []string{record.Message}
+	record.Attrs(func(attribute slog.Attr) bool {
+		fields = append(fields, attribute.String())
+		return true
+	})
+	line := strings.Join(fields, " ")
+	h.shard.logEvent("%s %s %s", h, record.Level, line)
+	if record.Level >= slog.LevelError && !h.disk.wasFull && !h.disk.wasDamaged && !h.isByzantine() {
+		h.shard.reportViolation(TagRuntime, "%s logs an error: %s", h, line)
+	}
+	return nil
+}
+
+func (l logHandler) WithAttrs([]slog.Attr) slog.Handler { return l }
+func (l logHandler) WithGroup(string) slog.Handler      { return l }

@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"io"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var lastSeed = flag.Uint64("last-seed", 40, "TestSeedsKeepEveryPromise runs the seeds from 1 to this one")
+
+func TestSeedsKeepEveryPromise(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	counts := map[string]int{}
+	err := RunSeeds(ctx, 1, *lastSeed, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Violation != nil && ctx.Err() == nil {
+			t.Errorf("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
+			cancel()
+		}
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+	})
+	require.NoError(t, err)
+	for _, tag := range []Tag{TagFinality, TagExactlyOnce, TagLiveness, TagThreshold, TagLightClient, TagIsolation} {
+		assert.Positive(t, counts[string(tag)], tag)
+	}
+}
+
+func TestSeedDeterminesTheTrace(t *testing.T) {
+	var previous Result
+	for seed := range uint64(5) {
+		result := RunSeed(seed, nil)
+		require.Equal(t, result, RunSeed(seed, io.Discard))
+		require.NotEqual(t, previous.TraceHash, result.TraceHash)
+		previous = result
+	}
+}
