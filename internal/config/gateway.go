@@ -1,18 +1,46 @@
 package config
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+)
+
+// DefaultClientRequestsPerSecond leaves room for a firm, whose SDK sends many transfers per request.
+const DefaultClientRequestsPerSecond = 1000
 
 // Gateway holds the settings of a gateway's public API.
 type Gateway struct {
 	TLSCertificate string `toml:"tls_certificate,omitempty"` // Path of a PEM certificate chain. Without one the API is plain HTTP.
 	TLSKey         string `toml:"tls_key,omitempty"`         // Path of the certificate's PEM private key.
+	// ClientRequestsPerSecond limits each IPv4 address and IPv6 /64. 0 selects DefaultClientRequestsPerSecond.
+	ClientRequestsPerSecond int `toml:"client_requests_per_second,omitempty"`
+	// UnlimitedNetworks have no rate limit. Without the key they are the loopback networks.
+	UnlimitedNetworks []netip.Prefix `toml:"unlimited_networks,omitempty"`
+	// Network is the path of a clients' network file. The live page shows the shards of its gateways, or
+	// only this gateway's shard without it.
+	Network string `toml:"network,omitempty"`
 }
 
-func (g *Gateway) resolvePaths(filePath string) { ResolvePaths(filePath, &g.TLSCertificate, &g.TLSKey) }
+// ListUnlimitedNetworks returns UnlimitedNetworks or its default.
+func (g *Gateway) ListUnlimitedNetworks() []netip.Prefix {
+	if g.UnlimitedNetworks == nil {
+		return []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+	}
+	return g.UnlimitedNetworks
+}
+
+func (g *Gateway) resolvePaths(filePath string) {
+	ResolvePaths(filePath, &g.TLSCertificate, &g.TLSKey, &g.Network)
+}
 
 func (g *Gateway) validate() error {
+	const maxClientRequestsPerSecond = 1_000_000
 	if (g.TLSCertificate == "") != (g.TLSKey == "") {
 		return errors.New(`keys "gateway.tls_certificate" and "gateway.tls_key" must be set together`)
+	}
+	if g.ClientRequestsPerSecond < 0 || g.ClientRequestsPerSecond > maxClientRequestsPerSecond {
+		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 1 and %d`, g.ClientRequestsPerSecond, maxClientRequestsPerSecond)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ type Archive struct {
 	index        *index.Index
 	flushEntries int
 	heights      atomic.Pointer[heightSet]
+	damage       atomic.Pointer[error]
 
 	syncMutex sync.Mutex
 
@@ -100,6 +101,22 @@ func (a *Archive) publishBlock(height uint64, entries []index.Entry) {
 
 // FindMissingHeight returns the lowest height at or above first whose receipts are not stored.
 func (a *Archive) FindMissingHeight(first uint64) uint64 { return a.heights.Load().findMissing(first) }
+
+// recordDamage returns err, and keeps it for CheckDamage if it wraps store.ErrDamaged.
+func (a *Archive) recordDamage(err error) error {
+	if errors.Is(err, store.ErrDamaged) {
+		a.damage.CompareAndSwap(nil, new(err))
+	}
+	return err
+}
+
+// CheckDamage returns the first failure that showed stored data to be damaged, or nil.
+func (a *Archive) CheckDamage() error {
+	if err := a.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // Close syncs and releases the archive.
 func (a *Archive) Close() error { return errors.Join(a.log.Sync(), a.log.Close(), a.index.Close()) }

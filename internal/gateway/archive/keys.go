@@ -28,11 +28,6 @@ func splitID(id *protocol.Hash) (key, ordinal uint64) {
 	return binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])
 }
 
-// UsesNonce reports whether receipt is the one with which a transaction consumed the nonce of its sender.
-func UsesNonce(receipt *protocol.Receipt) bool {
-	return receipt.Kind == protocol.ReceiptDebit || receipt.Kind == protocol.ReceiptRejected
-}
-
 // IsRemoteCredit reports whether receipt completes a cross-shard transfer.
 func IsRemoteCredit(receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard != receipt.Account.Shard
@@ -47,13 +42,13 @@ func appendIndexEntries(entries []index.Entry, position store.Position, receipts
 			entries = append(entries, index.Entry{Key: accountKey + list, Ordinal: ordinal, Value: location})
 		}
 		addToList(listEntries, receipt.Sequence)
-		if UsesNonce(receipt) {
+		if receipt.UsesNonce() {
 			addToList(listNonces, receipt.Nonce)
 		}
 		if len(receipt.Voided) > 0 {
 			addToList(listVoids, receipt.Voided[len(receipt.Voided)-1].Last)
 		}
-		if UsesNonce(receipt) || IsRemoteCredit(receipt) {
+		if receipt.UsesNonce() || IsRemoteCredit(receipt) {
 			key, ordinal := splitID(&receipt.TransactionID)
 			entries = append(entries, index.Entry{Key: key, Ordinal: ordinal, Value: location})
 		}

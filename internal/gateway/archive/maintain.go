@@ -63,7 +63,7 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 		case <-syncTicks:
 			reportError(a.Sync())
 		case <-compactTicks:
-			compactions.Go(func() { reportError(a.index.Compact(ctx)) })
+			compactions.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (r *Reader) scanMatches(key, first, last uint64, visit func(Match) bool) er
 		match, readErr = r.readMatch(entry.Value)
 		return readErr == nil && (match.Height > r.height || visit(match))
 	})
-	return errors.Join(err, readErr)
+	return r.archive.recordDamage(errors.Join(err, readErr))
 }
 
 func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receipt) bool) (found Match, err error) {
@@ -91,7 +91,7 @@ func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 // FindByNonce returns the receipt that used or voided a nonce of sender.
 func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, error) {
 	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {
-		return receipt.Account == sender && UsesNonce(receipt) && receipt.Nonce == nonce
+		return receipt.Account == sender && receipt.UsesNonce() && receipt.Nonce == nonce
 	})
 	if !errors.Is(err, r.missingErr) {
 		return match, err
@@ -103,7 +103,7 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 		lowest = min(lowest, entry.Ordinal)
 		return true
 	}); err != nil {
-		return Match{}, err
+		return Match{}, r.archive.recordDamage(err)
 	}
 	return r.findMatch(key, lowest, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.Voided.Contains(nonce)
@@ -131,7 +131,7 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeReader, err error) {
 	var block blockRecord
 	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
-		return 0, nil, err
+		return 0, nil, r.archive.recordDamage(err)
 	}
 	leavesByChunk := map[uint64][]protocol.Hash{uint64(len(block.chunkRoots)): block.tailLeaves}
 	for _, match := range matches {

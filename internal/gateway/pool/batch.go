@@ -27,7 +27,7 @@ const (
 type batch struct {
 	id              protocol.Hash
 	payload         []byte
-	entries         []*Entry
+	entries         []*poolEntry
 	unansweredCount int
 	sentAt          time.Time
 	upstream        int
@@ -47,8 +47,9 @@ func (p *Pool) SetCommittee(members []peer.ID) {
 	p.committee = members
 }
 
-// Tick sends the batches that are due. It returns the time of the next, or the zero time.
+// Tick starts signature checks and sends the batches that are due. It returns the time of the next, or the zero time.
 func (p *Pool) Tick(now time.Time) (deadline time.Time) {
+	p.startVerifiers(now)
 	if !now.Before(p.nextResendAt) {
 		p.nextResendAt = now.Add(resendCheckInterval)
 		p.resendBatches(now)
@@ -73,8 +74,8 @@ func (p *Pool) sendNewBatch(now time.Time) {
 	for len(created.entries) < limit && byteCount < batchBytesLimit && !p.queue.isEmpty() {
 		if entry := p.queue.popEntry(); !entry.isRemoved {
 			entry.batch = created
-			created.entries, content.Transactions = append(created.entries, entry), append(content.Transactions, entry.Transaction)
-			byteCount += len(entry.Transaction.Bytes())
+			created.entries, content.Transactions = append(created.entries, entry), append(content.Transactions, entry.transaction)
+			byteCount += len(entry.transaction.Bytes())
 		}
 	}
 	if created.unansweredCount = len(created.entries); created.unansweredCount == 0 {
@@ -156,8 +157,8 @@ func (p *Pool) releaseBatches(isSelected func(*batch) bool) {
 	})
 }
 
-func (p *Pool) requeueEntry(entry *Entry) {
-	err := p.config.CheckTransaction(entry.Transaction)
+func (p *Pool) requeueEntry(entry *poolEntry) {
+	err := p.config.CheckTransaction(entry.transaction)
 	if err == nil && entry.attemptCount >= maxAttempts {
 		err = ErrSkipped
 	}

@@ -21,7 +21,8 @@ const (
 	// maxAttempts bounds how often the shard may skip a transaction that the gateway's state accepts.
 	maxAttempts = 3
 	// waiterPruneInterval is the number of added waiters of one transaction after which closed ones are removed.
-	waiterPruneInterval = 16
+	waiterPruneInterval   = 16
+	latencySampleInterval = 8
 )
 
 // Errors in a transaction's outcome, besides those of Config.CheckTransaction.
@@ -35,6 +36,9 @@ var (
 type Config struct {
 	Network   peer.Network
 	Publisher *subscription.Publisher
+	Executor  peer.Executor
+	// VerifierCount is the number of signature checks that may run at once.
+	VerifierCount int
 	// CheckTransaction returns the reason why the next block would skip a transaction, or nil.
 	CheckTransaction func(*protocol.Transaction) error
 	// ObserveLatency receives the time from admission to receipt of a sample of the transactions.
@@ -49,13 +53,11 @@ type nonceKey struct {
 	nonce  uint64
 }
 
-// Entry is a transaction in the pool.
-type Entry struct {
-	Transaction *protocol.Transaction
-
+type poolEntry struct {
+	transaction  *protocol.Transaction
 	sender       *senderQueue
-	nextInQueue  *Entry
-	nextVariant  *Entry // With the same sender and nonce.
+	nextInQueue  *poolEntry
+	nextVariant  *poolEntry // With the same sender and nonce.
 	batch        *batch
 	waiters      []subscription.Waiter
 	firstWaiter  [1]subscription.Waiter // The initial storage of waiters.
@@ -65,18 +67,25 @@ type Entry struct {
 	isRemoved    bool
 }
 
-func (e *Entry) getKey() nonceKey { return nonceKey{e.Transaction.Sender.KeyHash, e.Transaction.Nonce} }
+func (e *poolEntry) getKey() nonceKey {
+	return nonceKey{e.transaction.Sender.KeyHash, e.transaction.Nonce}
+}
 
-func (e *Entry) countSlots() int { return 1 + len(e.Transaction.Bytes())/slotBytes }
+func (e *poolEntry) countSlots() int { return 1 + len(e.transaction.Bytes())/slotBytes }
 
 // Pool is the set of a gateway's unanswered transactions.
 type Pool struct {
-	config    Config
-	origin    time.Time
-	entries   map[nonceKey]*Entry
-	slotCount int
-	queue     fairQueue
-	window    window
+	config        Config
+	origin        time.Time
+	entries       map[nonceKey]*poolEntry
+	slotCount     int
+	answeredCount uint64
+	queue         fairQueue
+	window        window
+
+	unverified      [][]*poolEntry // By request.
+	activeVerifiers int
+	verifyDelay     time.Duration // How long the entries of the newest signature check waited for it.
 
 	committee    []peer.ID
 	batches      []*batch // Oldest first.
@@ -89,17 +98,17 @@ type Pool struct {
 
 // New returns an empty pool.
 func New(now time.Time, config Config) *Pool {
-	pool := &Pool{config: config, origin: now, entries: map[nonceKey]*Entry{}, queue: newFairQueue(), window: newWindow(), nextSalt: config.FirstSalt}
+	pool := &Pool{config: config, origin: now, entries: map[nonceKey]*poolEntry{}, queue: newFairQueue(), window: newWindow(), nextSalt: config.FirstSalt}
 	if len(config.Upstreams) > 0 {
 		pool.upstream = int(config.FirstSalt % uint64(len(config.Upstreams)))
 	}
 	return pool
 }
 
-// Reserve admits the transactions that are not nil, whose signatures are unchecked. It returns the new
-// entries, which the caller must pass to Confirm. Every such transaction gets one outcome in target.
-func (p *Pool) Reserve(now time.Time, target *subscription.Subscription, transactions []*protocol.Transaction) []*Entry {
-	reserved, capacity := make([]*Entry, 0, len(transactions)), max(minCapacity, capacityWindows*p.window.limit)
+// Add admits the transactions that are not nil. Their senders must be on this shard, and their
+// signatures need not be valid. Each gets one outcome in target.
+func (p *Pool) Add(now time.Time, target *subscription.Subscription, transactions []*protocol.Transaction) {
+	reserved, capacity := make([]*poolEntry, 0, len(transactions)), max(minCapacity, capacityWindows*p.window.limit)
 	for index, transaction := range transactions {
 		if transaction == nil {
 			continue
@@ -113,15 +122,17 @@ func (p *Pool) Reserve(now time.Time, target *subscription.Subscription, transac
 			reserved = append(reserved, entry)
 		}
 	}
-	return reserved
+	if len(reserved) > 0 {
+		p.unverified = append(p.unverified, reserved)
+	}
 }
 
 // reserveEntry returns nil without an error if the pool already has transaction.
-func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscription.Waiter, capacity int) (*Entry, error) {
+func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscription.Waiter, capacity int) (*poolEntry, error) {
 	key := nonceKey{transaction.Sender.KeyHash, transaction.Nonce}
 	firstVariant, variantCount := p.entries[key], 0
 	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
-		if entry.Transaction.ID == transaction.ID {
+		if entry.transaction.ID == transaction.ID {
 			if len(entry.waiters)%waiterPruneInterval == 0 {
 				entry.waiters = slices.DeleteFunc(entry.waiters, subscription.Waiter.IsClosed)
 			}
@@ -143,34 +154,20 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	if sender.slotCount >= freeSlots || variantCount >= maxNonceVariants {
 		return nil, ErrSenderLimit
 	}
-	entry := &Entry{Transaction: transaction, sender: sender, nextVariant: firstVariant, firstWaiter: [1]subscription.Waiter{waiter}}
+	entry := &poolEntry{transaction: transaction, sender: sender, nextVariant: firstVariant, firstWaiter: [1]subscription.Waiter{waiter}}
 	entry.waiters, p.entries[key] = entry.firstWaiter[:], entry
 	sender.slotCount += entry.countSlots()
 	p.slotCount += entry.countSlots()
 	return entry, nil
 }
 
-// Confirm queues reserved entries, except those at the ascending invalidIndexes, whose signatures are invalid.
-func (p *Pool) Confirm(entries []*Entry, invalidIndexes []int) {
-	for index, entry := range entries {
-		if len(invalidIndexes) > 0 && invalidIndexes[0] == index {
-			invalidIndexes = invalidIndexes[1:]
-			p.removeEntry(entry, subscription.Outcome{Err: protocol.ErrInvalidSignature})
-		} else if !entry.isRemoved {
-			entry.isVerified = true
-			p.queue.pushEntry(entry)
-		}
-	}
-}
-
 // ResolveReceipt answers the transactions whose nonce the receipt at receiptIndex of block has used.
 func (p *Pool) ResolveReceipt(now time.Time, block *subscription.Block, receiptIndex int) {
-	const latencySampleMask = 15
 	receipt := &block.Receipts[receiptIndex]
 	for entry := p.entries[nonceKey{receipt.Account.KeyHash, receipt.Nonce}]; entry != nil; entry = entry.nextVariant {
 		// Only the sender may read another transaction's receipt. An unverified entry gets it after the shard skips it.
-		if entry.isVerified || entry.Transaction.ID == receipt.TransactionID {
-			if receiptIndex <= latencySampleMask || receipt.TransactionID[0]&latencySampleMask == 0 {
+		if entry.isVerified || entry.transaction.ID == receipt.TransactionID {
+			if p.answeredCount++; p.answeredCount%latencySampleInterval == 1 {
 				p.config.ObserveLatency(now.Sub(p.origin) - entry.admittedAt)
 			}
 			p.removeEntry(entry, subscription.Outcome{Block: block, ReceiptIndex: uint32(receiptIndex)})
@@ -179,7 +176,7 @@ func (p *Pool) ResolveReceipt(now time.Time, block *subscription.Block, receiptI
 }
 
 // removeEntry leaves entry in its queue or batch, which skip it.
-func (p *Pool) removeEntry(entry *Entry, outcome subscription.Outcome) {
+func (p *Pool) removeEntry(entry *poolEntry, outcome subscription.Outcome) {
 	if entry.isRemoved {
 		return
 	}
@@ -196,7 +193,7 @@ func (p *Pool) removeEntry(entry *Entry, outcome subscription.Outcome) {
 	p.queue.releaseSender(entry.sender)
 }
 
-func (p *Pool) unlinkVariant(entry *Entry) {
+func (p *Pool) unlinkVariant(entry *poolEntry) {
 	key := entry.getKey()
 	switch previous := p.entries[key]; {
 	case previous != entry:
@@ -214,9 +211,11 @@ func (p *Pool) unlinkVariant(entry *Entry) {
 // Stats describes the load of a Pool, in transactions.
 type Stats struct {
 	Size, Outstanding, Window int
+	// VerifyDelay is the queueing delay of signature checks. It grows when the gateway lacks CPU time.
+	VerifyDelay time.Duration
 }
 
 // GetStats returns the current load.
 func (p *Pool) GetStats() Stats {
-	return Stats{Size: p.slotCount, Outstanding: p.window.transactionCount, Window: p.window.limit}
+	return Stats{Size: p.slotCount, Outstanding: p.window.transactionCount, Window: p.window.limit, VerifyDelay: p.verifyDelay}
 }

@@ -7,7 +7,7 @@ const senderQuantum = 8
 type senderQueue struct {
 	key         [20]byte
 	slotCount   int
-	first, last *Entry       // The entries that wait for a batch.
+	first, last *poolEntry   // The entries that wait for a batch.
 	next        *senderQueue // In the rotation.
 }
 
@@ -46,7 +46,7 @@ func (q *fairQueue) appendSender(sender *senderQueue) {
 	q.last, sender.next = sender, nil
 }
 
-func (q *fairQueue) pushEntry(entry *Entry) {
+func (q *fairQueue) pushEntry(entry *poolEntry) {
 	sender := entry.sender
 	if sender.first == nil {
 		sender.first = entry
@@ -58,7 +58,7 @@ func (q *fairQueue) pushEntry(entry *Entry) {
 }
 
 // popEntry returns the next entry, which may have been removed from the pool. The queue must not be empty.
-func (q *fairQueue) popEntry() *Entry {
+func (q *fairQueue) popEntry() *poolEntry {
 	sender := q.first
 	entry := sender.first
 	sender.first, entry.nextInQueue = entry.nextInQueue, nil

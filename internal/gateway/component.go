@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/node"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/statesync"
+	"github.com/nalora/nalora/protocol"
+)
+
+// component is everything that runs on a gateway's event loop.
+type component struct {
+	process   *node.Node
+	data      *storage
+	stop      context.CancelCauseFunc
+	upstreams []peer.ID
+	directory *directory.Directory
+	syncer    *statesync.Syncer
+	follower  *follower.Follower
+}
+
+func newComponent(now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc) (_ *component, err error) {
+	c := &component{process: process, data: data, stop: stop}
+	for _, upstream := range process.Config.Upstreams {
+		c.upstreams = append(c.upstreams, upstream.NodeKey)
+	}
+	if c.directory, err = process.OpenDirectory(data.chain); err != nil {
+		return nil, err
+	}
+	c.syncer = statesync.New(statesync.Config{
+		Chain: data.chain, Network: process.Network, Executor: process.Loop, Random: process.Random, Logger: process.Logger,
+		ListSources: c.listSources, MayServe: func(id peer.ID) bool { return slices.Contains(process.Config.Followers, id) },
+	})
+	c.syncer.SetFollowing(true)
+	c.follower = follower.New(now, follower.Config{
+		Chain: data.chain, Archive: data.archive, Loop: process.Loop, Logger: process.Logger,
+		Pool: pool.Config{
+			Network: process.Network, Executor: process.Compute, VerifierCount: coreCount, Upstreams: c.upstreams, FirstSalt: process.Random.Uint64(),
+		},
+		Followers: process.Config.Followers, IsCaughtUp: c.syncer.IsCaughtUp, ObserveLatency: newLatencyObserver(process.Metrics), Fail: stop,
+	})
+	c.updateDirectory()
+	data.chain.OnCommit(func(time.Time, []*ledger.Result, *protocol.CertifiedHeader) { c.updateDirectory() })
+	return c, nil
+}
+
+// listSources returns the upstream gateways, or else the newest known committee, which may be ahead of the chain.
+func (c *component) listSources() []peer.ID {
+	if len(c.upstreams) > 0 {
+		return c.upstreams
+	}
+	return c.directory.GetCommittee(c.process.Config.Shard).Directory.NodeKeys
+}
+
+func (c *component) updateDirectory() {
+	committed := c.data.chain.State().Committed()
+	c.directory.ObserveDocuments(committed.PeerDocuments)
+	if epoch := committed.Committee.Document.Epoch; epoch > c.directory.GetCommittee(c.process.Config.Shard).Document.Epoch {
+		if change, err := c.data.chain.ReadEpochChange(epoch - 1); err != nil {
+			c.process.Logger.Error("cannot read the newest epoch change", "epoch", epoch-1, "error", err)
+		} else {
+			c.directory.Observe(change)
+		}
+	}
+}
+
+// findEpochChange returns the change that closed an epoch of another shard, if the directory has it.
+func (c *component) findEpochChange(ctx context.Context, shard protocol.ShardID, epoch uint64) *protocol.EpochChange {
+	var change *protocol.EpochChange
+	if c.process.Loop.Call(ctx, func(time.Time) { change = c.directory.GetEpochChange(shard, epoch) }) != nil {
+		return nil
+	}
+	return change
+}
+
+// Handle implements peer.Component.
+func (c *component) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
+	switch topic {
+	case peer.TopicDirectory:
+		return c.directory.Handle(now, from, topic, payload)
+	case peer.TopicFeed, peer.TopicSync:
+		return c.syncer.Handle(now, from, topic, payload)
+	case peer.TopicBatch:
+		return c.follower.Handle(now, from, topic, payload)
+	}
+	return fmt.Errorf("a gateway accepts no message on the topic %s", topic)
+}
+
+// Tick implements peer.Component.
+func (c *component) Tick(now time.Time) time.Time {
+	if err := c.data.checkDamage(); err != nil {
+		c.stop(err)
+	}
+	return peer.PickEarliest(c.syncer.Tick(now), c.directory.Tick(now), c.follower.Tick(now))
+}

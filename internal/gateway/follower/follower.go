@@ -1,0 +1,158 @@
+// Package follower is the part of a gateway that lives on the event loop. It turns each commit of the
+// chain into archived receipts, answered requests and a new View, and it owns the transaction pool.
+//
+// Request goroutines read Views without a lock on the ledger's state. They enter the loop only for
+// short, bounded steps, so no query can hold up block execution.
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/eventloop"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/mempool"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Config holds the dependencies of a Follower.
+type Config struct {
+	Chain   *chain.Chain
+	Archive *archive.Archive
+	Loop    *eventloop.Loop
+	Logger  *slog.Logger
+	// Pool lacks Publisher, CheckTransaction and ObserveLatency, which the follower sets.
+	Pool pool.Config
+	// Followers are the gateways whose batches this gateway admits.
+	Followers  []peer.ID
+	IsCaughtUp func(now time.Time) bool
+	// ObserveLatency receives samples of the time from admission to receipt.
+	ObserveLatency func(time.Duration)
+	// Fail stops the gateway.
+	Fail func(error)
+}
+
+// Follower is the peer.Component for peer.TopicBatch. Its other exported methods are safe for concurrent use.
+type Follower struct {
+	config    Config
+	publisher subscription.Publisher
+	pool      *pool.Pool
+	credits   *subscription.CreditWatcher
+	history   viewHistory
+	poolStats atomic.Pointer[pool.Stats]
+	latencies latencySamples
+}
+
+// New returns a follower that observes the commits of config.Chain.
+func New(now time.Time, config Config) *Follower {
+	f := &Follower{config: config}
+	config.Pool.Publisher, config.Pool.CheckTransaction, config.Pool.ObserveLatency = &f.publisher, f.checkTransaction, f.recordLatency
+	f.pool, f.credits = pool.New(now, config.Pool), subscription.NewCreditWatcher(&f.publisher)
+	f.pool.SetCommittee(config.Chain.State().Committed().Committee.Directory.NodeKeys)
+	f.poolStats.Store(&pool.Stats{})
+	config.Chain.OnCommit(f.handleCommit)
+	return f
+}
+
+// checkTransaction measures expiry by the newest header, which can prove it. The limit on validity is
+// measured by the clock instead, because the next block's time is far ahead of that header after a stall.
+func (f *Follower) checkTransaction(transaction *protocol.Transaction) error {
+	state := f.config.Chain.State()
+	blockTime := state.Committed().Header.Time
+	err := state.CheckTransaction(transaction, blockTime)
+	if errors.Is(err, ledger.ErrValidityTooLong) {
+		return state.CheckTransaction(transaction, max(blockTime, min(protocol.NewTimestamp(time.Now()), transaction.ValidUntil)))
+	}
+	return err
+}
+
+func (f *Follower) handleCommit(now time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
+	view := &View{Tip: tip, Version: f.config.Chain.State().Committed(), ArrivedAt: now}
+	var consumedIDs []protocol.Hash
+	for _, result := range results {
+		if err := ArchiveResult(f.config.Archive, result); err != nil {
+			f.config.Fail(err)
+			return
+		}
+		view.CreditCount += f.resolveReceipts(now, result)
+		view.TransactionCount += len(result.Block.Body.Transactions)
+		consumedIDs = append(consumedIDs, result.Block.Body.BatchIDs...)
+	}
+	if len(results) == 0 {
+		f.pool.ReleaseAllBatches()
+		f.credits.ResolveSkipped(view.Version.Channels)
+	}
+	f.pool.FinishCommit(now, consumedIDs, now.Sub(tip.Header.Time.Time()))
+	f.pool.SetCommittee(view.Version.Committee.Directory.NodeKeys)
+	if f.GetView() != nil {
+		f.history.appendView(view)
+	}
+	f.publisher.Publish()
+}
+
+// ArchiveResult adds the receipts of a finalized block to receipts.
+func ArchiveResult(receipts *archive.Archive, result *ledger.Result) error {
+	height := result.Version.Header.Height
+	if err := receipts.Add(height, result.Receipts, result.ReceiptTree.ReadNode); err != nil {
+		return fmt.Errorf("archive the receipts of height %d: %w", height, err)
+	}
+	return nil
+}
+
+func (f *Follower) resolveReceipts(now time.Time, result *ledger.Result) (creditCount int) {
+	block := &subscription.Block{Height: result.Version.Header.Height, Receipts: result.Receipts, ReadNode: result.ReceiptTree.ReadNode}
+	for index := range block.Receipts {
+		if receipt := &block.Receipts[index]; receipt.UsesNonce() {
+			f.pool.ResolveReceipt(now, block, index)
+		} else if archive.IsRemoteCredit(receipt) {
+			f.credits.ResolveReceipt(block, index)
+			creditCount++
+		}
+	}
+	return creditCount
+}
+
+// Handle implements peer.Component. It admits the batch of a gateway that follows this one. That gateway
+// learns the results from its own copy of the chain, and repeats what this one refuses.
+func (f *Follower) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
+	if !slices.Contains(f.config.Followers, from) {
+		return errors.New(`batch from a node that is not in "followers"`)
+	}
+	var batch mempool.Batch
+	if err := codec.Decode(payload, &batch); err != nil {
+		return err
+	}
+	if f.GetView() != nil {
+		unread := subscription.New()
+		unread.Close()
+		f.pool.Add(now, unread, batch.Transactions)
+	}
+	return nil
+}
+
+// Tick implements peer.Component.
+func (f *Follower) Tick(now time.Time) time.Time {
+	if tip := f.config.Chain.Tip(); f.GetView() == nil && tip != nil && f.config.IsCaughtUp(now) {
+		f.history.appendView(&View{Tip: tip, Version: f.config.Chain.State().Committed(), ArrivedAt: now})
+		f.config.Logger.Info("gateway has caught up", "height", tip.Header.Height, "epoch", tip.Header.Epoch)
+	}
+	deadline := f.pool.Tick(now)
+	f.publisher.Publish()
+	if stats := f.pool.GetStats(); stats != *f.poolStats.Load() {
+		f.poolStats.Store(new(stats))
+	}
+	return deadline
+}
+
+// GetPoolStats returns the load of the pool after the last iteration of the loop.
+func (f *Follower) GetPoolStats() pool.Stats { return *f.poolStats.Load() }

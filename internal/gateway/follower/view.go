@@ -1,0 +1,81 @@
+package follower
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+)
+
+// retainedViews covers 20 s at the highest block rate.
+const retainedViews = 1024
+
+// View is the shard under one certified header. It is immutable.
+type View struct {
+	Tip       *protocol.CertifiedHeader
+	Version   *ledger.Version // Its header is that of Tip.
+	ArrivedAt time.Time
+	// TransactionCount and CreditCount cover the blocks since the previous view.
+	TransactionCount, CreditCount int
+
+	replaced chan struct{}
+}
+
+// Replaced is closed once a newer view exists.
+func (v *View) Replaced() <-chan struct{} { return v.replaced }
+
+// viewHistory holds the newest views.
+type viewHistory struct {
+	mutex sync.RWMutex
+	views []*View // Oldest first.
+}
+
+func (h *viewHistory) appendView(view *View) {
+	view.replaced = make(chan struct{})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.views) > 0 {
+		close(h.views[len(h.views)-1].replaced)
+	}
+	h.views = append(h.views[max(0, len(h.views)+1-retainedViews):], view)
+}
+
+func (h *viewHistory) listViews() []*View {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.views[:len(h.views):len(h.views)]
+}
+
+// GetView returns the newest view, or nil until the gateway has caught up for the first time. Afterwards
+// the view can become stale, which its header's time shows.
+func (f *Follower) GetView() *View {
+	if views := f.history.listViews(); len(views) > 0 {
+		return views[len(views)-1]
+	}
+	return nil
+}
+
+// ListViews returns the retained views above afterHeight, oldest first. The caller must not modify the list.
+func (f *Follower) ListViews(afterHeight uint64) []*View {
+	views := f.history.listViews()
+	return views[sort.Search(len(views), func(index int) bool { return views[index].Tip.Header.Height > afterHeight }):]
+}
+
+// WaitForView returns the newest view as soon as isSufficient accepts it, or nil when ctx ends first.
+// The gateway must have caught up.
+func (f *Follower) WaitForView(ctx context.Context, isSufficient func(*View) bool) *View {
+	for {
+		view := f.GetView()
+		if isSufficient(view) {
+			return view
+		}
+		select {
+		case <-view.replaced:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/commitlog"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/gateway/service"
+	"github.com/nalora/nalora/internal/node"
+	"github.com/nalora/nalora/internal/store"
+)
+
+// coreCount is read before node.Open raises GOMAXPROCS.
+var coreCount = runtime.GOMAXPROCS(0)
+
+// Run runs the gateway until ctx ends. When stored data turns out to be damaged, it starts again without
+// that data and syncs from its peers.
+func Run(ctx context.Context, settings *config.Node) error {
+	for {
+		if isDamaged, err := runUntilDamaged(ctx, settings); !isDamaged {
+			return err
+		}
+	}
+}
+
+func runUntilDamaged(ctx context.Context, settings *config.Node) (isDamaged bool, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	process, err := node.Open(ctx, settings)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, process.Close()) }()
+	data, err := openStorage(process)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, data.close()) }()
+	if path := settings.Testing.CommitLog; path != "" {
+		log, openErr := commitlog.Open(path, process.Key.PublicKey())
+		if openErr != nil {
+			return false, openErr
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+		data.chain.OnCommit(log.RecordCommit)
+	}
+	err = runComponents(ctx, process, data, stop)
+	if isDamaged = errors.Is(err, store.ErrDamaged); isDamaged {
+		process.Logger.Error("stored data is damaged; restarting to sync from peers", "error", err)
+	}
+	return isDamaged, err
+}
+
+// runComponents runs the event loop, the API server and the archive's maintenance until ctx ends.
+func runComponents(ctx context.Context, process *node.Node, data *storage, stop context.CancelCauseFunc) error {
+	loop, err := newComponent(time.Now(), process, data, stop)
+	if err != nil {
+		return err
+	}
+	handlers := service.New(service.Config{
+		Genesis: process.Genesis, Shard: process.Config.Shard, Chain: data.chain, Archive: data.archive, Follower: loop.follower,
+		Logger: process.Logger, Registerer: process.Metrics, CoreCount: coreCount,
+		IsConnected: process.Network.IsConnected, FindEpochChange: loop.findEpochChange,
+	})
+	mux := http.NewServeMux()
+	handlers.RegisterHandlers(mux)
+	server, err := listenAPI(ctx, process.Config, process.Logger, handlers, mux)
+	if err != nil {
+		return err
+	}
+	registerStatus(process, data, loop.follower, handlers)
+	process.Logger.Info("API is listening", "api_listen", server.listener.Addr().String())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return process.Run(ctx, loop) })
+	group.Go(func() error { return server.serveUntilDone(ctx) })
+	data.archive.Maintain(ctx, process.Logger)
+	return group.Wait()
+}

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/service"
+)
+
+const (
+	maxConnections          = 16384
+	maxStreamsPerConnection = 4096
+	maxHeaderBytes          = 16 << 10
+	// connectionWindowBytes keeps one connection at 50,000 transfers/s over a round trip of 400 ms.
+	connectionWindowBytes = 4<<20 - 1
+	requestReadTimeout    = 15 * time.Second // For the TLS handshake, and for a request's headers and body.
+	idleTimeout           = time.Minute
+	pingInterval          = 30 * time.Second
+)
+
+// apiServer serves the public API on one listener.
+type apiServer struct {
+	server   *http.Server
+	listener net.Listener
+	// handlers is shared by the requests in progress, so that closing can wait for them.
+	handlers sync.RWMutex
+}
+
+func listenAPI(ctx context.Context, settings *config.Node, logger *slog.Logger, handlers *service.Service, mux *http.ServeMux) (*apiServer, error) {
+	limiter := httplimit.New(httplimit.Config{
+		RequestsPerSecond: cmp.Or(settings.Gateway.ClientRequestsPerSecond, config.DefaultClientRequestsPerSecond),
+		ExemptNetworks:    settings.Gateway.ListUnlimitedNetworks(), WriteRefusal: handlers.WriteRefusal,
+	})
+	s := &apiServer{}
+	s.server = &http.Server{
+		Handler: s.trackRequests(allowAnyOrigin(limiter.WrapHandler(mux))), ConnContext: limiter.AttachClient, Protocols: new(http.Protocols),
+		ReadTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: httplimit.WriteTimeout,
+			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: api.MaxRequestBytes,
+		},
+	}
+	s.server.Protocols.SetHTTP1(true)
+	s.server.Protocols.SetHTTP2(true)
+	s.server.Protocols.SetUnencryptedHTTP2(true)
+	if path := settings.Gateway.TLSCertificate; path != "" {
+		certificate, err := tls.LoadX509KeyPair(path, settings.Gateway.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf(`keys "gateway.tls_certificate" and "gateway.tls_key": %w`, err)
+		}
+		s.server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.APIListen)
+	if err != nil {
+		return nil, fmt.Errorf(`key "api_listen": %w`, err)
+	}
+	s.listener = netutil.LimitListener(listener, maxConnections)
+	return s, nil
+}
+
+// serveUntilDone serves until ctx ends or the listener fails. It returns when no handler is running.
+func (s *apiServer) serveUntilDone(ctx context.Context) (err error) {
+	// Streams never end by themselves, and clients repeat their requests elsewhere, so nothing is drained.
+	defer context.AfterFunc(ctx, func() { _ = s.server.Close() })()
+	if s.server.TLSConfig != nil {
+		err = s.server.ServeTLS(s.listener, "", "")
+	} else {
+		err = s.server.Serve(s.listener)
+	}
+	_ = s.server.Close() // It can only report the listener, which Serve has closed.
+	s.handlers.Lock()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve the API: %w", err)
+}
+
+func (s *apiServer) trackRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !s.handlers.TryRLock() {
+			http.Error(writer, "the gateway is shutting down", http.StatusServiceUnavailable)
+			return
+		}
+		defer s.handlers.RUnlock()
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// allowAnyOrigin lets wallets in browsers call the API. That is safe because requests carry their own
+// credentials and the API uses no cookies.
+func allowAnyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		if request.Header.Get("Origin") != "" {
+			header.Set("Access-Control-Expose-Headers", "*")
+		}
+		if request.Method != http.MethodOptions {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		header.Set("Access-Control-Allow-Headers", "*")
+		header.Set("Access-Control-Max-Age", "86400")
+		writer.WriteHeader(http.StatusNoContent)
+	})
+}

@@ -1,0 +1,118 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// verifyToken performs the checks of a token that need no state. proveAccount performs the rest.
+func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protocol.Scope) (*protocol.ReadToken, error) {
+	token := &protocol.ReadToken{}
+	if err := codec.Decode(encoded, token); err != nil {
+		return nil, fmt.Errorf("%w: %w", protocol.ErrInvalidToken, err)
+	}
+	if err := s.checkShard(token.Address.Shard); err != nil {
+		return nil, err
+	}
+	return token, s.readLane.runWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
+}
+
+// proveAccount returns the newest state of the account of a verified token, if the token derives from its current key.
+func (s *Service) proveAccount(ctx context.Context, token *protocol.ReadToken) (*follower.AccountState, error) {
+	state, err := s.config.Follower.ProveAccount(ctx, token.Address)
+	if err == nil {
+		err = token.CheckKey(state.Proof.Account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// GetAccount implements api.GatewayServiceHandler.
+func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeBalance)
+	if err != nil {
+		return nil, err
+	}
+	checkpointHeight := request.GetCheckpointHeight()
+	minHeight := max(checkpointHeight, request.GetMinHeight())
+	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
+		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d", errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
+	}
+	state, err := s.proveAccount(ctx, token)
+	if err != nil {
+		return nil, err
+	}
+	tip := state.View.Tip
+	accountView := protocol.AccountView{Header: *tip, Account: state.Proof}
+	if checkpointHeight > 0 && checkpointHeight < tip.Header.Height {
+		if accountView.History, err = s.config.Chain.ProveHistory(checkpointHeight, tip.Header.History.Size); err != nil {
+			return nil, err
+		}
+	}
+	response := &api.GetAccountResponse{AccountView: codec.Encode(&accountView), Header: summarizeHeader(&tip.Header)}
+	if account := state.Proof.Account; account != nil {
+		response.Exists, response.Balance, response.HighestNonce, response.EntryCount = true, account.Balance, account.Nonces.Highest, account.EntryCount
+	}
+	return response, nil
+}
+
+// findReceipt returns the proof and the summary of the receipt that find selects under view.
+func (s *Service) findReceipt(ctx context.Context, view *follower.View, find func(*archive.Reader) (archive.Match, error),
+) (proof []byte, summary *api.ReceiptSummary, err error) {
+	err = s.readLane.runWork(ctx, func() error {
+		reader := s.config.Archive.NewReader(view.Tip.Header.Height)
+		match, err := find(reader)
+		if err == nil {
+			summary = summarizeReceipt(match.Receipt)
+			proof, err = s.proveMatch(view, reader, match)
+		}
+		return err
+	})
+	return proof, summary, err
+}
+
+// GetReceipt implements api.GatewayServiceHandler.
+func (s *Service) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
+	var id protocol.Hash
+	if err := id.UnmarshalText([]byte(request.GetTransactionId())); err != nil {
+		return nil, fmt.Errorf("%w: transaction_id: %w", errMalformed, err)
+	}
+	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *archive.Reader) (archive.Match, error) { return reader.FindByID(id) })
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetReceiptResponse{ReceiptProof: proof, Receipt: summary}, nil
+}
+
+// GetNonceReceipt implements api.GatewayServiceHandler.
+func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceReceiptRequest) (*api.GetNonceReceiptResponse, error) {
+	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.proveAccount(ctx, token)
+	if err != nil {
+		return nil, err
+	}
+	nonce := request.GetNonce()
+	if nonce == 0 {
+		return nil, fmt.Errorf("%w: nonces start at 1", protocol.ErrInvalidNonce)
+	}
+	if account := state.Proof.Account; account == nil || account.Nonces.IsUnused(nonce) {
+		return nil, fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height)
+	}
+	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) { return reader.FindByNonce(token.Address, nonce) })
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetNonceReceiptResponse{ReceiptProof: proof, Receipt: summary}, nil
+}

@@ -1,0 +1,186 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	cachedEpochChanges = 2048
+	// Wallets' checkpoints differ, so the cache holds a chain for every epoch of several years. A chain
+	// above smallChainBytes goes to a cache with few entries, which bounds both at about 128 MiB.
+	cachedSmallChains = 1024
+	cachedLargeChains = 128
+	smallChainBytes   = 128 << 10
+)
+
+// errEpochOpen is answered with status 404, which a light client reads as a witness's statement.
+var errEpochOpen = errors.New("the epoch is still open")
+
+// chainCache is a protocol.ChainSource that keeps decoded epoch changes, and the chains built from them.
+type chainCache struct {
+	*chain.Chain
+	changes      *lru.Cache[uint64, *protocol.EpochChange]
+	small, large *lru.Cache[string, []byte]
+	builds       singleflight.Group
+}
+
+func newChainCache(source *chain.Chain) *chainCache {
+	cache := &chainCache{Chain: source}
+	// The constructor fails only for a size below 1.
+	cache.changes, _ = lru.New[uint64, *protocol.EpochChange](cachedEpochChanges)
+	cache.small, _ = lru.New[string, []byte](cachedSmallChains)
+	cache.large, _ = lru.New[string, []byte](cachedLargeChains)
+	return cache
+}
+
+// ReadEpochChange implements protocol.ChainSource.
+func (c *chainCache) ReadEpochChange(epoch uint64) (change *protocol.EpochChange, err error) {
+	change, isCached := c.changes.Get(epoch)
+	if !isCached {
+		if change, err = c.Chain.ReadEpochChange(epoch); err == nil {
+			c.changes.Add(epoch, change)
+		}
+	}
+	return change, err
+}
+
+// getOrBuild returns the chain cached under key. Concurrent misses share one call of build.
+func (c *chainCache) getOrBuild(key string, build func() ([]byte, error)) ([]byte, error) {
+	for _, cache := range [...]*lru.Cache[string, []byte]{c.small, c.large} {
+		if encoded, isCached := cache.Get(key); isCached {
+			return encoded, nil
+		}
+	}
+	shared, err, _ := c.builds.Do(key, func() (any, error) {
+		encoded, err := build()
+		if err == nil && len(encoded) <= smallChainBytes {
+			c.small.Add(key, encoded)
+		} else if err == nil {
+			c.large.Add(key, encoded)
+		}
+		return encoded, err
+	})
+	encoded, _ := shared.([]byte)
+	return encoded, err
+}
+
+// serveImmutable answers with the result of getBody, which never changes for one path.
+func (s *Service) serveImmutable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.metrics.countRequest(name)
+		switch body, err := getBody(request); {
+		case errors.Is(err, errEpochOpen):
+			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "%s", err))
+		case errors.Is(err, errWrongShard):
+			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
+		case err != nil:
+			s.WriteRefusal(writer, request, s.buildRefusal(err))
+		default:
+			writer.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+			_, _ = writer.Write(body) // The client has gone.
+		}
+	})
+}
+
+// parsePathNumbers returns the shard in the path of request, and stores its other named numbers in targets.
+func parsePathNumbers(request *http.Request, targets map[string]*uint64) (protocol.ShardID, error) {
+	var shard uint64
+	targets["shard"] = &shard
+	for name, target := range targets {
+		// Only the canonical form is accepted, so that a response has one cache key.
+		text := request.PathValue(name)
+		if *target, _ = strconv.ParseUint(text, 10, 63); strconv.FormatUint(*target, 10) != text {
+			return 0, fmt.Errorf("%w: %s %.30q in the path is not a decimal number", errMalformed, name, text)
+		}
+	}
+	if shard >= protocol.MaxShards {
+		return 0, fmt.Errorf("%w %d", protocol.ErrUnknownShard, shard)
+	}
+	return protocol.ShardID(shard), nil
+}
+
+// waitForClosing returns nil once epoch has closed. Clients prefetch at a boundary, so it waits if epoch is the current one.
+func (s *Service) waitForClosing(ctx context.Context, epoch uint64) error {
+	currentEpoch := s.config.Follower.GetView().Version.Committee.Document.Epoch
+	if epoch > currentEpoch || s.waitForView(ctx, func(view *follower.View) bool { return view.Version.Committee.Document.Epoch > epoch }) == nil {
+		return fmt.Errorf("%w: shard %d has not closed epoch %d", errEpochOpen, s.config.Shard, epoch)
+	}
+	return nil
+}
+
+func (s *Service) getChain(request *http.Request) ([]byte, error) {
+	var firstEpoch, lastEpoch uint64
+	shard, err := parsePathNumbers(request, map[string]*uint64{"first": &firstEpoch, "last": &lastEpoch})
+	if err != nil {
+		return nil, err
+	}
+	mode := protocol.ChainMode(request.PathValue("mode"))
+	if lastEpoch <= firstEpoch || lastEpoch-firstEpoch > mode.PageEpochs() {
+		return nil, fmt.Errorf("%w: chain from epoch %d to %d in mode %.30q, expected 1 to %d epochs in mode %q or 1 to %d in mode %q", errMalformed,
+			firstEpoch, lastEpoch, mode, protocol.ChainHops.PageEpochs(), protocol.ChainHops, protocol.ChainStrict.PageEpochs(), protocol.ChainStrict)
+	}
+	if err := s.checkShard(shard); err != nil {
+		return nil, err
+	}
+	if err := s.waitForClosing(request.Context(), lastEpoch-1); err != nil {
+		return nil, err
+	}
+	return s.chains.getOrBuild(protocol.ChainPath(shard, mode, firstEpoch, lastEpoch), func() (encoded []byte, err error) {
+		err = s.historyLane.runWork(context.WithoutCancel(request.Context()), func() (err error) {
+			encoded, err = s.buildChain(firstEpoch, lastEpoch, mode)
+			return err
+		})
+		return encoded, err
+	})
+}
+
+func (s *Service) buildChain(firstEpoch, lastEpoch uint64, mode protocol.ChainMode) ([]byte, error) {
+	first := s.config.Genesis.BuildCommittee(s.config.Shard)
+	if firstEpoch > 0 {
+		change, err := s.chains.ReadEpochChange(firstEpoch - 1)
+		if err != nil {
+			return nil, err
+		}
+		first = &change.Next
+	}
+	built, err := protocol.BuildChain(s.chains, &first.Document, lastEpoch, mode)
+	if err != nil {
+		return nil, err
+	}
+	return codec.Encode(built), nil
+}
+
+func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
+	var epoch uint64
+	shard, err := parsePathNumbers(request, map[string]*uint64{"epoch": &epoch})
+	if err != nil {
+		return nil, err
+	}
+	var change *protocol.EpochChange
+	if shard != s.config.Shard {
+		if change = s.config.FindEpochChange(request.Context(), shard, epoch); change == nil {
+			return nil, s.checkShard(shard)
+		}
+	} else if err = s.waitForClosing(request.Context(), epoch); err == nil {
+		change, err = s.chains.ReadEpochChange(epoch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return change.Closing.Certificate.Vote.HeaderHash[:], nil
+}

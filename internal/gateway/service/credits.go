@@ -1,0 +1,71 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/protocol"
+)
+
+// WatchCredits implements api.GatewayServiceHandler.
+func (s *Service) WatchCredits(ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse]) error {
+	credits, err := s.parseCredits(request.GetCredits())
+	if err != nil {
+		return err
+	}
+	reply := s.newReplyStream(len(credits), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
+	})
+	reply.needsExamination = func(err error) bool { return errors.Is(err, subscription.ErrAlreadyCredited) }
+	reply.examine = func(ctx context.Context, outcomes []subscription.Outcome) error {
+		return s.retryLane.runWork(ctx, func() error {
+			s.findCredits(reply, credits, outcomes)
+			return nil
+		})
+	}
+	source, stop := s.config.Follower.WatchCredits(credits)
+	defer stop()
+	return reply.streamOutcomes(ctx, source, streamLifetime)
+}
+
+func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credit, error) {
+	if err := checkElementCount("credits", len(queries)); err != nil {
+		return nil, err
+	}
+	credits := make([]subscription.Credit, len(queries))
+	for index, query := range queries {
+		source, err := s.parsePeerShard("source_shard", query.GetSourceShard())
+		if err != nil {
+			return nil, err
+		}
+		if length := len(query.GetTransactionId()); length != len(protocol.Hash{}) {
+			return nil, fmt.Errorf("%w: credits[%d].transaction_id has %d bytes, expected %d", errMalformed, index, length, len(protocol.Hash{}))
+		}
+		credits[index] = subscription.Credit{Source: source, OutboxIndex: query.GetOutboxIndex(), TransactionID: protocol.Hash(query.GetTransactionId())}
+	}
+	return credits, nil
+}
+
+// findCredits answers the elements of outcomes, whose channel entries were credited before the request.
+func (s *Service) findCredits(reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome) {
+	view := s.config.Follower.GetView()
+	reader, matches := s.config.Archive.NewReader(view.Tip.Header.Height), map[uint32]archive.Match{}
+	for _, outcome := range outcomes {
+		credit := &credits[outcome.Index]
+		switch match, err := reader.FindByID(credit.TransactionID); {
+		case err != nil:
+			reply.refuseElement(outcome.Index, err)
+		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex || !archive.IsRemoteCredit(match.Receipt):
+			reply.refuseElement(outcome.Index, subscription.ErrOtherTransfer)
+		default:
+			matches[outcome.Index] = match
+		}
+	}
+	reply.addMatches(view, reader, matches)
+}

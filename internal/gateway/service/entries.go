@@ -1,0 +1,149 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	pageEntries = 1024
+	// feedInterval is the least time between two reads of a followed account.
+	feedInterval = 100 * time.Millisecond
+)
+
+// entryStream sends consecutive receipts of one account.
+type entryStream struct {
+	service      *Service
+	stream       *connect.ServerStream[api.StreamEntriesResponse]
+	token        *protocol.ReadToken
+	endTime      protocol.Timestamp // 0 if there is none.
+	sentSequence uint64
+	sentAt       time.Time
+}
+
+// StreamEntries implements api.GatewayServiceHandler.
+func (s *Service) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
+	startTime, endTime := protocol.Timestamp(request.GetStartTimeUs()), protocol.Timestamp(request.GetEndTimeUs())
+	if startTime < 0 || endTime < 0 || endTime != 0 && endTime < startTime {
+		return fmt.Errorf("%w: start_time_us %d and end_time_us %d are not a period", errMalformed, startTime, endTime)
+	}
+	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
+	if err != nil {
+		return err
+	}
+	entries := &entryStream{service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence()}
+	state, err := s.proveAccount(ctx, token)
+	if err == nil {
+		err = entries.seekStart(ctx, state, startTime)
+	}
+	for err == nil {
+		var hasEnded bool
+		if hasEnded, err = entries.sendState(ctx, state); err != nil || hasEnded || !request.GetFollow() {
+			break
+		}
+		state, err = entries.waitForState(ctx, state.View)
+	}
+	return err
+}
+
+func countEntries(state *follower.AccountState) uint64 {
+	if state.Proof.Account == nil {
+		return 0
+	}
+	return state.Proof.Account.EntryCount
+}
+
+// seekStart skips the entries that precede the last one before startTime.
+func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountState, startTime protocol.Timestamp) error {
+	entryCount := countEntries(state)
+	if e.sentSequence > entryCount {
+		return fmt.Errorf("%w: after_sequence is %d, and the account has %d entries at height %d",
+			errNotCaughtUp, e.sentSequence, entryCount, state.View.Tip.Header.Height)
+	}
+	if startTime == 0 {
+		return nil
+	}
+	return e.service.historyLane.runWork(ctx, func() (err error) {
+		reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
+		earlierCount := sort.Search(int(entryCount-e.sentSequence), func(offset int) bool {
+			var matches []archive.Match
+			if err == nil {
+				matches, err = reader.ListEntries(e.token.Address, e.sentSequence+1+uint64(offset), 1)
+			}
+			return err != nil || matches[0].Receipt.Time >= startTime
+		})
+		e.sentSequence += uint64(max(0, earlierCount-1))
+		return err
+	})
+}
+
+// sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.
+func (e *entryStream) sendState(ctx context.Context, state *follower.AccountState) (hasEnded bool, err error) {
+	isProofDue := time.Since(e.sentAt) >= api.HeartbeatInterval-feedInterval
+	for entryCount := countEntries(state); e.sentSequence < entryCount; {
+		var page *api.StreamEntriesResponse
+		if err := e.service.historyLane.runWork(ctx, func() (err error) {
+			page, hasEnded, err = e.readPage(state.View, int(min(pageEntries, entryCount-e.sentSequence)))
+			return err
+		}); err != nil {
+			return false, err
+		}
+		if err := e.stream.Send(page); err != nil || hasEnded {
+			return hasEnded, err
+		}
+	}
+	if hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime; hasEnded || isProofDue {
+		e.sentAt = time.Now()
+		err = e.stream.Send(&api.StreamEntriesResponse{AccountView: codec.Encode(&protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})})
+	}
+	return hasEnded, err
+}
+
+func (e *entryStream) readPage(view *follower.View, count int) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
+	reader := e.service.config.Archive.NewReader(view.Tip.Header.Height)
+	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
+	if err != nil {
+		return nil, false, err
+	}
+	if last := slices.IndexFunc(matches, func(match archive.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }); last >= 0 {
+		matches, hasEnded = matches[:last+1], true
+	}
+	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}
+	for index := range page.Receipts {
+		page.Receipts[index] = codec.Encode(matches[index].Receipt)
+	}
+	e.sentSequence += uint64(len(matches))
+	page.ReceiptProof, err = e.service.proveMatch(view, reader, matches[len(matches)-1])
+	return page, hasEnded, err
+}
+
+// waitForState returns the account's state under a view after previous, or under previous when a heartbeat is
+// due. It checks the token again, so a feed ends when the token expires or a key rotation revokes it.
+func (e *entryStream) waitForState(ctx context.Context, previous *follower.View) (*follower.AccountState, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(feedInterval):
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-previous.Replaced():
+	case <-time.After(time.Until(e.sentAt.Add(api.HeartbeatInterval))):
+	}
+	if now := protocol.NewTimestamp(time.Now()); now >= e.token.ExpiresAt || e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt {
+		return nil, fmt.Errorf("%w: it has expired", protocol.ErrInvalidToken)
+	}
+	return e.service.proveAccount(ctx, e.token)
+}

@@ -1,0 +1,68 @@
+package service
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// answer pairs an element of a request with a receipt.
+type answer struct {
+	elementIndex uint32
+	receiptIndex uint64
+	receipt      *protocol.Receipt
+}
+
+// blockAnswers are answers whose receipts are in one block.
+type blockAnswers struct {
+	height   uint64
+	treeSize uint64
+	readNode protocol.NodeReader
+	answers  []answer
+}
+
+// proveAnswers proves the receipts of block under view, which must not be older than block.
+func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.ProvenReceipts, error) {
+	header, err := s.config.Chain.ProveHeader(block.height, view.Tip)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(block.answers, func(left, right answer) int { return cmp.Compare(left.receiptIndex, right.receiptIndex) })
+	count := len(block.answers)
+	proof := protocol.ReceiptProof{Header: header, Indexes: make([]uint64, 0, count), Receipts: make([]protocol.Receipt, 0, count)}
+	proven := &api.ProvenReceipts{Indexes: make([]uint32, count), ReceiptPositions: make([]uint32, count)}
+	for index, next := range block.answers {
+		if index == 0 || next.receiptIndex != block.answers[index-1].receiptIndex {
+			proof.Indexes, proof.Receipts = append(proof.Indexes, next.receiptIndex), append(proof.Receipts, *next.receipt)
+		}
+		proven.Indexes[index], proven.ReceiptPositions[index] = next.elementIndex, uint32(len(proof.Receipts)-1)
+	}
+	proof.Proof = protocol.ProveLeaves(block.treeSize, proof.Indexes, block.readNode)
+	const headerBytesEstimate, receiptBytesEstimate = 4096, 176
+	buffer := make([]byte, 0, headerBytesEstimate+receiptBytesEstimate*count+len(protocol.Hash{})*len(proof.Proof))
+	proven.ReceiptProof = codec.Append(buffer, &proof)
+	return proven, nil
+}
+
+// proveMatches proves archived receipts of one block, which answer the elements at elementIndexes.
+func (s *Service) proveMatches(view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32) (_ *api.ProvenReceipts, err error) {
+	block := blockAnswers{height: matches[0].Height}
+	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
+		return nil, err
+	}
+	for index, match := range matches {
+		block.answers = append(block.answers, answer{elementIndexes[index], match.Index, match.Receipt})
+	}
+	return s.proveAnswers(view, &block)
+}
+
+// proveMatch returns the encoded protocol.ReceiptProof of one archived receipt.
+func (s *Service) proveMatch(view *follower.View, reader *archive.Reader, match archive.Match) ([]byte, error) {
+	proven, err := s.proveMatches(view, reader, []archive.Match{match}, []uint32{0})
+	return proven.GetReceiptProof(), err
+}

@@ -1,0 +1,139 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var (
+	errMalformed   = errors.New("invalid request")
+	errTooLarge    = errors.New("request is too large")
+	errWrongShard  = errors.New("wrong shard")
+	errNotCaughtUp = errors.New("the gateway is behind the client")
+	errPending     = errors.New("no result yet, repeat the request")
+)
+
+// refusalCauses lists the errors that a client may see. The first match decides.
+var refusalCauses = []struct {
+	err  error
+	code api.RefusalCode
+}{
+	{pool.ErrFull, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{pool.ErrSenderLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
+	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{errLaneBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
+	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
+	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
+	{errWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
+	{errNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{follower.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{protocol.ErrInvalidToken, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN},
+	{protocol.ErrWrongNetwork, api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK},
+	{protocol.ErrUnknownShard, api.RefusalCode_REFUSAL_CODE_UNKNOWN_SHARD},
+	{protocol.ErrInvalidAmount, api.RefusalCode_REFUSAL_CODE_INVALID_AMOUNT},
+	{protocol.ErrInvalidNonce, api.RefusalCode_REFUSAL_CODE_INVALID_NONCE},
+	{protocol.ErrInvalidPayload, api.RefusalCode_REFUSAL_CODE_INVALID_PAYLOAD},
+	{protocol.ErrInvalidSignature, api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE},
+	{ledger.ErrNonceTooHigh, api.RefusalCode_REFUSAL_CODE_INVALID_NONCE},
+	{ledger.ErrWrongKey, api.RefusalCode_REFUSAL_CODE_WRONG_KEY},
+	{ledger.ErrUnknownSender, api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER},
+	{ledger.ErrCannotPayFee, api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE},
+	{ledger.ErrExpired, api.RefusalCode_REFUSAL_CODE_EXPIRED},
+	{ledger.ErrValidityTooLong, api.RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG},
+	{archive.ErrIncomplete, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},
+	{chain.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},
+	{archive.ErrNotFound, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
+	{subscription.ErrOtherTransfer, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
+}
+
+// buildRefusal classifies err. It logs an error without a listed cause, and keeps its text from the client.
+func (s *Service) buildRefusal(err error) *api.Refusal {
+	for _, cause := range refusalCauses {
+		if errors.Is(err, cause.err) {
+			return api.NewRefusal(cause.code, "%s", err)
+		}
+	}
+	s.errorLog.Do(func() { s.config.Logger.Error("request failed", "error", err) })
+	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INTERNAL, "the gateway failed; its log has the cause")
+}
+
+// convertError returns err as a Connect error with a refusal, unless it is nil or concerns the connection.
+func (s *Service) convertError(ctx context.Context, err error) error {
+	if _, isConnectErr := errors.AsType[*connect.Error](err); err == nil || isConnectErr || ctx.Err() != nil {
+		return err
+	}
+	refusal := s.buildRefusal(err)
+	s.metrics.countRefusal(refusal.GetCode(), 1)
+	return refusal.BuildError()
+}
+
+// refusalInterceptor applies convertError to every method, and counts the requests.
+type refusalInterceptor struct {
+	service *Service
+}
+
+func (i refusalInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		i.service.metrics.countRequest(request.Spec().Procedure)
+		response, err := next(ctx, request)
+		return response, i.service.convertError(ctx, err)
+	}
+}
+
+func (i refusalInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		i.service.metrics.countRequest(stream.Spec().Procedure)
+		return i.service.convertError(ctx, next(ctx, stream))
+	}
+}
+
+func (refusalInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// decodeField decodes a field of a request.
+func decodeField(name string, encoded []byte, value codec.Value) error {
+	if err := codec.Decode(encoded, value); err != nil {
+		return fmt.Errorf("%w: %s: %w", errMalformed, name, err)
+	}
+	return nil
+}
+
+func checkElementCount(name string, count int) error {
+	if count > api.MaxRequestElements {
+		return fmt.Errorf("%w: %d %s, the limit is %d", errTooLarge, count, name, api.MaxRequestElements)
+	}
+	return nil
+}
+
+func (s *Service) checkShard(shard protocol.ShardID) error {
+	if shard != s.config.Shard {
+		return fmt.Errorf("%w: the request is for shard %d, this gateway serves shard %d", errWrongShard, shard, s.config.Shard)
+	}
+	return nil
+}
+
+// parsePeerShard checks that the field name holds a shard of the network other than this one.
+func (s *Service) parsePeerShard(name string, shard uint32) (protocol.ShardID, error) {
+	if shardCount := len(s.config.Genesis.Shards); int(shard) >= shardCount {
+		return 0, fmt.Errorf("%w %d in %s: the network has %d shards", protocol.ErrUnknownShard, shard, name, shardCount)
+	}
+	if protocol.ShardID(shard) == s.config.Shard {
+		return 0, fmt.Errorf("%w: %s %d is this gateway's own shard", errWrongShard, name, shard)
+	}
+	return protocol.ShardID(shard), nil
+}

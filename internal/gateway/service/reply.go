@@ -1,0 +1,186 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+)
+
+const (
+	// streamLifetime ends a wait for results with errPending, so that no stream holds memory for ever.
+	streamLifetime = time.Minute
+	// examinedPerMessage bounds one turn in the retry lane, and the number of certificates in one message.
+	examinedPerMessage = 256
+)
+
+// replyStream answers each element of one Submit or WatchCredits request exactly once.
+type replyStream struct {
+	service *Service
+	// sendMessage sends one message, which is a heartbeat if both lists are empty.
+	sendMessage func(refusals []*api.Refusal, results []*api.ProvenReceipts) error
+	// needsExamination reports whether examine must answer an element whose wait ended with err.
+	needsExamination func(err error) bool
+	examine          func(ctx context.Context, outcomes []subscription.Outcome) error
+
+	isAnswered      []bool
+	unansweredCount int
+	refusals        map[error]*api.Refusal // Of the next message.
+	results         []*api.ProvenReceipts
+	observeMessage  func(refusals []*api.Refusal, resultCount int)
+}
+
+func (s *Service) newReplyStream(elementCount int, sendMessage func([]*api.Refusal, []*api.ProvenReceipts) error) *replyStream {
+	return &replyStream{service: s, sendMessage: sendMessage, isAnswered: make([]bool, elementCount), unansweredCount: elementCount}
+}
+
+func (r *replyStream) markAnswered(index uint32) {
+	r.isAnswered[index] = true
+	r.unansweredCount--
+}
+
+// refuseElement answers with err. Elements that fail with the same error value share one refusal.
+func (r *replyStream) refuseElement(index uint32, err error) {
+	refusal := r.refusals[err]
+	if refusal == nil {
+		if r.refusals == nil {
+			r.refusals = map[error]*api.Refusal{}
+		}
+		refusal = r.service.buildRefusal(err)
+		r.refusals[err] = refusal
+	}
+	refusal.Indexes = append(refusal.Indexes, index)
+	r.markAnswered(index)
+}
+
+// addResult answers the elements at indexes with proven, or with err if that is not nil.
+func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, err error) {
+	for _, index := range indexes {
+		if err != nil {
+			r.refuseElement(index, err)
+		} else {
+			r.markAnswered(index)
+		}
+	}
+	if err == nil {
+		r.results = append(r.results, proven)
+	}
+}
+
+// addMatches answers elements with the archived receipts that matches holds for their indexes.
+func (r *replyStream) addMatches(view *follower.View, reader *archive.Reader, matches map[uint32]archive.Match) {
+	indexesByHeight := map[uint64][]uint32{}
+	for index, match := range matches {
+		indexesByHeight[match.Height] = append(indexesByHeight[match.Height], index)
+	}
+	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
+		indexes := indexesByHeight[height]
+		blockMatches := make([]archive.Match, len(indexes))
+		for position, index := range indexes {
+			blockMatches[position] = matches[index]
+		}
+		proven, err := r.service.proveMatches(view, reader, blockMatches, indexes)
+		r.addResult(indexes, proven, err)
+	}
+}
+
+// addReceipts answers with the receipts of outcomes, which all name the same block.
+func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
+	source := outcomes[0].Block
+	block := blockAnswers{height: source.Height, treeSize: uint64(len(source.Receipts)), readNode: source.ReadNode, answers: make([]answer, len(outcomes))}
+	indexes := make([]uint32, len(outcomes))
+	for position, outcome := range outcomes {
+		block.answers[position] = answer{outcome.Index, uint64(outcome.ReceiptIndex), &source.Receipts[outcome.ReceiptIndex]}
+		indexes[position] = outcome.Index
+	}
+	proven, err := r.service.proveAnswers(r.service.config.Follower.GetView(), &block)
+	r.addResult(indexes, proven, err)
+}
+
+// flushAnswers sends the answers since the last call, if there are any.
+func (r *replyStream) flushAnswers() error {
+	if len(r.refusals)+len(r.results) == 0 {
+		return nil
+	}
+	refusals, results, resultCount := slices.Collect(maps.Values(r.refusals)), r.results, 0
+	r.refusals, r.results = nil, nil
+	for _, refusal := range refusals {
+		r.service.metrics.countRefusal(refusal.GetCode(), len(refusal.GetIndexes()))
+	}
+	for _, result := range results {
+		resultCount += len(result.GetIndexes())
+	}
+	r.service.metrics.receipts.Add(float64(resultCount))
+	if r.observeMessage != nil {
+		r.observeMessage(refusals, resultCount)
+	}
+	return r.sendMessage(refusals, results)
+}
+
+func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
+	var examined []subscription.Outcome
+	for len(outcomes) > 0 {
+		first, count := outcomes[0], 1
+		switch {
+		case first.Block != nil:
+			for count < len(outcomes) && outcomes[count].Block == first.Block {
+				count++
+			}
+			r.addReceipts(outcomes[:count])
+		case r.needsExamination(first.Err):
+			examined = append(examined, first)
+		default:
+			r.refuseElement(first.Index, first.Err)
+		}
+		outcomes = outcomes[count:]
+	}
+	err := r.flushAnswers()
+	var examineErr error
+	for group := range slices.Chunk(examined, examinedPerMessage) {
+		if err != nil {
+			break
+		}
+		if examineErr == nil {
+			examineErr = r.examine(ctx, group)
+		}
+		for _, outcome := range group {
+			if !r.isAnswered[outcome.Index] {
+				r.refuseElement(outcome.Index, examineErr)
+			}
+		}
+		err = r.flushAnswers()
+	}
+	return err
+}
+
+// streamOutcomes sends answers until every element has one. After lifetime it refuses the rest as pending.
+func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.Subscription, lifetime time.Duration) error {
+	err, deadline := r.flushAnswers(), time.Now().Add(lifetime)
+	heartbeat := time.NewTimer(api.HeartbeatInterval)
+	defer heartbeat.Stop()
+	for err == nil && r.unansweredCount > 0 && time.Now().Before(deadline) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-source.Ready():
+			err = r.sendOutcomes(ctx, source.TakeOutcomes())
+		case <-heartbeat.C:
+			err = r.sendMessage(nil, nil)
+		}
+		heartbeat.Reset(api.HeartbeatInterval)
+	}
+	if err != nil {
+		return err
+	}
+	for index, isAnswered := range r.isAnswered {
+		if !isAnswered {
+			r.refuseElement(uint32(index), errPending)
+		}
+	}
+	return r.flushAnswers()
+}

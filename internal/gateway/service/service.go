@@ -1,0 +1,117 @@
+// Package service implements the public API of a gateway: the Connect service of the package api, and
+// the cacheable GET requests for the chain of stake documents.
+//
+// It discloses nothing about an account without a credential: a read token, a transaction that the
+// account's key signed, or the ID of a transaction.
+package service
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// catchUpTimeout is how long a request waits for a height or an epoch that its client has already seen.
+	catchUpTimeout = 2 * time.Second
+	// suspectTransactionsPerSecond is shared by all suspect clients. It takes at most a fifth of one core.
+	suspectTransactionsPerSecond = 4096
+	errorLogInterval             = time.Second
+)
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Genesis    *protocol.Genesis
+	Shard      protocol.ShardID
+	Chain      *chain.Chain
+	Archive    *archive.Archive
+	Follower   *follower.Follower
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	CoreCount  int
+	// IsConnected reports whether the gateway has a link to a node.
+	IsConnected func(peer.ID) bool
+	// FindEpochChange returns the change that closed an epoch of another shard, or nil if it is unknown.
+	FindEpochChange func(ctx context.Context, shard protocol.ShardID, epoch uint64) *protocol.EpochChange
+}
+
+// Service implements api.GatewayServiceHandler.
+type Service struct {
+	config      Config
+	network     protocol.NetworkID
+	metrics     *metrics
+	errorLog    rate.Sometimes
+	errorWriter *connect.ErrorWriter
+
+	// Lanes keep each kind of work from taking the cores that block execution and admission need.
+	readLane    *lane // Account reads and lookups.
+	historyLane *lane // Pages of statements, and chains that are not cached.
+	retryLane   *lane // Transactions that the state does not admit, and credits of the past.
+	suspectRate *rate.Limiter
+
+	chains *chainCache
+	status statusCache
+}
+
+// New returns the service of one shard.
+func New(config Config) *Service {
+	width := max(1, config.CoreCount/2)
+	s := &Service{
+		config: config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
+		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
+		retryLane:   newLane(width, func() bool { return false }),
+		suspectRate: rate.NewLimiter(suspectTransactionsPerSecond, api.MaxRequestElements),
+		chains:      newChainCache(config.Chain),
+	}
+	s.readLane, s.historyLane = newLane(width, s.isCongested), newLane(width, s.isCongested)
+	return s
+}
+
+// RegisterHandlers adds the API to mux.
+func (s *Service) RegisterHandlers(mux *http.ServeMux) {
+	// Proofs are hashes and signatures, which gzip only slows down.
+	path, handler := api.NewGatewayServiceHandler(s, connect.WithReadMaxBytes(api.MaxRequestBytes), connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(refusalInterceptor{s}))
+	mux.Handle(path, s.requireCaughtUp(handler))
+	mux.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", s.requireCaughtUp(s.serveImmutable("GetChain", s.getChain)))
+	mux.Handle("GET /v1/shards/{shard}/closing/{epoch}", s.requireCaughtUp(s.serveImmutable("GetClosingHash", s.getClosingHash)))
+}
+
+func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", "no-store")
+		if s.config.Follower.GetView() == nil {
+			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "the gateway is catching up with shard %d", s.config.Shard))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// WriteRefusal answers request with refusal, in the protocol of the request.
+func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
+	s.metrics.countRefusal(refusal.GetCode(), 1)
+	_ = s.errorWriter.Write(writer, request, refusal.BuildError()) // The client has gone.
+}
+
+// waitForView waits up to catchUpTimeout for a view that isSufficient accepts, and otherwise returns nil.
+func (s *Service) waitForView(ctx context.Context, isSufficient func(*follower.View) bool) *follower.View {
+	if view := s.config.Follower.GetView(); isSufficient(view) {
+		return view
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	return s.config.Follower.WaitForView(ctx, isSufficient)
+}

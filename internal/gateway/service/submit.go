@@ -1,0 +1,204 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
+const submitOneTimeout = 10 * time.Second
+
+// Submit implements api.GatewayServiceHandler.
+func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+	return s.submitTransactions(ctx, request.GetTransactions(), streamLifetime, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
+	})
+}
+
+// SubmitOne implements api.GatewayServiceHandler.
+func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) (*api.SubmitOneResponse, error) {
+	response := &api.SubmitOneResponse{}
+	err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		if len(refusals) > 0 {
+			refusals[0].Indexes = nil
+			return refusals[0].BuildError()
+		}
+		if len(results) > 0 {
+			response.ReceiptProof = results[0].GetReceiptProof()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var transaction protocol.Transaction
+	var proof protocol.ReceiptProof
+	if err := errors.Join(codec.Decode(request.GetTransaction(), &transaction), codec.Decode(response.GetReceiptProof(), &proof)); err != nil {
+		return nil, err
+	}
+	response.Receipt, response.Result = summarizeReceipt(&proof.Receipts[0]), nameResult(transaction.ID, &proof.Receipts[0])
+	return response, nil
+}
+
+// submission is one request to admit transactions.
+type submission struct {
+	*replyStream
+	transactions []*protocol.Transaction // Nil where an element is refused before admission.
+}
+
+func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, lifetime time.Duration,
+	sendMessage func([]*api.Refusal, []*api.ProvenReceipts) error,
+) error {
+	if err := checkElementCount("transactions", len(encoded)); err != nil {
+		return err
+	}
+	client := httplimit.GetClient(ctx)
+	isSuspect := client.IsSuspect()
+	if isSuspect && !s.suspectRate.AllowN(time.Now(), len(encoded)) {
+		return fmt.Errorf("%w: this client sent many invalid transactions", errLaneBusy)
+	}
+	request := &submission{replyStream: s.newReplyStream(len(encoded), sendMessage)}
+	request.needsExamination, request.examine = dependsOnState, request.examineOutcomes
+	request.observeMessage = func(refusals []*api.Refusal, resultCount int) {
+		client.RecordTransactions(resultCount, countForgeries(refusals))
+	}
+	request.decodeTransactions(encoded)
+	if isSuspect {
+		// Forged transactions would otherwise occupy their alleged sender's share of the pool.
+		request.refuseInvalidSignatures(request.listDecoded())
+	}
+	source := s.config.Follower.Submit(slices.Clone(request.transactions))
+	defer source.Close()
+	return request.streamOutcomes(ctx, source, lifetime)
+}
+
+// countForgeries counts the refusals that cost a signature check and that need no funded account.
+func countForgeries(refusals []*api.Refusal) (count int) {
+	for _, refusal := range refusals {
+		if code := refusal.GetCode(); code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE ||
+			code == api.RefusalCode_REFUSAL_CODE_WRONG_KEY || code == api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER {
+			count += len(refusal.GetIndexes())
+		}
+	}
+	return count
+}
+
+func (r *submission) decodeTransactions(encoded [][]byte) {
+	s, storage := r.service, make([]protocol.Transaction, len(encoded))
+	r.transactions = make([]*protocol.Transaction, len(encoded))
+	for index := range encoded {
+		transaction := &storage[index]
+		err := decodeField("transaction", encoded[index], transaction)
+		if err == nil {
+			err = transaction.Validate(s.network, len(s.config.Genesis.Shards))
+		}
+		if err == nil {
+			err = s.checkShard(transaction.Sender.Shard)
+		}
+		if err != nil {
+			r.refuseElement(uint32(index), err)
+		} else {
+			r.transactions[index] = transaction
+		}
+	}
+}
+
+func (r *submission) listDecoded() (indexes []uint32) {
+	for index, transaction := range r.transactions {
+		if transaction != nil {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
+
+func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transaction {
+	selected := make([]*protocol.Transaction, len(indexes))
+	for position, index := range indexes {
+		selected[position] = r.transactions[index]
+	}
+	return selected
+}
+
+func (r *submission) refuseInvalidSignatures(indexes []uint32) {
+	for _, position := range protocol.FindInvalidSignatures(r.selectTransactions(indexes)) {
+		r.refuseElement(indexes[position], protocol.ErrInvalidSignature)
+		r.transactions[indexes[position]] = nil
+	}
+}
+
+// dependsOnState reports whether a refusal with err would tell something about the sender's account.
+func dependsOnState(err error) bool {
+	return !errors.Is(err, pool.ErrFull) && !errors.Is(err, pool.ErrSenderLimit) && !errors.Is(err, protocol.ErrInvalidSignature)
+}
+
+// examineOutcomes answers transactions that the state does not admit. A retry of executed bytes gets its
+// receipt without a signature check, because its ID covers the signature. Every other answer goes only to a
+// transaction that the sender's key signed.
+func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
+	s := r.service
+	view := s.config.Follower.GetView()
+	reader := s.config.Archive.NewReader(view.Tip.Header.Height)
+	matches, causes := map[uint32]archive.Match{}, map[uint32]error{}
+	var unproven []uint32
+	if err := s.retryLane.runWork(ctx, func() error {
+		for _, outcome := range outcomes {
+			transaction, cause := r.transactions[outcome.Index], outcome.Err
+			var match archive.Match
+			if errors.Is(cause, ledger.ErrNonceUsed) {
+				if match, cause = reader.FindByNonce(transaction.Sender, transaction.Nonce); cause == nil {
+					matches[outcome.Index] = match
+				}
+			}
+			if cause != nil || match.Receipt.TransactionID != transaction.ID {
+				unproven, causes[outcome.Index] = append(unproven, outcome.Index), cause
+			}
+		}
+		r.refuseInvalidSignatures(unproven)
+		return nil
+	}); err != nil {
+		return err
+	}
+	if err := r.refuseUnproven(ctx, slices.DeleteFunc(unproven, func(index uint32) bool { return r.isAnswered[index] }), causes); err != nil {
+		return err
+	}
+	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isAnswered[index] })
+	return s.retryLane.runWork(ctx, func() error {
+		r.addMatches(view, reader, matches)
+		return nil
+	})
+}
+
+// refuseUnproven refuses the validly signed transactions at indexes that have a wrong key or another cause.
+func (r *submission) refuseUnproven(ctx context.Context, indexes []uint32, causes map[uint32]error) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	isAuthorized, err := r.service.config.Follower.CheckKeys(ctx, r.selectTransactions(indexes))
+	if err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		if !isAuthorized[position] {
+			r.refuseElement(index, ledger.ErrWrongKey)
+		} else if causes[index] != nil {
+			r.refuseElement(index, causes[index])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package service
+
+import (
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/protocol"
+)
+
+func summarizeHeader(header *protocol.Header) *api.HeaderSummary {
+	return &api.HeaderSummary{Shard: uint32(header.Shard), Epoch: header.Epoch, Height: header.Height, TimeUs: int64(header.Time)}
+}
+
+func summarizeChannels(version *ledger.Version) (summaries []*api.ChannelSummary) {
+	for peerShard, channel := range version.Channels {
+		if peerShard != int(version.Header.Shard) {
+			summaries = append(summaries, &api.ChannelSummary{
+				PeerShard: uint32(peerShard), OutboxSize: channel.Outbox.Size, Acknowledged: channel.Acknowledged,
+				InboxSize: channel.Inbox.Size, PeerEpoch: channel.PeerEpoch,
+			})
+		}
+	}
+	return summaries
+}
+
+func summarizeReceipt(receipt *protocol.Receipt) *api.ReceiptSummary {
+	summary := &api.ReceiptSummary{
+		Kind: receipt.Kind.String(), Account: receipt.Account.String(), Sequence: receipt.Sequence, TimeUs: int64(receipt.Time),
+		Nonce: receipt.Nonce, Amount: receipt.Amount, Fee: receipt.Fee, OutboxIndex: receipt.OutboxIndex, Reference: receipt.Reference,
+	}
+	if receipt.Reason != protocol.ReasonNone {
+		summary.Reason = receipt.Reason.String()
+	}
+	if receipt.TransactionID != (protocol.Hash{}) {
+		summary.TransactionId, summary.Counterparty = receipt.TransactionID.String(), receipt.Counterparty.String()
+	}
+	return summary
+}
+
+// nameResult returns the result of the transaction with id, given the receipt that consumed its nonce.
+func nameResult(id protocol.Hash, receipt *protocol.Receipt) string {
+	switch {
+	case receipt.TransactionID != id:
+		return "not_executed"
+	case receipt.Kind == protocol.ReceiptRejected:
+		return "rejected"
+	case receipt.Counterparty.Shard != receipt.Account.Shard:
+		return "debited"
+	}
+	return "settled"
+}

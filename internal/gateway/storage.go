@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/node"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+const archiveDirectory = "archive"
+
+// storage is the content of a gateway's data directory. The archive is durable up to the chain's
+// checkpoint, and the chain supplies every later block again, so a crash leaves no gap in the archive.
+type storage struct {
+	chain         *chain.Chain
+	archive       *archive.Archive
+	chainConfig   chain.Config
+	archiveConfig archive.Config
+}
+
+func openStorage(process *node.Node) (_ *storage, err error) {
+	settings := process.Config
+	s := &storage{
+		archiveConfig: archive.Config{FS: vfs.Default, Directory: filepath.Join(settings.DataDirectory, archiveDirectory)},
+		chainConfig: chain.Config{
+			FS: vfs.Default, Directory: settings.DataDirectory, Genesis: process.Genesis, Shard: settings.Shard,
+			LoadAllocations: func() (protocol.Allocations, error) { return genesis.LoadAllocations(settings.Allocations) },
+			Executor:        process.Loop, Logger: process.Logger,
+		},
+	}
+	if s.archive, err = archive.Open(s.archiveConfig); errors.Is(err, store.ErrDamaged) {
+		process.Logger.Error("discarding the damaged receipt archive", "error", err)
+		if err = s.discardData(); err == nil {
+			s.archive, err = archive.Open(s.archiveConfig)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the data directory: %w", err)
+	}
+	var replayErr error
+	s.chainConfig.OnBackfill = func(result *ledger.Result) error { return follower.ArchiveResult(s.archive, result) }
+	s.chainConfig.OnReplay = func(result *ledger.Result) { replayErr = cmp.Or(replayErr, follower.ArchiveResult(s.archive, result)) }
+	s.chainConfig.BeforeCheckpoint = s.archive.Sync
+	if s.chain, err = chain.Open(s.chainConfig); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the data directory: %w", err), s.archive.Close())
+	}
+	if replayErr != nil {
+		return nil, errors.Join(replayErr, s.close())
+	}
+	return s, nil
+}
+
+// discardData removes the chain with the archive, because only executing the blocks again restores receipts.
+func (s *storage) discardData() error {
+	if err := chain.Quarantine(s.chainConfig); err != nil {
+		return err
+	}
+	return s.archiveConfig.FS.RemoveAll(s.archiveConfig.Directory)
+}
+
+// checkDamage returns an error that wraps store.ErrDamaged if the data must be replaced.
+func (s *storage) checkDamage() error {
+	if err := s.chain.Err(); errors.Is(err, store.ErrDamaged) {
+		return err
+	}
+	return s.archive.CheckDamage()
+}
+
+func (s *storage) close() error {
+	err := errors.Join(s.chain.Close(), s.archive.Close())
+	if s.archive.CheckDamage() != nil {
+		err = errors.Join(err, s.discardData())
+	}
+	return err
+}
