@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,7 +47,9 @@ func (r *runFile) countPages() uint64 { return (r.entryCount + pageEntries - 1) 
 
 // readPage fills buffer and returns the number of its entries.
 func (r *runFile) readPage(pageNumber uint64, buffer *page) (uint64, error) {
-	if _, err := r.file.ReadAt(buffer[:], int64(pageNumber*pageBytes)); err != nil {
+	if _, err := r.file.ReadAt(buffer[:], int64(pageNumber*pageBytes)); errors.Is(err, io.EOF) {
+		return 0, fmt.Errorf("%w: index run %d ends before page %d", store.ErrDamaged, r.id, pageNumber)
+	} else if err != nil {
 		return 0, fmt.Errorf("read page %d of index run %d: %w", pageNumber, r.id, err)
 	}
 	if buffer.computeChecksum(pageNumber) != binary.BigEndian.Uint32(buffer[checksumOffset:]) {

@@ -1,0 +1,243 @@
+package archive
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+var updateSample = flag.Bool("update-sample", false, "write testdata/version1 again")
+
+// buildChain returns a chain with one block for each count of transfers.
+func buildChain(t testing.TB, transferCounts ...int) *ledgertest.Chain {
+	source, random := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0), rand.New(rand.NewPCG(1, 2))
+	for _, count := range transferCounts {
+		var transactions []*protocol.Transaction
+		for range count {
+			recipient := source.Network.GetAccount(protocol.ShardID(random.IntN(2)), random.IntN(8))
+			transactions = append(transactions, source.SignTransfer(source.GetAccount(random.IntN(4)), recipient.Address, 1))
+		}
+		source.AppendTransactions(transactions...)
+	}
+	return source
+}
+
+func openArchive(t testing.TB, fileSystem vfs.FS) *Archive {
+	opened, err := Open(Config{FS: fileSystem, Directory: "archive", FlushEntries: 200})
+	require.NoError(t, err)
+	return opened
+}
+
+func addResults(t testing.TB, target *Archive, results ...*ledger.Result) {
+	for _, result := range results {
+		require.NoError(t, target.Add(result.Version.Header.Height, result.Receipts, result.ReceiptTree.ReadNode))
+	}
+}
+
+// requireResults checks that every lookup finds each receipt of results, with a valid proof.
+func requireResults(t *testing.T, reader *Reader, results ...*ledger.Result) {
+	for _, result := range results {
+		for index, receipt := range result.Receipts {
+			matches, err := reader.ListEntries(receipt.Account, receipt.Sequence, 1)
+			require.NoError(t, err)
+			if receipt.UsesNonce() {
+				byID, err := reader.FindByID(receipt.TransactionID)
+				require.NoError(t, err)
+				byNonce, err := reader.FindByNonce(receipt.Account, receipt.Nonce)
+				require.NoError(t, err)
+				require.Equal(t, []Match{matches[0], matches[0]}, []Match{byID, byNonce})
+			}
+			require.Equal(t, [2]uint64{result.Version.Header.Height, uint64(index)}, [2]uint64{matches[0].Height, matches[0].Index})
+			size, readNode, err := reader.LoadTree(matches)
+			require.NoError(t, err)
+			proof := protocol.ProveLeaves(size, []uint64{uint64(index)}, readNode)
+			require.NoError(t, result.Version.Header.Receipts.VerifyLeaf(uint64(index), protocol.HashValue(matches[0].Receipt), proof))
+		}
+	}
+}
+
+func TestEveryReceiptIsFoundAndProvedAfterAPowerLoss(t *testing.T) {
+	source, fileSystem := buildChain(t, 0, 1, 21, 22, 100, 0, 43, 5), vfs.NewCrashableMem()
+	target := openArchive(t, fileSystem)
+	for height, result := range source.Results[1:] {
+		addResults(t, target, result)
+		crashed := openArchive(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		require.Equal(t, uint64(height+1), crashed.FindMissingHeight(1))
+		addResults(t, crashed, source.Results[1:height+2]...)
+		requireResults(t, crashed.NewReader(uint64(height+1)), source.Results[:height+2]...)
+		require.NoError(t, target.Sync())
+	}
+	requireResults(t, target.NewReader(8), source.Results...)
+}
+
+func TestBlockWithoutItsLastChunkIsNotCovered(t *testing.T) {
+	source, fileSystem := buildChain(t, 50), vfs.NewMem()
+	target, result := openArchive(t, fileSystem), source.Results[1]
+	position, err := target.log.Append(newBlockRecord(1, uint64(len(result.Receipts)), result.ReceiptTree.ReadNode))
+	require.NoError(t, err)
+	_, err = target.log.Append(&chunkRecord{blockPosition: position, height: 1, receipts: result.Receipts[:chunkReceipts]})
+	require.NoError(t, err)
+	require.NoError(t, target.Close())
+
+	target = openArchive(t, fileSystem)
+	_, err = target.NewReader(1).FindByID(result.Receipts[0].TransactionID)
+	require.ErrorIs(t, err, ErrIncomplete)
+	addResults(t, target, result)
+	require.NoError(t, target.Close())
+	requireResults(t, openArchive(t, fileSystem).NewReader(1), result)
+}
+
+func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
+	source, target := buildChain(t, 10, 10, 10, 10), openArchive(t, vfs.NewMem())
+	addResults(t, target, source.Results[1], source.Results[4])
+	skipped := source.Results[2].Receipts[0]
+	reader := target.NewReader(4)
+	requireResults(t, reader, source.Results[1], source.Results[4])
+	_, err := reader.FindByID(skipped.TransactionID)
+	require.ErrorIs(t, err, ErrIncomplete)
+	_, err = reader.FindByNonce(skipped.Account, skipped.Nonce)
+	require.ErrorIs(t, err, ErrIncomplete)
+	_, err = reader.ListEntries(skipped.Account, 1, int(skipped.Sequence))
+	require.ErrorIs(t, err, ErrIncomplete)
+
+	addResults(t, target, source.Results[2:]...)
+	requireResults(t, target.NewReader(4), source.Results...)
+	_, err = target.NewReader(4).FindByID(protocol.Hash{1})
+	require.ErrorIs(t, err, ErrNotFound)
+	_, err = target.NewReader(1).FindByID(skipped.TransactionID)
+	require.ErrorIs(t, err, ErrNotFound, "a reader sees no block above its height")
+}
+
+func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
+	source, target := buildChain(t), openArchive(t, vfs.NewMem())
+	sender := source.GetAccount(1)
+	for _, nonce := range []uint64{3, protocol.NonceWindow + 1, protocol.NonceWindow + 10, 2*protocol.NonceWindow + 5} {
+		validUntil := source.State.Head().Header.Time.Add(protocol.MaxValidity)
+		addResults(t, target, source.AppendTransactions(source.Network.SignTransfer(sender, sender.Address, 1, nonce, validUntil)))
+	}
+	for nonce, expectedHeight := range map[uint64]uint64{1: 2, 2: 3, 3: 1, 10: 3, 11: 4, protocol.NonceWindow + 1: 2, protocol.NonceWindow + 5: 4} {
+		match, err := target.NewReader(4).FindByNonce(sender.Address, nonce)
+		require.NoError(t, err, "nonce %d", nonce)
+		require.Equal(t, expectedHeight, match.Height, "nonce %d", nonce)
+	}
+	_, err := target.NewReader(4).FindByNonce(sender.Address, protocol.NonceWindow+6)
+	require.ErrorIs(t, err, ErrNotFound)
+}
+
+func TestDamagedChunkIsReported(t *testing.T) {
+	source, fileSystem := buildChain(t, 100), vfs.NewMem()
+	target := openArchive(t, fileSystem)
+	addResults(t, target, source.Results[1])
+	require.NoError(t, target.Sync())
+	names, err := fileSystem.List("archive/receipts")
+	require.NoError(t, err)
+	file, err := fileSystem.OpenReadWrite("archive/receipts/"+names[0], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 2000)
+	require.NoError(t, err)
+	require.NoError(t, target.CheckDamage())
+	_, err = target.NewReader(1).FindByID(source.Results[1].Receipts[0].TransactionID)
+	require.ErrorIs(t, err, store.ErrDamaged)
+	require.ErrorIs(t, target.CheckDamage(), store.ErrDamaged)
+}
+
+func TestCommittedSampleOpens(t *testing.T) {
+	const directory = "testdata/version1"
+	source := buildChain(t, 25, 0, 2)
+	if *updateSample {
+		require.NoError(t, os.RemoveAll(directory))
+		sample, err := Open(Config{FS: vfs.Default, Directory: directory, FlushEntries: 1})
+		require.NoError(t, err)
+		addResults(t, sample, source.Results[1])
+		require.NoError(t, sample.Sync())
+		addResults(t, sample, source.Results[2:]...)
+		require.NoError(t, sample.Close())
+	}
+	fileSystem := vfs.NewMem()
+	_, err := vfs.Clone(vfs.Default, fileSystem, directory, "archive")
+	require.NoError(t, err)
+	requireResults(t, openArchive(t, fileSystem).NewReader(3), source.Results...)
+}
+
+func FuzzBlockRecord(f *testing.F) {
+	codectest.Fuzz(f, &blockRecord{height: 3, chunkRoots: []protocol.Hash{{1}}, tailLeaves: []protocol.Hash{{2}}})
+}
+
+func FuzzChunkRecord(f *testing.F) {
+	codectest.Fuzz(f, &chunkRecord{height: 1, receipts: buildChain(f, 2).Results[1].Receipts})
+}
+
+func FuzzRecoveryPoint(f *testing.F) {
+	codectest.Fuzz(f, &recoveryPoint{position: 9, heights: heightSet{{1, 4}, {7, 8}}})
+}
+
+// generateBlock returns the receipts of same-shard transfers between random accounts. Account 0 receives every hundredth.
+func generateBlock(random *rand.ChaCha8, firstTransfer uint64, transferCount int) []protocol.Receipt {
+	receipts := make([]protocol.Receipt, 0, 2*transferCount)
+	for number := firstTransfer; number < firstTransfer+uint64(transferCount); number++ {
+		debit := protocol.Receipt{Kind: protocol.ReceiptDebit, Sequence: number + 1, Nonce: number + 1, Amount: 100}
+		_, _ = random.Read(debit.TransactionID[:])
+		_, _ = random.Read(debit.Account.KeyHash[:2])
+		debit.Account.KeyHash[2] = 1
+		credit := debit
+		credit.Kind, credit.Account.KeyHash[2] = protocol.ReceiptCredit, 2
+		if number%100 == 0 {
+			credit.Account, credit.Sequence = protocol.Address{}, number/100+1
+		}
+		receipts = append(receipts, debit, credit)
+	}
+	return receipts
+}
+
+// fillArchive adds blocks of blockTransfers transfers, and syncs and compacts as Maintain would.
+func fillArchive(b *testing.B, blockCount int) (target *Archive, ids []protocol.Hash) {
+	const blockTransfers = 4000
+	target, err := Open(Config{FS: vfs.Default, Directory: b.TempDir()})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, target.Close()) })
+	random, tree := rand.NewChaCha8([32]byte{}), merkle.NewTree(make([]protocol.Hash, 2*blockTransfers))
+	for height := range uint64(blockCount) {
+		b.StopTimer()
+		receipts := generateBlock(random, height*blockTransfers, blockTransfers)
+		ids = append(ids, receipts[0].TransactionID)
+		b.StartTimer()
+		require.NoError(b, target.Add(height+1, receipts, tree.ReadNode))
+		if height%5 == 4 {
+			require.NoError(b, target.Sync())
+			require.NoError(b, target.index.Compact(b.Context()))
+		}
+	}
+	return target, slices.Clip(ids)
+}
+
+// BenchmarkAdd reports the time per block of 4,000 transfers.
+func BenchmarkAdd(b *testing.B) { fillArchive(b, b.N) }
+
+func BenchmarkLookups(b *testing.B) {
+	const blockCount, pageEntries = 1000, 1000
+	target, ids := fillArchive(b, blockCount)
+	b.Run("ID", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			_, err := target.NewReader(blockCount).FindByID(ids[index%len(ids)])
+			require.NoError(b, err)
+		}
+	})
+	b.Run("PageOfScatteredEntries", func(b *testing.B) {
+		for index := uint64(0); b.Loop(); index++ {
+			_, err := target.NewReader(blockCount).ListEntries(protocol.Address{}, 1+index%39*pageEntries, pageEntries)
+			require.NoError(b, err)
+		}
+	})
+}

@@ -1,0 +1,293 @@
+package pool
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/mempool"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var (
+	errNonceUsed = errors.New("nonce is used")
+	errExpired   = errors.New("expired")
+	signingKey   = protocol.NewPrivateKey([32]byte{1})
+	firstMember  = peer.ID{1}
+)
+
+// fixture is a pool with a model of its shard, in which a nonce executes once unless the transaction has expired.
+type fixture struct {
+	*Pool
+	t         require.TestingT
+	now       time.Time
+	mailbox   peertest.Mailbox
+	executor  peertest.Executor
+	publisher subscription.Publisher
+	executed  map[nonceKey]protocol.Hash
+	consumed  map[protocol.Hash]bool
+	received  []*mempool.Batch // What firstMember holds.
+	messages  []peertest.Message
+}
+
+func newFixture(t require.TestingT, upstreams ...peer.ID) *fixture {
+	f := &fixture{t: t, now: time.Unix(1000, 0), executed: map[nonceKey]protocol.Hash{}, consumed: map[protocol.Hash]bool{}}
+	f.Pool = New(f.now, Config{
+		Network: f.mailbox.NewNetwork(peer.ID{9}), Publisher: &f.publisher, Executor: &f.executor, VerifierCount: 2,
+		CheckTransaction: f.checkTransaction, ObserveLatency: func(time.Duration) {}, Upstreams: upstreams,
+	})
+	f.SetCommittee([]peer.ID{firstMember, {2}})
+	return f
+}
+
+func (f *fixture) checkTransaction(transaction *protocol.Transaction) error {
+	if _, isUsed := f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}]; isUsed {
+		return errNonceUsed
+	}
+	if transaction.ValidUntil != 0 && transaction.ValidUntil < protocol.NewTimestamp(f.now) {
+		return errExpired
+	}
+	return nil
+}
+
+func newContent(sender int, nonce uint64) protocol.TransactionContent {
+	return protocol.TransactionContent{Sender: protocol.Address{KeyHash: [20]byte{byte(sender), byte(sender >> 8), byte(sender >> 16)}}, Nonce: nonce, Amount: 1}
+}
+
+func (f *fixture) submit(transactions ...*protocol.Transaction) *subscription.Subscription {
+	target := subscription.New()
+	f.Add(f.now, target, transactions)
+	f.publisher.Publish()
+	return target
+}
+
+// submitVerified adds count transactions of sender as if their signatures were valid, to keep large tests quick.
+func (f *fixture) submitVerified(sender int, firstNonce uint64, count int) *subscription.Subscription {
+	transactions := make([]*protocol.Transaction, count)
+	for index := range transactions {
+		transactions[index] = newContent(sender, firstNonce+uint64(index)).AttachSignature(protocol.Signature{})
+	}
+	target := f.submit(transactions...)
+	for len(f.unverified) > 0 {
+		f.queueVerified(f.takeVerifierJob(), nil)
+	}
+	return target
+}
+
+// advanceTime runs the loop after duration, and delivers the batches that firstMember does not have.
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.now = f.now.Add(duration)
+	for f.Tick(f.now); f.activeVerifiers > 0; f.Tick(f.now) {
+		f.executor.RunAll(f.now)
+	}
+	f.publisher.Publish()
+	f.messages = f.mailbox.TakeAll()
+	for _, message := range f.messages {
+		if message.To != firstMember {
+			continue
+		}
+		batch := &mempool.Batch{}
+		require.NoError(f.t, codec.Decode(message.Payload, batch))
+		require.LessOrEqual(f.t, len(message.Payload), mempool.MaxBatchBytes)
+		if !slices.ContainsFunc(f.received, func(held *mempool.Batch) bool { return held.Salt == batch.Salt }) && !f.consumed[batch.ComputeID()] {
+			f.received = append(f.received, batch)
+		}
+	}
+}
+
+// executeBlock consumes the oldest batches until it has at least capacity transactions.
+func (f *fixture) executeBlock(capacity int) (block *subscription.Block, ids []protocol.Hash) {
+	block = &subscription.Block{}
+	for ; len(f.received) > 0 && len(block.Receipts) < capacity; f.received = f.received[1:] {
+		ids = append(ids, f.received[0].ComputeID())
+		f.consumed[ids[len(ids)-1]] = true
+		for _, transaction := range f.received[0].Transactions {
+			if f.checkTransaction(transaction) == nil {
+				f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}] = transaction.ID
+				block.Receipts = append(block.Receipts, protocol.Receipt{Account: transaction.Sender, Nonce: transaction.Nonce, TransactionID: transaction.ID})
+			}
+		}
+	}
+	return block, ids
+}
+
+func (f *fixture) commitBlock(capacity int) *subscription.Block {
+	block, ids := f.executeBlock(capacity)
+	for index := range block.Receipts {
+		f.ResolveReceipt(f.now, block, index)
+	}
+	f.FinishCommit(f.now, ids, 0)
+	f.publisher.Publish()
+	return block
+}
+
+func listRecipients(messages []peertest.Message) (recipients []peer.ID) {
+	for _, message := range messages {
+		recipients = append(recipients, message.To)
+	}
+	return recipients
+}
+
+func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	require.Equal(t, []peer.ID{firstMember, {2}}, listRecipients(f.messages))
+	for nonce := range uint64(3) {
+		f.submit(newContent(1, 2+nonce).Sign(signingKey))
+		f.advanceTime(batchInterval / 4)
+		require.Empty(t, f.messages)
+	}
+	require.Equal(t, f.now.Add(batchInterval/4), f.Tick(f.now))
+	f.advanceTime(batchInterval / 4)
+	require.Len(t, f.received, 2)
+	require.Len(t, f.received[1].Transactions, 3)
+}
+
+func TestUnconsumedBatchGoesToNewMembersAndIsResent(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	f.SetCommittee([]peer.ID{{2}, {3}})
+	require.Equal(t, []peer.ID{{3}}, listRecipients(f.mailbox.TakeAll()))
+	f.advanceTime(resendInterval)
+	require.Empty(t, f.messages, "the shard is stalled")
+	f.commitBlock(0)
+	f.advanceTime(resendCheckInterval)
+	require.Equal(t, []peer.ID{{2}, {3}}, listRecipients(f.messages))
+	f.advanceTime(stalledResendInterval)
+	require.Len(t, f.messages, 2)
+	f.commitBlock(1)
+	f.advanceTime(stalledResendInterval)
+	require.Empty(t, f.messages)
+}
+
+func TestForwardingPoolMovesToTheNextUpstream(t *testing.T) {
+	f := newFixture(t, peer.ID{7}, firstMember)
+	target := f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	require.Equal(t, []peer.ID{{7}}, listRecipients(f.messages))
+	f.advanceTime(stalledResendInterval)
+	require.Equal(t, []peer.ID{firstMember}, listRecipients(f.messages))
+	block, _ := f.executeBlock(1)
+	f.ResolveReceipt(f.now, block, 0)
+	f.FinishCommit(f.now, []protocol.Hash{{1}}, 0)
+	f.publisher.Publish()
+	require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
+	require.Equal(t, Stats{Window: minWindow}, f.GetStats())
+}
+
+func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	forged := f.submit(newContent(1, 1).AttachSignature(protocol.Signature{1}))
+	f.commitBlock(1)
+	f.advanceTime(batchInterval)
+	require.Empty(t, f.messages)
+	require.Equal(t, []subscription.Outcome{{Err: protocol.ErrInvalidSignature}}, forged.TakeOutcomes())
+}
+
+func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
+	const blockTransactions = 1000
+	f := newFixture(t)
+	refusals := f.submitVerified(0, 1, 100_000).TakeOutcomes()
+	require.Len(t, refusals, 100_000-minCapacity/2)
+	require.ErrorIs(t, refusals[0].Err, ErrSenderLimit)
+	f.advanceTime(0)
+	wallet := f.submitVerified(1, 1, 1)
+	executedCount := 0
+	for len(wallet.TakeOutcomes()) == 0 {
+		executedCount += len(f.commitBlock(blockTransactions).Receipts)
+		f.advanceTime(100 * time.Millisecond)
+	}
+	require.Contains(t, f.executed, nonceKey{newContent(1, 1).Sender.KeyHash, 1})
+	require.LessOrEqual(t, executedCount, 2*minWindow, "the wallet waits for the window, not for the burst")
+}
+
+func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
+	const blockTransactions, blockInterval, senderCount = 2048, 100 * time.Millisecond, 96
+	f := newFixture(t)
+	for step := range 40 {
+		for sender := range senderCount {
+			const count = 3 * blockTransactions / senderCount
+			f.submitVerified(sender, uint64(1+step*count), count)
+		}
+		f.advanceTime(blockInterval)
+		require.GreaterOrEqual(t, len(f.commitBlock(blockTransactions).Receipts), blockTransactions)
+		require.LessOrEqual(t, len(f.entries), capacityWindows*maxWindow)
+		require.LessOrEqual(t, f.GetStats().Outstanding, blockTransactions*int(2*minHorizon/blockInterval), "the backlog stays in the gateway")
+	}
+	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
+}
+
+func TestStalledShardFillsThePoolWithinTheValidatorsLimits(t *testing.T) {
+	f := newFixture(t)
+	for sender := range minCapacity {
+		f.submitVerified(sender, 1, 1)
+		if sender < 2*mempool.MaxGatewayBatches {
+			f.Tick(f.now.Add(time.Duration(sender) * batchInterval))
+			f.mailbox.TakeAll()
+		}
+	}
+	require.Len(t, f.batches, maxWindowBatches)
+	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(minCapacity, 1, 1).TakeOutcomes())
+}
+
+// Random expiry, conflicts, resubmission, lost batches and snapshots strand no transaction, and leak nothing.
+func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t)
+		var transactions []*protocol.Transaction
+		var targets []*subscription.Subscription
+		submit := func(transaction *protocol.Transaction) {
+			transactions, targets = append(transactions, transaction), append(targets, f.submit(transaction))
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"submit": func(t *rapid.T) {
+				content := newContent(rapid.IntRange(0, 2).Draw(t, "sender"), rapid.Uint64Range(1, 5).Draw(t, "nonce"))
+				content.ValidUntil = protocol.NewTimestamp(f.now).Add(rapid.SampledFrom([]time.Duration{time.Second, time.Hour}).Draw(t, "validity"))
+				submit(content.Sign(signingKey))
+			},
+			"resubmit": func(t *rapid.T) {
+				if len(transactions) > 0 {
+					submit(rapid.SampledFrom(transactions).Draw(t, "transaction"))
+				}
+			},
+			"wait": func(t *rapid.T) {
+				f.advanceTime(rapid.SampledFrom([]time.Duration{0, batchInterval, 2 * time.Second}).Draw(t, "duration"))
+			},
+			"commit": func(*rapid.T) { f.commitBlock(1) },
+			"lose":   func(*rapid.T) { f.received = nil },
+			"snapshot": func(*rapid.T) {
+				f.executeBlock(1)
+				f.ReleaseAllBatches()
+			},
+		})
+		for range 3 {
+			f.advanceTime(stalledResendInterval)
+			f.commitBlock(len(transactions))
+		}
+		f.advanceTime(stalledResendInterval)
+		for index, transaction := range transactions {
+			outcomes := targets[index].TakeOutcomes()
+			require.Len(t, outcomes, 1)
+			if outcome := outcomes[0]; outcome.Err == nil {
+				require.Equal(t, f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}], outcome.Block.Receipts[outcome.ReceiptIndex].TransactionID)
+			} else if !errors.Is(outcome.Err, ErrSenderLimit) {
+				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
+			}
+		}
+		require.Equal(t, Stats{Window: minWindow}, f.GetStats())
+		require.Empty(t, f.entries)
+		require.Empty(t, f.queue.senders)
+	})
+}
