@@ -3,14 +3,17 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/gateway/page"
 	"github.com/nalora/nalora/internal/gateway/service"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/store"
@@ -70,6 +73,9 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, stop 
 	})
 	mux := http.NewServeMux()
 	handlers.RegisterHandlers(mux)
+	if err := registerPage(process, mux); err != nil {
+		return err
+	}
 	server, err := listenAPI(ctx, process.Config, process.Logger, handlers, mux)
 	if err != nil {
 		return err
@@ -81,4 +87,20 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, stop 
 	group.Go(func() error { return server.serveUntilDone(ctx) })
 	data.archive.Maintain(ctx, process.Logger)
 	return group.Wait()
+}
+
+func registerPage(process *node.Node, mux *http.ServeMux) error {
+	var gateways []client.Gateway
+	if path := process.Config.Gateway.Network; path != "" {
+		network, err := client.LoadNetwork(path)
+		if err == nil && network.ID != process.Genesis.ComputeNetworkID() {
+			err = fmt.Errorf("%s describes the network %s, not this gateway's", path, network.ID)
+		}
+		if err != nil {
+			return fmt.Errorf(`key "gateway.network": %w`, err)
+		}
+		gateways = network.Gateways
+	}
+	page.RegisterHandlers(mux, process.Genesis, process.Config.Shard, gateways)
+	return nil
 }
