@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/host"
 	"github.com/nalora/nalora/internal/scenario/workload"
 )
 
@@ -18,6 +19,9 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
 	root.AddCommand(newRunCommand(), newSimulateCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
 	// A run starts its processes by executing this program again.
+	root.AddCommand(&cobra.Command{Use: host.WalletsCommand, Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
+		return host.ServeWallets(command.Context(), command.InOrStdin(), command.OutOrStdout())
+	}})
 	for _, command := range cli.NewRootCommand().Commands() {
 		if command.Hidden = true; command.Name() == "node" || command.Name() == "gateway" {
 			root.AddCommand(command)

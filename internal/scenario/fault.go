@@ -48,8 +48,12 @@ const (
 	LieRetiredFork   LieMode = "retired_fork"
 )
 
-// LieModes lists every LieMode.
-var LieModes = []LieMode{LieStale, LieAltered, LieWithheld, LieWrongQuestion, LieMinorityFork, LieRetiredFork}
+var (
+	// defaultLieModes are those that a wallet overcomes through honest gateways. LieRetiredFork also needs
+	// keys that should have been erased, and a wallet that sees it halts with evidence.
+	defaultLieModes = []LieMode{LieStale, LieAltered, LieWithheld, LieWrongQuestion, LieMinorityFork}
+	lieModes        = append(slices.Clone(defaultLieModes), LieRetiredFork)
+)
 
 // Fault is one [[fault]] table.
 type Fault struct {
@@ -97,7 +101,7 @@ func (f *Fault) applyDefaults(s *Scenario) {
 		f.Disk = DiskCurrent
 	}
 	if f.Type == FaultLie && len(f.Modes) == 0 {
-		f.Modes = LieModes
+		f.Modes = defaultLieModes
 	}
 	if f.Type == FaultDelay && len(f.Validators)+len(f.Gateways) == 0 {
 		for index := range s.Network.Stakes {

@@ -131,6 +131,6 @@ func (f *Fault) validate(v *validator, prefix string, s *Scenario) {
 		requireRange(v, prefix+"delay", f.Delay.Duration, time.Microsecond, time.Minute)
 	}
 	for _, mode := range f.Modes {
-		requireOneOf(v, prefix+"modes", mode, LieModes...)
+		requireOneOf(v, prefix+"modes", mode, lieModes...)
 	}
 }

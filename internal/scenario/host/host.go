@@ -15,6 +15,7 @@ import (
 
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/lie"
 	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/internal/scenario/workload"
@@ -60,6 +61,8 @@ type runner struct {
 	journal     *journal
 	nodes       []*nodeRunner
 	generators  []*load.Generator
+	wallets     []*walletProcess
+	proxies     []*lie.Proxy
 	clock       record.Clock
 
 	mutex  sync.Mutex
@@ -131,11 +134,10 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 	defer tasks.Wait()
 	taskContext, stopTasks := context.WithCancel(ctx)
 	defer stopTasks()
-	defer func() {
-		for _, generator := range r.generators {
-			generator.Close()
-		}
-	}()
+	defer r.closeClients()
+	if err := r.startProxies(); err != nil {
+		return err
+	}
 	if err := r.prepareRun(ctx); err != nil {
 		return err
 	}
@@ -144,17 +146,23 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 	for _, node := range r.nodes {
 		tasks.Go(func() { node.applyFaults(taskContext) })
 	}
+	for _, proxy := range r.proxies {
+		tasks.Go(func() { proxy.Begin(taskContext, r.clock) })
+	}
 	tasks.Go(func() { r.sampleUsage(taskContext) })
 	tasks.Go(func() { r.logProgress(taskContext) })
 	earliestEnd, latestEnd := r.computeDrainBounds()
+	clientContext, cancel := context.WithDeadline(ctx, r.clock.Start.Add(latestEnd))
+	defer cancel()
 	var clients sync.WaitGroup
 	for _, process := range r.Profiles {
 		clients.Go(func() { r.recordError(r.captureProfile(ctx, process)) })
 	}
 	if slices.Contains(r.listOwnIndexes(scenario.RoleLoad), 0) {
-		replaceContext, cancel := context.WithDeadline(ctx, r.clock.Start.Add(latestEnd))
-		defer cancel()
-		clients.Go(func() { r.recordError(r.replaceValidators(replaceContext)) })
+		clients.Go(func() { r.recordError(r.replaceValidators(clientContext)) })
+	}
+	for _, wallets := range r.wallets {
+		clients.Go(func() { r.recordError(r.runWallets(clientContext, wallets)) })
 	}
 	r.record.Loads = make([]*record.Load, len(r.generators))
 	for index, generator := range r.generators {
@@ -172,6 +180,19 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 		return context.Cause(ctx)
 	}
 	return nil // An interrupted host still contributes what it has seen.
+}
+
+func (r *runner) closeClients() {
+	for _, generator := range r.generators {
+		generator.Close()
+	}
+	for _, wallets := range r.wallets {
+		wallets.close()
+	}
+	r.record.LieCounts = map[scenario.LieMode]int64{}
+	for _, proxy := range r.proxies {
+		proxy.Close(r.record.LieCounts)
+	}
 }
 
 // computeDrainBounds returns the offsets between which the drain ends. Hosts cannot tell each other that
@@ -210,6 +231,11 @@ func (r *runner) prepareRun(ctx context.Context) error {
 			r.generators = append(r.generators, load.NewGenerator(r.environment, index, partition.BuildShare(index), r.record.SetupTime))
 		}
 	}
+	for _, index := range r.listOwnIndexes(scenario.RoleWallets) {
+		if err := r.startWallets(ctx, index); err != nil {
+			return err
+		}
+	}
 	readyContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := r.startNodes(readyContext)
@@ -239,6 +265,9 @@ func (r *runner) startNodes(ctx context.Context) error {
 	}
 	for _, generator := range r.generators {
 		group.Go(func() error { return generator.Connect(ctx) })
+	}
+	for _, wallets := range r.wallets {
+		group.Go(func() error { return wallets.waitUntilReady(ctx) })
 	}
 	return group.Wait()
 }

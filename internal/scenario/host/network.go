@@ -90,6 +90,9 @@ func (r *runner) createNetwork() (err error) {
 		syscall.Sync() // The host must be able to restart its nodes after a power loss.
 	}
 	r.environment.Scenario = r.Scenario
-	r.environment.Network, err = client.LoadNetwork(r.network.ClientConfigPath())
-	return err
+	if r.environment.Network, err = client.LoadNetwork(r.network.ClientConfigPath()); err != nil {
+		return err
+	}
+	r.redirectToProxies()
+	return nil
 }

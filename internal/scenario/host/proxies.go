@@ -1,0 +1,52 @@
+package host
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/lie"
+)
+
+// findProxyAddress returns the address of the proxy in front of process, or "" if no lie fault names it.
+func (r *runner) findProxyAddress(process scenario.Process) string {
+	if !slices.ContainsFunc(r.Scenario.Faults, func(fault scenario.Fault) bool {
+		return fault.Type == scenario.FaultLie && !fault.External && fault.Targets(process)
+	}) {
+		return ""
+	}
+	endpoint := r.endpoints[process]
+	return net.JoinHostPort(endpoint.Address, strconv.Itoa(endpoint.FirstPort+devnet.PortsPerNode))
+}
+
+// redirectToProxies makes all clients reach a gateway that will lie through its proxy, for the whole run.
+func (r *runner) redirectToProxies() {
+	for index, node := range r.network.ListNodes(devnet.RoleGateway) {
+		if address := r.findProxyAddress(getProcess(node)); address != "" {
+			r.environment.Network.Gateways[index].URL = "http://" + address
+		}
+	}
+}
+
+func (r *runner) startProxies() error {
+	for _, n := range r.nodes {
+		address := r.findProxyAddress(n.process)
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", config.DeriveListenAddress(address))
+		if err != nil {
+			return fmt.Errorf("proxy of %s: %w", n.process, err)
+		}
+		r.proxies = append(r.proxies, lie.Serve(listener, lie.Config{
+			Environment: r.environment, Gateway: client.Gateway{Shard: n.node.Shard, URL: n.node.APIURL()},
+			Faults: n.listFaults(scenario.FaultLie), ListConsensusKeys: r.listConsensusKeys,
+		}))
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package lie
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// relayReceipts relays a stream of results, and falsifies each message by the mode at that time.
+func relayReceipts[Request, Response any](
+	ctx context.Context, p *Proxy, openStream func(context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
+	request *Request, output *connect.ServerStream[Response], getResults func(*Response) *[]*api.ProvenReceipts,
+) error {
+	input, err := openStream(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = input.Close() }()
+	hasWithheld := false
+	for input.Receive() {
+		results, mode := getResults(input.Msg()), p.chooseMode(ctx)
+		if len(*results) > 0 && (mode == scenario.LieWithheld || mode == scenario.LieStale) {
+			*results, hasWithheld = nil, true // The message becomes a heartbeat, as from a gateway that is behind.
+		}
+		for _, result := range *results {
+			if mode != truthful && p.falsifyReceipts(ctx, mode, result) {
+				p.countLie(mode)
+			}
+		}
+		if err := output.Send(input.Msg()); err != nil {
+			return err
+		}
+	}
+	if hasWithheld {
+		return p.withholdAnswer(ctx)
+	}
+	return input.Err()
+}
+
+// falsifyReceipts reports whether it changed result.
+func (p *Proxy) falsifyReceipts(ctx context.Context, mode scenario.LieMode, result *api.ProvenReceipts) bool {
+	if mode == scenario.LieWrongQuestion {
+		slices.Reverse(result.ReceiptPositions)
+		return len(result.ReceiptPositions) > 1
+	}
+	var proof protocol.ReceiptProof
+	if codec.Decode(result.ReceiptProof, &proof) != nil {
+		return false
+	}
+	// A debit becomes a rejection, and a credit moves out of its block.
+	leaves := make([]protocol.Hash, len(proof.Receipts))
+	for index := range proof.Receipts {
+		receipt := &proof.Receipts[index]
+		if receipt.Time--; receipt.Kind == protocol.ReceiptDebit {
+			receipt.Kind, receipt.Reason = protocol.ReceiptRejected, protocol.ReasonInsufficientFunds
+		}
+		leaves[index] = protocol.HashValue(receipt)
+	}
+	if mode != scenario.LieAltered {
+		header := proof.Header.Certified.Header
+		header.Receipts = buildTree(leaves...)
+		certified := p.forger.certifyFalseHeader(ctx, mode, header, proof.Header.Certified.Certificate.Vote)
+		if certified == nil {
+			return false
+		}
+		proof.Header, proof.Proof = protocol.HeaderProof{Certified: *certified}, nil
+		for index := range proof.Indexes {
+			proof.Indexes[index] = uint64(index)
+		}
+	}
+	result.ReceiptProof = codec.Encode(&proof)
+	return true
+}
