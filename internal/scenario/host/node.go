@@ -133,10 +133,10 @@ func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
 		}
 		for offset := replacement.Fault.At.Microseconds(); n.clock.WaitUntil(ctx, offset); offset = n.clock.Now() + retirementPollInterval.Microseconds() {
 			var status struct {
-				MayStop bool `json:"may_stop"`
+				CanStop bool `json:"can_stop"`
 			}
 			body, err := n.callAdmin(ctx, http.MethodGet, "/status", nil)
-			if err == nil && json.Unmarshal(body, &status) == nil && status.MayStop {
+			if err == nil && json.Unmarshal(body, &status) == nil && status.CanStop {
 				n.stateMutex.Lock()
 				n.isRetired = true
 				n.stop((*devnet.Process).Stop)

@@ -9,8 +9,10 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/lie"
+	"github.com/nalora/nalora/protocol"
 )
 
 // findProxyAddress returns the address of the proxy in front of process, or "" if no lie fault names it.
@@ -49,4 +51,20 @@ func (r *runner) startProxies() error {
 		}))
 	}
 	return nil
+}
+
+// listConsensusKeys returns every key that a validator of shard can have had, or can have by the run's end.
+func (r *runner) listConsensusKeys(shard protocol.ShardID) (consensusKeys []*protocol.PrivateKey) {
+	network := &r.Scenario.Network
+	_, latestEnd := r.computeDrainBounds()
+	lastEpoch := network.HistoryEpochs + int((r.clock.Start.Sub(r.setupTime)+latestEnd)/network.EpochDuration.Duration)
+	for slot := range network.Stakes {
+		for generation := range 1 + network.HistoryEpochs/network.HistoryTurnoverInterval + len(r.Scenario.Faults) {
+			key := devnet.DeriveValidatorKeys(r.network.Spec.Seed, shard, slot, generation).Consensus
+			for range 2 + lastEpoch/keys.KeyStepEpochs {
+				consensusKeys, key = append(consensusKeys, key), keys.DeriveNextKey(key)
+			}
+		}
+	}
+	return consensusKeys
 }
