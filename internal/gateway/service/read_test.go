@@ -227,7 +227,7 @@ func TestFeedFollowsUntilAKeyRotationRevokesItsToken(t *testing.T) {
 		sequences, _ = f.receiveEntries(stream, account.Address)
 	}
 	require.Equal(t, []uint64{1, 2}, sequences)
-	f.commitTransactions(f.source.SignOperation(account, &protocol.AccountKeys{Key: f.network.DeriveKey("next").PublicKey()}))
+	f.commitTransactions(f.source.SignOperation(account, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.network.DeriveKey("next").PublicKey()})))
 	for stream.Receive() {
 		require.Nil(t, stream.Msg().GetReceiptProof())
 	}

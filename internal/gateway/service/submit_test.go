@@ -123,7 +123,7 @@ func TestPendingTransfersThatCannotExecuteGetTheirProofs(t *testing.T) {
 func TestKeyRotationFlowsThroughSubmitAndKeepsOldResults(t *testing.T) {
 	f := newFixture(t)
 	account, nextKey := f.source.GetAccount(1), f.network.DeriveKey("next")
-	rotation := f.source.SignOperation(account, &protocol.AccountKeys{Key: nextKey.PublicKey()})
+	rotation := f.source.SignOperation(account, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: nextKey.PublicKey()}))
 	waitForAnswers := f.submit(rotation)
 	f.commitBatches(1)
 	answers := waitForAnswers()
