@@ -4,7 +4,7 @@ BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 FUZZ_TIME ?= 10s
 
-.PHONY: build test race lint format fuzz cross-compile clean
+.PHONY: build test race mutations lint format fuzz cross-compile clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -14,6 +14,10 @@ test:
 
 race:
 	go test -race ./...
+
+# Builds the simulator with each seeded protocol bug, and expects it to fail.
+mutations:
+	go test -count=1 -timeout 0 -v -run TestMutationsAreCaught ./internal/simulation -mutation-seeds 20000
 
 lint:
 	go vet ./...

@@ -25,8 +25,10 @@ func NewRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(
 		newWalletCommand(),
+		newStatementCommand(),
 		newGenesisCommand(),
 		newDevnetCommand(),
+		NewNodeCommand(),
 		newValidatorCommand(),
 		newUnionCommand(),
 	)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
@@ -25,7 +26,7 @@ type keyProofFile struct {
 
 func newValidatorCommand() *cobra.Command {
 	return newCommandGroup("validator", "Create a validator, check it, and change its stake or keys",
-		newInitCommand(true), newProveKeysCommand(),
+		newInitCommand(true), newValidatorStatusCommand(), newProveKeysCommand(),
 		newStakingCommand("join AMOUNT", "Register an admitted validator and bond AMOUNT", true,
 			"It joins at the first epoch boundary before which it is running and has caught up.",
 			func(request *stakingRequest) (protocol.Operation, error) {
@@ -140,7 +141,7 @@ func newStakingCommand(use, summary string, needsKeyProof bool, nextStep string,
 // executeOperation prints the result of operation, and returns an error unless it is settled.
 func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
 	result, err := run.account.ExecuteOperation(ctx, operation)
-	output := newResultOutput(result)
+	output := jsonview.NewResult(result)
 	switch {
 	case result.Status == client.StatusSettled:
 		return printResult(run.command, output, "Transaction %s is final. %s", result.ID, nextStep)

@@ -13,6 +13,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// ReasonExpired is the Reason of a transaction that expired with its nonce unused.
+const ReasonExpired = "expired"
+
 // Reference is a payment reference. Exactly one field is set unless it is empty.
 type Reference struct {
 	Text string `json:"reference,omitzero"`
@@ -48,7 +51,7 @@ func NewResult(result client.Result) Result {
 	output := Result{ID: result.ID, Nonce: result.Nonce, Status: result.Status, IsFinal: result.Status.IsFinal(), ISO20022: result.Status.GetISO20022Code()}
 	switch receipt := cmp.Or(result.Receipt, result.Credit); {
 	case result.Status == client.StatusNotExecuted && receipt == nil:
-		output.Reason = "expired"
+		output.Reason = ReasonExpired
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
 		output.Reason = "nonce_void"
 	case result.Status == client.StatusNotExecuted:

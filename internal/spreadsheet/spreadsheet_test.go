@@ -121,3 +121,14 @@ func FuzzRead(f *testing.F) {
 		require.LessOrEqual(t, len(rows), strings.Count(text, "\n"))
 	})
 }
+
+func TestEscapeText(t *testing.T) {
+	for value, expected := range map[string]string{
+		"": "", "invoice 7": "invoice 7", "Märzlohn": "Märzlohn", "market-1a": "market-1a",
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "'x": "''x",
+		"007": "'007", "1e5": "'1e5", "MAR1": "'MAR1", "May 2027": "'May 2027", "TRUE": "'TRUE",
+		"a;=1+1": "a;'=1+1", "a\n=1\x1b\xff": "a\ufffd=1\ufffd\ufffd",
+	} {
+		require.Equal(t, expected, spreadsheet.EscapeText(value))
+	}
+}

@@ -1,11 +1,34 @@
 package spreadsheet
 
-// EscapeText returns a cell that a spreadsheet keeps as text. A non-empty value gets a leading
-// apostrophe, because formulas, numbers and dates (=1+1, 007, MAR1, TRUE) have no common shape.
-// Removing the first character restores the value.
+import (
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+var (
+	// convertedWordPattern matches text that starts with a letter, and that spreadsheets convert to a boolean or a date.
+	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ .,/-]*\d[\d .,/:-]*)\s*$`)
+	// embeddedFormulaPattern matches what becomes a formula where the semicolon is the delimiter.
+	embeddedFormulaPattern = regexp.MustCompile(`;([ "]*[=+@-])`)
+)
+
+// EscapeText returns value as a CSV cell that a spreadsheet keeps as text. It prefixes an apostrophe
+// to anything that could be read as a formula, number, date or boolean, and replaces control
+// characters and invalid UTF-8 with U+FFFD.
 func EscapeText(value string) string {
-	if value == "" {
-		return ""
+	value = strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return utf8.RuneError
+		}
+		return character
+	}, value)
+	if strings.Contains(value, ";") {
+		value = embeddedFormulaPattern.ReplaceAllString(value, ";'$1")
 	}
-	return "'" + value
+	if first, _ := utf8.DecodeRuneInString(value); value != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(value)) {
+		return "'" + value
+	}
+	return value
 }

@@ -1,0 +1,18 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/validator"
+)
+
+// NewNodeCommand returns the command that runs a validator.
+func NewNodeCommand() *cobra.Command {
+	var options validator.Options
+	command := withNodeConfig(&cobra.Command{Use: "node", Short: "Run a validator"}, func(command *cobra.Command, settings *config.Node) error {
+		return validator.Run(command.Context(), settings, options)
+	})
+	command.Flags().BoolVar(&options.Restored, "restored", false, "declare that the signer directory came from a backup, so its vote log may lack votes")
+	return command
+}

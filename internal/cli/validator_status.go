@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/replica"
+)
+
+const statusTimeout = 5 * time.Second
+
+func newValidatorStatusCommand() *cobra.Command {
+	var requiresPause, requiresStop bool
+	command := withNodeConfig(&cobra.Command{
+		Use: "status", Short: "Print a running validator's state, and whether it can be stopped",
+	}, func(command *cobra.Command, settings *config.Node) error {
+		status, err := fetchStatus(command.Context(), settings.AdminListen)
+		if err != nil {
+			return fmt.Errorf("no validator answers at admin_listen %s: %w", settings.AdminListen, err)
+		}
+		if err := printResult(command, status, "%s", formatStatus(status)); err != nil {
+			return err
+		}
+		if requiresPause && !status.CanPause {
+			return errors.New("stopping this validator now would stall its shard")
+		}
+		if requiresStop && !status.CanStop {
+			return errors.New("this validator may not stop for good yet")
+		}
+		return nil
+	})
+	command.Flags().BoolVar(&requiresPause, "can-pause", false, "fail unless the shard keeps its quorum without this validator")
+	command.Flags().BoolVar(&requiresStop, "can-stop", false, "fail unless this validator has retired and may stop for good")
+	return command
+}
+
+func fetchStatus(ctx context.Context, adminAddress string) (*replica.Status, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+"/status", nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Timeout: statusTimeout, Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var status replica.Status
+	if response.StatusCode != http.StatusOK || json.NewDecoder(response.Body).Decode(&status) != nil || status.Phase == "" {
+		return nil, fmt.Errorf("the response (%s) is not a validator's status", response.Status)
+	}
+	return &status, nil
+}
+
+func formatStatus(status *replica.Status) string {
+	var lines []string
+	addLine := func(label, format string, arguments ...any) {
+		lines = append(lines, fmt.Sprintf("%-18s ", label+":")+fmt.Sprintf(format, arguments...))
+	}
+	addLine("Node key", "%s", status.NodeKey)
+	addLine("Role", "%s of shard %d, %s", status.Role, status.Shard, status.Phase)
+	addLine("Epoch", "%d, ends at %s", status.Epoch, status.EpochEndsAt.Format(time.RFC3339))
+	addLine("Newest block", "height %d, %s ago", status.Height, time.Since(status.BlockTime).Round(100*time.Millisecond))
+	if record := status.Registration; record != nil {
+		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked", record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
+	}
+	if status.Role == replica.RoleMember {
+		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, status.TotalStake-(status.TotalStake-1)/3)
+	}
+	if status.Error != "" {
+		addLine("Error", "%s", status.Error)
+	}
+	switch {
+	case !status.CanPause:
+		addLine("Stop for a patch", "NO: the other voting members do not hold more than 2/3 of the stake")
+	case status.Role == replica.RoleCandidate:
+		addLine("Stop for a patch", "yes, but not across the end of the epoch, when it can become a member")
+	default:
+		addLine("Stop for a patch", "yes, if no other member stops at the same time")
+	}
+	switch {
+	case status.CanStop:
+		addLine("Stop for good", "yes")
+	case status.Role == replica.RoleFollower:
+		addLine("Stop for good", "no: it has not seen a recent block of the current committee")
+	case status.Registration != nil && status.Registration.ComputeTargetStake() == 0:
+		addLine("Stop for good", "no: it leaves at the first epoch boundary at which the remaining members are ready")
+	default:
+		addLine("Stop for good", "no: run 'nalora validator leave' first")
+	}
+	return strings.Join(lines, "\n")
+}
