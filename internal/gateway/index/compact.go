@@ -35,9 +35,8 @@ func (x *Index) claimInputs() []*runFile {
 	defer x.mutex.Unlock()
 	runsByLevel := map[uint64][]*runFile{}
 	for _, run := range x.files {
-		inputs := append(runsByLevel[run.level], run)
-		runsByLevel[run.level] = inputs
-		if len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, func(input *runFile) bool { return input.isMerging }) {
+		runsByLevel[run.level] = append(runsByLevel[run.level], run)
+		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, func(input *runFile) bool { return input.isMerging }) {
 			for _, input := range inputs {
 				input.isMerging = true
 			}

@@ -23,6 +23,8 @@ import (
 // submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
 const submitOneTimeout = 10 * time.Second
 
+var errNonceUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce", errNotCaughtUp)
+
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
 	return s.submitTransactions(ctx, request.GetTransactions(), streamLifetime, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
@@ -163,6 +165,8 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 			if errors.Is(cause, ledger.ErrNonceUsed) {
 				if match, cause = reader.FindByNonce(transaction.Sender, transaction.Nonce); cause == nil {
 					matches[outcome.Index] = match
+				} else if errors.Is(cause, archive.ErrNotFound) {
+					cause = errNonceUncertified
 				}
 			}
 			if cause != nil || match.Receipt.TransactionID != transaction.ID {
