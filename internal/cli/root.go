@@ -29,6 +29,7 @@ func NewRootCommand() *cobra.Command {
 		newGenesisCommand(),
 		newDevnetCommand(),
 		NewNodeCommand(),
+		NewGatewayCommand(),
 		newValidatorCommand(),
 		newUnionCommand(),
 	)
