@@ -1,0 +1,175 @@
+package main
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/scenario/check"
+	"github.com/nalora/nalora/internal/scenario/report"
+)
+
+// childVariable makes the test binary act as nalora-bench, because a run executes its own program.
+const childVariable = "NALORA_BENCH_TEST_CHILD"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(childVariable) != "" {
+		main()
+	}
+	if err := os.Setenv(childVariable, "1"); err != nil {
+		panic(err)
+	}
+	os.Exit(m.Run())
+}
+
+func executeCommand(t *testing.T, arguments ...string) error {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	root.SetErr(t.Output())
+	root.SilenceUsage = true
+	defer func() { t.Log(output.String()) }()
+	return root.ExecuteContext(t.Context())
+}
+
+func readCSV(t *testing.T, path string) [][]string {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
+	require.NoError(t, err)
+	return rows[1:]
+}
+
+// requireConsistentOutput checks the output files as an outside reader would, for accounts that start
+// with 1,000,000 and a fee of 3.
+func requireConsistentOutput(t *testing.T, directory string) *report.Report {
+	const initialBalance, fee = 1_000_000, 3
+	changes, isCounted := map[string]int{}, map[string]bool{}
+	for _, row := range readCSV(t, filepath.Join(directory, report.HistoryFile)) {
+		sender, recipient, id, result := row[1], row[2], row[6], row[10]
+		amount, err := strconv.Atoi(row[3])
+		require.NoError(t, err)
+		cost := fee
+		if result != "settled" || isCounted[id] {
+			amount = 0
+		}
+		if result != "settled" && result != "rejected" || isCounted[id] {
+			cost = 0
+		}
+		changes[sender] -= amount + cost
+		changes[recipient] += amount
+		isCounted[id] = true
+	}
+	balances := readCSV(t, filepath.Join(directory, report.BalancesFile))
+	require.Len(t, balances, len(changes))
+	for _, row := range balances {
+		require.Equal(t, strconv.Itoa(initialBalance+changes[row[0]]), row[1], "account %s", row[0])
+	}
+	text, err := os.ReadFile(filepath.Join(directory, report.JSONFile))
+	require.NoError(t, err)
+	var result report.Report
+	require.NoError(t, json.Unmarshal(bytes.ReplaceAll(text, []byte("1e999"), []byte("1e300")), &result))
+	for _, tag := range check.Tags {
+		assert.True(t, result.Promises[tag].Held && result.Promises[tag].Facts > 0, "%s: %+v", tag, result.Promises[tag])
+	}
+	return &result
+}
+
+func runScenario(t *testing.T, overrides ...string) (*report.Report, string) {
+	if testing.Short() {
+		t.Skip("it runs a network of real processes")
+	}
+	directory := t.TempDir()
+	arguments := []string{"run", "testdata/small.toml", "--output", directory, "--pin=false"}
+	for _, override := range overrides {
+		arguments = append(arguments, "--set", override)
+	}
+	require.NoError(t, executeCommand(t, arguments...))
+	return requireConsistentOutput(t, directory), directory
+}
+
+func TestTraceWithEveryKind(t *testing.T) {
+	t.Parallel()
+	_, directory := runScenario(t, "load.trace=kinds.csv", "duration=2s")
+	var results []string
+	for _, row := range readCSV(t, filepath.Join(directory, report.HistoryFile)) {
+		results = append(results, row[10])
+	}
+	// The first two rows are simultaneous and share a nonce, so either can win.
+	assert.ElementsMatch(t, []string{"settled", "not_executed"}, results[:2])
+	assert.Equal(t, []string{"settled", "settled", "settled", "rejected", "rejected", "refused", "refused", "settled"}, results[2:])
+}
+
+func TestStallWithOldAndEmptyDisks(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=5s", `fault=[
+		{at="2s", duration="2s", type="kill", shards=[1], validators=[0], disk="old"},
+		{at="2s", duration="2s", type="kill", shards=[1], validators=[1], gateways=[0], disk="empty"}]`)
+	require.Len(t, result.Stalls, 1)
+	assert.Zero(t, result.Stalls[0].BlocksCertified)
+	assert.Positive(t, result.Stalls[0].Backlog)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+}
+
+func TestHostsRunSeparatelyAndMerge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a network of real processes")
+	}
+	t.Parallel()
+	const portsPerHost = 32
+	directory, ports := t.TempDir(), &devnet.Network{}
+	defer ports.Close()
+	inventory := "version = 1\nsetup_duration = \"10s\"\nbalance_duration = \"4s\"\n"
+	for shard := range 2 {
+		firstPort, err := ports.ReservePorts(portsPerHost)
+		require.NoError(t, err)
+		inventory += fmt.Sprintf(`[[host]]
+name = "host%[1]d"
+address = "127.0.0.1"
+first_port = %[2]d
+processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "validator-%[1]d-3", "gateway-%[1]d-0", "gateway-%[1]d-1", "load-%[1]d"]
+`, shard, firstPort)
+	}
+	inventoryPath := filepath.Join(directory, "inventory.toml")
+	require.NoError(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
+	common := []string{"testdata/small.toml", "--inventory", inventoryPath, "--output", directory, "--set", "duration=2s", "--set", "drain_timeout=4s"}
+	start := time.Now().Add(6 * time.Second).Format(time.RFC3339)
+	var hosts errgroup.Group
+	for _, name := range []string{"host0", "host1"} {
+		hosts.Go(func() error {
+			return executeCommand(t, append([]string{"host", "--name", name, "--start", start, "--pin=false", "--data", filepath.Join(directory, name)}, common...)...)
+		})
+	}
+	require.NoError(t, hosts.Wait())
+	require.NoError(t, executeCommand(t, append(append([]string{"merge"}, common...), directory)...))
+	result := requireConsistentOutput(t, directory)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+
+	assert.ErrorContains(t, executeCommand(t, append(append([]string{"merge"}, common...), directory, "--set", "seed=2")...), "another scenario")
+	assert.ErrorContains(t, executeCommand(t, append(append([]string{"merge"}, common...), filepath.Join(directory, "host0.record"))...), "load-1")
+}
+
+func TestInvalidInputStartsNothing(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "output")
+	for expectedText, arguments := range map[string][]string{
+		"load.trace":           {"--set", "load.trace=absent.csv"},
+		"line 2: recipient":    {"--set", "load.trace=kinds.csv", "--set", "network.accounts=2", "--set", "network.firms=0"},
+		"no node or load":      {"--profile", "validator-9-0"},
+		"unknown key load.rat": {"--set", "load.rat=1"},
+	} {
+		assert.ErrorContains(t, executeCommand(t, append([]string{"run", "testdata/small.toml", "--output", directory}, arguments...)...), expectedText)
+		assert.NoDirExists(t, directory)
+	}
+}
