@@ -77,7 +77,9 @@ type Load struct {
 	FirmSenderShare float64 `toml:"firm_sender_share" json:"firm_sender_share"`
 	ZipfExponent    float64 `toml:"zipf_exponent" json:"zipf_exponent"`
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
-	Trace           string  `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.
+	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
+	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
+	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.
 }
 
 // Wake is a group of wallets that catch up and read their balance at the same time.

@@ -65,6 +65,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "load.firm_share", s.Load.FirmShare, 0, 1)
 	requireRange(v, "load.firm_sender_share", s.Load.FirmSenderShare, 0, 1)
 	requireRange(v, "load.zipf_exponent", s.Load.ZipfExponent, 0, maxZipfExponent)
+	v.requireIndexes("load.sender_shards", s.Load.SenderShards, s.Network.Shards)
 	for index := range s.Faults {
 		s.Faults[index].validate(v, fmt.Sprintf("fault.%d.", index), s)
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
@@ -90,6 +91,9 @@ func generateRows(s *scenario.Scenario) iter.Seq[Row] {
 			recipient := random.drawWallet(shard, sender)
 			if random.Float64() >= load.FirmSenderShare {
 				sender, recipient = recipient, sender
+			}
+			if len(load.SenderShards) > 0 && !slices.Contains(load.SenderShards, network.GetShard(sender)) {
+				continue
 			}
 			nonces[sender]++
 			if !yield(Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount), Nonce: nonces[sender]}) {
