@@ -1,6 +1,7 @@
 package lightclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ type Balance struct {
 	Header  protocol.Header // The header under which it was proved.
 }
 
-// VerifyBalance checks view for address, given that its header's certificate is verified. The header
-// must extend checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
+// VerifyBalance checks view for address, except for its header's certificate. The header must extend
+// checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
 func VerifyBalance(view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration) (*Balance, error) {
 	header := &view.Header.Header
 	switch {
@@ -88,11 +89,12 @@ func (s *shardState) readBalance(ctx context.Context, source *Gateway, token *pr
 	if height := view.Header.Header.Height; height < minHeight {
 		return nil, fmt.Errorf("%w: height %d, expected at least %d", ErrBehind, height, minHeight)
 	}
-	if err := s.verifyHeader(ctx, source, &view.Header); err != nil {
+	// This order keeps a header that does not extend the checkpoint from raising the minimum height.
+	balance, err := VerifyBalance(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
+	if _, isStale := errors.AsType[*StaleError](err); err != nil && !isStale {
 		return nil, err
 	}
-	balance, err := VerifyBalance(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
-	if err != nil {
+	if err := cmp.Or(s.verifyHeader(ctx, source, &view.Header), err); err != nil {
 		return nil, err
 	}
 	return balance, s.extendCheckpoint(checkpoint.Height, &balance.Header)

@@ -1,0 +1,219 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// payEachSecond makes entries 1 to count of account, with those amounts, and returns their times.
+func payEachSecond(t *testing.T, n *mockNetwork, account *client.Account, count uint64) (times []time.Time) {
+	for amount := range count {
+		result, err := account.Pay(t.Context(), client.Payment{Recipient: n.GetAccount(1, 2).Address, Amount: amount + 1, Reference: []byte("invoice")})
+		require.NoError(t, err)
+		times = append(times, result.Receipt.Time.Time())
+		time.Sleep(time.Second)
+	}
+	return times
+}
+
+func readAmounts(t *testing.T, account *client.Account, period client.Period) (amounts []uint64, _ error) {
+	statement, err := account.ReadStatement(t.Context(), period, func(entry *protocol.Receipt) error {
+		amounts = append(amounts, entry.Amount)
+		return nil
+	})
+	if err == nil {
+		require.EqualValues(t, len(amounts), statement.EntryCount)
+	}
+	return amounts, err
+}
+
+func listAmounts(first, last uint64) (amounts []uint64) {
+	for amount := first; amount <= last; amount++ {
+		amounts = append(amounts, amount)
+	}
+	return amounts
+}
+
+func TestStatementHoldsExactlyItsPeriod(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second}, func(t *testing.T, n *mockNetwork) {
+		connected := n.newClient(client.Options{})
+		account := openAccount(connected, n.GetAccount(0, 1))
+		times := payEachSecond(t, n, account, 20)
+		for period, expected := range map[client.Period][]uint64{
+			{}:                                 listAmounts(1, 20),
+			{Start: times[3], End: times[15]}:  listAmounts(4, 15),
+			{Start: times[19]}:                 {20},
+			{End: times[0]}:                    nil,
+			{Start: time.Now().Add(time.Hour)}: nil,
+			{Start: times[3].Add(time.Millisecond), End: times[4]}: nil,
+		} {
+			amounts, err := readAmounts(t, account, period)
+			require.NoError(t, err)
+			require.Equal(t, expected, amounts)
+		}
+		amounts, err := readAmounts(t, openAccount(connected, n.GetAccount(0, 1000)), client.Period{})
+		require.NoError(t, err)
+		require.Empty(t, amounts)
+		_, err = readAmounts(t, account, client.Period{Start: times[1], End: times[0]})
+		require.ErrorContains(t, err, "expected a time after its start")
+	})
+}
+
+func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		account, gateways := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), n.shards[0].gateways
+		period := client.Period{Start: payEachSecond(t, n, account, 18)[2]}
+		for omitted := 2; omitted < 18; omitted++ {
+			for _, gateway := range gateways {
+				gateway.fault.Store(&gatewayFault{selectEntries: func(entries []receiptLocation) []receiptLocation { return slices.Delete(entries, omitted, omitted+1) }})
+			}
+			_, err := readAmounts(t, account, period)
+			require.ErrorIs(t, err, lightclient.ErrIncomplete, "entry %d", omitted+1)
+
+			gateways[omitted%gatewaysPerShard].fault.Store(nil)
+			amounts, err := readAmounts(t, account, period)
+			require.NoError(t, err)
+			require.Equal(t, listAmounts(3, 18), amounts)
+		}
+		for _, gateway := range gateways {
+			gateway.fault.Store(&gatewayFault{selectEntries: func(entries []receiptLocation) []receiptLocation { return entries[2:] }})
+		}
+		_, err := readAmounts(t, account, period)
+		require.ErrorIs(t, err, lightclient.ErrIncomplete, "nothing proves that entry 3 is the first of the period")
+	})
+}
+
+func TestFeedResumesAndOutlastsWithholdingGateways(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second}, func(t *testing.T, n *mockNetwork) {
+		connected := n.newClient(client.Options{})
+		payer, payee := openAccount(connected, n.GetAccount(0, 1)), openAccount(n.newClient(client.Options{}), n.GetAccount(1, 2))
+		payEachSecond(t, n, payer, 5)
+		require.ErrorContains(t, payee.FollowEntries(t.Context(), 6, nil), "the account has 5 entries")
+		go func() {
+			time.Sleep(time.Hour) // Several tokens expire.
+			for _, gateway := range n.shards[1].gateways[1:] {
+				gateway.fault.Store(&gatewayFault{isWithholding: true})
+			}
+			_, _ = payer.Pay(t.Context(), client.Payment{Recipient: payee.GetAddress(), Amount: 6, Reference: []byte("invoice")})
+		}()
+		var amounts []uint64
+		errDone := errors.New("done")
+		require.ErrorIs(t, payee.FollowEntries(t.Context(), 2, func(entry *protocol.Receipt) error {
+			require.Equal(t, "invoice", string(entry.Reference))
+			if amounts = append(amounts, entry.Amount); entry.Amount == 6 {
+				return errDone
+			}
+			return nil
+		}), errDone)
+		require.Equal(t, listAmounts(3, 6), amounts)
+	})
+}
+
+func TestLookups(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected := n.newClient(client.Options{})
+		account, transaction := openAccount(connected, n.GetAccount(0, 1)), n.signTransfer(1, 1)
+		_, err := connected.LookUpID(t.Context(), 0, transaction.ID)
+		require.ErrorIs(t, err, client.ErrNotFound)
+
+		n.shards[1].isStalled.Store(true)
+		require.Equal(t, client.StatusDebited, executeTransaction(t, connected, transaction).Status)
+		result, err := connected.LookUpID(t.Context(), 0, transaction.ID)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusDebited, result.Status)
+
+		n.shards[1].isStalled.Store(false)
+		settled := executeTransaction(t, connected, transaction)
+		result, err = account.LookUpNonce(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, settled, result)
+		result, err = connected.LookUpID(t.Context(), 1, transaction.ID)
+		require.NoError(t, err)
+		require.Equal(t, settled.Credit, result.Credit)
+
+		other := executeTransaction(t, connected, n.signTransfer(0, 2))
+		for _, gateway := range n.shards[0].gateways {
+			gateway.fault.Store(&gatewayFault{alterProof: func(proven *api.ProvenReceipts) {
+				location := n.shards[0].byID[other.ID]
+				proven.ReceiptProof = codec.Encode(n.shards[0].Chain.ProveReceipts(location.height, location.index))
+			}})
+		}
+		_, err = connected.LookUpID(t.Context(), 0, transaction.ID)
+		require.ErrorContains(t, err, "answer another request")
+		_, err = account.LookUpNonce(t.Context(), 1)
+		require.ErrorContains(t, err, "answer another request")
+	})
+}
+
+func TestDelegationRotationAndRecovery(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, address := n.newClient(client.Options{}), n.GetAccount(0, 1).Address
+		openWithKey := func(name string) *client.Account {
+			return openAccount(connected, ledgertest.Account{Address: address, Key: n.DeriveKey(name)})
+		}
+		setKeys := func(account *client.Account, name string) client.Status {
+			keys := protocol.AccountKeys{Key: n.DeriveKey(name).PublicKey(), RecoveryKey: n.DeriveKey("recovery").PublicKey()}
+			result, _ := account.ExecuteOperation(t.Context(), protocol.NewSetAccountKeysOperation(keys))
+			return result.Status
+		}
+		owner, auditorKey := openAccount(connected, n.GetAccount(0, 1)), n.DeriveKey("auditor")
+		delegation, err := owner.SignDelegation(t.Context(), auditorKey.PublicKey(), protocol.ScopeBalance, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		auditor := connected.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(auditorKey), Delegation: delegation})
+		payEachSecond(t, n, owner, 1)
+		_, err = auditor.GetBalance(t.Context())
+		require.NoError(t, err)
+		_, err = readAmounts(t, auditor, client.Period{})
+		requireRefusal(t, err, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN)
+		_, err = auditor.Pay(t.Context(), client.Payment{Recipient: address, Amount: 1})
+		require.ErrorIs(t, err, client.ErrReadOnly)
+
+		require.Equal(t, client.StatusSettled, setKeys(owner, "second"))
+		_, err = auditor.GetBalance(t.Context())
+		requireRefusal(t, err, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN)
+		require.Equal(t, client.StatusRefused, setKeys(openWithKey("second"), "third"))
+		require.Equal(t, client.StatusSettled, setKeys(openWithKey("recovery"), "third"))
+		payEachSecond(t, n, openWithKey("third"), 1)
+	})
+}
+
+type failingSigner struct{ client.Signer }
+
+func (failingSigner) Sign(context.Context, []byte) (protocol.Signature, error) {
+	return protocol.Signature{}, context.DeadlineExceeded
+}
+
+func TestInvalidPaymentReservesNoNonce(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
+		account := openAccount(connected, owner)
+		for expected, payment := range map[string]client.Payment{
+			"invalid amount":   {Recipient: owner.Address},
+			"unknown shard":    {Recipient: protocol.Address{Shard: 9}, Amount: 1},
+			"reference has 65": {Recipient: owner.Address, Amount: 1, Reference: make([]byte, 65)},
+			"valid_until":      {Recipient: owner.Address, Amount: 1, ValidUntil: time.Now().Add(25 * time.Hour)},
+		} {
+			_, err := account.Pay(t.Context(), payment)
+			require.ErrorContains(t, err, expected)
+		}
+		first, err := account.ReserveNonces(t.Context(), 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, first)
+
+		account = connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
+		_, err = account.Pay(t.Context(), client.Payment{Recipient: owner.Address, Amount: 1, Nonce: 1})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}

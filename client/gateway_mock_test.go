@@ -1,0 +1,291 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const mockPageEntries = 7
+
+// gatewayFault is the misbehaviour of a mockGateway. The zero value is none.
+type gatewayFault struct {
+	isPaused      bool         // Answers nothing.
+	isWithholding bool         // Sends only heartbeats on result streams, and no entries on a feed.
+	refusal       *api.Refusal // Answers each element of a result stream.
+	alterProof    func(*api.ProvenReceipts)
+	selectEntries func([]receiptLocation) []receiptLocation
+}
+
+type mockGateway struct {
+	api.UnimplementedGatewayServiceHandler
+	shard        *mockShard
+	name         string
+	listener     *pipeListener
+	server       *http.Server
+	fault        atomic.Pointer[gatewayFault]
+	streamCount  atomic.Int64
+	elementCount atomic.Int64 // In all requests for result streams.
+}
+
+func (g *mockGateway) getFault() gatewayFault {
+	if fault := g.fault.Load(); fault != nil {
+		return *fault
+	}
+	return gatewayFault{}
+}
+
+func (g *mockGateway) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewGatewayServiceHandler(g))
+	handleGet := func(pattern string, fetch func(*http.Request, func(string) uint64) (codec.Value, error)) {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			value, err := fetch(request, func(name string) uint64 {
+				number, _ := strconv.ParseUint(request.PathValue(name), 10, 64)
+				return number
+			})
+			switch {
+			case errors.Is(err, lightclient.ErrEpochOpen):
+				writer.WriteHeader(http.StatusNotFound)
+			case err != nil:
+				writer.WriteHeader(http.StatusMisdirectedRequest)
+			default:
+				_, _ = writer.Write(codec.Encode(value))
+			}
+		})
+	}
+	handleGet("/v1/shards/{shard}/chain/{mode}/{first}/{last}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
+		return g.shard.FetchChain(request.Context(), protocol.ChainMode(request.PathValue("mode")), parseNumber("first"), parseNumber("last"))
+	})
+	handleGet("/v1/shards/{shard}/closing/{epoch}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
+		hash, err := g.shard.FetchClosingHash(request.Context(), protocol.ShardID(parseNumber("shard")), parseNumber("epoch"))
+		return &hash, err
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if g.getFault().isPaused {
+			<-request.Context().Done()
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
+}
+
+// runLocked calls function once under the shard's lock.
+func (g *mockGateway) runLocked(ctx context.Context, function func()) {
+	_ = g.shard.WaitUntil(ctx, func() bool { function(); return true })
+}
+
+// streamAnswers calls findAnswer for each unanswered element after each block.
+func (g *mockGateway) streamAnswers(ctx context.Context, count int, send func([]*api.Refusal, []*api.ProvenReceipts) error,
+	findAnswer func(index uint32) (receiptLocation, *api.Refusal),
+) error {
+	g.streamCount.Add(1)
+	g.elementCount.Add(int64(count))
+	fault, unanswered := g.getFault(), make([]uint32, count)
+	for index := range unanswered {
+		unanswered[index] = uint32(index)
+	}
+	for fault.isWithholding && send(nil, nil) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if fault.refusal != nil {
+		return send([]*api.Refusal{{Code: fault.refusal.GetCode(), RetryAfterMs: fault.refusal.GetRetryAfterMs(), Indexes: unanswered}}, nil)
+	}
+	for len(unanswered) > 0 && !fault.isWithholding {
+		var refusals []*api.Refusal
+		var results []*api.ProvenReceipts
+		err := g.shard.WaitUntil(ctx, func() bool {
+			blocks := map[uint64]map[uint64][]uint32{} // Element indexes by height and receipt index.
+			unanswered = slices.DeleteFunc(unanswered, func(index uint32) bool {
+				location, refusal := findAnswer(index)
+				if refusal != nil {
+					refusal.Indexes, refusals = []uint32{index}, append(refusals, refusal)
+				} else if location.Receipt != nil {
+					if blocks[location.height] == nil {
+						blocks[location.height] = map[uint64][]uint32{}
+					}
+					blocks[location.height][location.index] = append(blocks[location.height][location.index], index)
+				}
+				return refusal != nil || location.Receipt != nil
+			})
+			for height, elements := range blocks {
+				results = append(results, g.proveElements(height, elements))
+			}
+			return len(refusals)+len(results) > 0
+		})
+		if err == nil {
+			err = send(refusals, results)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32) *api.ProvenReceipts {
+	receiptIndexes := slices.Sorted(maps.Keys(elements))
+	proven := &api.ProvenReceipts{ReceiptProof: codec.Encode(g.shard.Chain.ProveReceipts(height, receiptIndexes...))}
+	for position, receiptIndex := range receiptIndexes {
+		for _, index := range elements[receiptIndex] {
+			proven.Indexes, proven.ReceiptPositions = append(proven.Indexes, index), append(proven.ReceiptPositions, uint32(position))
+		}
+	}
+	if alterProof := g.getFault().alterProof; alterProof != nil {
+		alterProof(proven)
+	}
+	return proven
+}
+
+func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+	transactions := make([]*protocol.Transaction, len(request.GetTransactions()))
+	for index, encoded := range request.GetTransactions() {
+		transactions[index] = &protocol.Transaction{}
+		if err := codec.Decode(encoded, transactions[index]); err != nil {
+			return err
+		}
+	}
+	invalidIndexes, isPooled := protocol.FindInvalidSignatures(transactions), make([]bool, len(transactions))
+	return g.streamAnswers(ctx, len(transactions), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
+	}, func(index uint32) (receiptLocation, *api.Refusal) {
+		transaction, state := transactions[index], g.shard.Chain.State
+		location := g.shard.byNonce[nonceKey{transaction.Sender, transaction.Nonce}]
+		switch err := state.CheckTransaction(transaction, state.Head().Header.Time); {
+		case slices.Contains(invalidIndexes, int(index)):
+			return receiptLocation{}, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "invalid signature")
+		case location.Receipt != nil:
+		case errors.Is(err, ledger.ErrExpired):
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_EXPIRED, "%v", err)
+		case errors.Is(err, ledger.ErrUnknownSender):
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER, "%v", err)
+		case err != nil:
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_WRONG_KEY, "%v", err)
+		case !isPooled[index]:
+			isPooled[index], g.shard.pool = true, append(g.shard.pool, transaction)
+		}
+		return location, nil
+	})
+}
+
+func (g *mockGateway) WatchCredits(ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse]) error {
+	return g.streamAnswers(ctx, len(request.GetCredits()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
+	}, func(index uint32) (receiptLocation, *api.Refusal) {
+		return g.shard.byID[protocol.Hash(request.GetCredits()[index].GetTransactionId())], nil
+	})
+}
+
+func (g *mockGateway) proveReceipt(ctx context.Context, findReceipt func() receiptLocation) (proof []byte, err error) {
+	err = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "not found").BuildError()
+	g.runLocked(ctx, func() {
+		if location := findReceipt(); location.Receipt != nil {
+			proof, err = g.proveElements(location.height, map[uint64][]uint32{location.index: nil}).GetReceiptProof(), nil
+		}
+	})
+	return proof, err
+}
+
+func (g *mockGateway) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
+	var id protocol.Hash
+	_ = id.UnmarshalText([]byte(request.GetTransactionId()))
+	proof, err := g.proveReceipt(ctx, func() receiptLocation { return g.shard.byID[id] })
+	return &api.GetReceiptResponse{ReceiptProof: proof}, err
+}
+
+// authorizeToken returns the account of a valid token.
+func (g *mockGateway) authorizeToken(ctx context.Context, encoded []byte, scope protocol.Scope, checkpointHeight uint64) (*protocol.ReadToken, *protocol.AccountView, error) {
+	token := &protocol.ReadToken{}
+	if codec.Decode(encoded, token) == nil && token.Verify(g.shard.Chain.Network.ID, time.Now(), scope) == nil {
+		if view, err := g.shard.FetchAccount(ctx, token, checkpointHeight, 0); err == nil {
+			return token, view, nil
+		}
+	}
+	return nil, nil, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN, "invalid token").BuildError()
+}
+
+func (g *mockGateway) GetNonceReceipt(ctx context.Context, request *api.GetNonceReceiptRequest) (*api.GetNonceReceiptResponse, error) {
+	token, _, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := g.proveReceipt(ctx, func() receiptLocation { return g.shard.byNonce[nonceKey{token.Address, request.GetNonce()}] })
+	return &api.GetNonceReceiptResponse{ReceiptProof: proof}, err
+}
+
+func (g *mockGateway) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	if refusal := g.getFault().refusal; refusal != nil {
+		return nil, refusal.BuildError()
+	}
+	_, view, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeBalance, request.GetCheckpointHeight())
+	if err != nil {
+		return nil, err
+	}
+	return &api.GetAccountResponse{AccountView: codec.Encode(view)}, nil
+}
+
+func (g *mockGateway) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	header, err := g.shard.FetchHeader(ctx)
+	return &api.GetStatusResponse{CertifiedHeader: codec.Encode(header)}, err
+}
+
+func (g *mockGateway) GetPeerCommittee(ctx context.Context, request *api.GetPeerCommitteeRequest) (*api.GetPeerCommitteeResponse, error) {
+	proof, err := g.shard.FetchPeerCommittee(ctx, protocol.ShardID(request.GetPeerShard()))
+	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(proof)}, err
+}
+
+// buildPage returns the entries after *sequence and advances it, or returns nil if there are none.
+func (g *mockGateway) buildPage(address protocol.Address, sequence *uint64, start protocol.Timestamp) *api.StreamEntriesResponse {
+	entries, fault := g.shard.entries[address], g.getFault()
+	if fault.selectEntries != nil {
+		entries = fault.selectEntries(slices.Clone(entries))
+	}
+	for len(entries) > 0 && (entries[0].Sequence <= *sequence || len(entries) > 1 && entries[1].Time < start) {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 || fault.isWithholding {
+		return nil
+	}
+	entries = entries[:min(len(entries), mockPageEntries)]
+	last := entries[len(entries)-1]
+	page := &api.StreamEntriesResponse{ReceiptProof: codec.Encode(g.shard.Chain.ProveReceipts(last.height, last.index))}
+	for _, entry := range entries[:len(entries)-1] {
+		page.Receipts = append(page.Receipts, codec.Encode(entry.Receipt))
+	}
+	*sequence = last.Sequence
+	return page
+}
+
+func (g *mockGateway) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
+	for sequence := request.GetAfterSequence(); ; {
+		token, view, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
+		if err != nil {
+			return err
+		}
+		var page *api.StreamEntriesResponse
+		g.runLocked(ctx, func() { page = g.buildPage(token.Address, &sequence, protocol.Timestamp(request.GetStartTimeUs())) })
+		if page != nil {
+			err = stream.Send(page)
+		} else if err = stream.Send(&api.StreamEntriesResponse{AccountView: codec.Encode(view)}); request.GetFollow() {
+			time.Sleep(time.Second)
+		} else {
+			return err
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
