@@ -171,13 +171,18 @@ func (a *Account) Execute(ctx context.Context, transaction *protocol.Transaction
 }
 
 // Pay signs payment and waits for its result. The error is nil exactly if the result is final, so check
-// Result.Status. After an error, repeat the payment only under the same Nonce.
+// Result.Status. After an error, repeat the payment with Nonce set to Result.Nonce: it then executes at
+// most once, and the result is that of whichever signing executed.
 func (a *Account) Pay(ctx context.Context, payment Payment) (Result, error) {
 	transaction, err := a.SignPayment(ctx, payment)
 	if err != nil {
 		return Result{Status: StatusRefused, Nonce: payment.Nonce, Err: err}, err
 	}
-	return a.Execute(ctx, transaction)
+	result, _ := a.Execute(ctx, transaction)
+	if payment.Nonce != 0 {
+		result = a.ResolveRepeat(ctx, payment, result)
+	}
+	return result, result.Err
 }
 
 // ExecuteOperation is Pay for a transaction other than a transfer. To rotate keys, pass

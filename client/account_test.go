@@ -143,6 +143,15 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, settled.Credit, result.Credit)
 
+		repeated := client.Payment{Recipient: transaction.Recipient, Amount: 1, Nonce: 1}
+		result, err = account.Pay(t.Context(), repeated)
+		require.NoError(t, err)
+		require.Equal(t, settled, result)
+		repeated.Amount++
+		result, err = account.Pay(t.Context(), repeated)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusNotExecuted, result.Status)
+
 		other := executeTransaction(t, connected, n.signTransfer(0, 2))
 		for _, gateway := range n.shards[0].gateways {
 			gateway.fault.Store(&gatewayFault{alterProof: func(proven *api.ProvenReceipts) {

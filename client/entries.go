@@ -30,9 +30,10 @@ type entryReader struct {
 	isFollowing bool
 	handleEntry func(*protocol.Receipt) (isDone bool, err error)
 
-	sequence uint64 // Of the last handled entry.
-	isDone   bool
-	result   error // Of handleEntry, once isDone.
+	sequence     uint64 // Of the last handled entry.
+	messageCount int    // Of verified messages.
+	isDone       bool
+	result       error // Of handleEntry, once isDone.
 }
 
 func (r *entryReader) readEntries(ctx context.Context) error {
@@ -46,7 +47,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	}
 	for failedRounds := 1; ; failedRounds++ {
 		var errs []error
-		isRefused, initialSequence := true, r.sequence
+		isRefused, initialMessageCount := true, r.messageCount
 		for _, source := range failover.OrderEndpoints(sources) {
 			err := r.readStream(ctx, source)
 			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
@@ -61,8 +62,9 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			refusal, isRefusal := errors.AsType[*RefusalError](err)
 			isRefused, errs = isRefused && isRefusal && refusal.RetryAfter == 0, append(errs, fmt.Errorf("%s: %w", source, err))
 		}
-		if r.sequence > initialSequence {
-			failedRounds = 0
+		// A stream that worked may end with a refusal, because its token expired.
+		if r.messageCount > initialMessageCount {
+			failedRounds, isRefused = 0, false
 		}
 		err := errors.Join(errs...)
 		if isRefused || !r.isFollowing && failedRounds >= maxFailedRounds {
@@ -98,6 +100,7 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 			cancel(nil)
 			return err
 		}
+		r.messageCount++
 		watchdog.Reset(entryTimeout)
 	}
 	return errEntriesEnded

@@ -187,7 +187,7 @@ func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 	var takenCount int
 	for byteCount := 0; takenCount < room && byteCount < maxBatchBytes; takenCount++ {
 		pending := l.ready[takenCount]
-		if pending.refusedBy&selected.bit != 0 && !l.isRefusedByAvailable(now, pending) {
+		if avoided := pending.refusedBy | pending.deferredBy; avoided&selected.bit != 0 && l.hasAvailableRoute(now, avoided) {
 			passedOver = append(passedOver, pending)
 		} else {
 			batch, byteCount = append(batch, pending), byteCount+len(pending.Transaction.Bytes())
@@ -200,9 +200,9 @@ func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 	return batch
 }
 
-// isRefusedByAvailable requires the mutex.
-func (l *lane) isRefusedByAvailable(now time.Time, pending *transfer) bool {
-	return !slices.ContainsFunc(l.routes, func(other *route) bool { return pending.refusedBy&other.bit == 0 && other.isAvailable(now) })
+// hasAvailableRoute reports whether a route whose bit is not in excluded is available. It requires the mutex.
+func (l *lane) hasAvailableRoute(now time.Time, excluded uint64) bool {
+	return slices.ContainsFunc(l.routes, func(other *route) bool { return excluded&other.bit == 0 && other.isAvailable(now) })
 }
 
 func (l *lane) closeLane() {

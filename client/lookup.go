@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -97,4 +98,16 @@ func (c *Client) verifyReceipts(ctx context.Context, source *lightclient.Gateway
 		return nil, err
 	}
 	return proof, c.verifier.VerifyReceipts(ctx, source, proof)
+}
+
+// ResolveRepeat interprets the result of a payment that was signed again under its stored Nonce. If an
+// earlier signing of the same payment used that nonce, it returns that transaction's result instead of
+// StatusNotExecuted, and otherwise result itself.
+func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Result) Result {
+	earlier := result.Receipt
+	if result.Status != StatusNotExecuted || earlier == nil || !earlier.UsesNonce() || earlier.Operation != protocol.KindTransfer ||
+		earlier.Counterparty != payment.Recipient || earlier.Amount != payment.Amount || !bytes.Equal(earlier.Reference, payment.Reference) {
+		return result
+	}
+	return a.client.resolveReceipt(ctx, earlier)
 }

@@ -36,20 +36,18 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 		pending.refusal = refusal
 		if isPermanent {
 			pending.refusedBy |= source.bit
+		} else {
+			pending.deferredBy |= source.bit
 		}
 		switch {
-		case !isPermanent && !pending.wasDelayed && len(l.routes) > 1:
-			pending.wasDelayed, retried = true, append(retried, pending)
-		case !isPermanent:
-			delayed = append(delayed, pending)
-		case hasBadSignature[index]:
+		case isPermanent && hasBadSignature[index]:
 			ended = append(ended, pending)
-		case !l.isRefusedByAvailable(now, pending):
+		case l.hasAvailableRoute(now, pending.refusedBy|pending.deferredBy):
 			retried = append(retried, pending)
-		case bits.OnesCount64(pending.refusedBy) < min(2, len(l.routes)):
-			delayed = append(delayed, pending)
-		default:
+		case pending.deferredBy == 0 && bits.OnesCount64(pending.refusedBy) >= min(2, len(l.routes)):
 			ended = append(ended, pending)
+		default:
+			pending.deferredBy, delayed = 0, append(delayed, pending)
 		}
 	}
 	l.mutex.Unlock()

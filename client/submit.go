@@ -59,8 +59,8 @@ type transfer struct {
 	debit      *protocol.Receipt
 	refusal    *RefusalError // The newest one.
 	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
+	deferredBy uint64        // A bit for each gateway that refused it with a retry delay since it last waited.
 	isExposed  bool          // A gateway received it and did not refuse it, so it may be in a pool.
-	wasDelayed bool          // A gateway has refused it with a retry delay.
 }
 
 // Submit queues a transaction, and blocks only while Options.MaxPending others have no result. ctx

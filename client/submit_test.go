@@ -135,8 +135,7 @@ func TestTransfersSettleWhileTwoOfThreeGatewaysFail(t *testing.T) {
 				}
 				require.Equal(t, map[client.Status]int{client.StatusSettled: 200}, recorder.awaitResults(t))
 				require.Equal(t, 100, recorder.debitedCount)
-				require.Less(t, recorder.maxLatency, 7*time.Second)
-				t.Log(recorder.maxLatency)
+				require.Less(t, recorder.maxLatency, 5*time.Second)
 			})
 		})
 	}
