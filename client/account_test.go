@@ -96,7 +96,7 @@ func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 }
 
 func TestFeedResumesAndOutlastsWithholdingGateways(t *testing.T) {
-	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second}, func(t *testing.T, n *mockNetwork) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second, Stakes: []uint64{1}}, func(t *testing.T, n *mockNetwork) {
 		connected := n.newClient(client.Options{})
 		payer, payee := openAccount(connected, n.GetAccount(0, 1)), openAccount(n.newClient(client.Options{}), n.GetAccount(1, 2))
 		payEachSecond(t, n, payer, 5)

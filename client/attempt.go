@@ -151,7 +151,7 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 		receipt := receipts[index]
 		switch status := lightclient.ClassifyReceipt(pending.Transaction, receipt); {
 		case status == StatusDebited:
-			pending.debit, pending.refusedBy, pending.deferredBy = receipt, 0, 0
+			pending.debit, pending.refusedBy, pending.deferredBy, pending.hasWaited = receipt, 0, 0, false
 			debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
 			if pending.OnDebited != nil {
 				pending.OnDebited(Result{ID: pending.Transaction.ID, Nonce: pending.Transaction.Nonce, Status: status, Receipt: receipt})

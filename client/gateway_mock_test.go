@@ -38,6 +38,7 @@ type mockGateway struct {
 	server       *http.Server
 	fault        atomic.Pointer[gatewayFault]
 	streamCount  atomic.Int64
+	streamTimes  []time.Time  // The lock of shard guards it.
 	elementCount atomic.Int64 // In all requests for result streams.
 }
 
@@ -93,6 +94,7 @@ func (g *mockGateway) streamAnswers(ctx context.Context, count int, send func([]
 	findAnswer func(index uint32) (receiptLocation, *api.Refusal),
 ) error {
 	g.streamCount.Add(1)
+	g.runLocked(ctx, func() { g.streamTimes = append(g.streamTimes, time.Now()) })
 	g.elementCount.Add(int64(count))
 	fault, unanswered := g.getFault(), make([]uint32, count)
 	for index := range unanswered {

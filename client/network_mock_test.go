@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	blockInterval    = 50 * time.Millisecond
-	gatewaysPerShard = 3
-	initialBalance   = 1_000_000
+	blockInterval     = 50 * time.Millisecond
+	idleBlockInterval = time.Second
+	gatewaysPerShard  = 3
+	initialBalance    = 1_000_000
 )
 
 // receiptLocation is a receipt with its position in the chain.
@@ -58,7 +59,7 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 				body.Slices = append(body.Slices, peer.Chain.BuildSlice(chain.Shard, channel.PeerEpoch, channel.Inbox.Size, protocol.MaxBlockCredits))
 			}
 		}
-		if s.pool = s.pool[count:]; count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < time.Second && protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
+		if s.pool = s.pool[count:]; count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval && protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
 			return
 		}
 		result := chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), body)

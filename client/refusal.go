@@ -39,15 +39,17 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 		} else {
 			pending.deferredBy |= source.bit
 		}
-		switch {
+		switch hasAlternative := l.hasAvailableRoute(now, pending.refusedBy|pending.deferredBy); {
 		case isPermanent && hasBadSignature[index]:
 			ended = append(ended, pending)
-		case l.hasAvailableRoute(now, pending.refusedBy|pending.deferredBy):
+		case hasAlternative && pending.hasWaited && !isPermanent:
+			delayed = append(delayed, pending)
+		case hasAlternative:
 			retried = append(retried, pending)
 		case pending.deferredBy == 0 && bits.OnesCount64(pending.refusedBy) >= min(2, len(l.routes)):
 			ended = append(ended, pending)
 		default:
-			pending.deferredBy, delayed = 0, append(delayed, pending)
+			pending.deferredBy, pending.hasWaited, delayed = 0, true, append(delayed, pending)
 		}
 	}
 	l.mutex.Unlock()

@@ -59,7 +59,8 @@ type transfer struct {
 	debit      *protocol.Receipt
 	refusal    *RefusalError // The newest one.
 	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
-	deferredBy uint64        // A bit for each gateway that refused it with a retry delay since it last waited.
+	hasWaited  bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
+	deferredBy uint64        // A bit for each gateway that refused it with a retry delay in the current round.
 	isExposed  bool          // A gateway received it and did not refuse it, so it may be in a pool.
 }
 

@@ -216,7 +216,12 @@ func TestRetryAfterIsHonored(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[client.Status]int{client.StatusSettled: 1}, recorder.awaitResults(t))
 		streamCount, _ := n.shards[0].countRequests()
-		require.LessOrEqual(t, streamCount, int64(7))
+		require.LessOrEqual(t, streamCount, int64(gatewaysPerShard+10/2), "each gateway once, and then one request per delay")
+		for _, gateway := range n.shards[0].gateways {
+			for index := 1; index < len(gateway.streamTimes); index++ {
+				require.GreaterOrEqual(t, gateway.streamTimes[index].Sub(gateway.streamTimes[index-1]), 2*time.Second)
+			}
+		}
 	})
 }
 

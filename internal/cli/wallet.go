@@ -103,17 +103,12 @@ func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(con
 
 func newWalletCommand() *cobra.Command {
 	flags := &walletFlags{}
-	command := &cobra.Command{
-		Use:   "wallet",
-		Short: "Create a wallet, send payments and read verified balances",
-		Long: "Every result is verified against the signatures of the shard's committee. Amounts are in minor units.\n" +
-			"The directory WALLET.state holds the wallet's checkpoints and its nonce counter.",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	flags.addFlags(command)
-	command.AddCommand(newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
+	command := newCommandGroup("wallet", "Create a wallet, send payments and read verified balances",
+		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
+	command.Long = "Every result is verified against the signatures of the shard's committee. Amounts are in minor units.\n" +
+		"The directory WALLET.state holds the wallet's checkpoints and its nonce counter."
+	flags.addFlags(command)
 	return command
 }

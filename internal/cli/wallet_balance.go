@@ -13,23 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
 const maxFaucetResponseBytes = 1024
-
-// balanceOutput is the JSON form of a verified balance.
-type balanceOutput struct {
-	Address protocol.Address `json:"address"`
-	Balance uint64           `json:"balance,string"`
-	Exists  bool             `json:"exists"`
-	IsStale bool             `json:"stale"`
-	Shard   protocol.ShardID `json:"shard"`
-	Epoch   uint64           `json:"epoch"`
-	Height  uint64           `json:"height"`
-	Time    time.Time        `json:"time"`
-}
 
 // printBalance prints a stale balance as such, and then returns its error.
 func printBalance(ctx context.Context, run walletRun) error {
@@ -44,8 +33,7 @@ func printBalance(ctx context.Context, run walletRun) error {
 	if !balance.Exists {
 		state = "no account yet, " + state
 	}
-	header := &balance.Header
-	output := balanceOutput{balance.Account.Address, balance.Account.Balance, balance.Exists, isStale, header.Shard, header.Epoch, header.Height, header.Time.Time()}
+	output := jsonview.NewBalance(balance, isStale)
 	return errors.Join(printResult(run.command, output, "%d (%s at height %d of shard %d, %s)",
 		output.Balance, state, output.Height, output.Shard, output.Time.Format(time.RFC3339)), err)
 }

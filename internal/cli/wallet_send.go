@@ -10,61 +10,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/protocol"
 )
 
-// resultOutput is the JSON form of a client.Result.
-type resultOutput struct {
-	ID       protocol.Hash `json:"id,omitzero"`
-	Nonce    uint64        `json:"nonce,omitzero"`
-	Status   client.Status `json:"status"`
-	IsFinal  bool          `json:"final"`
-	ISO20022 string        `json:"iso20022"`
-	Reason   string        `json:"reason,omitzero"`
-	// The remaining fields come from the transaction's own receipt.
-	Sender    protocol.Address `json:"sender,omitzero"`
-	Recipient protocol.Address `json:"recipient,omitzero"`
-	Amount    uint64           `json:"amount,string,omitzero"`
-	Fee       uint64           `json:"fee,string,omitzero"`
-	Reference string           `json:"reference,omitzero"`
-	Time      time.Time        `json:"time,omitzero"`
-}
-
-func newResultOutput(result client.Result) resultOutput {
-	output := resultOutput{ID: result.ID, Nonce: result.Nonce, Status: result.Status, IsFinal: result.Status.IsFinal(), ISO20022: result.Status.GetISO20022Code()}
-	switch receipt := cmp.Or(result.Receipt, result.Credit); {
-	case result.Status == client.StatusNotExecuted && receipt == nil:
-		output.Reason = "expired"
-	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
-		output.Reason = "nonce_void"
-	case result.Status == client.StatusNotExecuted:
-		output.Reason = "nonce_used_by_" + receipt.TransactionID.String()
-	case receipt != nil:
-		output.Sender, output.Recipient = receipt.Account, receipt.Counterparty
-		if receipt.Kind == protocol.ReceiptCredit {
-			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
-		}
-		output.Amount, output.Fee, output.Reference = receipt.Amount, receipt.Fee, string(receipt.Reference)
-		output.Time = cmp.Or(result.Credit, receipt).Time.Time()
-		if result.Status == client.StatusRejected {
-			output.Reason = receipt.Reason.String()
-		}
-	default:
-		if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
-			output.Reason = refusal.GetCodeName()
-		}
-	}
-	return output
-}
-
 func printTransferResult(command *cobra.Command, result client.Result) error {
-	output := newResultOutput(result)
+	output := jsonview.NewResult(result)
 	text := string(output.Status)
 	if output.Reason != "" {
 		text += " (" + output.Reason + ")"
 	}
 	if output.Amount > 0 {
-		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q", output.Amount, output.Sender, output.Recipient, output.Fee, output.Reference)
+		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q", output.Amount, output.Sender, output.Recipient, output.Fee, cmp.Or(output.Text, output.Hex))
 	}
 	if output.ID != (protocol.Hash{}) {
 		text += "\nid " + output.ID.String()
@@ -84,7 +41,7 @@ func reportSettlement(command *cobra.Command, result client.Result) error {
 	case result.Status == client.StatusDebited:
 		return fmt.Errorf("debited, and the recipient's shard will credit it; do not send it again, and check 'nalora wallet status %s': %w", result.ID, result.Err)
 	case result.Status.IsFinal():
-		return fmt.Errorf("final result is %s (%s)", result.Status, newResultOutput(result).Reason)
+		return fmt.Errorf("final result is %s (%s)", result.Status, jsonview.NewResult(result).Reason)
 	}
 	return fmt.Errorf("no final result, so it may still execute; repeat it only with --nonce %d: %w", result.Nonce, result.Err)
 }
@@ -109,19 +66,8 @@ func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 			return err
 		}
 		result, _ := run.account.Pay(ctx, payment)
-		if result.Status == client.StatusNotExecuted && result.Receipt != nil && *nonce != 0 && repeatsPayment(result.Receipt, payment) {
-			if earlier, err := run.account.LookUpNonce(ctx, *nonce); err == nil {
-				result = earlier
-			}
-		}
 		return reportSettlement(run.command, result)
 	})
-}
-
-// repeatsPayment reports whether receipt belongs to an earlier signing of payment.
-func repeatsPayment(receipt *protocol.Receipt, payment client.Payment) bool {
-	return receipt.UsesNonce() && receipt.Operation == protocol.KindTransfer && receipt.Counterparty == payment.Recipient &&
-		receipt.Amount == payment.Amount && string(receipt.Reference) == string(payment.Reference)
 }
 
 func newWalletStatusCommand(flags *walletFlags) *cobra.Command {

@@ -50,6 +50,9 @@ func (s *Shard) Update(appendBlocks func(*ledgertest.Chain)) {
 		change := s.Chain.BuildEpochChange(epoch)
 		s.changes, s.hashes = append(s.changes, change), append(s.hashes, protocol.HashValue(&change.Next.Document))
 	}
+	if s.tip != nil && s.tip.Header == s.Chain.State.Head().Header {
+		return
+	}
 	s.tip = s.Chain.CertifyTip()
 	if s.changed != nil {
 		close(s.changed)

@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// The files in testdata were written by format version 1 from these values.
+var (
+	sampleNetwork    = protocol.NetworkID{1}
+	sampleKey        = protocol.NewPrivateKey([32]byte{2})
+	sampleAddress    = protocol.NewAddress(3, sampleKey.PublicKey())
+	sampleCheckpoint = &lightclient.Checkpoint{
+		Network:  sampleNetwork,
+		Document: protocol.StakeDocument{Shard: 3, Epoch: 4, EndsAt: 5, Members: []protocol.Member{{ConsensusKey: sampleKey.PublicKey(), Stake: 6}}},
+		Closing:  &protocol.Header{Shard: 3, Epoch: 3, Height: 7}, Height: 8, HeaderHash: protocol.Hash{9},
+	}
+)
+
+const sampleReservedCount = 10
+
+func copySamples(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata")))
+	require.NoError(t, os.Chmod(filepath.Join(directory, "wallet.json"), 0o600))
+	return directory
+}
+
+func TestSamplesOfStoredFormatsOpen(t *testing.T) {
+	directory := copySamples(t)
+	checkpoint, err := client.NewFileStore(directory).LoadCheckpoint(sampleNetwork, 3)
+	require.NoError(t, err)
+	require.Equal(t, sampleCheckpoint, checkpoint)
+
+	first, err := client.NewFileAllocator(directory, sampleNetwork, sampleAddress).ReserveNonces(t.Context(), 1, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, sampleReservedCount+1, first)
+
+	wallet, err := client.LoadWalletFile(filepath.Join(directory, "wallet.json"))
+	require.NoError(t, err)
+	require.Equal(t, client.WalletKey{Address: sampleAddress, Key: sampleKey}, wallet)
+}
+
+func TestDamagedCheckpointIsAnErrorAndNotAFreshStart(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "state")
+	store := client.NewFileStore(directory)
+	checkpoint, err := store.LoadCheckpoint(sampleNetwork, 3)
+	require.NoError(t, err)
+	require.Nil(t, checkpoint)
+
+	require.NoError(t, store.SaveCheckpoint(sampleCheckpoint))
+	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
+	require.Len(t, paths, 1)
+	data, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	for offset := range data {
+		flipped := slices.Clone(data)
+		flipped[offset] ^= 1
+		for _, damaged := range [][]byte{flipped, data[:offset]} {
+			require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+			_, err := store.LoadCheckpoint(sampleNetwork, 3)
+			require.ErrorContains(t, err, "is damaged")
+		}
+	}
+}
+
+func TestFileAllocatorsShareOneCounter(t *testing.T) {
+	const allocatorCount, reservationCount, blockSize, highestUsed = 4, 10, 3, 100
+	directory, firsts := t.TempDir(), make([]uint64, allocatorCount*reservationCount)
+	var group errgroup.Group
+	for index := range allocatorCount {
+		allocator := client.NewFileAllocator(directory, sampleNetwork, sampleAddress)
+		for reservation := range reservationCount {
+			group.Go(func() (err error) {
+				firsts[index*reservationCount+reservation], err = allocator.ReserveNonces(t.Context(), blockSize, highestUsed)
+				return err
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	slices.Sort(firsts)
+	for index, first := range firsts {
+		require.EqualValues(t, highestUsed+1+index*blockSize, first)
+	}
+}
+
+func TestWalletFileIsPrivateAndNeverReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wallet.key")
+	require.NoError(t, client.CreateWalletFile(path, client.WalletKey{Address: sampleAddress, Key: sampleKey}))
+	require.ErrorIs(t, client.CreateWalletFile(path, client.WalletKey{Key: protocol.GeneratePrivateKey()}), os.ErrExist)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for length := range len(data) - 1 {
+		require.NoError(t, os.WriteFile(path, data[:length], 0o600))
+		_, err = client.LoadWalletFile(path)
+		require.EqualError(t, err, "wallet file "+path+": expected JSON with the fields version, address, public_key and seed")
+	}
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err = client.LoadWalletFile(path)
+	require.ErrorContains(t, err, "mode 0600")
+}
+
+func TestNetworkFileErrorsNameTheKey(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, genesis.Write(filepath.Join(directory, "genesis.json"), ledgertest.NewNetwork(ledgertest.Options{}).Genesis))
+	loadNetwork := func(content string) (*client.Network, error) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "network.toml"), []byte(content), 0o600))
+		return client.LoadNetwork(filepath.Join(directory, "network.toml"))
+	}
+	const header = "genesis = 'genesis.json'\n"
+	network, err := loadNetwork(header + "witnesses = 0\ngateway = [{shard = 1, url = 'https://a.test', operator = 'a'}]")
+	require.NoError(t, err)
+	require.Equal(t, lightclient.NoWitnesses, network.Witnesses)
+	for content, expected := range map[string]string{
+		"":                        `"genesis" is missing`,
+		header + "witnesses = -1": `"witnesses"`,
+		header + "gateways = []":  `unknown key "gateways"`,
+		header + "gateway = [{url = 'a.test:80', operator = 'a'}]":                `"url"`,
+		header + "gateway = [{url = 'http://a.test'}]":                            `"operator"`,
+		header + "gateway = [{shard = 2, url = 'http://a.test', operator = 'a'}]": `"shard"`,
+	} {
+		_, err := loadNetwork(content)
+		require.ErrorContains(t, err, expected)
+	}
+}
