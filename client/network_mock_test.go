@@ -225,3 +225,14 @@ func (r *resultRecorder) awaitResults(t *testing.T) map[client.Status]int {
 	}
 	return r.statusCounts
 }
+
+// GetAccount and DeriveKey take the lock, because they write the key table that block production reads.
+func (n *mockNetwork) GetAccount(shard protocol.ShardID, index int) (account ledgertest.Account) {
+	n.shards[0].gateways[0].runLocked(n.t.Context(), func() { account = n.Network.GetAccount(shard, index) })
+	return account
+}
+
+func (n *mockNetwork) DeriveKey(name string) (key *protocol.PrivateKey) {
+	n.shards[0].gateways[0].runLocked(n.t.Context(), func() { key = n.Network.DeriveKey(name) })
+	return key
+}
