@@ -22,13 +22,14 @@ type epochState struct {
 	key            *protocol.PrivateKey // Nil for a non-member, and if keyErr is set.
 	keyErr         error
 
-	anchorHash    protocol.Hash // The block of view 0, while committedView is 0.
-	views         map[uint64]*viewState
-	view          uint64 // One above the highest certified view.
-	round         roundState
-	notarizedView uint64 // The highest view with a certified block.
-	notarizedAt   time.Time
-	proposals     []*pendingProposal // In ascending order of view.
+	anchorHash      protocol.Hash // The block of view 0, while committedView is 0.
+	views           map[uint64]*viewState
+	view            uint64 // One above the highest certified view.
+	round           roundState
+	notarizedView   uint64 // The highest view with a certified block.
+	notarizedAt     time.Time
+	proberFenceView uint64             // The newest prober recovers once a block above this view is finalized.
+	proposals       []*pendingProposal // In ascending order of view.
 
 	finalizedView             uint64
 	finalizationSource        peer.ID

@@ -18,6 +18,7 @@ const (
 	memberHeartbeatInterval = 2 * time.Second        // Of the other members.
 	onlineInterval          = 5 * time.Second        // For which one message makes a member count as online.
 	finalizationWait        = 250 * time.Millisecond // Replaces IdleInterval while the parent is not finalized.
+	recoveryWait            = 50 * time.Millisecond  // Replaces IdleInterval while a prober needs blocks to pass its fence.
 	lateVoteWait            = 100 * time.Millisecond // From a quorum for a closing block to its certificate.
 	warmWait                = time.Second            // For active responders, before a probe ends cold.
 	probeInterval           = time.Second            // After which a probe asks its responders again.

@@ -27,6 +27,7 @@ func TestMessagesPerBlockAreLinear(t *testing.T) {
 func TestIdleShardCertifiesEverySecond(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.hasWork = false
+	c.requireBlocks(3, 4*time.Second) // The blocks that the probes of the start have requested.
 	nullifiedViewCount, start := c.nodes[0].getStatus().NullifiedViewCount, c.Now()
 	assert.Less(t, c.requireBlocks(10, 11*time.Second), 1050*time.Millisecond)
 	assert.Greater(t, c.Now()-start, 9*time.Second)

@@ -85,11 +85,12 @@ func (e *Engine) proposeIfDue(now time.Time) {
 	if parent == nil {
 		return
 	}
-	wait := IdleInterval
-	if parentView > epoch.finalizedView {
+	isClosed, wait := epoch.closesEpoch(parent), IdleInterval
+	if !isClosed && epoch.proberFenceView > 0 && epoch.finalizedView <= epoch.proberFenceView {
+		wait = recoveryWait
+	} else if parentView > epoch.finalizedView {
 		wait = finalizationWait
 	}
-	isClosed := epoch.closesEpoch(parent)
 	if !e.isDue(now, epoch.notarizedAt.Add(wait)) && (isClosed || !e.config.Application.HasWork(now)) {
 		return
 	}

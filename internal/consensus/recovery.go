@@ -95,6 +95,7 @@ func (e *Engine) answerProbe(prober peer.ID, nonce uint64) {
 	if !epoch.isMember() || e.log.isAheadOf(epoch.number) {
 		return
 	}
+	epoch.proberFenceView = epoch.view + fenceDistance
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
 	if index, isMember := epoch.memberIndexes[prober]; isMember {
 		reply.ProberVote = epoch.members[index].newestVote

@@ -90,6 +90,14 @@ func TestRestartedValidatorOnlyNullifiesUpToItsFence(t *testing.T) {
 	}
 }
 
+func TestIdleShardProducesBlocksForARestartedValidator(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasWork = false
+	c.requireBlocks(5, 6*time.Second)
+	c.startNodes(c.nodes[6])
+	c.requireRecovery(300*time.Millisecond, c.nodes[6])
+}
+
 func TestNoProbeSucceedsWithoutAThirdOfCompleteLogs(t *testing.T) {
 	for name, startNode := range map[string]func(node *testNode){
 		"empty":    func(node *testNode) { node.wipeDisk(); node.start(false) },
