@@ -22,10 +22,9 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(&cobra.Command{Use: host.WalletsCommand, Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
 		return host.ServeWallets(command.Context(), command.InOrStdin(), command.OutOrStdout())
 	}})
-	for _, command := range cli.NewRootCommand().Commands() {
-		if command.Hidden = true; command.Name() == "node" || command.Name() == "gateway" {
-			root.AddCommand(command)
-		}
+	for _, command := range []*cobra.Command{cli.NewNodeCommand(), cli.NewGatewayCommand()} {
+		command.Hidden = true
+		root.AddCommand(command)
 	}
 	return root
 }

@@ -26,9 +26,10 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 		AllowFaults: slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return slices.Contains(linkFaultTypes, fault.Type) }),
 	}
 	for _, process := range s.ListNodes() {
-		if process.Role == scenario.RoleCandidate {
+		switch process.Role {
+		case scenario.RoleCandidate:
 			spec.Candidates = append(spec.Candidates, getValidatorID(process))
-		} else if process.Role == scenario.RoleTwin {
+		case scenario.RoleTwin:
 			spec.Twins = append(spec.Twins, getValidatorID(process))
 		}
 	}
