@@ -18,7 +18,7 @@ const (
 
 var (
 	tagManifest = codec.Tag{Domain: "LM", Version: 1}
-	tagChunk    = codec.Tag{Domain: "LC", Version: 1}
+	tagChunk    = codec.Tag{Domain: "LK", Version: 1}
 )
 
 // chunkDescriptor names a perfect subtree of the state tree. Each chunk therefore verifies by itself.

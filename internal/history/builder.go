@@ -1,0 +1,131 @@
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	chainDirectory = "chain"
+	// segmentBytes is small so that most of the block log is in full segments, which nodes can share.
+	segmentBytes = 1 << 20
+)
+
+// shardBuilder builds the chain of one shard in memory.
+type shardBuilder struct {
+	plan    *Plan
+	network protocol.NetworkID
+	shard   protocol.ShardID
+	epochs  []Epoch
+
+	fileSystem vfs.FS
+	executor   peertest.Executor
+	chain      *chain.Chain
+	nonces     map[protocol.Address]uint64
+}
+
+func openBuilder(plan *Plan, shard protocol.ShardID, loadAllocations func() (protocol.Allocations, error)) (b *shardBuilder, err error) {
+	b = &shardBuilder{
+		plan: plan, network: plan.Genesis.ComputeNetworkID(), shard: shard, epochs: plan.ListEpochs(shard),
+		fileSystem: vfs.NewMem(), nonces: map[protocol.Address]uint64{},
+	}
+	b.chain, err = chain.Open(chain.Config{
+		FS: b.fileSystem, Directory: chainDirectory, Genesis: plan.Genesis, Shard: shard, LoadAllocations: loadAllocations, Executor: &b.executor,
+		// The only checkpoint becomes due with the last block.
+		Limits: chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: uint64(len(b.epochs)), CheckpointBytes: math.MaxUint64},
+	})
+	return b, err
+}
+
+// appendBlock commits the block of epoch. It takes every peer out of the previous epoch, and closes
+// epoch unless that is the last.
+func (b *shardBuilder) appendBlock(epoch int, builders []*shardBuilder) error {
+	var body protocol.Body
+	for _, source := range builders {
+		if source == b || epoch == 0 {
+			continue
+		}
+		slice, err := source.chain.BuildSlice(b.shard, uint64(epoch-1), 0, 0)
+		if err != nil {
+			return err
+		}
+		slice.Source.Certificate = selectQuorum(&slice.Source.Certificate, &source.epochs[epoch-1].Committee.Document)
+		body.Slices = append(body.Slices, *slice)
+	}
+	parent, nextEpoch := b.chain.GetCommitted(), min(epoch+1, len(b.epochs)-1)
+	blockTime := parent.Header.Time + 1
+	if nextEpoch > epoch {
+		blockTime = parent.Committee.Document.EndsAt
+		b.addStaking(&body, epoch)
+	}
+	result, err := b.chain.Execute(parent.Hash, blockTime, &body)
+	if err != nil {
+		return err
+	}
+	if err := checkResult(result, &b.epochs[nextEpoch].Committee.Document); err != nil {
+		return err
+	}
+	b.executor.RunAll(b.getTime())
+	return b.chain.Finalize(b.getTime(), b.signFinalization(result.Version, b.epochs[epoch].Validators))
+}
+
+// getTime returns the time for the chain's maintenance. It stands still, so that no periodic flush runs.
+func (b *shardBuilder) getTime() time.Time { return b.plan.Genesis.Time.Time() }
+
+func checkResult(result *ledger.Result, expected *protocol.StakeDocument) error {
+	errs := slices.Concat(result.SkippedSlices, result.SkippedNotices)
+	for _, skip := range result.Skipped {
+		errs = append(errs, skip.Err)
+	}
+	for _, receipt := range result.Receipts {
+		if receipt.Kind == protocol.ReceiptRejected {
+			return fmt.Errorf("the ledger rejected a transaction of kind %s: %s", receipt.Operation, receipt.Reason)
+		}
+	}
+	if result.Version.Registry.DocumentHash != protocol.HashValue(expected) {
+		errs = append(errs, errors.New("the ledger deferred a replacement, as it does when a new validator would hold 1/3 of the stake"))
+	}
+	return errors.Join(errs...)
+}
+
+// signFinalization returns the votes of all validators, as in a closing certificate with its late signatures.
+func (b *shardBuilder) signFinalization(version *ledger.Version, validators []Validator) *protocol.Certificate {
+	certificate := &protocol.Certificate{Vote: protocol.Vote{
+		Network: b.network, Shard: b.shard, Epoch: version.Header.Epoch, View: 1, Kind: protocol.VoteFinalize, HeaderHash: version.Hash,
+	}}
+	message := codec.Encode(&certificate.Vote)
+	for index, validator := range validators {
+		certificate.AddSignature(index, validator.Consensus.Sign(message))
+	}
+	return certificate
+}
+
+// selectQuorum returns the heaviest signatures that form a quorum, from a certificate of all members.
+// Every other shard verifies and stores them, which is most of the cost of a history.
+func selectQuorum(complete *protocol.Certificate, document *protocol.StakeDocument) protocol.Certificate {
+	indexes := make([]int, len(document.Members))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(first, second int) int {
+		return cmp.Compare(document.Members[second].Stake, document.Members[first].Stake)
+	})
+	quorum, totalStake := protocol.Certificate{Vote: complete.Vote}, document.SumStake()
+	for stake := uint64(0); !protocol.IsQuorum(stake, totalStake); indexes = indexes[1:] {
+		quorum.AddSignature(indexes[0], complete.Signatures[indexes[0]])
+		stake += document.Members[indexes[0]].Stake
+	}
+	return quorum
+}
