@@ -1,0 +1,47 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/commitlog"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/protocol"
+)
+
+// ChainDirectory is the subdirectory of the data directory that the chain owns.
+const ChainDirectory = "chain"
+
+// NewChainConfig returns the configuration of this node's chain.
+func (n *Node) NewChainConfig() chain.Config {
+	return chain.Config{
+		FS: vfs.Default, Directory: filepath.Join(n.Config.DataDirectory, ChainDirectory), Genesis: n.Genesis, Shard: n.Config.Shard,
+		Executor: n.Loop, Logger: n.Logger,
+		LoadAllocations: func() (protocol.Allocations, error) {
+			allocations, err := genesis.LoadAllocations(n.Config.Allocations)
+			if err != nil {
+				return nil, fmt.Errorf(`key "allocations": %w`, err)
+			}
+			return allocations, nil
+		},
+	}
+}
+
+// ObserveChain exports the metrics of observed, and writes the commit log if one is configured. Call it once,
+// before Run.
+func (n *Node) ObserveChain(observed *chain.Chain) error {
+	metrics := newChainMetrics(n.Metrics, observed.GetCommitted, observed.Err)
+	observed.OnCommit(metrics.recordCommit)
+	if path := n.Config.Testing.CommitLog; path != "" {
+		log, err := commitlog.Open(path, n.Key.PublicKey())
+		if err != nil {
+			return fmt.Errorf(`key "testing.commit_log": %w`, err)
+		}
+		n.closers = append(n.closers, log.Close)
+		observed.OnCommit(log.RecordCommit)
+	}
+	return nil
+}
