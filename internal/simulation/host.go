@@ -126,6 +126,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
+		MaxCatchUpBytes: s.plan.maxCatchUpBytes,
 	})
 }
 

@@ -34,9 +34,9 @@ type plan struct {
 	fee           uint64
 	maxClockSkew  time.Duration // Between any two hosts.
 	meanBatchGap  time.Duration // Per shard.
-	// checkpointBlocks is small in most runs, so that restarts and joins go through checkpoints and snapshots.
-	checkpointBlocks uint64
-	shards           []shardPlan
+	// These two are small in most runs, so that restarts and joins go through checkpoints and snapshots.
+	checkpointBlocks, maxCatchUpBytes uint64
+	shards                            []shardPlan
 }
 
 type shardPlan struct {
@@ -69,6 +69,7 @@ func drawPlan(seed uint64) *plan {
 		maxClockSkew:     drawElement(random, 0, 50*time.Millisecond, protocol.MaxClockDrift),
 		meanBatchGap:     drawDuration(random, 150*time.Millisecond, time.Second),
 		checkpointBlocks: drawElement[uint64](random, 4, 16, 4096),
+		maxCatchUpBytes:  drawElement[uint64](random, 16<<10, 64<<10, 64<<20),
 	}
 	for range drawElement(random, 1, 2, 2, 2, 3) {
 		shard := drawShardPlan(random, drawElement(random,
