@@ -66,7 +66,8 @@ const (
 // GatewayServiceClient is a client for the nalora.v1.GatewayService service.
 type GatewayServiceClient interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
-	// receipt for each. The stream ends when all are answered. Closing it withdraws nothing.
+	// receipt for each. The stream ends when all are answered, after 60 s at the latest. Closing it
+	// withdraws nothing.
 	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)
@@ -261,7 +262,8 @@ func (c *gatewayServiceClient) WatchHeaders(ctx context.Context, req *WatchHeade
 // GatewayServiceHandler is an implementation of the nalora.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
-	// receipt for each. The stream ends when all are answered. Closing it withdraws nothing.
+	// receipt for each. The stream ends when all are answered, after 60 s at the latest. Closing it
+	// withdraws nothing.
 	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)

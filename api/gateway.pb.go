@@ -65,7 +65,7 @@ const (
 	RefusalCode_REFUSAL_CODE_INVALID_TOKEN RefusalCode = 20
 	// No receipt matches, as of the newest header. This is not a proof.
 	RefusalCode_REFUSAL_CODE_NOT_FOUND RefusalCode = 21
-	// SubmitOne only: the transaction is admitted and has no result yet. Repeat the request.
+	// The wait ended without a result. Repeat the request.
 	RefusalCode_REFUSAL_CODE_PENDING RefusalCode = 22
 	// The gateway failed, for instance to read its disk.
 	RefusalCode_REFUSAL_CODE_INTERNAL RefusalCode = 23
@@ -361,7 +361,7 @@ func (x *HeaderSummary) GetTimeUs() int64 {
 // ReceiptSummary is the readable form of a protocol.Receipt.
 type ReceiptSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "debit", "credit", "rejected", "void" or "fees".
+	// "debit", "credit", "rejected", "void", "fees", "release" or "forfeit".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a rejection, for instance "insufficient_funds".
 	Reason   string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`

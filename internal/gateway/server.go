@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -56,12 +55,11 @@ func listenAPI(ctx context.Context, settings *config.Node, logger *slog.Logger, 
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(true)
 	s.server.Protocols.SetUnencryptedHTTP2(true)
-	if path := settings.Gateway.TLSCertificate; path != "" {
-		certificate, err := tls.LoadX509KeyPair(path, settings.Gateway.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf(`keys "gateway.tls_certificate" and "gateway.tls_key": %w`, err)
+	if settings.Gateway.TLSCertificate != "" {
+		var err error
+		if s.server.TLSConfig, err = newTLSConfig(&settings.Gateway, logger); err != nil {
+			return nil, err
 		}
-		s.server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.APIListen)
 	if err != nil {

@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/gateway"
+	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/lightclient"
+)
+
+const (
+	testTimeout  = time.Minute
+	pollInterval = 10 * time.Millisecond
+)
+
+// cluster is two shards of four validators and three gateways, on loopback and in this process.
+type cluster struct {
+	*devnet.Network
+	t        *testing.T
+	ctx      context.Context
+	gateways []*devnet.Node // Of shard 0.
+	stoppers map[*devnet.Node]func()
+}
+
+// newCluster starts the validators, after configure has edited the nodes' settings.
+func newCluster(t *testing.T, configure func(*cluster)) *cluster {
+	t.Parallel()
+	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 3, EpochDuration: time.Hour})
+	require.NoError(t, err)
+	network, err := devnet.New(t.TempDir(), spec)
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	require.NoError(t, network.PlaceLocally())
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	c := &cluster{Network: network, t: t, ctx: ctx, gateways: network.ListNodes(devnet.RoleGateway)[:3], stoppers: map[*devnet.Node]func(){}}
+	for _, node := range network.Nodes {
+		node.Config.LogLevel = slog.LevelError
+	}
+	configure(c)
+	require.NoError(t, network.Write(network.Nodes))
+	c.startNodes(network.ListNodes(devnet.RoleValidator)[:4]...)
+	return c
+}
+
+func (c *cluster) startNodes(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		ctx, cancel := context.WithCancel(c.ctx)
+		var running sync.WaitGroup
+		running.Go(func() {
+			if node.Role == devnet.RoleGateway {
+				assert.NoError(c.t, gateway.Run(ctx, node.Config))
+			} else {
+				assert.NoError(c.t, validator.Run(ctx, node.Config, validator.Options{}))
+			}
+		})
+		c.stoppers[node] = func() {
+			cancel()
+			running.Wait()
+		}
+		c.t.Cleanup(c.stoppers[node])
+	}
+}
+
+func (c *cluster) stopNodes(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		c.stoppers[node]()
+	}
+}
+
+func connectAPI(node *devnet.Node) api.GatewayServiceClient {
+	return api.NewGatewayServiceClient(&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, node.APIURL())
+}
+
+func (c *cluster) waitForStatus(node *devnet.Node, isExpected func(*api.GetStatusResponse) bool) {
+	require.Eventually(c.t, func() bool {
+		status, err := connectAPI(node).GetStatus(c.ctx, &api.GetStatusRequest{})
+		return err == nil && isExpected(status)
+	}, testTimeout, pollInterval)
+}
+
+// openAccount returns the first account of shard 0, through a client that knows only one gateway.
+func (c *cluster) openAccount(node *devnet.Node, options client.Options) *client.Account {
+	c.waitForStatus(node, func(*api.GetStatusResponse) bool { return true })
+	network, err := client.NewNetwork(c.Genesis, []client.Gateway{{URL: node.APIURL(), Operator: node.Name}})
+	require.NoError(c.t, err)
+	options.Witnesses = lightclient.NoWitnesses
+	connection, err := client.New(network, options)
+	require.NoError(c.t, err)
+	c.t.Cleanup(connection.Close)
+	key, address := c.Spec.DeriveAccount(0)
+	return connection.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+}
+
+func (c *cluster) settlePayment(account *client.Account) client.Result {
+	_, recipient := c.Spec.DeriveAccount(2)
+	result, err := account.Pay(c.ctx, client.Payment{Recipient: recipient, Amount: 5})
+	require.NoError(c.t, err)
+	require.Equal(c.t, client.StatusSettled, result.Status)
+	return result
+}

@@ -1,0 +1,133 @@
+package gateway_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestSecondTierSettlesWithoutValidatorsKnowingItAndFailsOver(t *testing.T) {
+	c := newCluster(t, func(c *cluster) {
+		follower := c.gateways[2]
+		followerKey := follower.Keys.Node.PublicKey()
+		for _, node := range c.Nodes {
+			node.Config.Followers = slices.DeleteFunc(slices.Clone(node.Config.Followers), func(key protocol.PublicKey) bool { return key == followerKey })
+		}
+		follower.Config.Seeds = nil
+		for _, upstream := range c.gateways[:2] {
+			upstream.Config.Followers = []protocol.PublicKey{followerKey}
+			follower.Config.Upstreams = append(follower.Config.Upstreams, config.Peer{NodeKey: upstream.Keys.Node.PublicKey(), Address: upstream.Config.Advertise})
+		}
+	})
+	c.startNodes(c.gateways[0], c.gateways[2])
+	account := c.openAccount(c.gateways[2], client.Options{})
+	c.settlePayment(account)
+	c.startNodes(c.gateways[1])
+	c.stopNodes(c.gateways[0])
+	c.settlePayment(account)
+}
+
+func TestResultsSurviveARestartAnEmptyDiskAndDamage(t *testing.T) {
+	c := newCluster(t, func(*cluster) {})
+	node := c.gateways[0]
+	c.startNodes(node)
+	account := c.openAccount(node, client.Options{})
+	first := c.settlePayment(account)
+	archivePath := filepath.Join(node.Config.DataDirectory, "archive")
+	for name, changeDisk := range map[string]func(){
+		"current": func() {},
+		"empty":   func() { require.NoError(t, os.RemoveAll(node.Config.DataDirectory)) },
+		"damaged": func() {
+			paths, err := filepath.Glob(filepath.Join(archivePath, "receipts", "*"))
+			require.NoError(t, err)
+			content, err := os.ReadFile(paths[0])
+			require.NoError(t, err)
+			content[20] ^= 1
+			require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+		},
+	} {
+		c.stopNodes(node)
+		changeDisk()
+		c.startNodes(node)
+		c.waitForStatus(node, (*api.GetStatusResponse).GetHistoryComplete)
+		c.settlePayment(account)
+		found, err := account.LookUpNonce(c.ctx, first.Nonce)
+		require.NoError(t, err, name)
+		require.Equal(t, first.Receipt, found.Receipt, name)
+	}
+}
+
+func TestGatewayThatStartsDuringAStallServesAnExplicitStaleResult(t *testing.T) {
+	c := newCluster(t, func(*cluster) {})
+	c.startNodes(c.gateways[0])
+	c.settlePayment(c.openAccount(c.gateways[0], client.Options{}))
+	stopped := c.ListNodes(devnet.RoleValidator)[:2]
+	c.stopNodes(stopped...)
+	c.startNodes(c.gateways[1])
+	c.waitForStatus(c.gateways[1], func(status *api.GetStatusResponse) bool { return 2*status.GetOnlineStake() == status.GetTotalStake() })
+	_, err := c.openAccount(c.gateways[1], client.Options{MaxHeaderAge: time.Second}).GetBalance(c.ctx)
+	require.ErrorAs(t, err, new(*lightclient.StaleError))
+	c.startNodes(stopped...)
+	c.settlePayment(c.openAccount(c.gateways[0], client.Options{}))
+}
+
+// writeCertificate writes the loopback certificate of package httptest, and returns a pool that trusts it.
+func writeCertificate(t *testing.T, settings *config.Gateway) *x509.CertPool {
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	settings.TLSCertificate, settings.TLSKey = filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, os.WriteFile(settings.TLSCertificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t, os.WriteFile(settings.TLSKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	return roots
+}
+
+func TestPublicGatewayServesTLSToBrowsersAndLimitsTheRate(t *testing.T) {
+	var roots *x509.CertPool
+	c := newCluster(t, func(c *cluster) {
+		settings := &c.gateways[0].Config.Gateway
+		roots = writeCertificate(t, settings)
+		settings.ClientRequestsPerSecond, settings.UnlimitedNetworks = 5, []netip.Prefix{}
+	})
+	c.startNodes(c.gateways[0])
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
+	url := strings.Replace(c.gateways[0].APIURL(), "http:", "https:", 1)
+	var err error
+	getStatus := func() error {
+		_, err = api.NewGatewayServiceClient(httpClient, url, connect.WithGRPC()).GetStatus(c.ctx, &api.GetStatusRequest{})
+		return err
+	}
+	require.Eventually(t, func() bool { return getStatus() == nil }, testTimeout, pollInterval)
+	for getStatus() == nil {
+	}
+	require.Equal(t, api.RefusalCode_REFUSAL_CODE_RATE_LIMITED, api.FindRefusal(err).GetCode())
+
+	preflight, err := http.NewRequestWithContext(c.ctx, http.MethodOptions, url+api.GatewayServiceSubmitProcedure, nil)
+	require.NoError(t, err)
+	response, err := httpClient.Do(preflight)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, []string{"*", "*"}, []string{response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Access-Control-Allow-Headers")})
+}
