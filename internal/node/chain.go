@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,13 +11,10 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// ChainDirectory is the subdirectory of the data directory that the chain owns.
-const ChainDirectory = "chain"
-
 // NewChainConfig returns the configuration of this node's chain.
 func (n *Node) NewChainConfig() chain.Config {
 	return chain.Config{
-		FS: vfs.Default, Directory: filepath.Join(n.Config.DataDirectory, ChainDirectory), Genesis: n.Genesis, Shard: n.Config.Shard,
+		FS: vfs.Default, Directory: n.Config.DataDirectory, Genesis: n.Genesis, Shard: n.Config.Shard,
 		Executor: n.Loop, Logger: n.Logger,
 		LoadAllocations: func() (protocol.Allocations, error) {
 			allocations, err := genesis.LoadAllocations(n.Config.Allocations)
