@@ -59,16 +59,14 @@ func (o *outbox) Code(c *codec.Codec) {
 		page.root.Code(c)
 		c.Varint(&page.position)
 	})
-	var pages []outboxPage
+	var entries []protocol.OutboxEntry
 	for _, page := range o.resident {
-		pages = append(pages, *page)
+		entries = append(entries, page.entries...)
 	}
-	pages = append(pages, o.tail)
-	codec.List(c, &pages, maxOutboxPages, (*outboxPage).Code)
+	entries = append(entries, o.tail.entries...)
+	codec.List(c, &entries, maxOutboxPages*outboxPageEntries, (*protocol.OutboxEntry).Code)
 	if c.IsDecoding() {
-		for _, page := range pages {
-			o.appendEntries(page.entries, hashEntries(page.entries))
-		}
+		o.appendEntries(entries, hashEntries(entries))
 	}
 }
 

@@ -4,25 +4,26 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// MakeDirectory creates directory and its missing parents with mode 0700, and makes their entries durable.
+// MakeDirectory creates directory and its missing parents with mode 0700, and makes their entries
+// durable. It also syncs parents that exist, because their creator may have failed to.
 func MakeDirectory(fileSystem vfs.FS, directory string) error {
-	parent := fileSystem.PathDir(directory)
-	if parent == directory {
-		return nil
-	}
-	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) {
-		if err := MakeDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, parent)
+	for parent := fileSystem.PathDir(directory); parent != directory; directory, parent = parent, fileSystem.PathDir(parent) {
+		err := SyncDirectory(fileSystem, parent)
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+			break // This process cannot have created an entry here or above.
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SyncDirectory makes the entries of directory durable.
@@ -44,21 +45,30 @@ func ListDirectory(fileSystem vfs.FS, directory string) ([]string, error) {
 	return names, err
 }
 
-// openDurable opens or creates the file at path for writing, and makes its directory entry durable.
-func openDurable(fileSystem vfs.FS, path string, shouldTruncate bool) (file vfs.File, err error) {
-	directory := fileSystem.PathDir(path)
-	if err := MakeDirectory(fileSystem, directory); err != nil {
-		return nil, err
+// fileOpener opens the files of one directory for writing.
+type fileOpener struct {
+	fileSystem   vfs.FS
+	directory    string
+	hasDirectory bool
+}
+
+// openDurable opens or creates the file at path, and makes its directory entry durable.
+func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.File, err error) {
+	if !o.hasDirectory {
+		if err := MakeDirectory(o.fileSystem, o.directory); err != nil {
+			return nil, err
+		}
+		o.hasDirectory = true
 	}
 	if shouldTruncate {
-		file, err = fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+		file, err = o.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	} else {
-		file, err = fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err = o.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := SyncDirectory(fileSystem, directory); err != nil {
+	if err := SyncDirectory(o.fileSystem, o.directory); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -23,8 +23,7 @@ const segmentNameFormat = "%016x.v1"
 // concurrent use. A segment ends where the next begins, so a torn tail needs no truncation: the next
 // segment starts at the end of the valid records.
 type Segments struct {
-	fileSystem   vfs.FS
-	directory    string
+	fileOpener
 	segmentBytes uint64
 
 	mutex  sync.Mutex // Guards the next group, and is never held during I/O.

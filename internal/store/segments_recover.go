@@ -19,7 +19,7 @@ func OpenSegments(fileSystem vfs.FS, directory string, segmentBytes uint64, star
 // ListSegments finds the segments in directory, which need not exist. Recover must be called next. A
 // new segment begins once the current one holds segmentBytes.
 func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Segments, error) {
-	s := &Segments{fileSystem: fileSystem, directory: directory, segmentBytes: segmentBytes, needsSegment: true}
+	s := &Segments{fileOpener: fileOpener{fileSystem: fileSystem, directory: directory}, segmentBytes: segmentBytes, needsSegment: true}
 	names, err := ListDirectory(fileSystem, directory)
 	for _, name := range names {
 		var base Position

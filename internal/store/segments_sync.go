@@ -85,7 +85,7 @@ func (s *Segments) getNewestBase() Position {
 
 func (s *Segments) openNewestSegment() (err error) {
 	if s.file == nil {
-		s.file, err = openDurable(s.fileSystem, s.getPath(s.getNewestBase()), false)
+		s.file, err = s.openDurable(s.getPath(s.getNewestBase()), false)
 	}
 	return err
 }
@@ -99,7 +99,7 @@ func (s *Segments) selectSegment() (err error) {
 		return err
 	}
 	base := s.sealed.begin
-	if s.file, err = openDurable(s.fileSystem, s.getPath(base), true); err != nil {
+	if s.file, err = s.openDurable(s.getPath(base), true); err != nil {
 		return err
 	}
 	s.needsSegment = false

@@ -23,8 +23,8 @@ const storedRowBytes = len(Row{}) + rowChecksumBytes
 // Table is a sparse array of checksummed rows in one file. It is safe for concurrent use. A crash
 // can tear the rows written since the last Sync, so the caller must know which rows were synced.
 type Table struct {
-	fileSystem vfs.FS
-	path       string
+	fileOpener
+	path string
 
 	mutex  sync.Mutex     // Guards the next group, and is not held while writing.
 	sealed map[uint64]Row // The rows that Sync is writing, or failed to write.
@@ -37,7 +37,7 @@ type Table struct {
 // NewTable returns the table in the file at path, which the first Sync creates. The path names the
 // format version.
 func NewTable(fileSystem vfs.FS, path string) *Table {
-	return &Table{fileSystem: fileSystem, path: path + ".v1"}
+	return &Table{fileOpener: fileOpener{fileSystem: fileSystem, directory: fileSystem.PathDir(path)}, path: path + ".v1"}
 }
 
 // Put buffers row. It performs no I/O.
@@ -111,7 +111,7 @@ func (t *Table) writeSealed() (err error) {
 	if len(t.sealed) == 0 {
 		return nil
 	}
-	file, err := openDurable(t.fileSystem, t.path, false)
+	file, err := t.openDurable(t.path, false)
 	if err != nil {
 		return err
 	}

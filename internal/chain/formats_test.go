@@ -1,0 +1,36 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+var sampleCertificate = protocol.Certificate{Vote: protocol.Vote{Kind: protocol.VoteFinalize}}
+
+func FuzzCommitRecord(f *testing.F) {
+	codectest.Fuzz(f, &commitRecord{certificate: &sampleCertificate})
+}
+
+func FuzzEpochRecord(f *testing.F) {
+	closing := protocol.CertifiedHeader{Certificate: sampleCertificate}
+	codectest.Fuzz(f, &epochRecord{change: protocol.EpochChange{Closing: closing}, channels: make([]protocol.Channel, 2)})
+}
+
+func FuzzOutboxPage(f *testing.F) {
+	codectest.Fuzz(f, &outboxPage{entries: make([]protocol.OutboxEntry, 2)})
+}
+
+func FuzzRun(f *testing.F) {
+	codectest.Fuzz(f, &Run{Last: protocol.HeaderProof{Certified: protocol.CertifiedHeader{Certificate: sampleCertificate}}, Blocks: [][]byte{{1}}})
+}
+
+func FuzzHashRun(f *testing.F) { codectest.Fuzz(f, &HashRun{Hashes: make([]protocol.Hash, 2)}) }
+
+func FuzzPartID(f *testing.F) { codectest.Fuzz(f, &PartID{Kind: PartOutbox, Height: 300}) }
+
+func FuzzManifest(f *testing.F) {
+	box := outbox{spilled: []spilledPage{{position: 7}}, tail: outboxPage{entries: make([]protocol.OutboxEntry, 2)}}
+	codectest.Fuzz(f, &manifest{restart: restartPoint{certificate: &sampleCertificate, outboxes: []outbox{box}}, gaps: []Gap{{1, 2, 3}}})
+}

@@ -1,0 +1,163 @@
+package chain_test
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/chain/chaintest"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/store/storetest"
+)
+
+var shouldUpdateSample = flag.Bool("update-sample", false, "rewrite testdata/chain after a deliberate format change")
+
+// advanceUntilFailure finalizes and syncs blocks until the disk fails, and returns the last synced height.
+func advanceUntilFailure(node *chaintest.Node) (syncedHeight uint64) {
+	for int(node.GetHeight()) < len(node.Reference.Results)-1 && !node.Disk.HasFailed() {
+		if node.FinalizeThrough(node.GetHeight() + 1); node.Sync() == nil {
+			syncedHeight = node.GetHeight()
+		}
+		node.RunJobs()
+	}
+	return syncedHeight
+}
+
+func TestCrashAtEveryOperationLosesNoSyncedBlock(t *testing.T) {
+	reference := buildReference(t, 1, 180)
+	for writeCount := 0; ; writeCount++ {
+		node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{SegmentBytes: 64 << 10, CheckpointBlocks: 3, ResidentOutboxPages: 1}})
+		node.Disk.FailAfter(writeCount)
+		syncedHeight := advanceUntilFailure(node)
+		if !node.Disk.HasFailed() {
+			break
+		}
+		for _, unsyncedPercent := range []int{0, 50, 100} {
+			restarted := node.OpenDisk(node.Disk.Crash(unsyncedPercent, uint64(writeCount)))
+			require.GreaterOrEqual(t, restarted.GetHeight(), syncedHeight, "crash after %d operations", writeCount)
+			require.Empty(t, storetest.ListFiles(t, restarted.Disk, chaintest.Directory+"/damaged"))
+			advanceUntilFailure(restarted)
+			restarted.RequireHistory()
+			requireSlice(t, restarted, 1, 0, 2000)
+		}
+	}
+}
+
+func TestFullDiskStopsVotesUntilItHasSpace(t *testing.T) {
+	node := chaintest.NewNode(t, buildReference(t, 2, 200), chain.Config{Limits: smallLimits})
+	node.AdvanceTo(2)
+	node.Disk.FailAfter(0)
+	node.AdvanceToTip()
+	require.ErrorIs(t, node.Sync(), syscall.ENOSPC)
+	require.ErrorContains(t, node.Err(), "/chain/current/blocks: no space left on device")
+	node.RequireHistory()
+
+	node.Disk.RemoveLimit()
+	node.Now = node.Now.Add(2 * time.Second)
+	node.RunJobs()
+	require.NoError(t, node.Err())
+	node.Config.OnReplay = func(*ledger.Result) { t.Error("the postponed checkpoint was not written") }
+	restarted := node.LosePower()
+	require.Equal(t, node.GetHeight(), restarted.GetHeight())
+	restarted.RequireHistory()
+}
+
+func TestRestartReplaysOnlyBlocksAfterCheckpoint(t *testing.T) {
+	var replayed []uint64
+	prepareErr := errors.New("the indexes are not durable")
+	node := chaintest.NewNode(t, buildReference(t, 5, 1), chain.Config{
+		Limits:           smallLimits,
+		OnReplay:         func(result *ledger.Result) { replayed = append(replayed, result.Version.Header.Height) },
+		BeforeCheckpoint: func() error { return prepareErr },
+	})
+	node.AdvanceTo(6)
+	require.NoError(t, node.Sync())
+	node.LosePower()
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6}, replayed, "a checkpoint must wait for BeforeCheckpoint")
+
+	replayed, prepareErr, node.Now = nil, nil, node.Now.Add(time.Minute)
+	node.AdvanceTo(22)
+	require.NoError(t, node.Sync())
+	node.LosePower().RequireHistory()
+	require.Equal(t, []uint64{21, 22}, replayed)
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+}
+
+// readEverything returns the first error of all reads that stored data serves.
+func readEverything(node *chaintest.Node) (err error) {
+	for height := uint64(1); height <= node.GetHeight() && err == nil; height++ {
+		if _, err = node.ReadBlock(height); err == nil {
+			_, err = node.ProveHistory(height-1, node.GetHeight())
+		}
+	}
+	for epoch := uint64(0); epoch < node.GetCommitted().Committee.Document.Epoch && err == nil; epoch++ {
+		if _, err = node.BuildSlice(1, epoch, 0, 10000); err == nil {
+			_, err = node.ProveDocuments([]uint64{epoch}, node.GetCommitted().Header.Documents.Size)
+		}
+	}
+	return err
+}
+
+func TestDamageToAnyFileStopsVotesAndResetsChain(t *testing.T) {
+	original := chaintest.NewNode(t, buildReference(t, 2, 200), chain.Config{Limits: smallLimits})
+	original.AdvanceToTip()
+	require.NoError(t, original.Close())
+	for _, path := range storetest.ListFiles(t, original.Disk, chaintest.Directory+"/current") {
+		if strings.Contains(path, "/outbox/") && !strings.HasSuffix(path, "0000000000000000.v1") {
+			continue // The slices of closed epochs do not reach the last pages.
+		}
+		disk := original.Disk.Crash(100, 0)
+		storetest.FlipBit(t, disk, path, 40)
+		node := original.OpenDisk(disk)
+		if node.GetHeight() > 0 { // Opening does not read this file.
+			require.ErrorIs(t, readEverything(node), store.ErrDamaged, path)
+			require.ErrorIs(t, node.Err(), store.ErrDamaged)
+			require.ErrorIs(t, node.Sync(), store.ErrDamaged)
+			node = node.LosePower()
+		}
+		require.Zero(t, node.GetHeight(), path)
+		require.NotEmpty(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/damaged"))
+		node.AdvanceToTip()
+		node.RequireHistory()
+	}
+}
+
+func TestRetentionKeepsWhatChannelsAndWalletsNeed(t *testing.T) {
+	reference := buildReference(t, 6, 200) // An epoch lasts 24 h.
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 36 * time.Hour})
+	node.AdvanceToTip()
+	require.NoError(t, node.Sync())
+	node = node.LosePower()
+
+	require.EqualValues(t, 19, node.GetFirstHeight(), "the newest block that had expired at the last checkpoint")
+	_, err := node.ReadBlock(18)
+	require.ErrorIs(t, err, chain.ErrUnavailable)
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/blocks"), 3)
+	node.RequireHistory()
+	drainOutbox(t, node, reference.Network.NewChain(t, 1), 500)
+}
+
+func TestCommittedSampleOpens(t *testing.T) {
+	const sampleDirectory = "testdata/chain"
+	node := chaintest.NewNode(t, buildReference(t, 1, 2), chain.Config{Limits: smallLimits})
+	if *shouldUpdateSample {
+		node.AdvanceToTip()
+		require.NoError(t, node.Close())
+		require.NoError(t, os.RemoveAll(sampleDirectory))
+		storetest.CopyFiles(t, node.Disk, chaintest.Directory+"/current", vfs.Default, sampleDirectory)
+	}
+	disk := storetest.NewDisk()
+	storetest.CopyFiles(t, vfs.Default, sampleDirectory, disk, chaintest.Directory+"/current")
+	node = node.OpenDisk(disk)
+	require.EqualValues(t, 7, node.GetHeight())
+	node.RequireHistory()
+}

@@ -1,0 +1,273 @@
+package chain_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/chain/chaintest"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func readPart(t testing.TB, source *chaintest.Node, id chain.PartID) (encoded []byte) {
+	source.ServePart(source.Now, id, func(part []byte, err error) {
+		require.NoError(t, err)
+		encoded = part
+	})
+	source.RunJobs()
+	return encoded
+}
+
+// restoreParts runs a whole restore on node with the parts that getPart returns.
+func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) (err error) {
+	restore := node.BeginRestore()
+	for isFinished := false; !isFinished; {
+		restore.AddPart(getPart(restore.GetNextPart()), func(_ time.Time, hasEnded bool, partErr error) { isFinished, err = hasEnded, partErr })
+		node.Executor.RunAll(node.Now)
+	}
+	return err
+}
+
+func restoreFrom(t testing.TB, node, source *chaintest.Node) error {
+	source.Now = source.Now.Add(time.Minute) // Earlier snapshots expire.
+	source.RunJobs()
+	return restoreParts(node, func(id chain.PartID) []byte { return readPart(t, source, id) })
+}
+
+// backfillOnce fetches one run of the oldest gap.
+func backfillOnce(t *testing.T, node, source *chaintest.Node) (backfillErr error) {
+	gap, done := node.ListGaps()[0], func(_ time.Time, err error) { backfillErr = err }
+	if gap.NextHash < gap.End {
+		run, err := source.ReadHashRun(gap.NextHash, gap.End)
+		require.NoError(t, err)
+		node.BackfillHashes(gap, run, done)
+	} else {
+		run, err := source.ReadRun(max(gap.NextBlock, source.GetFirstHeight()), 1)
+		require.NoError(t, err)
+		node.BackfillBlocks(gap, run, done)
+	}
+	node.Executor.RunAll(node.Now)
+	node.RunJobs()
+	return backfillErr
+}
+
+func backfillAll(t *testing.T, node, source *chaintest.Node) {
+	for len(node.ListGaps()) > 0 {
+		require.NoError(t, backfillOnce(t, node, source))
+	}
+}
+
+func TestRestoreAroundBoundaryWithDisjointCommittees(t *testing.T) {
+	reference := buildReference(t, 1, 100)
+	reference.ReplaceMembers(0, 1, 2, 3)
+	closingHeight := uint64(len(reference.Results) - 1)
+	for range 3 {
+		chaintest.AppendTransfers(reference, 1, 100)
+	}
+	for _, ownHeight := range []uint64{0, 4, closingHeight - 2} {
+		for _, height := range []uint64{closingHeight - 1, closingHeight, closingHeight + 1} {
+			t.Run(fmt.Sprintf("from %d to %d", ownHeight, height), func(t *testing.T) {
+				source := chaintest.NewNode(t, reference, chain.Config{})
+				source.AdvanceTo(height)
+				node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
+				node.AdvanceTo(ownHeight)
+				require.NoError(t, restoreFrom(t, node, source))
+
+				for _, restored := range []*chaintest.Node{node.LosePower(), node} {
+					require.Equal(t, reference.Results[height].Version.Committee, restored.GetCommitted().Committee)
+					restored.RequireEpochs()
+					_, err := restored.ReadBlock(height)
+					require.ErrorIs(t, err, chain.ErrUnavailable)
+					restored.AdvanceToTip()
+					drainOutbox(t, restored, reference.Network.NewChain(t, 1), 250)
+					backfillAll(t, restored, source)
+					restored.LosePower().RequireHistory()
+				}
+			})
+		}
+	}
+}
+
+func TestRestoreInMiddleOfBacklogCreditsNothingTwice(t *testing.T) {
+	reference := buildReference(t, 1, 3000) // More than one part.
+	destination := reference.Network.NewChain(t, 1)
+	credited := reference.BuildSlice(1, 0, 0, 700)
+	destination.AppendBlock(protocol.Body{Slices: []protocol.Slice{credited}})
+	reference.ReceiveFrom(destination)
+
+	var restored []*chaintest.Node
+	for _, source := range []*chaintest.Node{chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, destination, chain.Config{})} {
+		source.AdvanceToTip()
+		node := chaintest.NewNode(t, source.Reference, chain.Config{Limits: smallLimits})
+		require.NoError(t, restoreFrom(t, node, source))
+		restored = append(restored, node.LosePower())
+	}
+	head := restored[1].GetCommitted()
+	result, err := restored[1].Execute(head.Hash, head.Header.Time+1, &protocol.Body{Slices: []protocol.Slice{credited}})
+	require.NoError(t, err)
+	require.Empty(t, result.Receipts)
+	require.Len(t, result.SkippedSlices, 1)
+	drainOutbox(t, restored[0], destination, 5000)
+}
+
+func TestRestoreRefusesAlteredPartialAndRelabelledParts(t *testing.T) {
+	reference := buildReference(t, 2, 2)
+	older, source := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	older.AdvanceTo(7)
+	source.AdvanceToTip()
+	readPart(t, older, chain.PartID{Kind: chain.PartHeader})
+	parts := map[chain.PartID][]byte{}
+	require.NoError(t, restoreParts(chaintest.NewNode(t, reference, chain.Config{}), func(id chain.PartID) []byte {
+		parts[id] = readPart(t, source, id)
+		return parts[id]
+	}))
+
+	node := chaintest.NewNode(t, reference, chain.Config{})
+	for id, part := range parts {
+		olderID := id
+		olderID.Height = 7
+		variants := [][]byte{nil, {0}, part[:len(part)-1], append(slices.Clone(part), 0), readPart(t, older, olderID)}
+		for offset := 0; offset < len(part); offset += 29 {
+			variants = append(variants, slices.Clone(part))
+			variants[len(variants)-1][offset] ^= 1
+		}
+		for _, variant := range variants {
+			if bytes.Equal(variant, part) {
+				continue
+			}
+			require.Error(t, restoreParts(node, func(requested chain.PartID) []byte {
+				if requested == id {
+					return variant
+				}
+				return parts[requested]
+			}), "part %+v", id)
+			require.Zero(t, node.GetHeight())
+		}
+	}
+	require.NoError(t, restoreFrom(t, node, source))
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+	require.ErrorContains(t, restoreFrom(t, node, older), "not above the committed height")
+}
+
+func TestCrashAtEveryOperationOfRestoreAndBackfill(t *testing.T) {
+	reference := buildReference(t, 1, 150)
+	source := chaintest.NewNode(t, reference, chain.Config{})
+	source.AdvanceTo(6)
+	for writeCount := 0; ; writeCount++ {
+		node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
+		node.AdvanceTo(2)
+		node.Disk.FailAfter(writeCount)
+		var syncedHeight uint64
+		if restoreFrom(t, node, source) == nil {
+			syncedHeight = advanceUntilFailure(node)
+		}
+		for len(node.ListGaps()) > 0 && !node.Disk.HasFailed() {
+			require.True(t, backfillOnce(t, node, source) == nil || node.Disk.HasFailed())
+		}
+		if !node.Disk.HasFailed() {
+			break
+		}
+		node = node.OpenDisk(node.Disk.Crash(50*(writeCount%3), uint64(writeCount)))
+		require.GreaterOrEqual(t, node.GetHeight(), syncedHeight, "crash after %d operations", writeCount)
+		require.Empty(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/damaged"))
+		advanceUntilFailure(node)
+		backfillAll(t, node, source)
+		node.LosePower().RequireHistory()
+	}
+}
+
+func TestOnBackfillReceivesEverySkippedBlockAcrossRestarts(t *testing.T) {
+	reference := buildReference(t, 4, 2)
+	source := chaintest.NewNode(t, reference, chain.Config{})
+	receipts, deliveryErr := map[uint64][]protocol.Receipt{}, errors.New("the archive is full")
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: time.Hour, OnBackfill: func(result *ledger.Result) error {
+		if deliveryErr == nil {
+			receipts[result.Version.Header.Height] = result.Receipts
+		}
+		return deliveryErr
+	}})
+	node.AdvanceTo(5)
+	for _, heights := range [][2]uint64{{9, 11}, {15, 19}} { // Two gaps, each followed by ordinary blocks.
+		source.AdvanceTo(heights[0])
+		require.NoError(t, restoreFrom(t, node, source))
+		node.AdvanceTo(heights[1])
+		require.NoError(t, backfillOnce(t, node, source))
+	}
+	backfillAll(t, node, source)
+	require.False(t, node.IsHistoryComplete())
+
+	node, deliveryErr = node.LosePower(), nil
+	node.RunJobs()
+	require.True(t, node.IsHistoryComplete())
+	require.True(t, node.LosePower().IsHistoryComplete())
+	for height := uint64(6); height <= 15; height++ {
+		require.Contains(t, receipts, height)
+		require.Equal(t, reference.Results[height].Receipts, receipts[height])
+	}
+}
+
+func TestBackfillRefusesForkOfRetiredQuorumAndFalseHashes(t *testing.T) {
+	reference := buildReference(t, 1, 2)
+	source, fork := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, buildReference(t, 1, 3), chain.Config{})
+	source.AdvanceToTip()
+	fork.AdvanceToTip()
+	node := chaintest.NewNode(t, reference, chain.Config{})
+	require.NoError(t, restoreFrom(t, node, source))
+	require.ErrorIs(t, backfillOnce(t, node, fork), protocol.ErrInvalidProof)
+	require.NoError(t, backfillOnce(t, node, source))
+	require.ErrorIs(t, backfillOnce(t, node, fork), chain.ErrConflict)
+	backfillAll(t, node, source)
+	node.RequireHistory()
+}
+
+func TestBackfillSkipsOnlyExpiredBlocks(t *testing.T) {
+	reference := buildReference(t, 6, 1)
+	source := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 36 * time.Hour})
+	source.AdvanceToTip()
+	for retention, expectedErr := range map[time.Duration]error{0: chain.ErrUnavailable, 100 * time.Hour: chain.ErrUnavailable, 36 * time.Hour: nil} {
+		node := chaintest.NewNode(t, reference, chain.Config{Retention: retention})
+		require.NoError(t, restoreFrom(t, node, source))
+		require.NoError(t, backfillOnce(t, node, source), "header hashes")
+		require.ErrorIs(t, backfillOnce(t, node, source), expectedErr)
+		if expectedErr == nil {
+			backfillAll(t, node, source)
+			require.Equal(t, source.GetFirstHeight(), node.GetFirstHeight())
+			node.LosePower().RequireHistory()
+		}
+	}
+}
+
+func FuzzRestorePart(f *testing.F) {
+	reference := buildReference(f, 1, 2)
+	source := chaintest.NewNode(f, reference, chain.Config{})
+	source.AdvanceToTip()
+	parts := map[chain.PartKind][]byte{}
+	require.NoError(f, restoreParts(chaintest.NewNode(f, reference, chain.Config{}), func(id chain.PartID) []byte {
+		parts[id.Kind] = readPart(f, source, id)
+		f.Add(uint8(id.Kind), parts[id.Kind])
+		return parts[id.Kind]
+	}))
+	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
+		node := chaintest.NewNode(t, reference, chain.Config{})
+		err := restoreParts(node, func(id chain.PartID) []byte {
+			if uint8(id.Kind) == kind {
+				return data
+			}
+			return parts[id.Kind]
+		})
+		if err == nil {
+			require.Equal(t, codec.Encode(&source.Tip().Header), codec.Encode(&node.Tip().Header))
+		} else {
+			require.Nil(t, node.Tip())
+		}
+	})
+}
