@@ -6,7 +6,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/ledger"
-	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -52,29 +50,7 @@ func (g *mockGateway) getFault() gatewayFault {
 func (g *mockGateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewGatewayServiceHandler(g))
-	handleGet := func(pattern string, fetch func(*http.Request, func(string) uint64) (codec.Value, error)) {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			value, err := fetch(request, func(name string) uint64 {
-				number, _ := strconv.ParseUint(request.PathValue(name), 10, 64)
-				return number
-			})
-			switch {
-			case errors.Is(err, lightclient.ErrEpochOpen):
-				writer.WriteHeader(http.StatusNotFound)
-			case err != nil:
-				writer.WriteHeader(http.StatusMisdirectedRequest)
-			default:
-				_, _ = writer.Write(codec.Encode(value))
-			}
-		})
-	}
-	handleGet("/v1/shards/{shard}/chain/{mode}/{first}/{last}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
-		return g.shard.FetchChain(request.Context(), protocol.ChainMode(request.PathValue("mode")), parseNumber("first"), parseNumber("last"))
-	})
-	handleGet("/v1/shards/{shard}/closing/{epoch}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
-		hash, err := g.shard.FetchClosingHash(request.Context(), protocol.ShardID(parseNumber("shard")), parseNumber("epoch"))
-		return &hash, err
-	})
+	g.shard.RegisterChainHandlers(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if g.getFault().isPaused {
 			<-request.Context().Done()

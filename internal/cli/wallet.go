@@ -106,7 +106,7 @@ func newWalletCommand() *cobra.Command {
 	command := newCommandGroup("wallet", "Create a wallet, send payments and read verified balances",
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
-		newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
+		newWalletSignCommand(flags), newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
 	command.Long = "Every result is verified against the signatures of the shard's committee. Amounts are in minor units.\n" +
 		"The directory WALLET.state holds the wallet's checkpoints and its nonce counter."
 	flags.addFlags(command)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"time"
@@ -46,27 +47,56 @@ func reportSettlement(command *cobra.Command, result client.Result) error {
 	return fmt.Errorf("no final result, so it may still execute; repeat it only with --nonce %d: %w", result.Nonce, result.Err)
 }
 
+// addPaymentFlags returns the function that parses the arguments ADDRESS AMOUNT and the flags that it adds.
+func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Payment, error) {
+	reference := command.Flags().String("reference", "", fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
+	nonce := command.Flags().Uint64("nonce", 0, "repeat a payment under its earlier nonce; at most one of the two executes")
+	validity := command.Flags().Duration("valid-for", client.DefaultValidity, "time after which the payment can no longer execute")
+	return func(arguments []string) (payment client.Payment, err error) {
+		if *validity <= 0 {
+			return payment, fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
+		}
+		payment = client.Payment{Reference: []byte(*reference), Nonce: *nonce, ValidUntil: time.Now().Add(*validity)}
+		if payment.Recipient, err = protocol.ParseAddress(arguments[0]); err == nil {
+			payment.Amount, err = parseMinorUnits(arguments[1])
+		}
+		return payment, err
+	}
+}
+
 func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "send ADDRESS AMOUNT", Short: "Pay AMOUNT minor units and wait for the verified result", Args: cobra.ExactArgs(2),
 		Long: "The exit code is 0 only if the payment is settled.",
 	}
-	reference := command.Flags().String("reference", "", fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
-	nonce := command.Flags().Uint64("nonce", 0, "repeat a payment under its earlier nonce; at most one of the two executes")
-	validity := command.Flags().Duration("valid-for", client.DefaultValidity, "time after which the payment can no longer execute")
-	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
-		payment := client.Payment{Reference: []byte(*reference), Nonce: *nonce, ValidUntil: time.Now().Add(*validity)}
-		if *validity <= 0 {
-			return fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
-		}
-		if payment.Recipient, err = protocol.ParseAddress(run.arguments[0]); err != nil {
-			return err
-		}
-		if payment.Amount, err = parseMinorUnits(run.arguments[1]); err != nil {
+	parsePayment := addPaymentFlags(command)
+	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
+		payment, err := parsePayment(run.arguments)
+		if err != nil {
 			return err
 		}
 		result, _ := run.account.Pay(ctx, payment)
 		return reportSettlement(run.command, result)
+	})
+}
+
+func newWalletSignCommand(flags *walletFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "sign ADDRESS AMOUNT", Short: "Print a signed payment as base64 for the gateway API, without sending it", Args: cobra.ExactArgs(2),
+		Long: "With --nonce it contacts no gateway.",
+	}
+	parsePayment := addPaymentFlags(command)
+	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
+		payment, err := parsePayment(run.arguments)
+		if err != nil {
+			return err
+		}
+		transaction, err := run.account.SignPayment(ctx, payment)
+		if err != nil {
+			return err
+		}
+		encoded := base64.StdEncoding.EncodeToString(transaction.Bytes())
+		return printResult(run.command, map[string]any{"id": transaction.ID, "nonce": transaction.Nonce, "transaction": encoded}, "%s", encoded)
 	})
 }
 

@@ -77,7 +77,7 @@ type TransientError interface {
 
 // FindRetryAfter returns the shortest positive delay that an error in the tree of err requests, or 0.
 func FindRetryAfter(err error) (delay time.Duration) {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok { //nolint:errorlint // This function walks the tree.
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		for _, child := range joined.Unwrap() {
 			if childDelay := FindRetryAfter(child); childDelay > 0 && (delay == 0 || childDelay < delay) {
 				delay = childDelay
