@@ -9,16 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/consensus"
-	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/replica"
 	"github.com/nalora/nalora/internal/store"
-	"github.com/nalora/nalora/protocol"
 )
 
 // Options are the settings of one start.
@@ -64,13 +60,8 @@ func runUntilDamaged(ctx context.Context, settings *config.Node, options Options
 		return false, err
 	}
 	defer func() { err = errors.Join(err, validator.Close()) }()
-	if path := settings.Testing.CommitLog; path != "" {
-		log, openErr := commitlog.Open(path, process.Key.PublicKey())
-		if openErr != nil {
-			return false, openErr
-		}
-		defer func() { err = errors.Join(err, log.Close()) }()
-		validator.Chain().OnCommit(log.RecordCommit)
+	if err := process.ObserveChain(validator.Chain()); err != nil {
+		return false, err
 	}
 	registerMetrics(process, validator)
 	process.SetStatus(func(now time.Time) any { return validator.GetStatus(now) })
@@ -89,11 +80,7 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 		return nil, fmt.Errorf(`key "signer_directory": %w`, err)
 	}
 	return replica.Open(time.Now(), replica.Config{
-		Chain: chain.Config{
-			FS: vfs.Default, Directory: settings.DataDirectory, Genesis: process.Genesis, Shard: settings.Shard,
-			LoadAllocations: func() (protocol.Allocations, error) { return genesis.LoadAllocations(settings.Allocations) },
-			Executor:        process.Loop, Logger: process.Logger,
-		},
+		Chain:     process.NewChainConfig(),
 		Directory: process.NewDirectoryConfig(nil), Signer: signer, SignerDirectory: settings.SignerDirectory, IsRestored: options.Restored,
 		Network: process.Network, Compute: process.Compute, ComputeWorkers: process.ComputeWorkers, Random: process.Random, Logger: process.Logger,
 	})
