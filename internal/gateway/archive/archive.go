@@ -80,12 +80,14 @@ func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode proto
 	}
 	entries := make([]index.Entry, 0, 2*len(receipts)+chunkReceipts)
 	chunk := chunkRecord{blockPosition: blockPosition, height: height}
-	for chunk.receipts = range slices.Chunk(receipts, chunkReceipts) {
+	var encoder codec.Codec
+	for group := range slices.Chunk(receipts, chunkReceipts) {
+		chunk.setReceipts(group, &encoder)
 		position, err := a.log.Append(&chunk)
 		if err != nil {
 			return err
 		}
-		entries = appendIndexEntries(entries, position, chunk.receipts)
+		entries = appendIndexEntries(entries, position, group)
 		chunk.chunkIndex++
 	}
 	a.publishBlock(height, entries)
@@ -132,7 +134,11 @@ type logReplayer struct {
 func (r *logReplayer) replayRecord(position store.Position, record []byte) error {
 	var chunk chunkRecord
 	if codec.Decode(record, &chunk) == nil {
-		r.entries = appendIndexEntries(r.entries, position, chunk.receipts)
+		receipts, err := chunk.decodeReceipts()
+		if err != nil {
+			return fmt.Errorf("chunk at position %d: %w", position, err)
+		}
+		r.entries = appendIndexEntries(r.entries, position, receipts)
 		r.missingCount -= uint64(len(chunk.receipts))
 	} else if err := codec.Decode(record, &r.block); err == nil {
 		r.entries, r.missingCount = nil, r.block.countReceipts()

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
@@ -87,7 +88,9 @@ func TestBlockWithoutItsLastChunkIsNotCovered(t *testing.T) {
 	target, result := openArchive(t, fileSystem), source.Results[1]
 	position, err := target.log.Append(newBlockRecord(1, uint64(len(result.Receipts)), result.ReceiptTree.ReadNode))
 	require.NoError(t, err)
-	_, err = target.log.Append(&chunkRecord{blockPosition: position, height: 1, receipts: result.Receipts[:chunkReceipts]})
+	chunk := &chunkRecord{blockPosition: position, height: 1}
+	chunk.setReceipts(result.Receipts[:chunkReceipts], &codec.Codec{})
+	_, err = target.log.Append(chunk)
 	require.NoError(t, err)
 	require.NoError(t, target.Close())
 
@@ -176,7 +179,7 @@ func FuzzBlockRecord(f *testing.F) {
 }
 
 func FuzzChunkRecord(f *testing.F) {
-	codectest.Fuzz(f, &chunkRecord{height: 1, receipts: buildChain(f, 2).Results[1].Receipts})
+	codectest.Fuzz(f, &chunkRecord{height: 1, receipts: [][]byte{codec.Encode(&protocol.Receipt{})}})
 }
 
 func FuzzRecoveryPoint(f *testing.F) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Lookup errors.
@@ -19,6 +21,7 @@ var (
 // Match is a stored receipt.
 type Match struct {
 	Receipt *protocol.Receipt
+	Encoded []byte // The encoding of Receipt.
 	Height  uint64
 	Index   uint64 // In the block's receipt tree.
 	chunk   *chunkRecord
@@ -55,7 +58,8 @@ func (r *Reader) readMatch(location uint64) (Match, error) {
 	if slot >= uint64(len(chunk.receipts)) {
 		return Match{}, fmt.Errorf("%w: the chunk at position %d has no slot %d", store.ErrDamaged, position, slot)
 	}
-	return Match{Receipt: &chunk.receipts[slot], Height: chunk.height, Index: chunk.chunkIndex*chunkReceipts + slot, chunk: chunk}, nil
+	match := Match{Receipt: &protocol.Receipt{}, Encoded: chunk.receipts[slot], Height: chunk.height, Index: chunk.chunkIndex*chunkReceipts + slot, chunk: chunk}
+	return match, codec.Decode(match.Encoded, match.Receipt)
 }
 
 // scanMatches passes the receipts of a range of the index to visit, until that returns false.
@@ -138,7 +142,7 @@ func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeR
 		if chunk := match.chunk; leavesByChunk[chunk.chunkIndex] == nil {
 			leaves := make([]protocol.Hash, len(chunk.receipts))
 			for slot := range leaves {
-				leaves[slot] = protocol.HashValue(&chunk.receipts[slot])
+				leaves[slot] = sha256.Sum256(chunk.receipts[slot])
 			}
 			leavesByChunk[chunk.chunkIndex] = leaves
 		}

@@ -53,7 +53,7 @@ type chunkRecord struct {
 	blockPosition store.Position
 	height        uint64
 	chunkIndex    uint64
-	receipts      []protocol.Receipt
+	receipts      [][]byte // They stay encoded, because a lookup needs only one of them.
 }
 
 // Code implements codec.Value.
@@ -62,7 +62,26 @@ func (r *chunkRecord) Code(c *codec.Codec) {
 	c.Varint(&r.blockPosition)
 	c.Varint(&r.height)
 	c.Varint(&r.chunkIndex)
-	codec.List(c, &r.receipts, chunkReceipts, (*protocol.Receipt).Code)
+	codec.List(c, &r.receipts, chunkReceipts, func(receipt *[]byte, c *codec.Codec) { c.Bytes(receipt, store.MaxRecordBytes) })
+}
+
+// setReceipts encodes receipts with encoder, whose buffer the chunk uses until the next call.
+func (r *chunkRecord) setReceipts(receipts []protocol.Receipt, encoder *codec.Codec) {
+	encoder.Reset(encoder.Buffer()[:0])
+	r.receipts = r.receipts[:0]
+	for slot := range receipts {
+		begin := len(encoder.Buffer())
+		receipts[slot].Code(encoder)
+		r.receipts = append(r.receipts, encoder.Buffer()[begin:])
+	}
+}
+
+func (r *chunkRecord) decodeReceipts() (receipts []protocol.Receipt, err error) {
+	receipts = make([]protocol.Receipt, len(r.receipts))
+	for slot := 0; slot < len(receipts) && err == nil; slot++ {
+		err = codec.Decode(r.receipts[slot], &receipts[slot])
+	}
+	return receipts, err
 }
 
 // recoveryPoint states that the flushed index covers the log up to position, which holds heights.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,7 @@ const (
 	checksumOffset   = pageBytes - 4
 	pageEntries      = checksumOffset / entryBytes
 	writeBufferBytes = 256 << 10
+	cachedPivots     = 1 << 12
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -41,6 +43,9 @@ type runFile struct {
 	runRecord
 	file      vfs.File
 	isMerging bool // Guarded by Index.mutex.
+	// pivots caches the last entries of the pages that the first steps of a binary search visit. The
+	// step after pivots[i] uses pivots[2*i] or pivots[2*i+1].
+	pivots [cachedPivots]atomic.Pointer[Entry]
 }
 
 func (r *runFile) countPages() uint64 { return (r.entryCount + pageEntries - 1) / pageEntries }
@@ -71,19 +76,34 @@ func (r *runFile) readEntries(pageNumber uint64, buffer *page, entries []Entry) 
 // findPage returns the first page that holds an entry at or after target, or the page count.
 func (r *runFile) findPage(target *Entry, buffer *page) (uint64, error) {
 	low, high := uint64(0), r.countPages()
-	for low < high {
+	for pivotIndex := uint64(1); low < high; {
 		middle := (low + high) / 2
-		count, err := r.readPage(middle, buffer)
+		pivot, err := r.getPivot(pivotIndex, middle, buffer)
 		if err != nil {
 			return 0, err
 		}
-		if last := buffer.getEntry(count - 1); last.isBefore(target) {
-			low = middle + 1
+		if pivot.isBefore(target) {
+			low, pivotIndex = middle+1, 2*pivotIndex+1
 		} else {
-			high = middle
+			high, pivotIndex = middle, 2*pivotIndex
 		}
 	}
 	return low, nil
+}
+
+func (r *runFile) getPivot(pivotIndex, pageNumber uint64, buffer *page) (*Entry, error) {
+	if pivotIndex < cachedPivots && r.pivots[pivotIndex].Load() != nil {
+		return r.pivots[pivotIndex].Load(), nil
+	}
+	count, err := r.readPage(pageNumber, buffer)
+	if err != nil {
+		return nil, err
+	}
+	pivot := new(buffer.getEntry(count - 1))
+	if pivotIndex < cachedPivots {
+		r.pivots[pivotIndex].Store(pivot)
+	}
+	return pivot, nil
 }
 
 func (r *runFile) scanPages(q *query, buffer *page) error {

@@ -121,7 +121,7 @@ func (e *entryStream) readPage(view *follower.View, count int) (page *api.Stream
 	}
 	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}
 	for index := range page.Receipts {
-		page.Receipts[index] = codec.Encode(matches[index].Receipt)
+		page.Receipts[index] = matches[index].Encoded
 	}
 	e.sentSequence += uint64(len(matches))
 	page.ReceiptProof, err = e.service.proveMatch(view, reader, matches[len(matches)-1])
