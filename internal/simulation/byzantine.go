@@ -35,9 +35,10 @@ var behaviours = []behaviour{
 
 type tamperingState struct {
 	// forgedSlice stays the same within forgedView, so that all members execute the same proposal.
-	forgedSlice *protocol.Slice
-	forgedView  uint64
-	sent        [peer.TopicCount][][]byte
+	forgedSlice  *protocol.Slice
+	forgedView   uint64
+	lastProposal []byte
+	sent         [peer.TopicCount][][]byte
 }
 
 // proposalPayload is the layout of a replica's proposal.
@@ -114,9 +115,7 @@ func (p *process) applyBehaviour(to peer.ID, topic peer.Topic, payload []byte) [
 			return nil
 		}
 	case behaviourForker:
-		if message.Proposal != nil && message.Proposal.ParentView > 0 {
-			message.Proposal.ParentView = message.Certificates[0].Vote.ParentView
-		}
+		p.proposeSibling(message)
 	case behaviourFastClock:
 		modifyProposal(message, func(proposal *proposalPayload) { proposal.time = proposal.time.Add(time.Minute) })
 	case behaviourLiar:
@@ -128,6 +127,22 @@ func (p *process) applyBehaviour(to peer.ID, topic peer.Topic, payload []byte) [
 	default:
 	}
 	return [][]byte{codec.Encode(message)}
+}
+
+// proposeSibling reacts to its own finalize vote, so that its proposal arrives before the finalization.
+func (p *process) proposeSibling(message *consensus.Message) {
+	s, sender := p.host.shard, message.Sender
+	if message.Proposal != nil {
+		p.tampering.lastProposal = message.Proposal.Payload
+	}
+	if len(message.Votes) == 0 || message.Votes[0].Vote.Kind != protocol.VoteFinalize {
+		return
+	}
+	sibling := &consensus.Message{Sender: sender, Proposal: &consensus.Proposal{ParentView: message.Votes[0].Vote.ParentView, Payload: p.tampering.lastProposal}}
+	modifyProposal(sibling, func(proposal *proposalPayload) { proposal.time = protocol.NewTimestamp(p.host.getTime()) })
+	for _, id := range s.getCommittee().Directory.NodeKeys {
+		s.network.transmitMessage(p, id, peer.TopicConsensus, codec.Encode(sibling))
+	}
 }
 
 func (p *process) corruptMessage(topic peer.Topic, payload []byte) [][]byte {

@@ -52,7 +52,7 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 	for index := range result.Version.Registry.Validators {
 		if record := &result.Version.Registry.Validators[index]; record.IsEjected {
 			ejected := s.hostsByID[record.NodeKey][0]
-			s.checkFact(TagFinality, ejected.isByzantine(), "the honest validator %s is ejected", ejected)
+			s.checkFact(TagFinality, ejected.isFaulty(), "the honest validator %s is ejected", ejected)
 		}
 	}
 	if header.IsClosing() {

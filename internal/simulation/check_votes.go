@@ -16,6 +16,10 @@ import (
 
 type viewKey struct{ epoch, view uint64 }
 
+func compareViews(first, second viewKey) int {
+	return cmp.Or(cmp.Compare(first.epoch, second.epoch), cmp.Compare(first.view, second.view))
+}
+
 // sentVotes holds the newest vote of each protocol.VoteKind.
 type sentVotes [protocol.VoteFinalize + 1]protocol.Vote
 
@@ -27,12 +31,11 @@ type signedVote struct {
 
 type voteHistory struct {
 	votes        map[viewKey][]*signedVote
-	proposals    map[viewKey]string // The payloads of honest leaders.
-	lastObserved *byte              // Identifies a payload that goes to several peers.
+	lastObserved *byte // Identifies a payload that goes to several peers.
 }
 
 func newVoteHistory() voteHistory {
-	return voteHistory{votes: map[viewKey][]*signedVote{}, proposals: map[viewKey]string{}}
+	return voteHistory{votes: map[viewKey][]*signedVote{}}
 }
 
 func (v *voteHistory) addSigner(vote protocol.Vote, memberIndex int) {
@@ -62,7 +65,9 @@ func (p *process) observeMessage(payload []byte) {
 		for memberIndex := range certificate.ListSignatures() {
 			s.votes.addSigner(certificate.Vote, memberIndex)
 		}
-		p.considerClosingCrash(&message, &certificate.Vote)
+	}
+	if len(message.Certificates) == 1 && len(message.Votes) == 0 && message.Proposal == nil && message.ProbeReply == nil {
+		p.injectPublicationFault(&message.Certificates[0].Vote)
 	}
 	if len(message.Votes) > 0 || message.Proposal != nil {
 		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{&message})
@@ -73,18 +78,27 @@ func (p *process) observeMessage(payload []byte) {
 	for index := range message.Votes {
 		p.observeVote(message.Votes[index].Vote)
 	}
-	if key := (viewKey{message.Sender.Epoch, message.Sender.View}); message.Proposal != nil {
-		known, isKnown := s.votes.proposals[key]
-		s.votes.proposals[key] = string(message.Proposal.Payload)
-		s.checkFact(TagFinality, !isKnown || known == s.votes.proposals[key], "%s proposes twice in view %d of epoch %d", h, key.view, key.epoch)
+	if message.Proposal != nil {
+		p.checkFence(viewKey{message.Sender.Epoch, message.Sender.View}, false)
+	}
+}
+
+// checkFence checks that a process only nullifies in the views that earlier ones may have used.
+func (p *process) checkFence(key viewKey, isNullify bool) {
+	h := p.host
+	h.shard.checkFact(TagFinality, isNullify || h.mayEquivocate || compareViews(key, p.inheritedView) > 0,
+		"%s is active in view %d of epoch %d, but signed in view %d of epoch %d before its restart", h, key.view, key.epoch, p.inheritedView.view, p.inheritedView.epoch)
+	if compareViews(key, h.signedView) > 0 {
+		h.signedView = key
 	}
 }
 
 func (p *process) observeVote(vote protocol.Vote) {
 	h, s := p.host, p.host.shard
 	s.votes.addSigner(vote, slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id))
+	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify)
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
-		if vote.Epoch > newest.Epoch || vote.Epoch == newest.Epoch && vote.View > newest.View {
+		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {
 			*newest = vote
 		}
 	}
@@ -97,9 +111,7 @@ func (p *process) observeVote(vote protocol.Vote) {
 // checkVoteHistory checks that no set of the votes could form conflicting certificates.
 func (s *shard) checkVoteHistory() {
 	var finalized viewKey
-	for _, key := range slices.SortedFunc(maps.Keys(s.votes.votes), func(first, second viewKey) int {
-		return cmp.Or(cmp.Compare(first.epoch, second.epoch), cmp.Compare(first.view, second.view))
-	}) {
+	for _, key := range slices.SortedFunc(maps.Keys(s.votes.votes), compareViews) {
 		if key.epoch >= uint64(len(s.committees)) {
 			continue // The threshold checker has reported this.
 		}
@@ -117,19 +129,19 @@ func (s *shard) checkVoteHistory() {
 // checkViewVotes returns the votes of a view that could be certified.
 func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
 	committee := s.committees[key.epoch]
-	var byzantineMask, notarizerMask uint64
+	var faultyMask, notarizerMask uint64
 	for index, id := range committee.Directory.NodeKeys {
-		if s.hostsByID[id][0].isByzantine() {
-			byzantineMask |= 1 << index
+		if s.hostsByID[id][0].isFaulty() {
+			faultyMask |= 1 << index
 		}
 	}
 	for _, signed := range s.votes.votes[key] {
 		if signed.vote.Kind == protocol.VoteNotarize {
-			s.checkFact(TagFinality, notarizerMask&signed.signerMask&^byzantineMask == 0,
+			s.checkFact(TagFinality, notarizerMask&signed.signerMask&^faultyMask == 0,
 				"an honest validator of shard %d notarizes two blocks in view %d of epoch %d", s.id, key.view, key.epoch)
 			notarizerMask |= signed.signerMask
 		}
-		if hasQuorum(&committee.Document, func(index int) bool { return (signed.signerMask|byzantineMask)>>index&1 == 1 }) {
+		if hasQuorum(&committee.Document, func(index int) bool { return (signed.signerMask|faultyMask)>>index&1 == 1 }) {
 			certified[signed.vote.Kind] = signed.vote
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -167,14 +166,30 @@ func (s *shard) injectPause(duration time.Duration) {
 	}
 }
 
-// considerClosingCrash sometimes crashes a leader while it publishes a certificate for a closing block.
-func (p *process) considerClosingCrash(message *consensus.Message, vote *protocol.Vote) {
+// injectPublicationFault runs just before a leader publishes a certificate, which is when a fault hurts most.
+func (p *process) injectPublicationFault(vote *protocol.Vote) {
 	s := p.host.shard
-	if !s.isFaultPeriod() || s.profile == profileStall || message.Proposal != nil || message.ProbeReply != nil || len(message.Votes) > 0 {
+	if !s.isFaultPeriod() || s.profile == profileStall {
 		return
 	}
 	if block := p.replica.Chain().GetPendingBlock(vote.HeaderHash); block != nil && block.Header.IsClosing() && s.random.IntN(12) == 0 {
 		s.countEvent("fault crash_of_closing_leader")
 		p.sendsUntilCrash = 1 + s.random.IntN(len(s.stakes))
+	} else if p.host.mayLoseDisk && vote.Kind == protocol.VoteNotarize && s.random.IntN(10) == 0 {
+		s.countEvent("fault disk_loss_after_hidden_votes")
+		s.injectHiddenVotes(s.limitDuration(drawDuration(s.random, 20*time.Millisecond, time.Second)))
 	}
+}
+
+// injectHiddenVotes lets the validators that may lose their disks get ahead of the rest, and then lose them.
+func (s *shard) injectHiddenVotes(duration time.Duration) {
+	s.impairHosts(duration+maxInjectedDelay, slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return !h.mayLoseDisk })...)
+	delays := []time.Duration{dropMessage, drawDuration(s.random, 20*time.Millisecond, maxInjectedDelay)}
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from.shard == s && from.mayLoseDisk && !to.mayLoseDisk {
+			return delays[to.index%len(delays)]
+		}
+		return 0
+	})
+	s.RunAfter(duration, func() { s.injectDiskLoss(duration) })
 }

@@ -42,7 +42,12 @@ type host struct {
 	// impairmentCount counts the active faults under which no promise counts on this host.
 	impairmentCount int
 	healthySince    time.Duration
-	newestVotes     sentVotes
+
+	newestVotes sentVotes // Those that its disk must still justify.
+	// signedView is the highest view in which any of its processes has signed or proposed.
+	signedView viewKey
+	// mayEquivocate is set once it has lost its vote log in a shard where that counts as a Byzantine fault.
+	mayEquivocate bool
 }
 
 func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
@@ -64,6 +69,9 @@ func (h *host) String() string { return h.name }
 func (h *host) getTime() time.Time { return startTime.Add(h.shard.Now() + h.clockOffset) }
 
 func (h *host) isByzantine() bool { return h.behaviour != "" }
+
+// isFaulty reports whether the host counts towards the third of the stake that may sign anything.
+func (h *host) isFaulty() bool { return h.isByzantine() || h.mayEquivocate }
 
 // isHealthy reports whether the host counts as online and connected.
 func (h *host) isHealthy() bool {
@@ -88,7 +96,7 @@ func (h *host) startProcess() {
 		return
 	}
 	s.logEvent("%s starts", h)
-	p := &process{host: h, inboundPeers: map[peer.ID]bool{}}
+	p := &process{host: h, inboundPeers: map[peer.ID]bool{}, inheritedView: h.signedView}
 	h.process, h.healthySince = p, s.Now()
 	opened, err := p.openReplica()
 	switch {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -47,7 +48,7 @@ func TestMutationsAreCaught(t *testing.T) {
 	if *mutationSeeds == "" {
 		t.Skip("it compiles the simulator once per mutation; set -mutation-seeds")
 	}
-	violationPattern := regexp.MustCompile(`seed \d+ violates .*`)
+	violationPattern := regexp.MustCompile(`seed (\d+) violates .*`)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			path, err := filepath.Abs(filepath.Join("..", "..", m.path))
@@ -64,9 +65,12 @@ func TestMutationsAreCaught(t *testing.T) {
 
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
 				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds).CombinedOutput()
-			violation := violationPattern.Find(output)
+			violation := violationPattern.FindStringSubmatch(string(output))
 			require.NotNil(t, violation, "no seed failed:\n%s", output)
-			t.Log(string(violation))
+			t.Log(violation[0])
+			seed, err := strconv.ParseUint(violation[1], 10, 64)
+			require.NoError(t, err)
+			require.Nil(t, RunSeed(seed, nil).Violation, "the seed also fails without the mutation")
 		})
 	}
 }

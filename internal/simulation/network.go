@@ -22,7 +22,7 @@ type linkRule func(from, to *host) time.Duration
 const dropMessage time.Duration = -1
 
 type channelKey struct {
-	from, to int
+	from, to *process
 	topic    peer.Topic
 }
 
@@ -66,7 +66,7 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 		}
 		delay += extraDelay
 	}
-	key := channelKey{from.index, to.index, topic}
+	key := channelKey{from.process, receiver, topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
 	for _, field := range [...]uint64{uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli))} {

@@ -36,6 +36,7 @@ type process struct {
 
 	sendsUntilCrash int // Zero unless a fault has set it.
 	newestVotes     sentVotes
+	inheritedView   viewKey // host.signedView at the start.
 	tampering       tamperingState
 }
 
