@@ -1,0 +1,110 @@
+package web_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/clienttest"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/web"
+)
+
+const sleepEpochs = 548
+
+func runScript(t *testing.T, name, pageURL string) []byte {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, "node", filepath.Join("test", name), pageURL).CombinedOutput()
+	require.NoError(t, err, "this test needs Chromium and `npm ci` in web/, which `make test` provides:\n%s", output)
+	return output
+}
+
+// historyGateway serves the wallet requests for a chain without consensus.
+type historyGateway struct {
+	api.UnimplementedGatewayServiceHandler
+	shard     *clienttest.Shard
+	alterView func(*protocol.AccountView)
+}
+
+func (g historyGateway) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	var token protocol.ReadToken
+	if err := codec.Decode(request.GetToken(), &token); err != nil {
+		return nil, err
+	}
+	g.shard.Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), protocol.Body{}) })
+	view, err := g.shard.FetchAccount(ctx, &token, request.GetCheckpointHeight(), 0)
+	g.alterView(view)
+	return &api.GetAccountResponse{AccountView: codec.Encode(view)}, err
+}
+
+func (g historyGateway) servePage(t *testing.T) (pageURL string) {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewGatewayServiceHandler(g))
+	g.shard.RegisterChainHandlers(mux)
+	var gateways []client.Gateway
+	for index := range 3 {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			writer.Header().Set("Access-Control-Allow-Headers", "*")
+			if request.Method != http.MethodOptions {
+				mux.ServeHTTP(writer, request)
+			}
+		}))
+		t.Cleanup(server.Close)
+		gateways = append(gateways, client.Gateway{URL: server.URL, Operator: fmt.Sprint(index)})
+	}
+	network, err := client.NewNetwork(g.shard.Chain.Network.Genesis, gateways)
+	require.NoError(t, err)
+	web.RegisterWallet(mux, network)
+	return gateways[0].URL + web.WalletPath
+}
+
+func TestPageWakesAfterEighteenMonths(t *testing.T) {
+	shard := clienttest.NewShards(t, ledgertest.NewNetwork(ledgertest.Options{
+		Stakes: []uint64{20, 15, 7, 6, 5, 5, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1},
+		Time:   protocol.NewTimestamp(time.Now().Add(-(sleepEpochs*24 + 1) * time.Hour)),
+	}))[0]
+	shard.CloseEpochs(sleepEpochs, clienttest.Turnover{Interval: 30, MemberCount: 3, KeyStepEpochs: 32})
+	readVerdict := func(pageURL string) string {
+		var report struct{ Verdict string }
+		output := runScript(t, "wake.js", pageURL)
+		require.NoError(t, json.Unmarshal(output, &report), "%s", output)
+		t.Logf("%s: %s", pageURL, output)
+		return report.Verdict
+	}
+	honestURL := historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
+	require.Contains(t, readVerdict(honestURL), "Verified to have no account yet at epoch 548")
+	require.Contains(t, readVerdict(honestURL+"?strict"), "Verified to have no account yet at epoch 548")
+	lyingURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) { view.Header.Certificate.Signatures[0][0]++ }}.servePage(t)
+	require.Regexp(t, "^Not verified: .*invalid signature", readVerdict(lyingURL))
+}
+
+func TestPageAndPackagePayEachOtherOnTheDevnet(t *testing.T) {
+	program := filepath.Join(t.TempDir(), "nalora")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	devnet := exec.CommandContext(t.Context(), program, "devnet", "--json", "--shards=2", "--validators=1", "--epoch-duration=2s")
+	devnet.Stderr, devnet.Cancel = os.Stderr, func() error { return devnet.Process.Signal(os.Interrupt) }
+	stdout, err := devnet.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, devnet.Start())
+	t.Cleanup(func() { _ = devnet.Wait() })
+	var started struct{ Faucet string }
+	require.NoError(t, json.NewDecoder(stdout).Decode(&started))
+	runScript(t, "devnet.js", strings.TrimSuffix(started.Faucet, "/faucet")+web.WalletPath)
+}
