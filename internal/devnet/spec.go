@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/history"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -45,6 +46,8 @@ type Spec struct {
 	Fee              uint64    `toml:"fee"`
 	// EpochDuration is stored in nanoseconds.
 	EpochDuration time.Duration `toml:"epoch_duration_ns"`
+	// History describes the epochs that have closed by GenesisTime. Generation 0 is the committee after them.
+	History history.Schedule `toml:"history,omitempty"`
 	// Candidates have keys, a directory and a funded owner, but are not in the genesis committee.
 	Candidates []ValidatorID `toml:"candidates,omitempty"`
 	// Twins are second processes with the keys of these validators.
@@ -71,7 +74,7 @@ func (s *Spec) Validate() error {
 	case len(s.AllocationsHashes) != 0 && len(s.AllocationsHashes) != s.ShardCount:
 		return fmt.Errorf("allocations_hashes has %d entries for %d shards", len(s.AllocationsHashes), s.ShardCount)
 	}
-	return errors.Join(s.validateIDs("candidates", s.Candidates, 1), s.validateIDs("twins", s.Twins, 0))
+	return errors.Join(s.History.Validate(), s.validateIDs("candidates", s.Candidates, 1), s.validateIDs("twins", s.Twins, 0))
 }
 
 func (s *Spec) validateIDs(key string, ids []ValidatorID, minGeneration int) error {
@@ -166,7 +169,7 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 		return nil, nil, err
 	}
 	result := &protocol.Genesis{
-		Name: "devnet", Time: protocol.NewTimestamp(s.GenesisTime), Union: protocol.Union{Threshold: UnionThreshold},
+		Name: "devnet", Time: s.computeGenesisTime(), Union: protocol.Union{Threshold: UnionThreshold},
 		Parameters: protocol.Parameters{Fee: s.Fee, EpochDurationMicros: s.EpochDuration.Microseconds()},
 	}
 	for _, key := range DeriveUnionKeys(s.Seed) {
@@ -175,8 +178,9 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 	derivedAllocations := map[protocol.ShardID]protocol.Allocations{}
 	for shard := range protocol.ShardID(s.ShardCount) {
 		var validators []protocol.GenesisValidator
+		generations := s.History.ListFirstGenerations(shard, len(s.Stakes))
 		for slot, stake := range s.Stakes {
-			keys := DeriveValidatorKeys(s.Seed, shard, slot, 0)
+			keys := s.deriveHistoryKeys(shard, slot, generations[slot])
 			validators = append(validators, protocol.GenesisValidator{
 				Owner: protocol.NewAddress(shard, keys.Owner.PublicKey()), ConsensusKey: keys.Consensus.PublicKey(), NodeKey: keys.Node.PublicKey(), Stake: stake,
 			})

@@ -37,6 +37,9 @@ func (n *Network) Write(nodes []*Node) error {
 	if err := errors.Join(genesis.Write(n.GenesisPath(), n.Genesis), n.writeClientConfig()); err != nil {
 		return err
 	}
+	if err := n.installHistory(nodes); err != nil {
+		return err
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentWrites)
 	writtenShards := map[protocol.ShardID]bool{}
@@ -96,7 +99,7 @@ func (n *Node) createSigner() error {
 // WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.
 func (n *Node) WriteConfig() error {
 	portable := *n.Config
-	for _, path := range []*string{&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory} {
+	for _, path := range []*string{&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory, &portable.Gateway.Network} {
 		if relativePath, err := filepath.Rel(n.Directory, *path); err == nil {
 			*path = relativePath
 		}

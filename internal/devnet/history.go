@@ -1,0 +1,62 @@
+package devnet
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/history"
+	"github.com/nalora/nalora/protocol"
+)
+
+// computeGenesisTime returns the time at which the history starts, so that it ends at GenesisTime.
+func (s *Spec) computeGenesisTime() protocol.Timestamp {
+	return protocol.NewTimestamp(s.GenesisTime) - protocol.Timestamp(int64(s.History.Epochs)*s.EpochDuration.Microseconds())
+}
+
+// deriveHistoryKeys returns the keys of a generation up to 0. All of a slot's have the same owner.
+func (s *Spec) deriveHistoryKeys(shard protocol.ShardID, slot, generation int) history.Keys {
+	keys := DeriveValidatorKeys(s.Seed, shard, slot, generation)
+	return history.Keys{Owner: DeriveValidatorKeys(s.Seed, shard, slot, 0).Owner, Node: keys.Node, Consensus: keys.Consensus}
+}
+
+// PlanHistory returns the plan of the epochs before Spec.GenesisTime. Its ListEpochs gives their stake
+// documents and private keys without generating a block.
+func (n *Network) PlanHistory() *history.Plan {
+	return &history.Plan{
+		Schedule: n.Spec.History, Genesis: n.Genesis,
+		UnionKeys: DeriveUnionKeys(n.Spec.Seed)[:UnionThreshold], DeriveKeys: n.Spec.deriveHistoryKeys,
+	}
+}
+
+// installHistory fills the data directories of the nodes that have never run. Candidates start empty.
+// A validator's signer directory needs nothing: it derives its current consensus key from its first one.
+func (n *Network) installHistory(nodes []*Node) error {
+	targets := map[protocol.ShardID]history.Targets{}
+	for _, node := range nodes {
+		if _, err := os.Stat(node.ConfigPath()); n.Spec.History.Epochs == 0 || node.Role == RoleCandidate || !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := os.RemoveAll(node.Config.DataDirectory); err != nil {
+			return err
+		}
+		directories := targets[node.Shard]
+		if node.Role == RoleGateway {
+			directories.Gateways = append(directories.Gateways, node.Config.DataDirectory)
+		} else {
+			directories.Validators = append(directories.Validators, node.Config.DataDirectory)
+		}
+		targets[node.Shard] = directories
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	return n.PlanHistory().Generate(func(shard protocol.ShardID) protocol.Allocations {
+		if allocations, isDerived := n.allocations[shard]; isDerived {
+			return allocations
+		}
+		return n.Spec.BuildAllocations(shard)
+	}, vfs.Default, targets)
+}
