@@ -2,6 +2,7 @@ version: "2"
 
 run:
   allow-parallel-runners: true
+  relative-path-mode: gomod
 
 issues:
   max-issues-per-linter: 0
@@ -37,7 +38,7 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["**/protocol/**", "!$test"]
+          files: ["${base-path}/protocol/**", "!$test"]
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: imports point towards protocol}
             - {pkg: github.com/nalora/nalora/api, desc: imports point towards protocol}
@@ -46,7 +47,7 @@ linters:
             - {pkg: net, desc: protocol performs no I/O}
             - {pkg: os, desc: protocol performs no I/O}
         clients:
-          files: ["**/lightclient/**", "**/client/**", "!$test"]
+          files: ["${base-path}/lightclient/**", "${base-path}/client/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/nalora/nalora/internal/config

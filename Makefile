@@ -3,28 +3,26 @@ GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 FUZZ_TIME ?= 10s
+RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
-.PHONY: build test race mutations lint format fuzz cross-compile clean
+.PHONY: build test test-tools race mutations fuzz lint format cross-compile release check-install clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-test:
-	go test ./...
+test: test-tools
+	PATH="$$PWD/bin:$$PATH"; promtool check config deploy/prometheus/prometheus.yml && promtool test rules deploy/prometheus/alerts_test.yml
+	go test -timeout 30m ./...
 
-race:
-	go test -race ./...
+test-tools:
+	scripts/install-test-tools
+
+race: test-tools
+	go test -race -timeout 60m ./...
 
 # Builds the simulator with each seeded protocol bug, and expects it to fail.
 mutations:
 	go test -count=1 -timeout 0 -v -run TestMutationsAreCaught ./internal/simulation -mutation-seeds 20000
-
-lint:
-	go vet ./...
-	$(GOLANGCI_LINT) run
-
-format:
-	$(GOLANGCI_LINT) fmt
 
 # Runs each fuzz target for FUZZ_TIME. `make test` runs only their seed inputs.
 fuzz:
@@ -34,12 +32,27 @@ fuzz:
 		done; \
 	done
 
+lint:
+	go vet ./...
+	$(GOLANGCI_LINT) run
+	cd api && $(BUF) lint
+	npx -y -p typescript@5 tsc -p internal/gateway/page
+
+format:
+	$(GOLANGCI_LINT) fmt
+
 # The public packages must build for phones and browsers without cgo.
 cross-compile:
 	@set -e; for platform in android/arm64 ios/arm64 js/wasm; do \
 		echo "cross-compile $$platform"; \
-		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol/... ./lightclient/... ./client/...; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client; \
 	done
+
+release:
+	scripts/build-release $(RELEASE_PLATFORMS)
+
+check-install:
+	scripts/check-install
 
 clean:
 	rm -rf bin dist

@@ -153,8 +153,8 @@ func formatNextSteps(network *devnet.Network) string {
   %[1]s wallet send %[4]s 2500 --reference invoice-1
   %[1]s validator status --config %[5]s
 
-Gateway API of shard 0: %[6]s
-Faucet:                 %[7]s`, program, quote(network.ClientConfigPath()), quote(filepath.Join(network.Directory, devnetWalletFile)), recipient,
+Live network page: %[6]s/
+Faucet:            %[7]s`, program, quote(network.ClientConfigPath()), quote(filepath.Join(network.Directory, devnetWalletFile)), recipient,
 		quote(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL)
 }
 
@@ -178,6 +178,6 @@ func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local,
 	}
 	return printResult(command, map[string]any{
 		"directory": network.Directory, "network": network.ClientConfigPath(), "wallet": filepath.Join(network.Directory, devnetWalletFile),
-		"faucet": network.FaucetURL, "check": check, "nodes": nodes,
+		"faucet": network.FaucetURL, "network_page": network.ListNodes(devnet.RoleGateway)[0].APIURL() + "/", "check": check, "nodes": nodes,
 	}, "%s", text.String())
 }

@@ -25,13 +25,16 @@ func NewRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	root.AddCommand(
 		newWalletCommand(),
+		newPayCommand(),
 		newStatementCommand(),
+		newProxyCommand(),
 		newGenesisCommand(),
 		newDevnetCommand(),
 		NewNodeCommand(),
 		NewGatewayCommand(),
 		newValidatorCommand(),
 		newUnionCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

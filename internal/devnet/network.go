@@ -3,6 +3,7 @@ package devnet
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"path/filepath"
 	"strconv"
 
@@ -194,7 +195,10 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	config.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
 	settings.AdminListen = formatAddress(loopbackHost, 1)
 	if node.Role == RoleGateway {
-		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
+		settings.APIListen, settings.Gateway.Network = config.DeriveListenAddress(formatAddress(placement.Host, 2)), n.ClientConfigPath()
+		if placement.Host != loopbackHost { // One load generator stands in for many clients.
+			settings.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+		}
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
 		settings.Testing = config.Testing{Region: latency.GetShardRegion(node.Shard).String(), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}

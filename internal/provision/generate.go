@@ -130,7 +130,7 @@ func (g *generator) addGateways() error {
 		if err != nil {
 			return fmt.Errorf("gateway %s: %w", gateway.Name, err)
 		}
-		settings.APIListen, hasGateway[identity.Shard] = gateway.APIListen, true
+		settings.APIListen, settings.Gateway.Network, hasGateway[identity.Shard] = gateway.APIListen, ClientConfigFileName, true
 		gateways = append(gateways, client.Gateway{Shard: identity.Shard, URL: gateway.URL, Operator: gateway.Operator})
 	}
 	for shard := range protocol.ShardID(len(g.inventory.Union.Accounts)) {
@@ -157,7 +157,7 @@ func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.
 			return os.Link(filepath.Join(g.directory, name), filepath.Join(directory, name))
 		}
 		configPath := filepath.Join(directory, ConfigFileName)
-		if err := errors.Join(os.MkdirAll(directory, 0o750), linkFile(settings.Genesis), linkFile(settings.Allocations), config.EncodeFile(configPath, settings)); err != nil {
+		if err := errors.Join(os.MkdirAll(directory, 0o750), linkFile(settings.Genesis), linkFile(settings.Allocations), linkFile(ClientConfigFileName), config.EncodeFile(configPath, settings)); err != nil {
 			return err
 		}
 		if _, err := config.Load(configPath); err != nil {

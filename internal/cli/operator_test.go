@@ -1,0 +1,123 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/replica"
+)
+
+func reserveAddress(t *testing.T) string {
+	var reservations devnet.Network
+	t.Cleanup(reservations.Close)
+	port, err := reservations.ReservePorts(1)
+	require.NoError(t, err)
+	return fmt.Sprint("127.0.0.1:", port)
+}
+
+// waitForStatus waits until the validator of configPath answers with a status that isExpected accepts.
+func (s *terminal) waitForStatus(configPath, description string, isExpected func(replica.Status) bool) {
+	s.t.Helper()
+	s.waitUntil(description, func() bool {
+		var status replica.Status
+		stdout, _, err := s.tryCommand("validator", "status", "--config", configPath, "--json")
+		return err == nil && json.Unmarshal([]byte(stdout), &status) == nil && isExpected(status)
+	})
+}
+
+func TestCeremonyStartsWorkingNetwork(t *testing.T) {
+	user := newTerminal(t)
+	owner, apiAddress := user.createWallet("owner.key", "0"), reserveAddress(t)
+	user.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,1000\n", owner))
+	inventory := fmt.Sprintf("name = 'test'\ntime = %s\nallocations = 'accounts.csv'\n[union]\nthreshold = 1\nkeys = [%q]\naccounts = [%q]\n",
+		time.Now().UTC().Format(time.RFC3339), user.runJSON("union", "new-key", "union.key")["public_key"], owner)
+	commandNames := map[string]string{"first": "node", "second": "node", "public": "gateway"}
+	for name, commandName := range commandNames {
+		if commandName == "node" {
+			user.runCommand("validator", "init", name, "--owner", owner, "--address", reserveAddress(t))
+			inventory += "[[validator]]\nstake = 10\n"
+		} else {
+			user.runCommand("gateway", "init", name, "--shard", "0", "--address", reserveAddress(t))
+			inventory += fmt.Sprintf("[[gateway]]\noperator = 'union'\nurl = 'http://%s'\n", apiAddress)
+		}
+		inventory += fmt.Sprintf("name = %q\nidentity = '%[1]s/identity.toml'\nadmin_listen = %q\n", name, reserveAddress(t))
+	}
+	user.writeFile("inventory.toml", inventory)
+	networkID := user.runJSON("genesis", "inventory.toml")["network"]
+	for name, commandName := range commandNames {
+		require.NoError(t, os.Rename(user.joinPath(name, "signer"), user.joinPath("network", name, "signer")))
+		configPath := user.joinPath("network", name, "config.toml")
+		require.Equal(t, networkID, user.runJSON("genesis", "verify", "--config", configPath)["network"])
+		user.startCommand(nil, commandName, "--config", configPath)
+	}
+	user.environment = []string{"NALORA_NETWORK=network/network.toml"}
+	user.waitUntil("the gateway answers", func() bool {
+		_, _, err := user.tryCommand("wallet", "balance", "--wallet", "owner.key")
+		return err == nil
+	})
+	user.runCommand("wallet", "send", user.createWallet("payee.key", "0"), "7", "--wallet", "owner.key")
+	require.Equal(t, "7", user.readBalance("payee.key"))
+	user.requireFailure("would stall its shard", "validator", "status", "--can-pause", "--config", "network/first/config.toml")
+}
+
+func TestValidatorLifecycle(t *testing.T) {
+	const configPath = "joiner/config.toml"
+	user := newTerminal(t)
+	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
+	owner := user.createWallet("owner.key", "0")
+	user.runCommand("wallet", "send", owner, "900000")
+	user.runCommand("validator", "init", "joiner", "--owner", owner, "--address", reserveAddress(t), "--template", "net/validator-0-0/config.toml")
+	var settings config.Node
+	require.NoError(t, config.DecodeFile(user.joinPath(configPath), &settings))
+	settings.AdminListen = reserveAddress(t)
+	require.NoError(t, config.EncodeFile(user.joinPath(configPath), &settings))
+	process := user.startCommand(nil, "node", "--config", configPath)
+	asOwner := func(arguments ...string) []string {
+		return append(append([]string{"validator"}, arguments...), "--wallet", "owner.key", "--config", configPath)
+	}
+	user.requireFailure("rejected (unknown_validator)", asOwner("join", "500000")...)
+
+	user.runCommand("union", "propose", "first.json", "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1", "--admit", "joiner/identity.toml")
+	proposal, err := os.ReadFile(user.joinPath("first.json"))
+	require.NoError(t, err)
+	user.writeFile("second.json", string(proposal))
+	user.runCommand("union", "approve", "first.json", "--key", "net/union-0.key")
+	user.runCommand("union", "approve", "second.json", "--key", "net/union-2.key")
+	user.requireFailure("rejected", "union", "submit", "first.json", "first.json")
+	user.runCommand("union", "submit", "first.json", "second.json")
+
+	user.writeFile("proof.json", user.runCommand("validator", "prove-keys", "--owner", owner, "--config", configPath))
+	user.runCommand(asOwner("join", "500000", "--proof", "proof.json")...)
+	user.waitForStatus(configPath, "it is a member", func(status replica.Status) bool { return status.OwnStake == 500000 && status.CanPause })
+	user.requireFailure("may not stop for good", "validator", "status", "--can-stop", "--config", configPath)
+
+	user.runCommand(asOwner("bond", "300")...)
+	user.runCommand(asOwner("unbond", "100")...)
+	consensusKeyPath := user.joinPath("joiner", "signer", keys.ConsensusKeyFile)
+	firstKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)
+	require.NoError(t, err)
+	user.runCommand(asOwner("rotate-keys")...)
+	user.waitForStatus(configPath, "it votes with the new key and stake", func(status replica.Status) bool {
+		storedKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)
+		return err == nil && storedKey.PublicKey() != firstKey.PublicKey() && status.Registration.ConsensusKey == storedKey.PublicKey() &&
+			status.OwnStake == 500200 && status.ActiveStake == status.TotalStake
+	})
+
+	user.runCommand(asOwner("leave")...)
+	user.waitForStatus(configPath, "it has retired and erased its key", func(status replica.Status) bool {
+		_, err := os.Stat(consensusKeyPath)
+		return status.CanStop && os.IsNotExist(err)
+	})
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Wait(), "a validator shuts down cleanly")
+}

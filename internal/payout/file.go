@@ -1,0 +1,93 @@
+package payout
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/nalora/nalora/internal/spreadsheet"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// MaxRows bounds one file.
+const MaxRows = 1_000_000
+
+var columns = []spreadsheet.Column{
+	{Names: []string{"recipient", "address", "recipientaddress", "payee", "to"}, IsRequired: true},
+	{Names: []string{"amount"}, IsRequired: true},
+	{Names: []string{"reference", "paymentreference", "ref", "memo"}},
+}
+
+// Row is one payment of a file.
+type Row struct {
+	Line      int
+	Recipient protocol.Address
+	Amount    uint64
+	Reference []byte
+}
+
+// File is a validated payout file.
+type File struct {
+	Path  string
+	Rows  []Row
+	Total uint64
+}
+
+// ReadFile validates the whole file at path for a network of shardCount shards.
+func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*File, error) {
+	if err := format.Validate(); err != nil {
+		return nil, err
+	}
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	file := &File{Path: path}
+	err = spreadsheet.Read(input, columns, func(cells spreadsheet.Row) (err error) {
+		if len(file.Rows) == MaxRows {
+			return fmt.Errorf("the file has more than %d rows", MaxRows)
+		}
+		row := Row{Line: cells.Line, Reference: []byte(cells.Cells[2])}
+		if row.Recipient, err = protocol.ParseAddress(cells.Cells[0]); err != nil {
+			return err
+		}
+		row.Amount, err = format.ParseAmount(cells.Cells[1])
+		switch {
+		case err != nil:
+			return err
+		case int(row.Recipient.Shard) >= shardCount:
+			return fmt.Errorf("recipient is on %w %d: the network has %d shards", protocol.ErrUnknownShard, row.Recipient.Shard, shardCount)
+		case len(row.Reference) > protocol.MaxReferenceBytes:
+			return fmt.Errorf("reference has %d bytes, the limit is %d", len(row.Reference), protocol.MaxReferenceBytes)
+		case row.Amount > protocol.MaxAmount-file.Total:
+			return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))
+		}
+		file.Rows, file.Total = append(file.Rows, row), file.Total+row.Amount
+		return nil
+	})
+	if err == nil && len(file.Rows) == 0 {
+		err = errors.New("no rows follow the header")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
+	}
+	return file, nil
+}
+
+// computeContentHash identifies the payments, however the file is named or formatted.
+func (f *File) computeContentHash() protocol.Hash {
+	hash := sha256.New()
+	var encoder codec.Codec
+	for index := range f.Rows {
+		row := &f.Rows[index]
+		encoder.Reset(encoder.Buffer()[:0])
+		row.Recipient.Code(&encoder)
+		encoder.Uint64(&row.Amount)
+		encoder.Bytes(&row.Reference, protocol.MaxReferenceBytes)
+		hash.Write(encoder.Buffer())
+	}
+	return protocol.Hash(hash.Sum(nil))
+}

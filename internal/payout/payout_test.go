@@ -1,0 +1,225 @@
+package payout_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/payout"
+	"github.com/nalora/nalora/internal/spreadsheet"
+	"github.com/nalora/nalora/protocol"
+)
+
+var (
+	recipient = protocol.NewAddress(1, protocol.PublicKey{1})
+	errCrash  = errors.New("crash")
+)
+
+// fakeLedger executes each nonce at most once, and decides each signed transaction once.
+type fakeLedger struct {
+	mutex         sync.Mutex
+	balance       uint64
+	highestNonce  uint64
+	results       map[string]client.Result // By nonce and expiry.
+	usedNonces    map[uint64]bool
+	paymentCounts map[string]int // By reference.
+	// decide returns the result of a new transaction. If beforeReply fails, the reply is lost.
+	decide      func() client.Result
+	beforeReply func() error
+}
+
+func newFakeLedger() *fakeLedger {
+	return &fakeLedger{
+		balance: 1 << 40, results: map[string]client.Result{}, usedNonces: map[uint64]bool{}, paymentCounts: map[string]int{},
+		decide: func() client.Result { return newResult(client.StatusSettled, protocol.ReceiptDebit) }, beforeReply: func() error { return nil },
+	}
+}
+
+func newResult(status client.Status, kind protocol.ReceiptKind) client.Result {
+	return client.Result{ID: protocol.Hash{1}, Status: status, Receipt: &protocol.Receipt{Kind: kind, Time: 1}}
+}
+
+func (l *fakeLedger) GetBalance(context.Context) (*client.Balance, error) {
+	return &client.Balance{Account: protocol.Account{Balance: l.balance}}, nil
+}
+
+func (l *fakeLedger) ReserveNonces(_ context.Context, count uint64) (uint64, error) {
+	l.highestNonce += count
+	return l.highestNonce - count + 1, nil
+}
+
+func (l *fakeLedger) SendPayment(_ context.Context, payment client.Payment, onResult func(client.Result, bool)) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	id := fmt.Sprint(payment.Nonce, payment.ValidUntil.UnixMicro())
+	result, isDecided := l.results[id]
+	if !isDecided {
+		if l.usedNonces[payment.Nonce] {
+			return fmt.Errorf("nonce %d was signed again after its use", payment.Nonce)
+		}
+		result = l.decide()
+		l.results[id], l.usedNonces[payment.Nonce] = result, result.Receipt != nil
+		if result.Status == client.StatusSettled {
+			l.paymentCounts[string(payment.Reference)]++
+		}
+	}
+	if result.Status == client.StatusSettled && payment.Nonce%2 == 0 {
+		onResult(newResult(client.StatusDebited, protocol.ReceiptDebit), false)
+	}
+	if err := l.beforeReply(); err != nil {
+		return err
+	}
+	onResult(result, true)
+	return nil
+}
+
+func newFile(path string, rowCount int) *payout.File {
+	file := &payout.File{Path: path, Total: uint64(rowCount)}
+	for index := range rowCount {
+		file.Rows = append(file.Rows, payout.Row{Line: index + 2, Recipient: recipient, Amount: 1, Reference: fmt.Append(nil, index)})
+	}
+	return file
+}
+
+func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, batchName string, ledger *fakeLedger, retryRejected bool) (payout.Summary, error) {
+	journal, err := payout.OpenJournal(fileSystem, "/state", file, batchName)
+	if err != nil {
+		return payout.Summary{}, err
+	}
+	err = payout.Run(t.Context(), journal, ledger, payout.Options{
+		RetryRejected: retryRejected, ProgressTimeout: time.Hour, OnStart: func() error { return nil }, OnProgress: func() {},
+	})
+	require.NoError(t, journal.Close())
+	return journal.Summarize(), err
+}
+
+func TestPowerLossNeverPaysRowTwice(t *testing.T) {
+	for seed := range uint64(8) {
+		random, ledger, fileSystem := rand.New(rand.NewPCG(seed, 0)), newFakeLedger(), vfs.NewCrashableMem()
+		file := newFile("payout.csv", 5000)
+		outcomes := []client.Result{{Status: client.StatusNotExecuted}, newResult(client.StatusNotExecuted, protocol.ReceiptVoid), newResult(client.StatusRejected, protocol.ReceiptRejected)}
+		for range 30 {
+			outcomes = append(outcomes, newResult(client.StatusSettled, protocol.ReceiptDebit))
+		}
+		ledger.decide = func() client.Result { return outcomes[random.IntN(len(outcomes))] }
+		for runIndex, settledCount := 0, 0; settledCount < len(file.Rows); runIndex++ {
+			require.Less(t, runIndex, 30)
+			diskAfterRun, remainingReplies := fileSystem, 1+random.IntN(1000*(runIndex+1))
+			ledger.beforeReply = func() error {
+				if remainingReplies--; remainingReplies == 0 {
+					diskAfterRun = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+				}
+				if remainingReplies <= 0 {
+					return errCrash
+				}
+				return nil
+			}
+			summary, err := runPayout(t, fileSystem, file, "", ledger, true)
+			if fileSystem = diskAfterRun; !errors.Is(err, errCrash) {
+				require.NoError(t, err)
+				settledCount = summary.StatusCounts[client.StatusSettled]
+			}
+		}
+		require.Len(t, ledger.paymentCounts, len(file.Rows))
+		for reference, count := range ledger.paymentCounts {
+			require.Equal(t, 1, count, "row %s with seed %d", reference, seed)
+		}
+	}
+}
+
+func TestPayoutIdentity(t *testing.T) {
+	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
+	for _, test := range []struct {
+		name          string
+		file          *payout.File
+		batchName     string
+		expectedCount int
+		expectedError string
+	}{
+		{"first run", newFile("may.csv", 3), "", 1, ""},
+		{"second run", newFile("may.csv", 3), "", 1, ""},
+		{"copy", newFile("copy.csv", 3), "", 1, ""},
+		{"edited", newFile("may.csv", 4), "", 1, "may.csv was already started with other payments"},
+		{"new batch", newFile("may.csv", 3), "june", 2, ""},
+		{"repeated batch", newFile("june.csv", 3), "june", 2, ""},
+		{"edited batch", newFile("other.csv", 4), "june", 2, "june was already started"},
+	} {
+		if _, err := runPayout(t, fileSystem, test.file, test.batchName, ledger, false); test.expectedError == "" {
+			require.NoError(t, err, test.name)
+		} else {
+			require.ErrorContains(t, err, test.expectedError, test.name)
+		}
+		require.Equal(t, test.expectedCount, ledger.paymentCounts["0"], test.name)
+	}
+}
+
+func TestInsufficientBalanceStartsNothing(t *testing.T) {
+	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
+	ledger.balance = 2
+	_, err := runPayout(t, fileSystem, newFile("payout.csv", 3), "", ledger, false)
+	require.ErrorContains(t, err, "need 3 before fees, and the balance is 2")
+	require.Zero(t, ledger.highestNonce)
+	_, err = runPayout(t, fileSystem, newFile("payout.csv", 2), "", ledger, false)
+	require.NoError(t, err, "the file can still be edited")
+}
+
+func TestRejectedRowsAreRetriedOnlyOnRequest(t *testing.T) {
+	fileSystem, ledger, file := vfs.NewMem(), newFakeLedger(), newFile("payout.csv", 3)
+	settle := ledger.decide
+	ledger.decide = func() client.Result { return newResult(client.StatusRejected, protocol.ReceiptRejected) }
+	for runIndex, expected := range []client.Status{client.StatusRejected, client.StatusRejected, client.StatusSettled} {
+		summary, err := runPayout(t, fileSystem, file, "", ledger, runIndex == 2)
+		require.NoError(t, err)
+		require.Equal(t, map[client.Status]int{expected: 3}, summary.StatusCounts)
+		ledger.decide = settle
+	}
+}
+
+func TestRefusedRowKeepsItsTransaction(t *testing.T) {
+	fileSystem, ledger, file := vfs.NewMem(), newFakeLedger(), newFile("payout.csv", 1)
+	ledger.decide = func() client.Result { return client.Result{Status: client.StatusRefused} }
+	for range 2 {
+		_, err := runPayout(t, fileSystem, file, "", ledger, true)
+		require.NoError(t, err)
+	}
+	require.Len(t, ledger.results, 1, "a refusal is not final, so the transaction may still execute")
+}
+
+func TestReadFileNamesEveryInvalidLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "payout.csv")
+	rows := []string{
+		"Recipient;Amount;Reference", "@;1;valid", "@x;1;", "@;1.234;", "@;1;" + strings.Repeat("é", 33),
+		protocol.NewAddress(2, protocol.PublicKey{}).String() + ";1;", "@;9223372036854775807;", "Total;3;",
+	}
+	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(rows, "\r\n"), "@", recipient.String())), 0o600))
+	_, err := payout.ReadFile(path, spreadsheet.AmountFormat{}, 2)
+	for _, expected := range []string{
+		"line 3: invalid address", `line 4: invalid amount "1.234": ambiguous`, "line 5: reference has 66 bytes",
+		"line 6: recipient is on unknown shard 2", "line 7: the amounts add up", `line 8: invalid address "Total"`,
+	} {
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestVersion1JournalOpens(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/journal-v1")))
+	journal, err := payout.OpenJournal(vfs.Default, directory, newFile("payout.csv", 2), "sample")
+	require.NoError(t, err)
+	resultsPath := filepath.Join(directory, "results.csv")
+	require.NoError(t, errors.Join(journal.WriteResults(resultsPath), journal.Close()))
+	results, err := os.ReadFile(resultsPath)
+	require.NoError(t, err)
+	require.Contains(t, string(results), fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,0,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
+}

@@ -1,0 +1,129 @@
+// Package proxy serves one account over plain JSON, for programs in other languages. It verifies every
+// result as a light client before it answers, and signs payments with the account's key.
+package proxy
+
+import (
+	"context"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/nalora/nalora/client"
+)
+
+const (
+	maxRequestBytes = 16 << 10
+	// maxConcurrentRequests bounds the requests in progress, streams included.
+	maxConcurrentRequests = 4096
+)
+
+// Config describes a proxy.
+type Config struct {
+	Client  *client.Client
+	Account *client.Account
+	Keys    *KeyStore     // Nil for a delegate, which cannot pay.
+	Token   string        // The bearer token that every request must carry.
+	Timeout time.Duration // Of a request other than a stream.
+}
+
+// requestError is an error with its HTTP status and its stable code.
+type requestError struct {
+	status int
+	code   string
+	error
+}
+
+func newInvalidRequestError(err error) error {
+	return &requestError{http.StatusBadRequest, "invalid_request", err}
+}
+
+type server struct {
+	Config
+	slots chan struct{}
+}
+
+// NewHandler returns the proxy's endpoints.
+func NewHandler(config Config) http.Handler {
+	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
+	routes := http.NewServeMux()
+	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+		"POST /v1/payments":      s.withTimeout(s.handlePayment),
+		"POST /v1/transactions":  s.withTimeout(s.handleTransaction),
+		"GET /v1/payments/{id}":  s.withTimeout(s.handleIDLookup),
+		"GET /v1/nonces/{nonce}": s.withTimeout(s.handleNonceLookup),
+		"GET /v1/balance":        s.withTimeout(s.handleBalance),
+		"GET /v1/statement":      s.handleStatement,
+		"GET /v1/feed":           s.handleFeed,
+	} {
+		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Type", "application/json")
+			if err := s.admitRequest(writer, request, handle); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return routes
+}
+
+// admitRequest requires the token even on loopback, which other users and web pages can reach.
+func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
+	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		return &requestError{http.StatusUnauthorized, "unauthorized", errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`)}
+	}
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+		return handle(writer, request)
+	default:
+		writer.Header().Set("Retry-After", "1")
+		return &requestError{http.StatusTooManyRequests, "overloaded", fmt.Errorf("%d requests are in progress", maxConcurrentRequests)}
+	}
+}
+
+func (s *server) withTimeout(handle func(context.Context, *http.Request) (status int, body any, err error)) func(http.ResponseWriter, *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
+		ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
+		defer cancel()
+		status, body, err := handle(ctx, request)
+		if err == nil {
+			writeResponse(writer, status, body)
+		}
+		return err
+	}
+}
+
+func decodeRequest(request *http.Request, target any) error {
+	decoder := json.NewDecoder(request.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
+	}
+	if decoder.More() {
+		return newInvalidRequestError(errors.New("request body: expected one JSON object"))
+	}
+	return nil
+}
+
+func writeResponse(writer http.ResponseWriter, status int, body any) {
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // Fails only if the caller has disconnected.
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	failure, isClassified := errors.AsType[*requestError](err)
+	switch {
+	case isClassified:
+	case errors.Is(err, client.ErrNotFound):
+		failure = &requestError{http.StatusNotFound, "not_found", client.ErrNotFound}
+	case errors.Is(err, client.ErrReadOnly):
+		failure = &requestError{http.StatusForbidden, "read_only", err}
+	default:
+		failure = &requestError{http.StatusServiceUnavailable, "unavailable", err}
+	}
+	writeResponse(writer, failure.status, map[string]string{"code": failure.code, "error": failure.Error()})
+}

@@ -1,0 +1,78 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/nalora/nalora/internal/jsonview"
+	"github.com/nalora/nalora/internal/statement"
+	"github.com/nalora/nalora/lightclient"
+)
+
+// handleBalance answers 503 with the last verified balance if the shard is stalled.
+func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int, body any, err error) {
+	balance, err := s.Account.GetBalance(ctx)
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
+		return http.StatusServiceUnavailable, map[string]any{"code": "stale", "error": err.Error(), "last_verified": jsonview.NewBalance(stale.Balance, true)}, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, jsonview.NewBalance(balance, false), nil
+}
+
+// streamWriter sends each write at once.
+type streamWriter struct {
+	http.ResponseWriter
+	hasStarted bool
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	w.hasStarted = true
+	length, err := w.ResponseWriter.Write(data)
+	return length, errors.Join(err, http.NewResponseController(w.ResponseWriter).Flush())
+}
+
+// finishStream breaks the connection if err follows the status line, so that no HTTP client takes the
+// part that it received for a complete response.
+func (w *streamWriter) finishStream(err error) error {
+	if err != nil && w.hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+func (s *server) handleStatement(writer http.ResponseWriter, request *http.Request) error {
+	period, err := statement.ParsePeriod(request.FormValue("from"), request.FormValue("before"))
+	if err != nil {
+		return newInvalidRequestError(err)
+	}
+	stream := &streamWriter{ResponseWriter: writer}
+	_, err = statement.Write(request.Context(), stream, statement.FormatJSON, s.Account, period)
+	return stream.finishStream(err)
+}
+
+func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) error {
+	afterSequence, err := strconv.ParseUint(cmp.Or(request.FormValue("after"), "0"), 10, 64)
+	if err != nil {
+		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
+	defer cancel()
+	balance, err := s.Account.GetBalance(ctx)
+	if err != nil {
+		return err
+	}
+	if afterSequence > balance.Account.EntryCount {
+		return newInvalidRequestError(fmt.Errorf("after is %d, but the account has %d entries", afterSequence, balance.Account.EntryCount))
+	}
+	writer.Header().Set("Content-Type", "application/x-ndjson")
+	stream := &streamWriter{ResponseWriter: writer}
+	if _, err = stream.Write(nil); err == nil { // Sends the status line without waiting for an entry.
+		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence)
+	}
+	return stream.finishStream(err)
+}
