@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 const (
 	// maxConcurrentReads bounds the balance reads in flight. A read beyond it is recorded as failed.
 	maxConcurrentReads = 20_000
+	maxCauses          = 20
 	drainPollInterval  = 10 * time.Millisecond
 )
 
@@ -32,6 +34,7 @@ type Generator struct {
 	record   *record.Load
 
 	submittedCount, finishedCount atomic.Int64
+	causesMutex                   sync.Mutex
 }
 
 // regionClients holds one client per home shard, or nil for a shard that a share does not touch.
@@ -50,7 +53,7 @@ func NewGenerator(environment Environment, index int, share *workload.Share, set
 	g := &Generator{Environment: environment, share: share, accounts: workload.DeriveAccounts(environment.Scenario, share)}
 	g.signed = workload.SignRows(share.Rows, g.accounts, environment.Network.ID, setupTime)
 	g.record = &record.Load{
-		Index: index, IDsHash: workload.HashIDs(g.signed.IDs),
+		Index: index, Causes: map[string]int64{}, IDsHash: workload.HashIDs(g.signed.IDs),
 		Outcomes: make([]record.Outcome, len(share.Rows)), Reads: make([]record.BalanceRead, len(share.Reads)),
 	}
 	g.record.KeepIDs(g.signed.IDs)
@@ -167,12 +170,28 @@ func (g *Generator) countFinished() { g.finishedCount.Add(1) }
 // submitRow submits the row at index. The SDK's callbacks fill outcome, and then call onFinished.
 func (g *Generator) submitRow(ctx context.Context, clients regionClients, index int, outcome *record.Outcome, onFinished func()) error {
 	recordResult := func(result client.Result) {
+		if result.Err != nil {
+			g.countCause(&result)
+		}
 		if g.recordResult(outcome, &result); result.Status != client.StatusDebited || result.Err != nil {
 			onFinished()
 		}
 	}
 	sdk := clients[g.Scenario.Network.GetShard(g.share.Rows[index].Sender)]
 	return sdk.Submit(ctx, client.Submission{Transaction: g.signed.BuildTransaction(index), OnResult: recordResult, OnDebited: recordResult})
+}
+
+func (g *Generator) countCause(result *client.Result) {
+	cause := result.Err.Error()
+	if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
+		cause = refusal.GetCodeName()
+	}
+	cause = string(result.Status) + ": " + cause
+	g.causesMutex.Lock()
+	defer g.causesMutex.Unlock()
+	if g.record.Causes[cause] > 0 || len(g.record.Causes) < maxCauses {
+		g.record.Causes[cause]++
+	}
 }
 
 func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result) {

@@ -87,6 +87,8 @@ type Load struct {
 	Reads         Table[BalanceRead]
 	FinalBalances Table[BalanceRead]
 	Rechecks      []Recheck
+	// Causes counts the SDK's reasons for the submissions that ended without a verified result.
+	Causes        map[string]int64
 	DrainedMicros int64
 	// MaxSendLagMicros is the longest delay between a row's scheduled time and its submission to the SDK.
 	MaxSendLagMicros int64

@@ -23,6 +23,7 @@ type Report struct {
 	Latencies
 	Submissions int                       `json:"submissions"`
 	Results     map[string]int            `json:"results"`
+	Causes      map[string]int64          `json:"unverified_causes"`
 	Promises    map[string]*check.Verdict `json:"promises"`
 	Errors      []string                  `json:"errors"`
 	Resources
@@ -62,13 +63,18 @@ type Shard struct {
 // Build checks the promises and computes every figure.
 func Build(h *history.History) *Report {
 	r := &Report{
-		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{},
+		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{}, Causes: map[string]int64{},
 		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
 		Wakes: buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
 		Lies: h.LieCounts, Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {
 		r.Passed = r.Passed && verdict.Held
+	}
+	for _, load := range h.Loads {
+		for cause, count := range load.Causes {
+			r.Causes[cause] += count
+		}
 	}
 	settledCount := 0
 	for index := range h.Outcomes {

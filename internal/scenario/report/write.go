@@ -95,12 +95,18 @@ func (r *Report) WriteSummary(output io.Writer) {
 		}
 	}
 	printLine("%-14s %s per second; results %v", "settled", r.SettledPerSecond, r.Results)
+	if len(r.Causes) > 0 {
+		printLine("%-14s %v", "not verified", r.Causes)
+	}
 	printLatency("same shard", r.SameShard)
 	printLatency("cross shard", r.CrossShard)
 	printLatency("balance reads", r.BalanceReads.Latency)
 	for _, wake := range r.Wakes {
 		printLatency("wake-up", wake.Latency)
 		printLine("%-14s %d of %d verified, %s bytes each, same-shard p99 ratio %s", "", wake.Verified, wake.Wallets, wake.BytesPerWallet, wake.SameShardP99Ratio)
+		if len(wake.Failures) > 0 {
+			printLine("%-14s failures: %v", "", wake.Failures)
+		}
 	}
 	var maxGap, maxLoadedGap Number
 	for _, shard := range r.Shards {
