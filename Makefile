@@ -5,7 +5,7 @@ BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 FUZZ_TIME ?= 10s
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
-.PHONY: build test test-tools race mutations fuzz lint format cross-compile release check-install clean
+.PHONY: build web test test-tools race mutations fuzz lint format cross-compile release check-install clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -14,8 +14,16 @@ test: test-tools
 	PATH="$$PWD/bin:$$PATH"; promtool check config deploy/prometheus/prometheus.yml && promtool test rules deploy/prometheus/alerts_test.yml
 	go test -timeout 30m ./...
 
-test-tools:
+test-tools: web/node_modules
 	scripts/install-test-tools
+
+web/node_modules: web/package-lock.json
+	scripts/install-test-tools
+	cd web && npm ci --no-audit --no-fund
+
+# Rebuilds the committed WASM light client and wallet page, which the binaries embed.
+web: web/node_modules
+	cd web && npm run build
 
 race: test-tools
 	go test -race -timeout 60m ./...
@@ -32,11 +40,12 @@ fuzz:
 		done; \
 	done
 
-lint:
+lint: web/node_modules
 	go vet ./...
+	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(GOLANGCI_LINT) run
 	cd api && $(BUF) lint
-	npx -y -p typescript@5 tsc -p internal/gateway/page
+	cd web && npm run check && npx tsc -p ../internal/gateway/page
 
 format:
 	$(GOLANGCI_LINT) fmt

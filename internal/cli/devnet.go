@@ -138,7 +138,8 @@ func writeDevnetKeys(network *devnet.Network) (err error) {
 }
 
 // formatNextSteps returns commands that work as printed while the network runs.
-func formatNextSteps(network *devnet.Network) string {
+func formatNextSteps(local *devnet.Local) string {
+	network := local.Network
 	quote := func(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 	program := os.Args[0]
 	if strings.Contains(program, "go-build") { // The executable of "go run" has no stable path.
@@ -154,8 +155,9 @@ func formatNextSteps(network *devnet.Network) string {
   %[1]s validator status --config %[5]s
 
 Live network page: %[6]s/
+Wallet page:       %[8]s
 Faucet:            %[7]s`, program, quote(network.ClientConfigPath()), quote(filepath.Join(network.Directory, devnetWalletFile)), recipient,
-		quote(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL)
+		quote(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL, local.WalletURL)
 }
 
 func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local, check *devnet.Check) error {
@@ -168,7 +170,7 @@ func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local,
 	if o.exitsEarly {
 		text.WriteString("\nNext, run this command without --exit to keep the network running and send your own transfers.")
 	} else {
-		text.WriteString("\n" + formatNextSteps(network))
+		text.WriteString("\n" + formatNextSteps(local))
 	}
 	var nodes []map[string]any
 	for _, node := range network.Nodes {
@@ -178,6 +180,7 @@ func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local,
 	}
 	return printResult(command, map[string]any{
 		"directory": network.Directory, "network": network.ClientConfigPath(), "wallet": filepath.Join(network.Directory, devnetWalletFile),
-		"faucet": network.FaucetURL, "network_page": network.ListNodes(devnet.RoleGateway)[0].APIURL() + "/", "check": check, "nodes": nodes,
+		"faucet": network.FaucetURL, "network_page": network.ListNodes(devnet.RoleGateway)[0].APIURL() + "/", "wallet_page": local.WalletURL,
+		"check": check, "nodes": nodes,
 	}, "%s", text.String())
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/web"
 )
 
 const (
@@ -83,9 +84,9 @@ type Local struct {
 	Supervisor *Supervisor
 	Client     *client.Client
 	Faucet     *Faucet
-	URL        string         // Of the HTTP server that has the faucet.
-	Routes     *http.ServeMux // Of that server.
+	WalletURL  string // Of the wallet page.
 
+	routes  *http.ServeMux
 	closers []func()
 }
 
@@ -96,7 +97,7 @@ func StartLocal(ctx context.Context, directory string, spec Spec, supervisor *Su
 	if err != nil {
 		return nil, err
 	}
-	local := &Local{Network: network, Supervisor: supervisor, Routes: http.NewServeMux()}
+	local := &Local{Network: network, Supervisor: supervisor, routes: http.NewServeMux()}
 	for _, step := range []func(context.Context) error{local.lockDirectory, local.startServer, local.startNodes, local.connectClient} {
 		if err := step(ctx); err != nil {
 			local.Close()
@@ -135,11 +136,11 @@ func (l *Local) startServer(context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: l.Routes, ReadHeaderTimeout: httpHeaderTimeout}
+	server := &http.Server{Handler: l.routes, ReadHeaderTimeout: httpHeaderTimeout}
 	go func() { _ = server.Serve(listener) }() // Returns when the server is closed.
 	l.closers = append(l.closers, func() { _ = server.Close() })
-	l.URL = "http://" + listener.Addr().String()
-	l.Network.FaucetURL = l.URL + "/faucet"
+	url := "http://" + listener.Addr().String()
+	l.Network.FaucetURL, l.WalletURL = url+"/faucet", url+web.WalletPath
 	return nil
 }
 
@@ -171,6 +172,7 @@ func (l *Local) connectClient(context.Context) error {
 	}
 	l.closers = append(l.closers, l.Client.Close)
 	l.Faucet = NewFaucet(l.Client, &l.Network.Spec)
-	l.Routes.Handle("POST /faucet", l.Faucet)
+	l.routes.Handle("POST /faucet", l.Faucet)
+	web.RegisterWallet(l.routes, network)
 	return nil
 }
