@@ -48,7 +48,9 @@ func (a accumulator) buildProof(prove func(protocol.NodeReader) protocol.Proof) 
 }
 
 func (a accumulator) proveLeaves(size uint64, indexes []uint64) (protocol.Proof, error) {
-	return a.buildProof(func(readNode protocol.NodeReader) protocol.Proof { return protocol.ProveLeaves(size, indexes, readNode) })
+	return a.buildProof(func(readNode protocol.NodeReader) protocol.Proof {
+		return protocol.ProveLeaves(size, indexes, readNode)
+	})
 }
 
 func (a accumulator) proveRange(begin, end uint64) (protocol.Proof, error) {

@@ -55,7 +55,7 @@ func (c *Chain) Maintain(now time.Time) {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {})
 	}
 	c.startReplay(now)
-	c.expireSnapshots(now)
+	c.expireSnapshots(now, snapshotIdleTimeout)
 }
 
 // runTask runs work off the loop, then done on the loop, and then whatever has become due.

@@ -69,7 +69,7 @@ func (p *checkpoint) Code(c *codec.Codec) {
 func (m *manifest) Code(c *codec.Codec) {
 	c.Tag(tagManifest)
 	m.genesisHeader.Code(c)
-	m.restart.checkpoint.Code(c)
+	m.restart.Code(c)
 	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
 	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox).Code)
 	m.replayBase.Code(c)

@@ -16,7 +16,7 @@ import (
 // Open loads the newest checkpoint and replays the block log after it. If synced data is damaged, it
 // moves all data to the subdirectory "damaged" and starts from the genesis, as with an empty disk.
 func Open(config Config) (*Chain, error) {
-	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+	if err := store.MakeDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
 	lock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, lockName))

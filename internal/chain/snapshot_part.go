@@ -26,7 +26,7 @@ const (
 	PartOutbox                       // Unacknowledged entries for Destination, from entry Index on.
 )
 
-// PartID names one part of the snapshot at Height. It is zero apart from Kind for PartHeader.
+// PartID names one part of the snapshot at Height. For PartHeader, Height is the lowest acceptable one.
 type PartID struct {
 	Kind        PartKind
 	Height      uint64

@@ -17,7 +17,6 @@ type Restore struct {
 	id    uint64
 	next  PartID
 
-	minHeight uint64
 	tip       protocol.CertifiedHeader
 	committee *protocol.Committee // The newest verified one.
 	documents protocol.Frontier
@@ -32,7 +31,7 @@ type Restore struct {
 func (c *Chain) BeginRestore() *Restore {
 	committed := c.state.Committed()
 	return &Restore{
-		chain: c, id: c.reserveID(), next: PartID{Kind: PartHeader}, minHeight: committed.Header.Height + 1,
+		chain: c, id: c.reserveID(), next: PartID{Kind: PartHeader, Height: committed.Header.Height + 1},
 		committee: committed.Committee, documents: c.documents.Clone(), outboxes: make([]outbox, len(committed.Channels)),
 	}
 }
@@ -86,8 +85,8 @@ func (r *Restore) addHeader(part []byte) error {
 	if err := codec.Decode(part, &r.tip); err != nil {
 		return err
 	}
-	if header := &r.tip.Header; header.Height < r.minHeight || header.Epoch < r.committee.Document.Epoch {
-		return fmt.Errorf("%w: it is not above the committed height %d", ledger.ErrInvalidSnapshot, r.minHeight-1)
+	if header := &r.tip.Header; header.Height < r.next.Height || header.Epoch < r.committee.Document.Epoch {
+		return fmt.Errorf("%w: it is not above the committed height %d", ledger.ErrInvalidSnapshot, r.next.Height-1)
 	}
 	return r.selectEpoch()
 }

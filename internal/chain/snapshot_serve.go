@@ -13,8 +13,12 @@ const (
 	// maxServedSnapshots bounds the copies of the state that downloads keep in memory.
 	maxServedSnapshots = 2
 	// A download joins a snapshot younger than snapshotReuseAge instead of taking a new one.
-	snapshotReuseAge    = 3 * time.Second
-	snapshotIdleTimeout = 15 * time.Second
+	snapshotReuseAge = 3 * time.Second
+	// An unused snapshot is dropped after snapshotIdleTimeout, or after snapshotEvictionTimeout to make room.
+	snapshotIdleTimeout     = 15 * time.Second
+	snapshotEvictionTimeout = 2 * time.Second
+	// maxSnapshotAge bounds the time for which a download keeps acknowledged outbox pages on disk.
+	maxSnapshotAge = time.Hour
 )
 
 // servedSnapshot is a copy of the committed state that other nodes are downloading.
@@ -28,8 +32,8 @@ type servedSnapshot struct {
 // ServePart encodes a part off the loop and passes it to done. A request for PartHeader takes a
 // snapshot of the committed state, so the receiver has few blocks to replay afterwards.
 func (c *Chain) ServePart(now time.Time, id PartID, done func(part []byte, err error)) {
-	if id.Kind == PartHeader && c.Tip() != nil {
-		id.Height = c.selectSnapshot(now).tip.Header.Height
+	if id.Kind == PartHeader {
+		id.Height = c.selectSnapshot(now, id.Height)
 	}
 	index := slices.IndexFunc(c.served, func(snapshot *servedSnapshot) bool { return snapshot.tip.Header.Height == id.Height })
 	if index < 0 {
@@ -45,20 +49,31 @@ func (c *Chain) ServePart(now time.Time, id PartID, done func(part []byte, err e
 	}, func(_ time.Time, err error) { done(part, err) })
 }
 
-func (c *Chain) selectSnapshot(now time.Time) *servedSnapshot {
+// selectSnapshot returns the height of a served snapshot at or above minHeight, or zero.
+func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) uint64 {
+	current := c.view.Load()
+	if current.tip == nil || current.tip.Header.Height < minHeight {
+		return 0
+	}
+	if len(c.served) == maxServedSnapshots {
+		c.expireSnapshots(now, snapshotEvictionTimeout)
+	}
 	if count := len(c.served); count > 0 {
-		if newest := c.served[count-1]; count == maxServedSnapshots || newest.tip == c.Tip() || now.Sub(newest.createdAt) < snapshotReuseAge {
-			return newest
+		newest := c.served[count-1]
+		isReusable := count == maxServedSnapshots || newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge
+		if height := newest.tip.Header.Height; isReusable && height >= minHeight {
+			return height
+		} else if count == maxServedSnapshots {
+			return 0
 		}
 	}
-	snapshot := &servedSnapshot{view: c.view.Load(), id: c.reserveID(), state: c.state.Snapshot(), createdAt: now}
-	c.served = append(c.served, snapshot)
-	return snapshot
+	c.served = append(c.served, &servedSnapshot{view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now})
+	return current.tip.Header.Height
 }
 
-func (c *Chain) expireSnapshots(now time.Time) {
+func (c *Chain) expireSnapshots(now time.Time, idleTimeout time.Duration) {
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
-		isExpired := now.Sub(snapshot.usedAt) > snapshotIdleTimeout
+		isExpired := now.Sub(snapshot.usedAt) > idleTimeout || now.Sub(snapshot.createdAt) > maxSnapshotAge
 		if isExpired {
 			c.releaseID(snapshot.id)
 		}

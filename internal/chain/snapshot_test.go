@@ -155,7 +155,29 @@ func TestRestoreRefusesAlteredPartialAndRelabelledParts(t *testing.T) {
 	}
 	require.NoError(t, restoreFrom(t, node, source))
 	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
-	require.ErrorContains(t, restoreFrom(t, node, older), "not above the committed height")
+	stale := readPart(t, older, chain.PartID{Kind: chain.PartHeader})
+	require.ErrorContains(t, restoreParts(node, func(chain.PartID) []byte { return stale }), "not above the committed height")
+}
+
+func TestServedSnapshotsAreBoundedAndNeverBelowRequester(t *testing.T) {
+	source := chaintest.NewNode(t, buildReference(t, 1, 1), chain.Config{})
+	for _, step := range []struct {
+		delay                             time.Duration
+		height, minHeight, expectedHeight uint64
+	}{
+		{0, 1, 2, 0}, {0, 1, 1, 1}, {0, 2, 1, 1}, {0, 2, 2, 2},
+		{time.Second, 3, 3, 0}, // Both snapshots are in use.
+		{time.Second, 3, 1, 2}, {time.Second, 3, 3, 3},
+	} {
+		source.Now = source.Now.Add(step.delay)
+		source.AdvanceTo(step.height)
+		var tip protocol.CertifiedHeader
+		source.ServePart(source.Now, chain.PartID{Kind: chain.PartHeader, Height: step.minHeight}, func(part []byte, err error) {
+			require.True(t, errors.Is(err, chain.ErrUnavailable) || codec.Decode(part, &tip) == nil)
+		})
+		source.RunJobs()
+		require.Equal(t, step.expectedHeight, tip.Header.Height, "%+v", step)
+	}
 }
 
 func TestCrashAtEveryOperationOfRestoreAndBackfill(t *testing.T) {

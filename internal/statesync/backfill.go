@@ -21,6 +21,8 @@ type backfill struct {
 	gap          chain.Gap // Of the outstanding request.
 	nextAt       time.Time
 	failureCount int
+	// snapshotSource served the newest snapshot.
+	snapshotSource peer.ID
 }
 
 func (s *Syncer) tickBackfill(now time.Time) time.Time {
@@ -35,8 +37,7 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 		return b.nextAt
 	}
 	if b.source == (peer.ID{}) {
-		var isFound bool
-		if b.source, isFound = s.sources.selectNext(now); !isFound {
+		if b.source = s.selectBackfillSource(now); b.source == (peer.ID{}) {
 			return time.Time{}
 		}
 	}
@@ -50,6 +51,23 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 		s.sendRequest(now, &b.exchange, kindGetBackfill, &rangeRequest{firstHeight: b.gap.NextBlock})
 	}
 	return b.deadline
+}
+
+// selectBackfillSource alternates between the current sources and earlier ones, because after a
+// turnover every current source may have joined by snapshot too. It returns zero if there is none.
+func (s *Syncer) selectBackfillSource(now time.Time) peer.ID {
+	var formerSources []peer.ID
+	if s.backfill.snapshotSource != (peer.ID{}) {
+		formerSources = append(formerSources, s.backfill.snapshotSource)
+	}
+	if s.backfill.failureCount > 0 && s.config.ListFormerSources != nil {
+		formerSources = append(formerSources, s.config.ListFormerSources()...)
+	}
+	if s.backfill.failureCount%2 == 0 && len(formerSources) > 0 {
+		return formerSources[s.config.Random.IntN(len(formerSources))]
+	}
+	source, _ := s.sources.selectNext(now)
+	return source
 }
 
 func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (err error) {

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,8 +15,9 @@ const (
 	maxDownloadAttempts = 4
 	// refusalsBeforeSnapshot keeps a single source from forcing a snapshot.
 	refusalsBeforeSnapshot = 2
-	// minDownloadInterval spaces downloads that find nothing.
-	minDownloadInterval = 20 * time.Millisecond
+	// The pauses after a download that has reached its source's tip, and after one that has failed.
+	minDownloadInterval    = 20 * time.Millisecond
+	failedDownloadInterval = 250 * time.Millisecond
 )
 
 var (
@@ -32,7 +34,11 @@ type download struct {
 	firstHeight  uint64         // Of the outstanding request for blocks.
 	attemptCount int
 	refusalCount int
-	allowedAt    time.Time
+	// snapshotCount counts the snapshots attempted since the node last reached the tip. Each doubles the
+	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
+	snapshotCount int
+	allowedAt     time.Time
+	lateRequests  []request // For blocks; timed out, oldest first.
 }
 
 // CatchUp starts a download unless one is running. The hint is a peer that seems to be ahead, or zero.
@@ -57,21 +63,24 @@ func (s *Syncer) beginDownload(now time.Time, source peer.ID) {
 func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
 	d := &s.download
 	d.source, d.firstHeight = source, s.getNextHeight()
-	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, s.config.MaxCatchUpBytes})
+	maxLagBytes := s.config.MaxCatchUpBytes << min(d.snapshotCount, bits.LeadingZeros64(s.config.MaxCatchUpBytes))
+	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, maxLagBytes})
 }
 
 func (s *Syncer) requestPart(now time.Time) {
 	s.sendRequest(now, &s.download.exchange, kindGetPart, new(s.download.restore.GetNextPart()))
 }
 
-func (s *Syncer) endDownload(now time.Time) {
-	s.download.isBusy, s.download.allowedAt = false, now.Add(minDownloadInterval)
+func (s *Syncer) endDownload(nextAllowedAt time.Time) {
+	s.download.isBusy, s.download.allowedAt = false, nextAllowedAt
 }
 
 // failDownload gives up on the current source.
 func (s *Syncer) failDownload(now time.Time, cause error) {
 	d := &s.download
-	s.config.Logger.Info("cannot sync from a source", "source", d.source, "height", s.getHeight(), "reason", cause)
+	if !s.sources.hasPenalty(now, d.source) {
+		s.config.Logger.Info("cannot sync from a source", "source", d.source, "height", s.getHeight(), "reason", cause)
+	}
 	s.sources.addPenalty(now, d.source)
 	if d.restore != nil {
 		d.restore.Abort()
@@ -85,7 +94,7 @@ func (s *Syncer) retryDownload(now time.Time) {
 	if source, isFound := s.selectDownloadSource(now); isFound && s.download.attemptCount < maxDownloadAttempts {
 		s.requestBlocks(now, source)
 	} else {
-		s.endDownload(now)
+		s.endDownload(now.Add(failedDownloadInterval))
 	}
 }
 
@@ -99,9 +108,23 @@ func (s *Syncer) selectDownloadSource(now time.Time) (peer.ID, bool) {
 }
 
 func (s *Syncer) expireDownload(now time.Time) {
-	if s.download.checkTimeout(now) {
-		s.failDownload(now, errTimeout)
+	d := &s.download
+	if !d.checkTimeout(now) {
+		return
 	}
+	if d.restore == nil {
+		d.lateRequests = append(d.lateRequests[max(0, len(d.lateRequests)-maxLateRequests+1):], d.request)
+	}
+	s.failDownload(now, errTimeout)
+}
+
+func (s *Syncer) handleLateBlocks(now time.Time, answered request, body []byte) error {
+	index := slices.Index(s.download.lateRequests, answered)
+	if index < 0 {
+		return nil
+	}
+	s.download.lateRequests = slices.Delete(s.download.lateRequests, index, index+1)
+	return s.enqueueRun(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
 }
 
 func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) error {
@@ -111,17 +134,18 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	case header.kind == kindData && d.restore != nil:
 		d.restore.AddPart(body, s.finishPart)
 	case header.kind == kindData:
-		return s.enqueueRun(now, body, func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header.height, err) })
+		return s.enqueueRun(now, &queuedRun{done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header.height, err) }}, body)
 	case d.restore != nil:
 		s.failDownload(now, errRefused)
 	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
-		s.endDownload(now)
+		s.endDownload(now.Add(minDownloadInterval))
 	case d.refusalCount+1 < refusalsBeforeSnapshot:
 		d.refusalCount++
 		s.retryDownload(now)
 	default:
 		s.config.Logger.Info("downloading a snapshot", "source", d.source, "height", s.getHeight(), "source_height", header.height)
 		d.restore = s.chain.BeginRestore()
+		d.snapshotCount++
 		s.requestPart(now)
 	}
 	return nil
@@ -137,7 +161,7 @@ func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
 		s.failDownload(now, err)
 		return
 	}
-	d.refusalCount = 0
+	d.refusalCount, s.backfill.snapshotSource = 0, d.source
 	s.beginDownload(now, d.source)
 }
 
@@ -156,8 +180,8 @@ func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, sourceHeight uint64
 	}
 	switch open := s.follower.claim; {
 	case sourceHeight <= s.getHeight():
-		s.follower.hasReachedTip = true
-		s.endDownload(now)
+		s.follower.hasReachedTip, d.snapshotCount = true, 0
+		s.endDownload(now.Add(minDownloadInterval))
 	case open != nil && open.height >= s.getNextHeight() && !s.sources.hasPenalty(now, open.source):
 		// Changing sources keeps one that sends valid blocks slowly from holding the node back.
 		s.follower.claim = nil

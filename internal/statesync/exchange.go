@@ -9,39 +9,44 @@ import (
 )
 
 const (
-	// The timeout of a request doubles after each consecutive timeout, so that a slow link still works.
-	minRequestTimeout   = time.Second
-	maxTimeoutDoublings = 4
+	// blocksTimeout is short and never grows, because a validator may need the blocks to vote. A slow
+	// link still works: a late answer is used too.
+	blocksTimeout   = 750 * time.Millisecond
+	maxLateRequests = 16
+	// bulkTimeout applies to backfill and to one part of a snapshot.
+	bulkTimeout = 5 * time.Second
 	// A peer that failed is asked again within penaltyDuration only if all sources have failed.
 	penaltyDuration = 5 * time.Second
 	maxPenalties    = 1024
 )
 
+// request identifies the answer to one request.
+type request struct {
+	source peer.ID
+	id     uint64
+}
+
 // exchange is a slot for one request, which stays busy until its answer has been processed.
 type exchange struct {
-	isBusy       bool
-	source       peer.ID
-	requestID    uint64
-	deadline     time.Time // Zero unless an answer is outstanding.
-	timeoutCount int
+	request
+	isBusy   bool
+	deadline time.Time // Zero unless an answer is outstanding.
 }
 
 func (s *Syncer) sendRequest(now time.Time, slot *exchange, kind messageKind, body codec.Value) {
 	s.lastRequestID++
-	timeout := minRequestTimeout << slot.timeoutCount
-	if kind == kindGetPart {
-		timeout *= 4 // The source hashes its whole state for one part, and a timeout discards all parts.
+	if slot.isBusy, slot.id, slot.deadline = true, s.lastRequestID, now.Add(bulkTimeout); kind == kindGetBlocks {
+		slot.deadline = now.Add(blocksTimeout)
 	}
-	slot.isBusy, slot.requestID, slot.deadline = true, s.lastRequestID, now.Add(timeout)
-	s.sendMessage(slot.source, kind, slot.requestID, body)
+	s.sendMessage(slot.source, kind, slot.id, body)
 }
 
-// acceptAnswer reports whether header is the first answer to the outstanding request.
-func (e *exchange) acceptAnswer(from peer.ID, header envelope) bool {
-	if e.deadline.IsZero() || from != e.source || header.requestID != e.requestID {
+// acceptAnswer reports whether answered is the outstanding request, and then ends its timeout.
+func (e *exchange) acceptAnswer(answered request) bool {
+	if e.deadline.IsZero() || answered != e.request {
 		return false
 	}
-	e.deadline, e.timeoutCount = time.Time{}, 0
+	e.deadline = time.Time{}
 	return true
 }
 
@@ -50,7 +55,7 @@ func (e *exchange) checkTimeout(now time.Time) bool {
 	if e.deadline.IsZero() || now.Before(e.deadline) {
 		return false
 	}
-	e.deadline, e.timeoutCount = time.Time{}, min(e.timeoutCount+1, maxTimeoutDoublings)
+	e.deadline = time.Time{}
 	return true
 }
 

@@ -77,8 +77,8 @@ func (s *Syncer) isHeightConfirmed(now time.Time) bool {
 func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 	f := &s.follower
 	f.progressAt, f.confirmations = now, f.confirmations[:0]
-	// Blocks that come neither from a download nor from a snapshot are the shard's newest.
-	f.hasReachedTip = f.hasReachedTip || hasBlocks && !s.download.isBusy
+	// Blocks from consensus or from the feed are the shard's newest.
+	f.hasReachedTip = f.hasReachedTip || hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isFromFeed)
 }
 
 func (s *Syncer) setFeedSource(source peer.ID) {
@@ -173,8 +173,8 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	case open == nil:
 	case open.height <= s.getHeight():
 		s.follower.claim = nil
-	case now.Before(open.dueAt):
-		return open.dueAt
+	case now.Before(open.dueAt) || now.Before(s.download.allowedAt):
+		return pickLatest(open.dueAt, s.download.allowedAt)
 	case !s.download.isBusy && len(s.importer.queue) == 0:
 		s.follower.claim = nil
 		s.beginDownload(now, open.source)
@@ -186,7 +186,7 @@ func (s *Syncer) handleFeed(now time.Time, from peer.ID, body []byte) error {
 	if from != s.follower.source {
 		return nil // An earlier source has not seen the end of the subscription yet.
 	}
-	return s.enqueueRun(now, body, func(now time.Time, run *queuedRun, err error) {
+	return s.enqueueRun(now, &queuedRun{isFromFeed: true, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
 			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
 			s.sources.addPenalty(now, from)
@@ -194,5 +194,5 @@ func (s *Syncer) handleFeed(now time.Time, from peer.ID, body []byte) error {
 		} else if run.lastHeight > s.getHeight() {
 			s.recordClaim(now, from, run.lastHeight)
 		}
-	})
+	}}, body)
 }

@@ -29,6 +29,7 @@ type queuedRun struct {
 	chain.Run
 	bytes      int
 	lastHeight uint64
+	isFromFeed bool
 	isApplied  bool // It extended the chain.
 	// done receives an error only if the run is invalid or cannot be stored.
 	done func(now time.Time, run *queuedRun, err error)
@@ -36,15 +37,16 @@ type queuedRun struct {
 
 func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
 
-// enqueueRun calls done exactly once, at the latest when the run has been processed.
-func (s *Syncer) enqueueRun(now time.Time, body []byte, done func(time.Time, *queuedRun, error)) error {
-	run, i := &queuedRun{bytes: len(body), done: done}, &s.importer
+// enqueueRun decodes body into run, and calls run.done exactly once.
+func (s *Syncer) enqueueRun(now time.Time, run *queuedRun, body []byte) error {
+	i := &s.importer
+	run.bytes = len(body)
 	err := codec.Decode(body, &run.Run)
 	if run.lastHeight = run.Last.Certified.Header.Height; run.Last.Ancestor != nil {
 		run.lastHeight = run.Last.Ancestor.Height
 	}
 	if err != nil || len(i.queue) == maxQueuedRuns || i.queuedBytes+run.bytes > maxQueuedBytes {
-		done(now, run, err)
+		run.done(now, run, err)
 		return err
 	}
 	if i.queue, i.queuedBytes = append(i.queue, run), i.queuedBytes+run.bytes; len(i.queue) == 1 {

@@ -98,15 +98,15 @@ func (s *Syncer) servePart(now time.Time, from peer.ID, header envelope, body []
 }
 
 func (s *Syncer) serveRange(from peer.ID, header envelope, body []byte) error {
-	var request rangeRequest
-	if err := codec.Decode(body, &request); err != nil || !s.admitRequest(from, header) {
+	var query rangeRequest
+	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
 		return err
 	}
 	var answer []byte
 	var err error
 	s.config.Executor.Go(func() {
 		var data codec.Value
-		if data, err = s.readRange(header.kind, request); err == nil {
+		if data, err = s.readRange(header.kind, query); err == nil {
 			answer = s.encodeMessage(kindData, header.requestID, data)
 		}
 	}, func(time.Time) { s.finishRequest(from, header, answer, err) })
@@ -114,18 +114,18 @@ func (s *Syncer) serveRange(from peer.ID, header envelope, body []byte) error {
 }
 
 // readRange runs off the loop.
-func (s *Syncer) readRange(kind messageKind, request rangeRequest) (codec.Value, error) {
+func (s *Syncer) readRange(kind messageKind, query rangeRequest) (codec.Value, error) {
 	switch kind {
 	case kindGetHashes:
-		return s.chain.ReadHashRun(request.firstHeight, request.limit)
+		return s.chain.ReadHashRun(query.firstHeight, query.limit)
 	case kindGetBackfill:
-		return s.chain.ReadRun(max(request.firstHeight, s.chain.GetFirstHeight()), targetRunBytes)
+		return s.chain.ReadRun(max(query.firstHeight, s.chain.GetFirstHeight()), targetRunBytes)
 	default:
-		if height := s.getHeight(); height > request.firstHeight &&
-			s.chain.EstimateBytesFrom(request.firstHeight)+(height-request.firstHeight)*blockOverheadBytes > request.limit {
+		if height := s.getHeight(); height > query.firstHeight &&
+			s.chain.EstimateBytesFrom(query.firstHeight)+(height-query.firstHeight)*blockOverheadBytes > query.limit {
 			return nil, errTooFarBehind
 		}
-		return s.chain.ReadRun(request.firstHeight, targetRunBytes)
+		return s.chain.ReadRun(query.firstHeight, targetRunBytes)
 	}
 }
 

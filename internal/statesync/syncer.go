@@ -33,6 +33,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// ListSources returns the nodes to sync from, without this node, in a deterministic order.
 	ListSources func() []peer.ID
+	// ListFormerSources optionally returns further nodes that may hold old blocks, such as the previous committee.
+	ListFormerSources func() []peer.ID
 	// MayServe reports whether a peer may read blocks and snapshots.
 	MayServe func(peer.ID) bool
 	// ListUnverified returns the transactions of a received block whose signatures must be verified. If
@@ -98,10 +100,13 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	case kindFeed:
 		return s.handleFeed(now, from, body)
 	case kindData, kindRefusal, kindBusy:
-		if s.download.acceptAnswer(from, header) {
+		switch answered := (request{from, header.requestID}); {
+		case s.download.acceptAnswer(answered):
 			return s.handleDownload(now, header, body)
-		} else if s.backfill.acceptAnswer(from, header) {
+		case s.backfill.acceptAnswer(answered):
 			return s.handleBackfill(now, header, body)
+		case header.kind == kindData:
+			return s.handleLateBlocks(now, answered, body)
 		}
 	default:
 		return s.handleRequest(now, from, header, body)

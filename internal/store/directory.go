@@ -73,3 +73,12 @@ func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.Fil
 	}
 	return file, nil
 }
+
+// closeOptional closes and clears *file, unless it is nil.
+func closeOptional(file *vfs.File) error {
+	open := *file
+	if *file = nil; open == nil {
+		return nil
+	}
+	return open.Close()
+}

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -90,79 +87,26 @@ func (s *Segments) CountBufferedBytes() int {
 	return len(s.sealed.data) + len(s.open.data)
 }
 
-// Read returns a copy of the record at position, whether or not it is durable.
-func (s *Segments) Read(position Position) ([]byte, error) {
-	payload, err := s.readPayload(position)
-	if errors.Is(err, errInvalidRecord) || err == nil && payload == nil {
-		return nil, fmt.Errorf("%w: no valid record at position %d of %s", ErrDamaged, position, s.directory)
-	}
-	return payload, err
-}
-
-// Decode reads the record at position into value.
-func (s *Segments) Decode(position Position, value codec.Value) error {
-	payload, err := s.Read(position)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(payload, value)
-}
-
-func (s *Segments) readPayload(position Position) ([]byte, error) {
-	s.mutex.Lock()
-	for _, buffered := range [...]buffer{s.sealed, s.open} {
-		if position >= buffered.begin && position < buffered.getEnd() {
-			defer s.mutex.Unlock()
-			return extent{bytes.NewReader(buffered.data), buffered.begin, buffered.getEnd()}.readRecord(position)
-		}
-	}
-	bases, index, end := s.bases, s.findSegment(position), s.open.begin
-	s.mutex.Unlock()
-	if index < 0 {
-		return nil, fmt.Errorf("%w: position %d of %s", ErrNotFound, position, s.directory)
-	}
-	if index+1 < len(bases) {
-		end = bases[index+1]
-	}
-	// Opening per read keeps one descriptor per directory, however many segments it has.
-	file, err := s.fileSystem.Open(s.getPath(bases[index]))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrNotFound, err)
-	} else if err != nil {
-		return nil, err
-	}
-	payload, err := extent{file, bases[index], end}.readRecord(position)
-	return payload, errors.Join(err, file.Close())
-}
-
 // RemoveBefore deletes the segments that hold only positions below position.
 func (s *Segments) RemoveBefore(position Position) error {
-	for {
-		s.mutex.Lock()
-		if s.findSegment(position) < 1 {
-			s.mutex.Unlock()
-			return nil
-		}
-		base := s.bases[0]
-		s.bases = s.bases[1:]
-		s.mutex.Unlock()
-		if err := s.fileSystem.Remove(s.getPath(base)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	s.mutex.Lock()
+	obsolete := s.bases[:max(0, s.findSegment(position))]
+	s.bases = s.bases[len(obsolete):]
+	s.mutex.Unlock()
+	if len(obsolete) == 0 {
+		return nil
+	}
+	for _, base := range obsolete {
+		if err := s.fileSystem.Remove(s.getPath(base)); err != nil {
 			return err
 		}
 	}
+	return SyncDirectory(s.fileSystem, s.directory)
 }
 
 // Close releases the open file. It discards buffered records.
 func (s *Segments) Close() error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	return s.closeFile()
-}
-
-func (s *Segments) closeFile() error {
-	file := s.file
-	if s.file = nil; file == nil {
-		return nil
-	}
-	return file.Close()
+	return closeOptional(&s.file)
 }

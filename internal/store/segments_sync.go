@@ -95,7 +95,7 @@ func (s *Segments) selectSegment() (err error) {
 	if !s.needsSegment {
 		return s.openNewestSegment()
 	}
-	if err := s.closeFile(); err != nil {
+	if err := closeOptional(&s.file); err != nil {
 		return err
 	}
 	base := s.sealed.begin

@@ -67,11 +67,13 @@ func TestSegmentsMatchModel(t *testing.T) {
 				reopen()
 			},
 			"": func(t *rapid.T) {
+				positions, expected := []store.Position{}, [][]byte{}
 				for _, record := range records {
-					data, err := segments.Read(record.position)
-					require.NoError(t, err)
-					require.Equal(t, record.data, data)
+					positions, expected = append(positions, record.position), append(expected, record.data)
 				}
+				actual, err := segments.ReadAll(positions)
+				require.NoError(t, err)
+				require.Equal(t, expected, actual)
 			},
 		})
 	})

@@ -135,9 +135,5 @@ func (t *Table) writeSealed() (err error) {
 func (t *Table) Close() error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	reader := t.reader
-	if t.reader = nil; reader == nil {
-		return nil
-	}
-	return reader.Close()
+	return closeOptional(&t.reader)
 }

@@ -1,0 +1,186 @@
+package statesync
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+// snapshotLag makes a node that is over ten blocks behind download a snapshot.
+const snapshotLag = 10 * blockOverheadBytes
+
+func TestCatchUpPullsBlocksAcrossEpochs(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendEpochs(4)
+	member := c.addNode(Config{})
+	member.CatchUp(c.now, c.sources[1].id)
+	c.waitForTip(member, 100*time.Millisecond)
+	require.NotContains(t, member.log.String(), "snapshot")
+	member.RequireHistory()
+}
+
+func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendBlocks(5)
+	member := c.addNode(Config{})
+	c.filterMessage = func(*peertest.Message, envelope) bool { return false }
+	for range 1000 {
+		member.CatchUp(c.now, c.sources[0].id)
+		member.tickAt = c.now
+		c.runFor(100 * time.Millisecond)
+	}
+	c.filterMessage = nil
+	c.waitForTip(member, blocksTimeout+failedDownloadInterval)
+}
+
+func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.appendEpochs(2)
+	follower := c.addFollower(Config{})
+	var delayed []peertest.Message
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		if header.kind == kindData {
+			delayed = append(delayed, *message)
+		}
+		return header.kind != kindData
+	}
+	for range 3 { // A run ends with its epoch.
+		c.runFor(3 * blocksTimeout)
+		require.NoError(t, follower.Handle(c.now, delayed[1].From, delayed[1].Topic, delayed[1].Payload))
+		follower.RunJobs()
+		delayed = nil
+	}
+	require.Equal(t, c.getTipHeight(), follower.GetHeight())
+}
+
+func TestCatchUpCrossesLongRunWithoutCertificate(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	for range chain.MaxRunBlocks + 10 {
+		c.reference.AppendTransactions()
+	}
+	follower := c.addFollower(Config{})
+	c.runFor(time.Second)
+	c.sources[0].FinalizeThrough(c.getTipHeight())
+	c.waitForTip(follower, 50*time.Millisecond)
+}
+
+func TestValidatorRefusesFinalizedBlockWithInvalidSignature(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.reference.AppendTransactions(c.reference.SignTransfer(c.reference.GetAccount(1), c.reference.GetAccount(2).Address, 1))
+	c.appendBlocks(0)
+	member := c.addNode(Config{ListUnverified: func(body *protocol.Body) []*protocol.Transaction { return body.Transactions }})
+	c.waitForTip(member, time.Second)
+	c.appendBlocks(1)
+	c.runFor(5 * time.Second)
+	require.EqualValues(t, 1, member.GetHeight())
+	require.Contains(t, member.log.String(), "invalid signature")
+}
+
+// setClaimedHeight alters the height in a copy of the message's envelope.
+func setClaimedHeight(message *peertest.Message, height uint64) {
+	message.Payload = slices.Clone(message.Payload)
+	binary.BigEndian.PutUint64(message.Payload[envelopeBytes-8:], height)
+}
+
+func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
+	faults := map[string]func(message *peertest.Message, header envelope, answerCount int) bool{
+		"absent": func(*peertest.Message, envelope, int) bool { return false },
+		"stopping midway": func(_ *peertest.Message, header envelope, answerCount int) bool {
+			return header.kind != kindData || answerCount%3 != 0
+		},
+		"altering": func(message *peertest.Message, header envelope, answerCount int) bool {
+			if header.kind == kindData && answerCount%3 == 0 {
+				flipLastBit(message)
+			}
+			return true
+		},
+		"truncating": func(message *peertest.Message, _ envelope, _ int) bool {
+			message.Payload = message.Payload[:envelopeBytes+(len(message.Payload)-envelopeBytes)/2]
+			return true
+		},
+		"overstating its height": func(message *peertest.Message, _ envelope, _ int) bool {
+			setClaimedHeight(message, 1<<64-1)
+			return true
+		},
+		"understating its height": func(message *peertest.Message, _ envelope, _ int) bool {
+			setClaimedHeight(message, 0)
+			return true
+		},
+	}
+	for name, applyFault := range faults {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				c := newCluster(t, 4, seed)
+				c.appendEpochs(3)
+				joiner, answerCount := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), 0
+				c.filterMessage = func(message *peertest.Message, header envelope) bool {
+					if message.To != joiner.id || message.From[0] > 2 {
+						return true
+					}
+					if header.kind == kindData {
+						answerCount++
+					}
+					return applyFault(message, header, answerCount)
+				}
+				c.runUntil(20*time.Second, func() bool { return joiner.IsCaughtUp(c.now) && joiner.IsHistoryComplete() })
+				require.Equal(t, c.getTipHeight(), joiner.GetHeight())
+				joiner.RequireHistory()
+			})
+		}
+	}
+}
+
+func TestJoinerLogsWhyNoSourceHelps(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.appendEpochs(2)
+	joiner := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		if header.kind == kindData {
+			flipLastBit(message)
+		}
+		return true
+	}
+	c.runFor(10 * time.Second)
+	require.Zero(t, joiner.GetHeight())
+	require.False(t, joiner.IsCaughtUp(c.now))
+	require.Regexp(t, "cannot sync from a source.*snapshot at height.*channel table does not match", joiner.log.String())
+}
+
+func TestJoinerUnderLoadUsesSnapshotAndBackfills(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendEpochs(3)
+	joiner := c.addFollower(Config{MaxCatchUpBytes: 1}) // Every snapshot is too old by the time it arrives.
+	c.runLoad(3*time.Second, joiner)
+	require.Contains(t, joiner.log.String(), "downloading a snapshot")
+	require.Zero(t, c.runLoad(time.Second, joiner))
+	c.runUntil(5*time.Second, joiner.IsHistoryComplete)
+	joiner.RequireHistory()
+}
+
+func TestBackfillFallsBackToFormerSources(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	retired := c.sources[0]
+	c.appendEpochs(3)
+	isBackfillBlocked := true
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		return header.kind != kindGetBackfill || !isBackfillBlocked && message.From != c.sources[0].id
+	}
+	successor := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
+	c.waitForTip(successor, time.Second)
+	c.sources, isBackfillBlocked = []*testNode{successor}, false
+
+	joiner := c.addFollower(Config{ListFormerSources: func() []peer.ID { return listIDs(retired) }})
+	c.waitForTip(joiner, time.Second)
+	c.runUntil(time.Minute, joiner.IsHistoryComplete)
+	require.False(t, successor.IsHistoryComplete())
+	joiner.RequireHistory()
+}

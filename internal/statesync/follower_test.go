@@ -1,0 +1,105 @@
+package statesync
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+)
+
+func TestFeedReachesFollowersOfFollowersAcrossEpochs(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	first := c.addFollower(Config{})
+	second := c.addFollower(Config{ListSources: func() []peer.ID { return listIDs(first) }})
+	c.runFor(time.Second)
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		require.Less(t, header.kind, kindGetBlocks, "the feed alone must suffice")
+		return true
+	}
+	c.appendEpochs(2)
+	c.waitForTip(second, 3*stepDuration)
+	require.Zero(t, c.runLoad(5*time.Second, second))
+	second.RequireHistory()
+}
+
+func TestFollowerLeavesFaultySource(t *testing.T) {
+	faults := map[string]func(*peertest.Message, envelope) bool{
+		"dead":        func(*peertest.Message, envelope) bool { return false },
+		"withholding": func(_ *peertest.Message, header envelope) bool { return header.kind == kindStatus },
+		"altering": func(message *peertest.Message, header envelope) bool {
+			if header.kind != kindStatus {
+				flipLastBit(message)
+			}
+			return true
+		},
+	}
+	for name, applyFault := range faults {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				c := newCluster(t, 4, seed)
+				follower := c.addFollower(Config{})
+				c.runLoad(time.Duration(seed+2)*250*time.Millisecond, follower)
+				faulty := follower.GetFeedSource()
+				c.filterMessage = func(message *peertest.Message, header envelope) bool {
+					return message.From != faulty || applyFault(message, header)
+				}
+				require.LessOrEqual(t, c.runLoad(time.Second, follower), uint64(8), "400 ms of blocks")
+				require.NotEqual(t, faulty, follower.GetFeedSource())
+				require.Zero(t, c.runLoad(time.Second, follower))
+			})
+		}
+	}
+}
+
+func TestFollowerRepairsLostFeedMessages(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	follower := c.addFollower(Config{})
+	c.runFor(time.Second)
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		return header.kind != kindFeed || header.height%5 != 0
+	}
+	require.LessOrEqual(t, c.runLoad(3*time.Second, follower), uint64(1))
+}
+
+func TestIsCaughtUpOnRunningAndOnStalledShard(t *testing.T) {
+	c := newCluster(t, 9, 1)
+	early := c.addFollower(Config{})
+	c.runFor(2 * time.Second)
+	require.False(t, early.IsCaughtUp(c.now), "height 0")
+	c.appendBlocks(3)
+	c.waitForTip(early, time.Second)
+	for _, source := range c.sources[:3] {
+		source.isDown = true
+	}
+	for range 60 {
+		require.True(t, early.IsCaughtUp(c.now), "the shard is stalled, and the follower has its tip")
+		c.runFor(500 * time.Millisecond)
+	}
+
+	c.appendBlocks(1)
+	restarted := c.addFollower(Config{})
+	restarted.AdvanceTo(3)
+	c.runUntil(3*time.Second, func() bool { return restarted.IsCaughtUp(c.now) })
+	require.EqualValues(t, 4, restarted.GetHeight())
+
+	c.filterMessage = func(*peertest.Message, envelope) bool { return false }
+	c.runUntil(confirmationLifetime+time.Second, func() bool { return !restarted.IsCaughtUp(c.now) })
+}
+
+func TestMemberReceivesNoFeedButNoticesThatItIsBehind(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	member := c.addFollower(Config{})
+	c.runLoad(time.Second, member)
+	member.SetFollowing(false)
+	c.runFor(2 * stepDuration)
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		require.NotEqual(t, kindFeed, header.kind)
+		return true
+	}
+	c.appendEpochs(1)
+	c.waitForTip(member, 2*time.Second)
+}

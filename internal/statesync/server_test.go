@@ -1,0 +1,89 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func TestServerRefusesUnknownPeer(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	source := c.sources[0]
+	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetPart} {
+		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.encodeMessage(kind, 1, nil)), ErrNotPermitted)
+	}
+	c.appendBlocks(1)
+	require.Empty(t, c.mailbox.TakeAll())
+}
+
+func TestServerBoundsJobsPerPeerAndInTotal(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendBlocks(1)
+	source := c.sources[0]
+	for range 2 { // The second round needs the jobs of the first to be released.
+		answerCounts := map[messageKind]int{}
+		for peerIndex := range 2 * maxJobs {
+			for range 2 * maxJobsPerPeer {
+				request := source.encodeMessage(kindGetBackfill, 1, &rangeRequest{firstHeight: 1})
+				require.NoError(t, source.Handle(c.now, peer.ID{byte(peerIndex + 2)}, peer.TopicSync, request))
+			}
+			require.LessOrEqual(t, source.server.jobCount, (peerIndex+1)*maxJobsPerPeer)
+		}
+		source.RunJobs()
+		for _, message := range c.mailbox.TakeAll() {
+			header, _, err := decodeMessage(message.Topic, message.Payload)
+			require.NoError(t, err)
+			answerCounts[header.kind]++
+		}
+		require.Equal(t, map[messageKind]int{kindData: maxJobs, kindBusy: 4*maxJobs*maxJobsPerPeer - maxJobs}, answerCounts)
+	}
+}
+
+func TestFloodOfFeedMessagesIsBounded(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	follower := c.addFollower(Config{})
+	c.runFor(time.Second)
+	c.appendBlocks(1)
+	feed := c.mailbox.TakeAll()
+	for range 2 * maxQueuedRuns {
+		for _, message := range feed {
+			require.NoError(t, follower.Handle(c.now, message.From, message.Topic, message.Payload))
+		}
+	}
+	require.Len(t, follower.importer.queue, maxQueuedRuns)
+	follower.RunJobs()
+	require.EqualValues(t, 1, follower.GetHeight())
+	require.Zero(t, follower.importer.queuedBytes)
+}
+
+// FuzzHandle replaces one message between a source and a joiner. The joiner must still end with the true chain.
+func FuzzHandle(f *testing.F) {
+	runJoiner := func(t testing.TB, filterMessage func(message *peertest.Message, messageIndex uint8)) {
+		c := newCluster(t, 1, 1)
+		c.appendEpochs(2)
+		joiner, messageIndex := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), uint8(0)
+		c.filterMessage = func(message *peertest.Message, _ envelope) bool {
+			filterMessage(message, messageIndex)
+			messageIndex++
+			return true
+		}
+		c.runUntil(time.Minute, func() bool { return joiner.GetHeight() == c.getTipHeight() && joiner.IsHistoryComplete() })
+		joiner.RequireHistory()
+	}
+	runJoiner(f, func(message *peertest.Message, messageIndex uint8) { f.Add(messageIndex, message.Payload) })
+	f.Add(uint8(6), codec.Append(codec.Encode(&envelope{kind: kindGetPart}), &chain.PartID{Kind: chain.PartOutbox, Destination: 9, Index: 1 << 63}))
+	f.Fuzz(func(t *testing.T, replacedIndex uint8, payload []byte) {
+		isReplaced := false
+		runJoiner(t, func(message *peertest.Message, messageIndex uint8) {
+			if messageIndex == replacedIndex && !isReplaced {
+				message.Payload, isReplaced = payload, true
+			}
+		})
+	})
+}
