@@ -43,7 +43,7 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	c.follower = follower.New(now, follower.Config{
 		Chain: data.chain, Archive: data.archive, Loop: process.Loop, Logger: process.Logger,
 		Pool: pool.Config{
-			Network: process.Network, Executor: process.Compute, VerifierCount: coreCount, Upstreams: c.upstreams, FirstSalt: process.Random.Uint64(),
+			Network: process.Network, Executor: process.Compute, VerifierCount: process.ComputeWorkers, Upstreams: c.upstreams, FirstSalt: process.Random.Uint64(),
 		},
 		Followers: process.Config.Followers, IsCaughtUp: c.syncer.IsCaughtUp, ObserveLatency: newLatencyObserver(process.Metrics), Fail: stop,
 	})
@@ -61,15 +61,7 @@ func (c *component) listSources() []peer.ID {
 }
 
 func (c *component) updateDirectory() {
-	committed := c.data.chain.State().Committed()
-	c.directory.ObserveDocuments(committed.PeerDocuments)
-	if epoch := committed.Committee.Document.Epoch; epoch > c.directory.GetCommittee(c.process.Config.Shard).Document.Epoch {
-		if change, err := c.data.chain.ReadEpochChange(epoch - 1); err != nil {
-			c.process.Logger.Error("cannot read the newest epoch change", "epoch", epoch-1, "error", err)
-		} else {
-			c.directory.Observe(change)
-		}
-	}
+	c.directory.ObserveCommitted(c.data.chain.State().Committed().PeerDocuments)
 }
 
 // findEpochChange returns the change that closed an epoch of another shard, if the directory has it.

@@ -5,59 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/gateway/page"
 	"github.com/nalora/nalora/internal/gateway/service"
 	"github.com/nalora/nalora/internal/node"
-	"github.com/nalora/nalora/internal/store"
 )
-
-// coreCount is read before node.Open raises GOMAXPROCS.
-var coreCount = runtime.GOMAXPROCS(0)
 
 // Run runs the gateway until ctx ends. When stored data turns out to be damaged, it starts again without
 // that data and syncs from its peers.
 func Run(ctx context.Context, settings *config.Node) error {
-	for {
-		if isDamaged, err := runUntilDamaged(ctx, settings); !isDamaged {
+	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) error {
+		data, err := openStorage(process)
+		if err != nil {
 			return err
 		}
-	}
-}
-
-func runUntilDamaged(ctx context.Context, settings *config.Node) (isDamaged bool, err error) {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	process, err := node.Open(ctx, settings)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, process.Close()) }()
-	data, err := openStorage(process)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, data.close()) }()
-	if path := settings.Testing.CommitLog; path != "" {
-		log, openErr := commitlog.Open(path, process.Key.PublicKey())
-		if openErr != nil {
-			return false, openErr
+		if err = process.ObserveChain(data.chain); err == nil {
+			err = runComponents(ctx, process, data, stop)
 		}
-		defer func() { err = errors.Join(err, log.Close()) }()
-		data.chain.OnCommit(log.RecordCommit)
-	}
-	err = runComponents(ctx, process, data, stop)
-	if isDamaged = errors.Is(err, store.ErrDamaged); isDamaged {
-		process.Logger.Error("stored data is damaged; restarting to sync from peers", "error", err)
-	}
-	return isDamaged, err
+		return errors.Join(err, data.close())
+	})
 }
 
 // runComponents runs the event loop, the API server and the archive's maintenance until ctx ends.
@@ -68,7 +39,7 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, stop 
 	}
 	handlers := service.New(service.Config{
 		Genesis: process.Genesis, Shard: process.Config.Shard, Chain: data.chain, Archive: data.archive, Follower: loop.follower,
-		Logger: process.Logger, Registerer: process.Metrics, CoreCount: coreCount,
+		Logger: process.Logger, Registerer: process.Metrics, CoreCount: process.ComputeWorkers,
 		IsConnected: process.Network.IsConnected, FindEpochChange: loop.findEpochChange,
 	})
 	mux := http.NewServeMux()

@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/store"
-	"github.com/nalora/nalora/protocol"
 )
 
 const archiveDirectory = "archive"
@@ -30,14 +26,10 @@ type storage struct {
 }
 
 func openStorage(process *node.Node) (_ *storage, err error) {
-	settings := process.Config
-	s := &storage{
-		archiveConfig: archive.Config{FS: vfs.Default, Directory: filepath.Join(settings.DataDirectory, archiveDirectory)},
-		chainConfig: chain.Config{
-			FS: vfs.Default, Directory: settings.DataDirectory, Genesis: process.Genesis, Shard: settings.Shard,
-			LoadAllocations: func() (protocol.Allocations, error) { return genesis.LoadAllocations(settings.Allocations) },
-			Executor:        process.Loop, Logger: process.Logger,
-		},
+	s := &storage{chainConfig: process.NewChainConfig()}
+	s.archiveConfig = archive.Config{
+		FS: s.chainConfig.FS, Directory: filepath.Join(s.chainConfig.Directory, archiveDirectory),
+		GetFirstHeight: func() uint64 { return s.chain.GetFirstHeight() },
 	}
 	if s.archive, err = archive.Open(s.archiveConfig); errors.Is(err, store.ErrDamaged) {
 		process.Logger.Error("discarding the damaged receipt archive", "error", err)

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	segmentBytes = 256 << 20
+	defaultSegmentBytes = 256 << 20
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
 	defaultFlushEntries = 1 << 18
 )
@@ -26,17 +26,20 @@ const (
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// FlushEntries is the number of index entries and blocks at which Sync writes the index. 0 selects the default.
+	// FlushEntries is the number of index entries at which Sync writes the index. 0 selects the default.
 	FlushEntries int
+	SegmentBytes uint64 // The size of a log file. 0 selects the default.
+	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
+	GetFirstHeight func() uint64
 }
 
 // Archive is safe for concurrent use. Add never waits for the disk.
 type Archive struct {
-	log          *store.Segments
-	index        *index.Index
-	flushEntries int
-	heights      atomic.Pointer[heightSet]
-	damage       atomic.Pointer[error]
+	log     *store.Segments
+	index   *index.Index
+	config  Config
+	heights atomic.Pointer[heightSet]
+	damage  atomic.Pointer[error]
 
 	syncMutex sync.Mutex
 
@@ -50,7 +53,8 @@ func Open(config Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{index: opened, flushEntries: cmp.Or(config.FlushEntries, defaultFlushEntries)}
+	config.FlushEntries, config.SegmentBytes = cmp.Or(config.FlushEntries, defaultFlushEntries), cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	a := &Archive{index: opened, config: config}
 	var point recoveryPoint
 	if encodedPoint != nil {
 		err = codec.Decode(encodedPoint, &point)
@@ -58,7 +62,7 @@ func Open(config Config) (*Archive, error) {
 	a.heights.Store(&point.heights)
 	if err == nil {
 		replayer := logReplayer{archive: a}
-		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"), segmentBytes, point.position, replayer.replayRecord)
+		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"), config.SegmentBytes, point.position, replayer.replayRecord)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), opened.Close())
@@ -90,14 +94,17 @@ func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode proto
 		entries = appendIndexEntries(entries, position, group)
 		chunk.chunkIndex++
 	}
-	a.publishBlock(height, entries)
+	a.publishBlock(height, blockPosition, entries)
 	return nil
 }
 
-func (a *Archive) publishBlock(height uint64, entries []index.Entry) {
-	a.unflushedCount += 1 + len(entries)
-	a.index.Add(entries)
+func (a *Archive) publishBlock(height uint64, position store.Position, entries []index.Entry) {
 	heights := a.heights.Load().addHeight(height)
+	if heights[len(heights)-1].end == height+1 {
+		entries = append(entries, index.Entry{Key: blockListKey, Ordinal: height, Value: position << chunkLevel})
+	}
+	a.unflushedCount += max(1, len(entries))
+	a.index.Add(entries)
 	a.heights.Store(&heights)
 }
 
@@ -127,7 +134,8 @@ func (a *Archive) Close() error { return errors.Join(a.log.Sync(), a.log.Close()
 type logReplayer struct {
 	archive      *Archive
 	block        blockRecord
-	missingCount uint64 // The receipts of block that have not been read.
+	position     store.Position // Of block.
+	missingCount uint64         // The receipts of block that have not been read.
 	entries      []index.Entry
 }
 
@@ -141,12 +149,12 @@ func (r *logReplayer) replayRecord(position store.Position, record []byte) error
 		r.entries = appendIndexEntries(r.entries, position, receipts)
 		r.missingCount -= uint64(len(chunk.receipts))
 	} else if err := codec.Decode(record, &r.block); err == nil {
-		r.entries, r.missingCount = nil, r.block.countReceipts()
+		r.position, r.entries, r.missingCount = position, nil, r.block.countReceipts()
 	} else {
 		return fmt.Errorf("record at position %d is neither a chunk nor a block: %w", position, err)
 	}
 	if r.missingCount == 0 {
-		r.archive.publishBlock(r.block.height, r.entries)
+		r.archive.publishBlock(r.block.height, r.position, r.entries)
 	}
 	return nil
 }

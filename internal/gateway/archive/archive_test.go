@@ -123,6 +123,33 @@ func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound, "a reader sees no block above its height")
 }
 
+func TestRetentionDeletesOldReceiptsAndNeverNewerOnes(t *testing.T) {
+	source, firstHeight := buildChain(t, 10, 10, 10, 10, 10, 10, 10), uint64(0)
+	config := Config{FS: vfs.NewMem(), Directory: "archive", FlushEntries: 1, SegmentBytes: 1, GetFirstHeight: func() uint64 { return firstHeight }}
+	target, err := Open(config)
+	require.NoError(t, err)
+	// Heights 2 and 3 are backfilled, so the log holds height 4 before them.
+	for _, step := range []struct{ height, firstHeight uint64 }{{1, 1}, {4, 1}, {2, 1}, {3, 3}, {5, 3}, {6, 5}, {7, 5}} {
+		addResults(t, target, source.Results[step.height])
+		firstHeight = step.firstHeight
+		require.NoError(t, target.Sync())
+		if step.height > 1 && firstHeight < 5 {
+			requireResults(t, target.NewReader(7), source.Results[4])
+		}
+	}
+	require.NoError(t, target.Close())
+	target, err = Open(config)
+	require.NoError(t, err)
+	requireResults(t, target.NewReader(7), source.Results[5:]...)
+	_, err = target.NewReader(7).FindByID(source.Results[4].Receipts[0].TransactionID)
+	require.ErrorIs(t, err, ErrIncomplete)
+	for directory, expectedCount := range map[string]int{"archive/receipts": 3, "archive/index": 3 + 1} {
+		names, err := config.FS.List(directory)
+		require.NoError(t, err)
+		require.Len(t, names, expectedCount)
+	}
+}
+
 func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
 	source, target := buildChain(t), openArchive(t, vfs.NewMem())
 	sender := source.GetAccount(1)

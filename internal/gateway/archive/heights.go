@@ -37,6 +37,15 @@ func (s heightSet) findMissing(height uint64) uint64 {
 	return height
 }
 
+// removeBelow returns a copy of s without the heights below first.
+func (s heightSet) removeBelow(first uint64) heightSet {
+	kept := slices.Clone(s[s.findRangeEndingAfter(first):])
+	if len(kept) > 0 {
+		kept[0].begin = max(kept[0].begin, first)
+	}
+	return kept
+}
+
 // addHeight returns a copy of s with height, which must be missing.
 func (s heightSet) addHeight(height uint64) heightSet {
 	next := s.findRangeEndingAfter(height)

@@ -16,6 +16,10 @@ const (
 	listVoids          // The ordinal is the highest voided nonce.
 )
 
+// blockListKey is the key of the blocks that were the highest when they were added. The ordinal is the
+// height. The log holds only lower blocks before such a block, so retention can cut it there.
+const blockListKey = 0
+
 // computeAccountKey hashes address again, because a payer can choose any recipient and could otherwise
 // fill the lists of another account.
 func computeAccountKey(address *protocol.Address) uint64 {

@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -17,32 +19,51 @@ const (
 	errorLogInterval = 10 * time.Second
 )
 
-// Sync makes every block added so far durable, and flushes the index if that is due. After an error it
-// can be called again.
+// Sync makes every block added so far durable. If a flush of the index is due, it also does that and applies
+// the retention. After an error it can be called again.
 func (a *Archive) Sync() error {
 	a.syncMutex.Lock()
 	defer a.syncMutex.Unlock()
-	point, frozenCount := a.freezeIndexIfDue()
-	if err := a.log.Sync(); err != nil || point == nil {
+	if !a.isFlushDue() {
+		return a.log.Sync()
+	}
+	firstHeight, floor, err := a.findRetentionBoundary()
+	if err != nil {
+		return a.recordDamage(err)
+	}
+	a.addMutex.Lock()
+	a.index.Freeze()
+	point, frozenCount := &recoveryPoint{position: a.log.GetEnd(), heights: a.heights.Load().removeBelow(firstHeight)}, a.unflushedCount
+	a.heights.Store(&point.heights)
+	a.addMutex.Unlock()
+	if err := a.log.Sync(); err != nil {
 		return err
 	}
-	if err := a.index.Flush(codec.Encode(point)); err != nil {
+	if err := a.index.Flush(codec.Encode(point), floor<<chunkLevel); err != nil {
 		return err
 	}
 	a.addMutex.Lock()
-	defer a.addMutex.Unlock()
 	a.unflushedCount -= frozenCount
-	return nil
+	a.addMutex.Unlock()
+	return a.log.RemoveBefore(floor)
 }
 
-func (a *Archive) freezeIndexIfDue() (point *recoveryPoint, frozenCount int) {
+func (a *Archive) isFlushDue() bool {
 	a.addMutex.Lock()
 	defer a.addMutex.Unlock()
-	if a.unflushedCount < a.flushEntries {
-		return nil, 0
+	return a.unflushedCount >= a.config.FlushEntries
+}
+
+// findRetentionBoundary returns the first height to keep and its position, or zeros if nothing can be deleted.
+func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Position, err error) {
+	if a.config.GetFirstHeight != nil {
+		height := a.config.GetFirstHeight()
+		err = a.index.Scan(blockListKey, height, height, func(entry index.Entry) bool {
+			firstHeight, floor = height, entry.Value>>chunkLevel
+			return false
+		})
 	}
-	a.index.Freeze()
-	return &recoveryPoint{position: a.log.GetEnd(), heights: *a.heights.Load()}, a.unflushedCount
+	return firstHeight, floor, err
 }
 
 // Maintain syncs the archive and compacts its index until ctx ends. It logs failures and tries again.

@@ -18,8 +18,8 @@ func (x *Index) Compact(ctx context.Context) error {
 			err = x.replaceRuns(inputs, merged)
 		}
 		if err != nil {
-			x.mutex.Lock()
-			defer x.mutex.Unlock()
+			x.manifestMutex.Lock()
+			defer x.manifestMutex.Unlock()
 			for _, run := range inputs {
 				run.isMerging = false
 			}
@@ -31,8 +31,8 @@ func (x *Index) Compact(ctx context.Context) error {
 
 // claimInputs marks and returns mergeWidth runs of a level that no other merge reads, or nil.
 func (x *Index) claimInputs() []*runFile {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
 	runsByLevel := map[uint64][]*runFile{}
 	for _, run := range x.files {
 		runsByLevel[run.level] = append(runsByLevel[run.level], run)
@@ -46,27 +46,13 @@ func (x *Index) claimInputs() []*runFile {
 	return nil
 }
 
-func (x *Index) replaceRuns(inputs []*runFile, merged *runFile) (err error) {
+func (x *Index) replaceRuns(inputs []*runFile, merged *runFile) error {
 	x.manifestMutex.Lock()
 	defer x.manifestMutex.Unlock()
 	files := slices.Clone(x.files)
 	files[slices.Index(files, inputs[0])] = merged
 	files = slices.DeleteFunc(files, func(run *runFile) bool { return slices.Contains(inputs, run) })
-	if err := x.writeManifest(files, x.recoveryPoint); err != nil {
-		return errors.Join(err, merged.file.Close())
-	}
-	x.mutex.Lock()
-	x.files = files
-	x.mutex.Unlock()
-	x.scanMutex.Lock()
-	for _, run := range inputs {
-		err = errors.Join(err, run.file.Close())
-	}
-	x.scanMutex.Unlock()
-	for _, run := range inputs {
-		err = errors.Join(err, x.fileSystem.Remove(x.getPath(&run.runRecord)))
-	}
-	return err
+	return x.installRuns(files, merged, x.stored, func() {})
 }
 
 // cursor reads one run in order.

@@ -1,4 +1,4 @@
-// Package index is an insert-only ordered set of fixed-size entries, stored as immutable sorted runs.
+// Package index is an ordered set of fixed-size entries, stored as immutable sorted runs.
 //
 // New entries form runs in memory. Flush merges those into one file, and Compact merges files of equal
 // level, so every write is sequential and a lookup is one binary search per run. The index has no log

@@ -37,6 +37,7 @@ func mergeEntries(left, right []Entry) []Entry {
 // query selects the entries with key whose ordinals are first to last, inclusive.
 type query struct {
 	key, first, last uint64
+	minValue         uint64
 	visit            func(Entry) bool
 	isStopped        bool // visit has returned false.
 }
@@ -48,7 +49,7 @@ func (q *query) scanEntries(entries []Entry) (canContinue bool) {
 		if entry.Key != q.key || entry.Ordinal > q.last {
 			return false
 		}
-		if q.isStopped = !q.visit(entry); q.isStopped {
+		if q.isStopped = entry.Value >= q.minValue && !q.visit(entry); q.isStopped {
 			return false
 		}
 	}

@@ -42,7 +42,7 @@ func (p *page) getEntry(slot uint64) Entry {
 type runFile struct {
 	runRecord
 	file      vfs.File
-	isMerging bool // Guarded by Index.mutex.
+	isMerging bool // Guarded by Index.manifestMutex.
 	// pivots caches the last entries of the pages that the first steps of a binary search visit. The
 	// step after pivots[i] uses pivots[2*i] or pivots[2*i+1].
 	pivots [cachedPivots]atomic.Pointer[Entry]
@@ -123,6 +123,7 @@ type runWriter struct {
 	output     *bufio.Writer
 	page       page
 	entryCount uint64
+	maxValue   uint64
 }
 
 func newRunWriter(file vfs.File) *runWriter {
@@ -134,6 +135,7 @@ func (w *runWriter) appendEntry(entry *Entry) error {
 	binary.BigEndian.PutUint64(field, entry.Key)
 	binary.BigEndian.PutUint64(field[8:], entry.Ordinal)
 	binary.BigEndian.PutUint64(field[16:], entry.Value)
+	w.maxValue = max(w.maxValue, entry.Value)
 	if w.entryCount++; w.entryCount%pageEntries == 0 {
 		return w.writePage()
 	}

@@ -19,12 +19,12 @@ type Index struct {
 	directory  string
 
 	manifestMutex sync.Mutex // Serializes changes of files.
-	manifest      *store.Log
-	recoveryPoint []byte
+	log           *store.Log
 
 	scanMutex sync.RWMutex // Shared by scans, and exclusive while files are closed.
 
 	mutex     sync.Mutex // The lists below are oldest first, and are replaced instead of modified.
+	stored    manifest
 	files     []*runFile
 	frozen    [][]Entry
 	active    [][]Entry
@@ -40,19 +40,17 @@ func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	x := &Index{fileSystem: fileSystem, directory: directory, manifest: log}
-	var stored manifest
+	x := &Index{fileSystem: fileSystem, directory: directory, log: log}
 	if len(records) > 0 {
-		err = codec.Decode(records[0], &stored)
+		err = codec.Decode(records[0], &x.stored)
 	}
 	if err == nil {
-		err = x.openFiles(&stored)
+		err = x.openFiles(&x.stored)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("open index %s: %w", directory, err), x.Close())
 	}
-	x.recoveryPoint = stored.recoveryPoint
-	return x, stored.recoveryPoint, nil
+	return x, x.stored.recoveryPoint, nil
 }
 
 // Add inserts entries, and takes ownership of the slice.
@@ -78,8 +76,8 @@ func (x *Index) Scan(key, first, last uint64, visit func(Entry) bool) error {
 	defer x.scanMutex.RUnlock()
 	x.mutex.Lock()
 	files, frozen, active := x.files, x.frozen, x.active
+	q := query{key: key, first: first, last: last, minValue: x.stored.minValue, visit: visit}
 	x.mutex.Unlock()
-	q := query{key: key, first: first, last: last, visit: visit}
 	for _, runs := range [...][][]Entry{active, frozen} {
 		for _, run := range slices.Backward(runs) {
 			if q.scanEntries(run); q.isStopped {
@@ -104,7 +102,8 @@ func (x *Index) Freeze() {
 }
 
 // Flush makes the frozen entries durable, atomically with recoveryPoint. After an error they stay frozen.
-func (x *Index) Flush(recoveryPoint []byte) error {
+// It also deletes, for good, the entries whose value is below minValue.
+func (x *Index) Flush(recoveryPoint []byte, minValue uint64) error {
 	var entries []Entry
 	for _, run := range slices.Backward(x.frozen) {
 		entries = mergeEntries(run, entries)
@@ -120,21 +119,16 @@ func (x *Index) Flush(recoveryPoint []byte) error {
 	}
 	x.manifestMutex.Lock()
 	defer x.manifestMutex.Unlock()
-	files := append(slices.Clip(x.files), run)
-	if err := x.writeManifest(files, recoveryPoint); err != nil {
-		return errors.Join(err, run.file.Close())
-	}
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.files, x.frozen = files, nil
-	return nil
+	next := manifest{minValue: max(minValue, x.stored.minValue), recoveryPoint: recoveryPoint}
+	files := slices.DeleteFunc(slices.Clone(x.files), func(old *runFile) bool { return old.maxValue < next.minValue && !old.isMerging })
+	return x.installRuns(append(files, run), run, next, func() { x.frozen = nil })
 }
 
 // Close releases the files. It discards the entries that are not flushed.
 func (x *Index) Close() error {
 	x.scanMutex.Lock()
 	defer x.scanMutex.Unlock()
-	err := x.manifest.Close()
+	err := x.log.Close()
 	for _, run := range x.files {
 		err = errors.Join(err, run.file.Close())
 	}

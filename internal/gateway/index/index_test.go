@@ -42,7 +42,7 @@ func generateEntries(firstValue, count int) (entries []Entry) {
 func flushEntries(x *Index, entries []Entry, recoveryPoint string) error {
 	x.Add(slices.Clone(entries))
 	x.Freeze()
-	return x.Flush([]byte(recoveryPoint))
+	return x.Flush([]byte(recoveryPoint), 0)
 }
 
 func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
@@ -53,6 +53,7 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 		var model []Entry
 		var flushedCount int
 		var flushedPoint []byte
+		var minValue uint64
 		addEntries := func(t *rapid.T) {
 			added := generateEntries(len(model), rapid.SampledFrom([]int{0, 1, 7, pageEntries - 1, pageEntries, pageEntries + 1, 400}).Draw(t, "count"))
 			model = append(model, added...)
@@ -65,7 +66,8 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 					x.Freeze()
 					flushedCount, flushedPoint = len(model), fmt.Append(nil, len(model))
 					addEntries(t)
-					require.NoError(t, x.Flush(flushedPoint))
+					minValue += uint64(rapid.IntRange(0, flushedCount-int(minValue)).Draw(t, "deleted") / 4)
+					require.NoError(t, x.Flush(flushedPoint, minValue))
 				}
 			},
 			"compact": func(t *rapid.T) { require.NoError(t, x.Compact(context.Background())) },
@@ -79,7 +81,9 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 			"": func(t *rapid.T) {
 				key, first := rapid.Uint64Range(0, 4).Draw(t, "key"), rapid.Uint64Range(0, 100).Draw(t, "first")
 				last := first + rapid.Uint64Range(0, 100).Draw(t, "extent")
-				expected := slices.DeleteFunc(slices.Clone(model), func(entry Entry) bool { return entry.Key != key || entry.Ordinal < first || entry.Ordinal > last })
+				expected := slices.DeleteFunc(slices.Clone(model), func(entry Entry) bool {
+					return entry.Key != key || entry.Ordinal < first || entry.Ordinal > last || entry.Value < minValue
+				})
 				require.True(t, slices.Equal(expected, listEntries(t, x, key, first, last)))
 			},
 		})
@@ -126,7 +130,7 @@ func TestFailureOfEachFileOperationLosesNoFlushedEntry(t *testing.T) {
 			durable = entries[100:]
 		}
 		if flushErr != nil || compactErr != nil {
-			require.NoError(t, x.Flush([]byte("new")))
+			require.NoError(t, x.Flush([]byte("new"), 0))
 			require.NoError(t, x.Compact(t.Context()))
 		}
 		hasOtherKey := func(entry Entry) bool { return entry.Key != 1 }
@@ -155,5 +159,5 @@ func TestDamagedPageIsAnErrorInsteadOfAMiss(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
-	codectest.Fuzz(f, &manifest{runs: []runRecord{{1, 0, 200}}, recoveryPoint: []byte("point")})
+	codectest.Fuzz(f, &manifest{runs: []runRecord{{1, 0, 200, 9}}, recoveryPoint: []byte("point")})
 }

@@ -24,7 +24,7 @@ const (
 var tagManifest = codec.Tag{Domain: "XM", Version: 1}
 
 type runRecord struct {
-	id, level, entryCount uint64
+	id, level, entryCount, maxValue uint64
 }
 
 func (r *runRecord) formatName() string { return fmt.Sprintf("%012d%s", r.id, runSuffix) }
@@ -32,6 +32,7 @@ func (r *runRecord) formatName() string { return fmt.Sprintf("%012d%s", r.id, ru
 // manifest lists the run files, oldest first, and the owner's state that they correspond to.
 type manifest struct {
 	runs          []runRecord
+	minValue      uint64
 	recoveryPoint []byte
 }
 
@@ -42,7 +43,9 @@ func (m *manifest) Code(c *codec.Codec) {
 		c.Varint(&run.id)
 		c.Varint(&run.level)
 		c.Varint(&run.entryCount)
+		c.Varint(&run.maxValue)
 	})
+	c.Varint(&m.minValue)
 	c.Bytes(&m.recoveryPoint, maxRecoveryPointBytes)
 }
 
@@ -92,7 +95,7 @@ func (x *Index) createRun(level uint64, writeEntries func(*runWriter) error) (*r
 		err = errors.Join(writer.finishFile(), store.SyncDirectory(x.fileSystem, x.directory))
 	}
 	if err = errors.Join(err, writer.file.Close()); err == nil {
-		run.entryCount = writer.entryCount
+		run.entryCount, run.maxValue = writer.entryCount, writer.maxValue
 		run.file, err = x.fileSystem.Open(path)
 	}
 	if err != nil {
@@ -101,16 +104,29 @@ func (x *Index) createRun(level uint64, writeEntries func(*runWriter) error) (*r
 	return run, nil
 }
 
-// writeManifest durably records files. The caller holds manifestMutex. After an error either manifest
-// may be on disk, so the caller must remove no run that one of them names.
-func (x *Index) writeManifest(files []*runFile, recoveryPoint []byte) error {
-	next := manifest{recoveryPoint: recoveryPoint}
+// installRuns durably replaces the run files by files and the state by next, calls finish atomically with
+// that, and deletes the runs that it dropped. The caller holds manifestMutex. If writing fails, either manifest
+// may be on disk, so the new run stays until the next Open.
+func (x *Index) installRuns(files []*runFile, added *runFile, next manifest, finish func()) (err error) {
+	next.runs = nil
 	for _, run := range files {
 		next.runs = append(next.runs, run.runRecord)
 	}
-	if err := x.manifest.Rewrite([][]byte{codec.Encode(&next)}); err != nil {
-		return err
+	if err := x.log.Rewrite([][]byte{codec.Encode(&next)}); err != nil {
+		return errors.Join(err, added.file.Close())
 	}
-	x.recoveryPoint = recoveryPoint
-	return nil
+	x.mutex.Lock()
+	dropped := slices.DeleteFunc(slices.Clone(x.files), func(run *runFile) bool { return slices.Contains(files, run) })
+	x.files, x.stored = files, next
+	finish()
+	x.mutex.Unlock()
+	x.scanMutex.Lock()
+	for _, run := range dropped {
+		err = errors.Join(err, run.file.Close())
+	}
+	x.scanMutex.Unlock()
+	for _, run := range dropped {
+		err = errors.Join(err, x.fileSystem.Remove(x.getPath(&run.runRecord)))
+	}
+	return err
 }

@@ -1,7 +1,9 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -76,12 +78,14 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	}
 	return e.service.historyLane.runWork(ctx, func() (err error) {
 		reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
+		// An entry that is not stored counts as earlier, so a recent period needs no older history. If the
+		// search ends next to such an entry, the first page fails.
 		earlierCount := sort.Search(int(entryCount-e.sentSequence), func(offset int) bool {
-			var matches []archive.Match
-			if err == nil {
-				matches, err = reader.ListEntries(e.token.Address, e.sentSequence+1+uint64(offset), 1)
+			matches, readErr := reader.ListEntries(e.token.Address, e.sentSequence+1+uint64(offset), 1)
+			if !errors.Is(readErr, archive.ErrIncomplete) {
+				err = cmp.Or(err, readErr)
 			}
-			return err != nil || matches[0].Receipt.Time >= startTime
+			return readErr == nil && matches[0].Receipt.Time >= startTime
 		})
 		e.sentSequence += uint64(max(0, earlierCount-1))
 		return err
