@@ -41,6 +41,8 @@ type download struct {
 	lateRequests  []request // For blocks; timed out, oldest first.
 }
 
+func (d *download) isWaitingForBlocks() bool { return d.restore == nil && !d.deadline.IsZero() }
+
 // CatchUp starts a download unless one is running. The hint is a peer that seems to be ahead, or zero.
 func (s *Syncer) CatchUp(now time.Time, hint peer.ID) {
 	if s.download.isBusy || now.Before(s.download.allowedAt) {

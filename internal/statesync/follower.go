@@ -17,6 +17,9 @@ const (
 	memberQuietPeriod = 1500 * time.Millisecond
 	// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
 	claimGracePeriod = 100 * time.Millisecond
+	// Near the tip, a request that is unanswered after hedgeDelay is repeated to a source with a claim.
+	hedgeDelay      = 100 * time.Millisecond
+	maxHedgedBlocks = 64
 
 	// maxTipAge is the age up to which a tip proves by itself that the node is not far behind.
 	maxTipAge = 5 * time.Second
@@ -178,6 +181,12 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	case !s.download.isBusy && len(s.importer.queue) == 0:
 		s.follower.claim = nil
 		s.beginDownload(now, open.source)
+	case s.download.isWaitingForBlocks() && open.source != s.download.source && open.height-s.getHeight() <= maxHedgedBlocks:
+		if hedgeAt := s.download.deadline.Add(hedgeDelay - blocksTimeout); now.Before(hedgeAt) {
+			return hedgeAt
+		}
+		s.download.deadline = now
+		s.expireDownload(now)
 	}
 	return time.Time{}
 }
