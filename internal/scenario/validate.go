@@ -19,7 +19,7 @@ const (
 	maxAccounts      = 100_000_000
 	maxGateways      = 1000
 	maxCores         = 1024
-	maxHistoryEpochs = 100_000
+	maxHistoryEpochs = 8000
 	maxWakeWallets   = 10_000_000
 	maxZipfExponent  = 100
 )

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/history"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/protocol"
 )
@@ -23,6 +24,7 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
 		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee,
 		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == scenario.LatencyRegions,
+		History:     history.Schedule{Epochs: network.HistoryEpochs, Turnover: network.HistoryTurnover, TurnoverInterval: network.HistoryTurnoverInterval},
 		AllowFaults: slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return slices.Contains(linkFaultTypes, fault.Type) }),
 	}
 	for _, process := range s.ListNodes() {

@@ -53,17 +53,18 @@ func (r *runner) startProxies() error {
 	return nil
 }
 
-// listConsensusKeys returns every key that a validator of shard can have had, or can have by the run's end.
+// listConsensusKeys returns every key that a validator of shard has had, or can have by the run's end.
 func (r *runner) listConsensusKeys(shard protocol.ShardID) (consensusKeys []*protocol.PrivateKey) {
-	network := &r.Scenario.Network
+	for _, epoch := range r.network.PlanHistory().ListEpochs(shard) {
+		for _, validator := range epoch.Validators {
+			consensusKeys = append(consensusKeys, validator.Consensus)
+		}
+	}
 	_, latestEnd := r.computeDrainBounds()
-	lastEpoch := network.HistoryEpochs + int((r.clock.Start.Sub(r.setupTime)+latestEnd)/network.EpochDuration.Duration)
-	for slot := range network.Stakes {
-		for generation := range 1 + network.HistoryEpochs/network.HistoryTurnoverInterval + len(r.Scenario.Faults) {
-			key := devnet.DeriveValidatorKeys(r.network.Spec.Seed, shard, slot, generation).Consensus
-			for range 2 + lastEpoch/keys.KeyStepEpochs {
-				consensusKeys, key = append(consensusKeys, key), keys.DeriveNextKey(key)
-			}
+	lastEpoch := r.Scenario.Network.HistoryEpochs + int((r.clock.Start.Sub(r.setupTime)+latestEnd)/r.Scenario.Network.EpochDuration.Duration)
+	for _, node := range r.network.Nodes {
+		for step, key := 0, node.Keys.Consensus; node.Shard == shard && key != nil && step <= 1+lastEpoch/keys.KeyStepEpochs; step++ {
+			consensusKeys, key = append(consensusKeys, key), keys.DeriveNextKey(key)
 		}
 	}
 	return consensusKeys
