@@ -27,7 +27,9 @@ type chainMetrics struct {
 	backlogMarks          []backlogMark // By destination.
 }
 
-func computeAgeSeconds(instant protocol.Timestamp) float64 { return time.Since(instant.Time()).Seconds() }
+func computeAgeSeconds(instant protocol.Timestamp) float64 {
+	return time.Since(instant.Time()).Seconds()
+}
 
 func newChainMetrics(registerer prometheus.Registerer, getCommitted func() *ledger.Version, getError func() error) *chainMetrics {
 	factory, initial := promauto.With(registerer), getCommitted()
