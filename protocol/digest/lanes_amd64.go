@@ -1,0 +1,93 @@
+//go:build !purego
+
+package digest
+
+import (
+	"crypto/sha256"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	laneCount = 16
+	// minLaneCount is the number of messages below which crypto/sha256 is faster than a partly filled group.
+	minLaneCount = 4
+	// maxLaneBytes keeps one long message from delaying the other lanes.
+	maxLaneBytes = 1024
+)
+
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+
+// sumPairGroups hashes groupCount times 16 consecutive 64-byte messages, and reads each group before
+// it writes that group's digests.
+//
+//go:noescape
+func sumPairGroups(digests, messages unsafe.Pointer, groupCount int, constants *constantTable)
+
+// sumMessageGroup hashes the first lengths[i] bytes of each messages[i], and reads no other byte.
+// blockCount is the largest number of blocks in a padded message.
+//
+//go:noescape
+func sumMessageGroup(digests unsafe.Pointer, messages *[laneCount][]byte, lengths *[laneCount]uint32, blockCount int, constants *constantTable)
+
+// sumPairsInLanes computes a prefix of SumPairs and returns its length.
+func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {
+	if !hasAVX512 {
+		return 0
+	}
+	// Assembly cannot be preempted, so one call is limited to about 20 us.
+	const maxGroupCount = 64
+	for len(digests)-count >= laneCount {
+		groupCount := min(maxGroupCount, (len(digests)-count)/laneCount)
+		sumPairGroups(unsafe.Pointer(&digests[count]), unsafe.Pointer(&children[2*count]), groupCount, &constants)
+		count += groupCount * laneCount
+	}
+	if len(digests)-count >= minLaneCount {
+		var group [2 * laneCount]Digest
+		copy(group[:], children[2*count:])
+		sumPairGroups(unsafe.Pointer(&group), unsafe.Pointer(&group), 1, &constants)
+		count += copy(digests[count:], group[:])
+	}
+	return count
+}
+
+// sumMessagesInLanes computes a prefix of SumMessages and returns its length.
+func sumMessagesInLanes[Digest ~[32]byte](digests []Digest, messages [][]byte) (count int) {
+	if !hasAVX512 {
+		return 0
+	}
+	for ; len(messages)-count >= laneCount; count += laneCount {
+		sumGroup((*[laneCount]Digest)(digests[count:]), (*[laneCount][]byte)(messages[count:]))
+	}
+	if len(messages)-count >= minLaneCount {
+		var groupDigests [laneCount]Digest
+		var groupMessages [laneCount][]byte
+		// Unused lanes repeat a message, because a masked load from a nil pointer is slow.
+		for lane := range groupMessages {
+			groupMessages[lane] = messages[count][:0]
+		}
+		copy(groupMessages[:], messages[count:])
+		sumGroup(&groupDigests, &groupMessages)
+		count += copy(digests[count:], groupDigests[:])
+	}
+	return count
+}
+
+func sumGroup[Digest ~[32]byte](digests *[laneCount]Digest, messages *[laneCount][]byte) {
+	var lengths [laneCount]uint32
+	maxLength, hasLongMessage := 0, false
+	for lane := range messages {
+		if length := len(messages[lane]); length <= maxLaneBytes {
+			lengths[lane], maxLength = uint32(length), max(maxLength, length)
+		} else {
+			hasLongMessage = true
+		}
+	}
+	sumMessageGroup(unsafe.Pointer(digests), messages, &lengths, (maxLength+8)/sha256.BlockSize+1, &constants)
+	for lane := 0; hasLongMessage && lane < laneCount; lane++ {
+		if len(messages[lane]) > maxLaneBytes {
+			digests[lane] = sha256.Sum256(messages[lane])
+		}
+	}
+}
