@@ -154,8 +154,6 @@ func (p *ReceiptProof) VerifyInclusion() error {
 		return err
 	}
 	leaves := make([]Hash, len(p.Receipts))
-	for index := range p.Receipts {
-		leaves[index] = HashValue(&p.Receipts[index])
-	}
+	HashValues(leaves, func(index int, c *codec.Codec) { p.Receipts[index].Code(c) })
 	return header.Receipts.VerifyLeaves(p.Indexes, leaves, p.Proof)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/digest"
 	"github.com/nalora/nalora/protocol/signature"
 )
 
@@ -100,19 +101,34 @@ func (t TransactionContent) Sign(key *PrivateKey) *Transaction {
 
 // AttachSignature returns the transaction made of t and a signature of its encoding.
 func (t TransactionContent) AttachSignature(signed Signature) *Transaction {
-	encoded := append(codec.Encode(&t), signed[:]...)
-	return &Transaction{TransactionContent: t, ID: sha256.Sum256(encoded), encoded: encoded}
+	transaction := &Transaction{TransactionContent: t, encoded: append(codec.Encode(&t), signed[:]...)}
+	transaction.computeHashes()
+	return transaction
 }
 
 // Transaction is a signed TransactionContent. It is immutable, and is created only by signing or decoding.
 type Transaction struct {
 	TransactionContent
-	ID      Hash // The hash of the encoding, signature included.
-	encoded []byte
+	ID          Hash // The hash of the encoding, signature included.
+	encoded     []byte
+	hasFirstKey bool
+}
+
+// HasFirstKey reports whether Key is the key from which the address Sender was derived.
+func (t *Transaction) HasFirstKey() bool { return t.hasFirstKey }
+
+func (t *Transaction) computeHashes() {
+	t.ID, t.hasFirstKey = sha256.Sum256(t.encoded), NewAddress(t.Sender.Shard, t.Key) == t.Sender
 }
 
 // Code implements codec.Value: the content, followed by the signature.
 func (t *Transaction) Code(c *codec.Codec) {
+	if t.codeWithoutHashes(c); c.IsDecoding() && c.Err() == nil {
+		t.computeHashes()
+	}
+}
+
+func (t *Transaction) codeWithoutHashes(c *codec.Codec) {
 	if !c.IsDecoding() {
 		c.Fixed(t.encoded)
 		return
@@ -123,7 +139,6 @@ func (t *Transaction) Code(c *codec.Codec) {
 	if c.Err() == nil {
 		length := len(input) - len(c.Buffer())
 		t.encoded = input[:length:length]
-		t.ID = sha256.Sum256(t.encoded)
 	}
 }
 
@@ -145,17 +160,42 @@ func FindInvalidSignatures(transactions []*Transaction) []int {
 	return signature.FindInvalid(items)
 }
 
-// CodeTransactions codes a list of at most limit transactions. Decoded transactions share allocations.
+// CodeTransactions codes a list of at most limit transactions. Decoded transactions share allocations,
+// and are hashed in batches.
 func CodeTransactions(c *codec.Codec, transactions *[]*Transaction, limit int) {
-	const transactionsPerAllocation = 64
-	var unused []Transaction
+	var batch []Transaction
 	codec.List(c, transactions, limit, func(transaction **Transaction, c *codec.Codec) {
 		if c.IsDecoding() {
-			if len(unused) == 0 {
-				unused = make([]Transaction, min(transactionsPerAllocation, cap(*transactions)))
+			if len(batch) == cap(batch) {
+				computeBatchHashes(batch)
+				batch = make([]Transaction, 0, min(hashBatchSize, cap(*transactions)))
 			}
-			*transaction, unused = &unused[0], unused[1:]
+			batch = batch[:len(batch)+1]
+			*transaction = &batch[len(batch)-1]
 		}
-		(*transaction).Code(c)
+		(*transaction).codeWithoutHashes(c)
 	})
+	if c.Err() == nil {
+		computeBatchHashes(batch)
+	}
+}
+
+// computeBatchHashes is computeHashes for at most hashBatchSize transactions.
+func computeBatchHashes(batch []Transaction) {
+	if len(batch) == 0 {
+		return
+	}
+	var messages [hashBatchSize][]byte
+	var ids, keyHashes [hashBatchSize]Hash
+	for index := range batch {
+		messages[index] = batch[index].encoded
+	}
+	digest.SumMessages(ids[:], messages[:len(batch)])
+	HashValues(keyHashes[:len(batch)], func(index int, c *codec.Codec) {
+		c.Tag(tagAddress)
+		batch[index].Key.Code(c)
+	})
+	for index := range batch {
+		batch[index].ID, batch[index].hasFirstKey = ids[index], [20]byte(keyHashes[index][:]) == batch[index].Sender.KeyHash
+	}
 }

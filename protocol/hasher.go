@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"sync"
+
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/digest"
+)
+
+// hashBatchSize is the number of encodings per call to package digest. One batch fits the level 1 cache.
+const hashBatchSize = 64
+
+type hashBuffers struct {
+	encoder  codec.Codec
+	messages [hashBatchSize][]byte
+}
+
+var hashBufferPool = sync.Pool{New: func() any { return new(hashBuffers) }}
+
+// HashValues sets each digests[index] to the hash of what encodeValue writes for that index. For many
+// values it is several times faster than HashValue.
+func HashValues(digests []Hash, encodeValue func(index int, c *codec.Codec)) {
+	buffers := hashBufferPool.Get().(*hashBuffers)
+	encoder := &buffers.encoder
+	for first := 0; first < len(digests); first += hashBatchSize {
+		encoder.Reset(encoder.Buffer()[:0])
+		messages := buffers.messages[:min(hashBatchSize, len(digests)-first)]
+		for offset := range messages {
+			start := len(encoder.Buffer())
+			encodeValue(first+offset, encoder)
+			messages[offset] = encoder.Buffer()[start:]
+		}
+		digest.SumMessages(digests[first:], messages)
+	}
+	hashBufferPool.Put(buffers)
+}
+
+// Extend returns f with leaves appended, and modifies neither. For many leaves it is several times
+// faster than AppendLeaf.
+func (f *Frontier) Extend(leaves ...Hash) Frontier {
+	extended, scratch := f.Clone(), make([]Hash, len(leaves)/2)
+	for level := range CoverRange(f.Size, f.Size+uint64(len(leaves))) {
+		nodes := leaves[:1<<level]
+		for leaves = leaves[1<<level:]; len(nodes) > 1; nodes = scratch[:len(nodes)/2] {
+			digest.SumPairs(scratch[:len(nodes)/2], nodes)
+		}
+		extended.AppendSubtree(level, nodes[0], nil)
+	}
+	return extended
+}
