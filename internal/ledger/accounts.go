@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/nalora/nalora/internal/merkle"
@@ -34,31 +35,24 @@ func (l *undoLog) revertStore(store *recordStore) {
 // accountTable is the accounts of a shard with their indexes and their Merkle tree.
 type accountTable struct {
 	recordStore
-	indexes map[[20]byte]uint32
-	order   addressOrder
-	tree    *merkle.Tree
-	undo    undoLog // Of the executing block.
+	index accountIndex
+	order addressOrder
+	tree  *merkle.Tree
+	undo  undoLog // Of the executing block.
 
-	hasher       merkle.Hasher
+	dirtyBits    []uint64 // All zero between blocks.
 	dirtyIndexes []uint32
 	dirtyLeaves  []protocol.Hash
 }
 
 // newAccountTable indexes store, given the result of sortRecords and the leaves of the state tree.
 func newAccountTable(store recordStore, sorted []orderEntry, leaves []protocol.Hash) *accountTable {
-	table := &accountTable{
-		recordStore: store, indexes: make(map[[20]byte]uint32, store.size),
-		order: newAddressOrder(sorted), tree: merkle.NewTree(leaves),
-	}
-	for index := uint32(listHeadIndex + 1); int(index) < store.size; index++ {
-		table.indexes[store.getRecord(index).keyHash] = index
-	}
-	return table
+	return &accountTable{recordStore: store, index: newAccountIndex(&store), order: newAddressOrder(sorted), tree: merkle.NewTree(leaves)}
 }
 
 func (t *accountTable) findAccount(address *protocol.Address) (index uint32, isFound bool) {
-	index, isFound = t.indexes[address.KeyHash]
-	return index, isFound && address.Shard == t.shard
+	slot, _ := t.index.findSlot(&t.recordStore, &address.KeyHash)
+	return uint32(*slot), *slot != 0 && address.Shard == t.shard
 }
 
 // modifyRecord returns the record at index for writing. The first call in a block saves it for undo.
@@ -111,7 +105,7 @@ func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
 	t.growStore(t.size + 1)
 	t.writeAccount(index, &protocol.Account{Address: *address}, protocol.HashValue(&protocol.AccountLink{AddressHash: addressHash, NextHash: link.NextHash}))
 	t.modifyRecord(index)
-	t.indexes[address.KeyHash] = index
+	t.index.insertRecord(&t.recordStore, index)
 	t.order.entries.Set(orderEntry{addressHash, index})
 	return index
 }
@@ -137,25 +131,37 @@ func (t *accountTable) finishBlock() undoLog {
 
 // revertBlock undoes the newest block. It recomputes the tree's nodes, so that a block need not save them.
 func (t *accountTable) revertBlock(undo *undoLog) {
-	for index := undo.storeSize; index < t.size; index++ {
+	for index := t.size - 1; index >= undo.storeSize; index-- {
 		address := protocol.Address{Shard: t.shard, KeyHash: t.getRecord(uint32(index)).keyHash}
-		delete(t.indexes, address.KeyHash)
+		t.index.removeRecord(&t.recordStore, uint32(index))
 		t.order.entries.Delete(orderEntry{addressHash: protocol.HashValue(&address)})
 	}
 	undo.revertStore(&t.recordStore)
 	t.updateTree(undo)
 }
 
-func (t *accountTable) updateTree(undo *undoLog) {
-	indexes := t.dirtyIndexes[:0]
+// listDirtyIndexes returns the ascending indexes of the existing records in undo. Scanning a bitmap of
+// all accounts is faster than sorting.
+func (t *accountTable) listDirtyIndexes(undo *undoLog) []uint32 {
+	t.dirtyBits = append(t.dirtyBits, make([]uint64, max(0, t.size/64+1-len(t.dirtyBits)))...)
 	for position := range undo.entries {
 		if index := undo.entries[position].index; int(index) < t.size {
-			indexes = append(indexes, index)
+			t.dirtyBits[index/64] |= 1 << (index % 64)
 		}
 	}
-	slices.Sort(indexes)
+	indexes := t.dirtyIndexes[:0]
+	for position, word := range t.dirtyBits {
+		for ; word != 0; word &= word - 1 {
+			indexes, t.dirtyBits[position] = append(indexes, uint32(64*position+bits.TrailingZeros64(word))), 0
+		}
+	}
+	return indexes
+}
+
+func (t *accountTable) updateTree(undo *undoLog) {
+	indexes := t.listDirtyIndexes(undo)
 	t.dirtyIndexes, t.dirtyLeaves = indexes, slices.Grow(t.dirtyLeaves[:0], len(indexes))[:len(indexes)]
-	t.hashLeaves(&t.hasher, t.dirtyLeaves, func(position int) uint32 { return indexes[position] })
+	t.hashLeaves(t.dirtyLeaves, indexes)
 	t.tree.Update(t.size, indexes, t.dirtyLeaves)
 }
 

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -28,9 +27,9 @@ func (e *execution) extendOutboxes() {
 			continue
 		}
 		leaves := make([]protocol.Hash, len(entries))
-		e.accounts.hasher.HashValues(leaves, func(index int, c *codec.Codec) { entries[index].Code(c) })
+		protocol.HashValues(leaves, func(index int, c *codec.Codec) { entries[index].Code(c) })
 		e.result.OutboxLeaves[destination] = leaves
-		e.version.Outboxes[destination] = merkle.ExtendFrontier(&e.version.Outboxes[destination], leaves)
+		e.version.Outboxes[destination] = e.version.Outboxes[destination].Extend(leaves...)
 		e.version.Channels[destination].Outbox = e.version.Outboxes[destination].ComputeTree()
 	}
 }
@@ -84,6 +83,9 @@ func (e *execution) applySlice(slice *protocol.Slice, inbox protocol.Frontier) {
 	source := slice.Source.Header.Shard
 	channel := &e.version.Channels[source]
 	for index := range slice.Entries {
+		if index%prefetchCount == 0 {
+			e.accounts.prefetchCredits(slice.Entries[index:min(index+prefetchCount, len(slice.Entries))])
+		}
 		e.creditTransfer(&slice.Entries[index]).OutboxIndex = slice.FirstIndex + uint64(index)
 		channel.ReceivedAmount += slice.Entries[index].Amount
 	}

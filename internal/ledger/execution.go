@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/internal/ledger/staking"
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -27,7 +26,7 @@ func newExecution(state *State, parent *Version, blockTime protocol.Timestamp, c
 			Height: parent.Header.Height + 1, ParentHash: parent.Hash, Time: blockTime,
 		},
 		Committee: parent.Committee,
-		History:   merkle.ExtendFrontier(&parent.History, []protocol.Hash{parent.Hash}),
+		History:   parent.History.Extend(parent.Hash),
 		Documents: parent.Documents,
 		Channels:  slices.Clone(parent.Channels), PeerDocuments: slices.Clone(parent.PeerDocuments),
 		Outboxes: slices.Clone(parent.Outboxes), Inboxes: slices.Clone(parent.Inboxes),

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/internal/ledger/staking"
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -74,15 +73,14 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 	for position, allocation := range allocations {
 		*store.getWritableRecord(uint32(1 + position)) = record{keyHash: allocation.Address.KeyHash, balance: allocation.Balance}
 	}
-	var hasher merkle.Hasher
-	sorted := sortRecords(&store, &hasher)
+	sorted := sortRecords(&store)
 	for position := 1; position < len(sorted); position++ {
 		if sorted[position].addressHash == sorted[position-1].addressHash {
 			return nil, fmt.Errorf("address %s has more than one allocation", allocations[sorted[position].index-1].Address)
 		}
 	}
-	linkRecords(&store, &hasher, sorted)
+	linkRecords(&store, sorted)
 	leaves := make([]protocol.Hash, store.size)
-	store.hashRange(&hasher, leaves, 0)
+	store.hashRange(leaves, 0)
 	return newAccountTable(store, sorted, leaves), nil
 }

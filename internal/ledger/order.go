@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -27,9 +26,9 @@ type addressOrder struct {
 }
 
 // sortRecords returns the entries of all records of store in ascending order, the list head first.
-func sortRecords(store *recordStore, hasher *merkle.Hasher) []orderEntry {
+func sortRecords(store *recordStore) []orderEntry {
 	addressHashes := make([]protocol.Hash, store.size)
-	hasher.HashValues(addressHashes, func(index int, c *codec.Codec) {
+	protocol.HashValues(addressHashes, func(index int, c *codec.Codec) {
 		address := protocol.Address{Shard: store.shard, KeyHash: store.getRecord(uint32(index)).keyHash}
 		address.Code(c)
 	})
@@ -43,9 +42,9 @@ func sortRecords(store *recordStore, hasher *merkle.Hasher) []orderEntry {
 }
 
 // linkRecords sets the link hash of every record from the result of sortRecords.
-func linkRecords(store *recordStore, hasher *merkle.Hasher, sorted []orderEntry) {
+func linkRecords(store *recordStore, sorted []orderEntry) {
 	linkHashes := make([]protocol.Hash, len(sorted))
-	hasher.HashValues(linkHashes, func(position int, c *codec.Codec) {
+	protocol.HashValues(linkHashes, func(position int, c *codec.Codec) {
 		link := protocol.AccountLink{AddressHash: sorted[position].addressHash}
 		if position+1 < len(sorted) {
 			link.NextHash = sorted[position+1].addressHash

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -8,13 +10,22 @@ import (
 
 const noReceipt = -1
 
+// receiptChain is a position in the receipts of one account.
+type receiptChain struct {
+	accountIndex uint32
+	receiptIndex int32
+}
+
 // receiptLog collects the receipts of the executing block. It hashes them only when the block ends.
 type receiptLog struct {
 	accounts  *accountTable
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
-	// previous holds, for each receipt, the index of its account's previous receipt in the block, or noReceipt.
-	previous []int32
+	// next holds, for each receipt, the index of its account's next receipt in the block, or noReceipt.
+	next []int32
+	// chains holds the first unhashed receipt of each account.
+	chains  []receiptChain
+	digests []protocol.Hash
 }
 
 func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Timestamp, candidates *protocol.Body) {
@@ -24,15 +35,20 @@ func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Times
 			capacity++
 		}
 	}
-	l.accounts, l.blockTime, l.receipts, l.previous = accounts, blockTime, make([]protocol.Receipt, 0, capacity), l.previous[:0]
+	l.accounts, l.blockTime, l.receipts, l.next = accounts, blockTime, make([]protocol.Receipt, 0, capacity), l.next[:0]
 }
 
 // appendReceipt adds an entry to the account at accountIndex. The result is valid until the next call.
 func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKind) *protocol.Receipt {
 	target := l.accounts.modifyRecord(accountIndex)
 	target.entryCount++
-	undo := &l.accounts.undo.entries[target.undoIndex]
-	l.previous, undo.lastReceipt = append(l.previous, undo.lastReceipt), int32(len(l.receipts))
+	undo, receiptIndex := &l.accounts.undo.entries[target.undoIndex], int32(len(l.receipts))
+	if undo.lastReceipt == noReceipt {
+		l.chains = append(l.chains, receiptChain{accountIndex, receiptIndex})
+	} else {
+		l.next[undo.lastReceipt] = receiptIndex
+	}
+	l.next, undo.lastReceipt = append(l.next, noReceipt), receiptIndex
 	l.receipts = append(l.receipts, protocol.Receipt{
 		Kind: kind, Account: protocol.Address{Shard: l.accounts.shard, KeyHash: target.keyHash},
 		Sequence: target.entryCount, PreviousHash: target.entryHash, Time: l.blockTime,
@@ -41,19 +57,21 @@ func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKin
 }
 
 // finishBlock chains the receipts of each account, and stores each account's newest hash in its record.
+// A receipt contains the hash of its predecessor, so each pass hashes one receipt of every account.
 func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
-	receipts := l.receipts
-	l.receipts = nil
-	leaves := make([]protocol.Hash, len(receipts))
-	for index := range receipts {
-		if previous := l.previous[index]; previous != noReceipt {
-			receipts[index].PreviousHash = leaves[previous]
-		}
-		l.accounts.hasher.HashValues(leaves[index:index+1], func(_ int, c *codec.Codec) { receipts[index].Code(c) })
-	}
-	for position := range l.accounts.undo.entries {
-		if undo := &l.accounts.undo.entries[position]; undo.lastReceipt != noReceipt {
-			l.accounts.getWritableRecord(undo.index).entryHash = leaves[undo.lastReceipt]
+	receipts, leaves := l.receipts, make([]protocol.Hash, len(l.receipts))
+	l.receipts, l.digests = nil, slices.Grow(l.digests[:0], len(l.chains))
+	for len(l.chains) > 0 {
+		chains, digests := l.chains, l.digests[:len(l.chains)]
+		protocol.HashValues(digests, func(position int, c *codec.Codec) { receipts[chains[position].receiptIndex].Code(c) })
+		l.chains = chains[:0]
+		for position, chain := range chains {
+			leaves[chain.receiptIndex] = digests[position]
+			if chain.receiptIndex = l.next[chain.receiptIndex]; chain.receiptIndex == noReceipt {
+				l.accounts.getWritableRecord(chain.accountIndex).entryHash = digests[position]
+			} else {
+				receipts[chain.receiptIndex].PreviousHash, l.chains = digests[position], append(l.chains, chain)
+			}
 		}
 	}
 	return receipts, merkle.NewTree(leaves)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/digest"
@@ -25,6 +24,7 @@ type record struct {
 	entryCount   uint64
 	entryHash    protocol.Hash
 	linkHash     protocol.Hash
+	_            [16]byte // Makes a record exactly two cache lines, and a page one size class of the allocator.
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -40,7 +40,8 @@ func (e *extension) isEmpty() bool {
 }
 
 type page struct {
-	records    *[recordsPerPage]record
+	// records is not an array pointer, whose nil check would load the page's first cache line on every access.
+	records    []record
 	extensions *[recordsPerPage]*extension // Nil until an account of the page has one.
 	isShared   bool                        // Another recordStore refers to both arrays: copy them before a write.
 }
@@ -63,7 +64,7 @@ func (s *recordStore) forkStore() recordStore {
 // growStore extends the store to size records. The caller must then set every added record.
 func (s *recordStore) growStore(size int) {
 	for s.size = size; len(s.pages)*recordsPerPage < size; {
-		s.pages = append(s.pages, page{records: new([recordsPerPage]record)})
+		s.pages = append(s.pages, page{records: make([]record, recordsPerPage)})
 	}
 }
 
@@ -81,7 +82,7 @@ func (s *recordStore) getExtension(index uint32) *extension {
 func (s *recordStore) getWritablePage(index uint32) *page {
 	target := &s.pages[index/recordsPerPage]
 	if target.isShared {
-		target.records, target.isShared = new(*target.records), false
+		target.records, target.isShared = slices.Clone(target.records), false
 		if target.extensions != nil {
 			target.extensions = new(*target.extensions)
 		}
@@ -130,28 +131,34 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 	}
 }
 
-// hashLeaves sets leaves[position] to the state tree's leaf for the record at getIndex(position).
-func (s *recordStore) hashLeaves(hasher *merkle.Hasher, leaves []protocol.Hash, getIndex func(position int) uint32) {
+// hashLeaves sets leaves[position] to the state tree's leaf for the record at indexes[position].
+// The indexes must ascend.
+func (s *recordStore) hashLeaves(leaves []protocol.Hash, indexes []uint32) {
+	const batchSize = 64
 	var account protocol.Account
-	hasher.HashValues(leaves, func(position int, c *codec.Codec) {
-		s.readAccount(getIndex(position), &account)
-		account.Code(c)
-	})
-	var children [256]protocol.Hash
-	for first := 0; first < len(leaves); first += len(children) / 2 {
-		batch := leaves[first:min(first+len(children)/2, len(leaves))]
-		for offset, accountHash := range batch {
-			index := getIndex(first + offset)
-			if index == listHeadIndex {
-				accountHash = protocol.Hash{}
-			}
-			children[2*offset], children[2*offset+1] = s.getRecord(index).linkHash, accountHash
+	var children [2 * batchSize]protocol.Hash
+	for batch := range slices.Chunk(indexes, batchSize) {
+		s.prefetchRecords(batch)
+		protocol.HashValues(leaves[:len(batch)], func(position int, c *codec.Codec) {
+			s.readAccount(batch[position], &account)
+			account.Code(c)
+		})
+		if batch[0] == listHeadIndex {
+			leaves[0] = protocol.Hash{}
 		}
-		digest.SumPairs(batch, children[:])
+		for position, index := range batch {
+			children[2*position], children[2*position+1] = s.getRecord(index).linkHash, leaves[position]
+		}
+		digest.SumPairs(leaves[:len(batch)], children[:])
+		leaves = leaves[len(batch):]
 	}
 }
 
 // hashRange sets leaves to the state tree's leaves from firstIndex on.
-func (s *recordStore) hashRange(hasher *merkle.Hasher, leaves []protocol.Hash, firstIndex int) {
-	s.hashLeaves(hasher, leaves, func(position int) uint32 { return uint32(firstIndex + position) })
+func (s *recordStore) hashRange(leaves []protocol.Hash, firstIndex int) {
+	indexes := make([]uint32, len(leaves))
+	for position := range indexes {
+		indexes[position] = uint32(firstIndex + position)
+	}
+	s.hashLeaves(leaves, indexes)
 }

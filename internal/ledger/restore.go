@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -16,7 +15,6 @@ type Restorer struct {
 	store    recordStore
 	leaves   []protocol.Hash
 	hasChunk []bool
-	hasher   merkle.Hasher
 }
 
 // NewRestorer verifies a result of Snapshot.EncodeManifest against the trusted header. Errors in the
@@ -70,7 +68,7 @@ func (r *Restorer) AddChunk(index int, encoded []byte) error {
 		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
 	}
 	leaves := r.leaves[descriptor.firstIndex:][:1<<descriptor.level]
-	r.store.hashRange(&r.hasher, leaves, descriptor.firstIndex)
+	r.store.hashRange(leaves, descriptor.firstIndex)
 	if root := hashSubtree(leaves); root != descriptor.root {
 		r.clearChunk(descriptor)
 		return fmt.Errorf("%w: chunk %d has the root %s, expected %s", ErrInvalidSnapshot, index, root, descriptor.root)
@@ -91,6 +89,6 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	accounts := newAccountTable(r.store, sortRecords(&r.store, &r.hasher), r.leaves)
+	accounts := newAccountTable(r.store, sortRecords(&r.store), r.leaves)
 	return &State{genesis: r.genesis, accounts: accounts, committed: new(r.manifest.version)}, nil
 }

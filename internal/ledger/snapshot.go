@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -54,11 +53,10 @@ func (s *Snapshot) EncodeChunk(index int) []byte {
 
 func (s *Snapshot) listChunks() []chunkDescriptor {
 	s.describeOnce.Do(func() {
-		var hasher merkle.Hasher
 		leaves := make([]protocol.Hash, min(s.store.size, 1<<maxChunkLevel))
 		for firstIndex := 0; firstIndex < s.store.size; {
 			level := s.selectChunkLevel(firstIndex)
-			s.store.hashRange(&hasher, leaves[:1<<level], firstIndex)
+			s.store.hashRange(leaves[:1<<level], firstIndex)
 			s.chunks = append(s.chunks, chunkDescriptor{level, hashSubtree(leaves[:1<<level]), firstIndex})
 			firstIndex += 1 << level
 		}
@@ -89,5 +87,5 @@ func (s *Snapshot) estimateBytes(firstIndex, end int) int {
 
 // hashSubtree returns the root over a power of two of leaves.
 func hashSubtree(leaves []protocol.Hash) protocol.Hash {
-	return merkle.ExtendFrontier(&protocol.Frontier{}, leaves).Roots[0]
+	return new(protocol.Frontier).Extend(leaves...).Roots[0]
 }

@@ -54,12 +54,18 @@ func isAuthorized(sender *protocol.Account, transaction *protocol.Transaction) b
 	if transaction.Kind == protocol.KindSetAccountKeys && sender.RecoveryKey != (protocol.PublicKey{}) {
 		return transaction.Key == sender.RecoveryKey
 	}
-	return sender.HasKey(transaction.Key)
+	if sender.Key == (protocol.PublicKey{}) {
+		return transaction.HasFirstKey()
+	}
+	return transaction.Key == sender.Key
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	body := &e.result.Block.Body
-	for _, transaction := range candidates {
+	for position, transaction := range candidates {
+		if position%prefetchCount == 0 {
+			e.accounts.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
+		}
 		senderIndex, err := e.accounts.authorizeTransaction(e.parent, transaction, e.version.Header.Time)
 		if err != nil {
 			e.result.Skipped = append(e.result.Skipped, Skip{transaction.ID, err})

@@ -57,7 +57,7 @@ func hashChannels(channels []protocol.Channel) protocol.Tree {
 // setCommittee records committee as the one that certifies the next block.
 func (v *Version) setCommittee(committee *protocol.Committee) {
 	v.Committee, v.PeerDocuments[v.Header.Shard] = committee, &committee.Document
-	v.Documents = merkle.ExtendFrontier(&v.Documents, []protocol.Hash{v.Registry.DocumentHash})
+	v.Documents = v.Documents.Extend(v.Registry.DocumentHash)
 }
 
 // completeHeader sets the header fields that commit to the other fields of v, and then Hash.

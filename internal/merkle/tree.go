@@ -94,17 +94,3 @@ func rehashNodes(parents, children []protocol.Hash, parentIndexes []uint32) {
 		}
 	}
 }
-
-// ExtendFrontier returns frontier with leaves appended. It modifies neither argument.
-func ExtendFrontier(frontier *protocol.Frontier, leaves []protocol.Hash) protocol.Frontier {
-	extended := frontier.Clone()
-	scratch := make([]protocol.Hash, len(leaves))
-	for level := range protocol.CoverRange(frontier.Size, frontier.Size+uint64(len(leaves))) {
-		nodes := leaves[:1<<level]
-		for leaves = leaves[1<<level:]; len(nodes) > 1; nodes = scratch[:len(nodes)/2] {
-			digest.SumPairs(scratch[:len(nodes)/2], nodes)
-		}
-		extended.AppendSubtree(level, nodes[0], nil)
-	}
-	return extended
-}

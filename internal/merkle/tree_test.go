@@ -10,7 +10,6 @@ import (
 
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 func makeLeaves(first, count int) []protocol.Hash {
@@ -45,34 +44,4 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestExtendFrontierMatchesSingleAppends(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var frontier, expected protocol.Frontier
-		for _, count := range rapid.SliceOfN(rapid.IntRange(0, 300), 1, 4).Draw(t, "counts") {
-			leaves, previous := makeLeaves(int(frontier.Size), count), frontier.ComputeTree()
-			extended := merkle.ExtendFrontier(&frontier, leaves)
-			require.Equal(t, previous, frontier.ComputeTree())
-			for _, leaf := range leaves {
-				expected.AppendLeaf(leaf)
-			}
-			require.Equal(t, expected, extended)
-			frontier = extended
-		}
-	})
-}
-
-func TestHasherMatchesHashValue(t *testing.T) {
-	var hasher merkle.Hasher
-	for _, count := range []int{0, 1, 300, 129} {
-		entries, digests := make([]protocol.OutboxEntry, count), make([]protocol.Hash, count)
-		for index := range entries {
-			entries[index] = protocol.OutboxEntry{Nonce: uint64(index), Reference: make([]byte, index%protocol.MaxReferenceBytes)}
-		}
-		hasher.HashValues(digests, func(index int, c *codec.Codec) { entries[index].Code(c) })
-		for index := range entries {
-			require.Equal(t, protocol.HashValue(&entries[index]), digests[index])
-		}
-	}
 }

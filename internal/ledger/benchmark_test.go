@@ -1,0 +1,110 @@
+package ledger_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	benchmarkFirmCount     = 75
+	benchmarkTransferCount = 128_000
+)
+
+// workload is the traffic of one shard: 60% of transfers have a firm, drawn by a Zipf law, on one side,
+// a third leave the shard, and as many credits arrive. Each block's transfers are shuffled, as
+// batches from several gateways are, which puts firms' nonces out of order.
+type workload struct {
+	network *ledgertest.Network
+	keys    []protocol.PublicKey // Execution verifies no signature, so they need no private halves.
+	nonces  [2][]uint64
+	random  *rand.Rand
+	bodies  [][]byte
+}
+
+func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
+	w := &workload{network: ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2))}
+	for index := range accountCount {
+		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
+	}
+	for shard := range protocol.ShardID(2) {
+		allocations, initial := make(protocol.Allocations, accountCount), &w.network.Genesis.Shards[shard]
+		for index, key := range w.keys {
+			allocations[index] = protocol.Allocation{Address: protocol.NewAddress(shard, key), Balance: 1e11}
+		}
+		w.network.Allocations[shard], w.nonces[shard] = allocations, make([]uint64, accountCount)
+		initial.AllocationsHash, initial.Supply = protocol.HashValue(&allocations), 1+uint64(accountCount)*1e11
+	}
+	w.network.ID = w.network.Genesis.ComputeNetworkID()
+	source := w.network.NewChain(b, 1)
+	for range benchmarkTransferCount / blockSize {
+		result := source.AppendTransactions(w.makeTransfers(1, blockSize/3, 1)...)
+		slice := protocol.Slice{Source: *source.CertifyTip(), Channel: protocol.ProveChannel(result.Version.Channels, 0), Entries: result.Outbox[0]}
+		slice.FirstIndex = slice.Channel.Channel.Outbox.Size - uint64(len(slice.Entries))
+		w.bodies = append(w.bodies, codec.Encode(&protocol.Body{Slices: []protocol.Slice{slice}, Transactions: w.makeTransfers(0, blockSize, 1.0/3)}))
+	}
+	return w
+}
+
+func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardShare float64) []*protocol.Transaction {
+	transactions := make([]*protocol.Transaction, count)
+	for _, position := range w.random.Perm(count) {
+		sides := [2]int{w.random.IntN(len(w.keys)), w.random.IntN(len(w.keys))}
+		if w.random.Float64() < 0.6 {
+			sides[w.random.IntN(2)] = int(math.Pow(benchmarkFirmCount+1, w.random.Float64())) - 1
+		}
+		destination := shard
+		if w.random.Float64() < crossShardShare {
+			destination = 1 - shard
+		}
+		w.nonces[shard][sides[0]]++
+		transactions[position] = protocol.TransactionContent{
+			Network: w.network.ID, Sender: w.network.Allocations[shard][sides[0]].Address, Key: w.keys[sides[0]],
+			Recipient: w.network.Allocations[destination][sides[1]].Address, Amount: 1 + w.random.Uint64N(100_000),
+			Nonce: w.nonces[shard][sides[0]], ValidUntil: w.network.Genesis.Time.Add(time.Hour),
+		}.AttachSignature(protocol.Signature{})
+	}
+	return transactions
+}
+
+// BenchmarkExecute reports the time to decode and to execute a transfer, with a third of a credit.
+func BenchmarkExecute(b *testing.B) {
+	for _, size := range []struct{ accountCount, blockSize int }{{187_500, 100}, {187_500, 4000}, {1_875_000, 4000}} {
+		b.Run(fmt.Sprintf("accounts=%d/block=%d", size.accountCount, size.blockSize), func(b *testing.B) {
+			w := newWorkload(b, size.accountCount, size.blockSize)
+			var decodeTime, executeTime time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				state := w.network.NewState(b, 0)
+				b.StartTimer()
+				for _, encoded := range w.bodies {
+					var body protocol.Body
+					start := time.Now()
+					require.NoError(b, codec.Decode(encoded, &body))
+					decoded := time.Now()
+					executeBody(b, state, &body)
+					decodeTime, executeTime = decodeTime+decoded.Sub(start), executeTime+time.Since(decoded)
+				}
+			}
+			b.ReportMetric(float64(decodeTime)/float64(b.N*benchmarkTransferCount), "decode-ns/transfer")
+			b.ReportMetric(float64(executeTime)/float64(b.N*benchmarkTransferCount), "execute-ns/transfer")
+		})
+	}
+}
+
+func executeBody(b *testing.B, state *ledger.State, body *protocol.Body) {
+	result, err := state.Execute(state.Head().Header.Time+1, body)
+	require.NoError(b, err)
+	require.Zero(b, len(result.Skipped)+len(result.SkippedSlices))
+	state.Commit()
+}
