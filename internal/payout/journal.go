@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -18,7 +19,10 @@ import (
 // StatusPending is the status of a row that no run has signed.
 const StatusPending client.Status = "pending"
 
-const maxStatusBytes = 128
+const (
+	maxStatusBytes = 128
+	segmentBytes   = 64 << 20
+)
 
 var (
 	tagRowState = codec.Tag{Domain: "PJ", Version: 1}
@@ -65,7 +69,7 @@ type Journal struct {
 	File   *File
 	States []RowState // By row.
 
-	log, sourceLog *store.Log
+	log, sourceLog *store.Segments
 	unboundSource  *sourceRecord // Nil once sourceLog holds it.
 	isStarted      bool
 }
@@ -84,32 +88,36 @@ func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName stri
 	}
 	source := &sourceRecord{file.computeContentHash()}
 	journal := &Journal{File: file, States: make([]RowState, len(file.Rows)), unboundSource: source}
-	var records [][]byte
-	if journal.sourceLog, records, err = store.OpenLog(fileSystem, buildPath("source", cmp.Or(batchName, "\x00"+absolutePath))); err != nil {
-		return nil, err
-	}
-	if len(records) > 0 {
-		var started sourceRecord
-		if journal.unboundSource = nil; codec.Decode(records[0], &started) != nil || started != *source {
-			return nil, fmt.Errorf("%s was already started with other payments; restore that file to finish it, and put only unpaid rows "+
+	journal.sourceLog, err = store.OpenSegments(fileSystem, buildPath("source", cmp.Or(batchName, "\x00"+absolutePath)), segmentBytes, 0, func(_ store.Position, record []byte) error {
+		journal.unboundSource, journal.isStarted = nil, true
+		if !bytes.Equal(record, codec.Encode(source)) {
+			return fmt.Errorf("%s was already started with other payments; restore that file to finish it, and put only unpaid rows "+
 				"in a file with another name; to pay every row of this file as a new payout, pass a new --batch name", cmp.Or(batchName, file.Path))
 		}
-	}
-	if journal.log, records, err = store.OpenLog(fileSystem, buildPath("journal", source.contentHash.String()+batchName)); err != nil {
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	for index := range journal.States {
 		journal.States[index] = RowState{index: uint64(index), Status: StatusPending}
 	}
-	for _, record := range records {
-		var state RowState
-		if err := codec.Decode(record, &state); err != nil || state.index >= uint64(len(file.Rows)) {
-			return nil, errors.Join(fmt.Errorf("the journal of %s in %s has an invalid record", file.Path, directory), err)
-		}
-		journal.States[state.index] = state
+	if journal.log, err = store.OpenSegments(fileSystem, buildPath("journal", source.contentHash.String()+batchName), segmentBytes, 0, journal.applyRecord); err != nil {
+		return nil, fmt.Errorf("read the journal of %s: %w", file.Path, err)
 	}
-	journal.isStarted = len(records) > 0 || journal.unboundSource == nil
 	return journal, nil
+}
+
+func (j *Journal) applyRecord(_ store.Position, record []byte) error {
+	var state RowState
+	if err := codec.Decode(record, &state); err != nil {
+		return err
+	}
+	if state.index >= uint64(len(j.States)) {
+		return fmt.Errorf("a record names row %d of %d", state.index, len(j.States))
+	}
+	j.States[state.index], j.isStarted = state, true
+	return nil
 }
 
 // IsStarted reports whether an earlier run began this payout.
@@ -118,12 +126,14 @@ func (j *Journal) IsStarted() bool { return j.isStarted }
 // setState is durable after the next syncRecords.
 func (j *Journal) setState(state RowState) error {
 	j.States[state.index] = state
-	return j.log.Append(codec.Encode(&state))
+	_, err := j.log.Append(&state)
+	return err
 }
 
 func (j *Journal) syncRecords() error {
 	if j.unboundSource != nil {
-		if err := errors.Join(j.sourceLog.Append(codec.Encode(j.unboundSource)), j.sourceLog.Sync()); err != nil {
+		_, err := j.sourceLog.Append(j.unboundSource)
+		if err := errors.Join(err, j.sourceLog.Sync()); err != nil {
 			return err
 		}
 		j.unboundSource, j.isStarted = nil, true
@@ -132,4 +142,4 @@ func (j *Journal) syncRecords() error {
 }
 
 // Close syncs and releases the journal.
-func (j *Journal) Close() error { return errors.Join(j.sourceLog.Close(), j.log.Close()) }
+func (j *Journal) Close() error { return errors.Join(j.log.Sync(), j.log.Close(), j.sourceLog.Close()) }

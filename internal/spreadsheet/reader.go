@@ -49,6 +49,9 @@ func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
 	if len(data) > MaxFileBytes {
 		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileBytes)
 	}
+	if !bytes.Contains(data, []byte("\n")) { // Excel's "CSV (Macintosh)".
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	}
 	table, err := findHeader(data, columns)
 	if err != nil {
 		return err
@@ -122,7 +125,7 @@ func findHeader(data []byte, columns []Column) (*table, error) {
 			requiredNames = append(requiredNames, column.Names[0])
 		}
 	}
-	return nil, fmt.Errorf("no header with the columns %s in the first %d lines; expected UTF-8 CSV with LF or CRLF line ends",
+	return nil, fmt.Errorf("no header with the columns %s in the first %d lines of CSV",
 		strings.Join(requiredNames, " and "), maxTitleLines+1)
 }
 

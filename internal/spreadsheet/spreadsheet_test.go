@@ -36,7 +36,8 @@ func TestReadAcceptsSpreadsheetExports(t *testing.T) {
 		"\ufeff\"Recipient\";\"AMOUNT\";Reference\r\na;1,5;x,y\r\n":    {"2:a/1,5/x,y"},
 		"sep=;\nPayouts, \"May\";;\n\n Payee ;Amount;\n;;\n\nb;2;\n":   {"7:b/2/"},
 		"\n\nname,reference,amount,recipient\nAnn,\"x\ny\", \"3\",c\n": {"4:c/3/x\ny"},
-		utf16Text: {"2:a/1/é"},
+		"recipient,amount\ra,1\r":                                      {"2:a/1/"},
+		utf16Text:                                                      {"2:a/1/é"},
 	} {
 		rows, err := readRows(text)
 		require.NoError(t, err, text)
@@ -118,7 +119,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("title\nrecipient;amount\n\"a\";1\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		rows, _ := readRows(text)
-		require.LessOrEqual(t, len(rows), strings.Count(text, "\n"))
+		require.LessOrEqual(t, len(rows), strings.Count(text, "\n")+strings.Count(text, "\r"))
 	})
 }
 
