@@ -1,0 +1,74 @@
+package main
+
+// kernelDefinitions lists the assembly functions. Their Go declarations document them.
+var kernelDefinitions = []struct {
+	name  string
+	build func(*kernel)
+}{
+	{"hashBlocks", buildHashBlocks},
+	{"weighScalars", buildWeighScalars},
+	{"startDecoding", func(k *kernel) {
+		product, encoded := k.declarePointer("product"), k.loadEncodedPoint(k.declarePointer("encoded"))
+		k.storeVectors(product, k.concatElements(k.multiplyAndCarry(encoded.u, encoded.v))...)
+	}},
+	{"squarePair", func(k *kernel) {
+		result, a := k.declarePointer("result"), k.declarePointer("a")
+		first, second := k.squareElement(k.loadElement(a, 0)), k.squareElement(k.loadElement(a, 1))
+		k.storeVectors(result, k.concatElements(k.carryElement(first), k.carryElement(second))...)
+	}},
+	{"multiplyPair", func(k *kernel) {
+		result, a, b := k.declarePointer("result"), k.declarePointer("a"), k.declarePointer("b")
+		first, second := k.multiplyElements(k.loadElement(a, 0), k.loadElement(b, 0)), k.multiplyElements(k.loadElement(a, 1), k.loadElement(b, 1))
+		k.storeVectors(result, k.concatElements(k.carryElement(first), k.carryElement(second))...)
+	}},
+	{"finishDecoding", func(k *kernel) {
+		result, encoded := k.declarePointer("result"), k.loadEncodedPoint(k.declarePointer("encoded"))
+		decoded, validMask := k.decodePoint(encoded, k.loadElement(k.declarePointer("power"), 0))
+		k.storeVectors(result, append(k.concatElements(decoded.sum, decoded.difference, decoded.scaledT), validMask)...)
+	}},
+	{"doublePoint", func(k *kernel) {
+		p := k.declarePointer("p")
+		k.storeVectors(p, k.concatPoint(k.doublePoint(k.loadPoint(p)))...)
+	}},
+	{"doublePointWithoutT", func(k *kernel) {
+		p := k.declarePointer("p")
+		k.storeVectors(p, k.concatPoint(k.doublePoint(k.loadPoint(p)))[:3*limbCount]...)
+	}},
+	{"addAffine", func(k *kernel) {
+		p, q := k.declarePointer("p"), k.declarePointer("q")
+		signed := k.negateLanes(addend{k.loadElement(q, 0), k.loadElement(q, 1), k.loadElement(q, 2), nil}, k.declareLaneMask("negatedLanes"))
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
+	}},
+	{"storeAddends", func(k *kernel) {
+		lanes := k.declareLanePointers("entries")
+		q := k.convertToAddend(k.loadPoint(k.declarePointer("p")))
+		k.scatterWords(lanes, k.concatElements(q.sum, q.difference, q.scaledT, q.twiceZ))
+	}},
+	{"addAddends", func(k *kernel) {
+		p, gathered := k.declarePointer("p"), k.gatherPoint(k.declareLanePointers("entries"))
+		signed := k.negateLanes(addend{gathered.sum, gathered.difference, gathered.z, gathered.t}, k.declareLaneMask("negatedLanes"))
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
+	}},
+	{"addToBuckets", func(k *kernel) {
+		lanes, q := k.declareLanePointers("buckets"), k.declarePointer("firstLimb")
+		broadcast := func(position int) element {
+			return mapLimbs(func(index int) *value {
+				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)
+			})
+		}
+		signed := k.negateLanes(addend{broadcast(0), broadcast(1), broadcast(2), nil}, k.declareLaneMask("negatedLanes"))
+		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), signed)))
+	}},
+	{"addBuckets", func(k *kernel) {
+		p, q := k.declarePointer("p"), k.convertToAddend(k.gatherPoint(k.declareLanePointers("buckets")))
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
+	}},
+	{"addPoint", func(k *kernel) {
+		p, q := k.declarePointer("p"), k.convertToAddend(k.loadPoint(k.declarePointer("q")))
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
+	}},
+	{"maskZeroX", func(k *kernel) {
+		mask, p := k.declarePointer("mask"), k.loadPoint(k.declarePointer("p"))
+		k.storeVectors(mask, k.maskZeroLanes(k.subtractElements(p.sum, p.difference)))
+	}},
+}

@@ -1,0 +1,98 @@
+package main
+
+import "math/big"
+
+// point is a point of the twisted Edwards curve in extended coordinates, with Y+X and Y-X in place of X and Y.
+type point struct{ sum, difference, z, t element }
+
+// addend is the second operand of an addition: Y+X, Y-X, 2dT and 2Z. twiceZ is nil if Z is 1.
+type addend struct{ sum, difference, scaledT, twiceZ element }
+
+func splitPoint(limbs []*value) point {
+	return point{limbs[:limbCount], limbs[limbCount : 2*limbCount], limbs[2*limbCount : 3*limbCount], limbs[3*limbCount:]}
+}
+
+func (k *kernel) loadPoint(source pointer) point {
+	return splitPoint(k.loadVectors(source, 4*limbCount, maxCarriedLimb))
+}
+
+func (k *kernel) gatherPoint(lanes [laneCount]pointer) point {
+	return splitPoint(k.gatherWords(lanes, 4*limbCount, maxCarriedLimb))
+}
+
+func (k *kernel) concatPoint(p point) []*value {
+	return k.concatElements(p.sum, p.difference, p.z, p.t)
+}
+
+func (k *kernel) convertToAddend(p point) addend {
+	return addend{p.sum, p.difference, k.multiplyAndCarry(p.t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)), k.carryElement(k.addElements(p.z, p.z))}
+}
+
+// negateLanes negates q in the lanes where mask is set.
+func (k *kernel) negateLanes(q addend, mask *value) addend {
+	return addend{
+		k.selectElement(mask, q.difference, q.sum), k.selectElement(mask, q.sum, q.difference),
+		k.selectElement(mask, k.negateElement(q.scaledT), q.scaledT), q.twiceZ,
+	}
+}
+
+// addPoints uses the complete formulas of Hisil, Wong, Carter and Dawson, so no input is a special case.
+func (k *kernel) addPoints(p point, q addend) point {
+	a, b := k.multiplyElements(p.difference, q.difference), k.multiplyElements(p.sum, q.sum)
+	c := k.multiplyElements(p.t, q.scaledT)
+	e, h := k.carryElement(k.subtractElements(b, a)), k.carryElement(k.addElements(b, a))
+	var d element
+	if q.twiceZ == nil {
+		d = k.addElements(p.z, p.z)
+	} else {
+		d = k.multiplyElements(p.z, q.twiceZ)
+	}
+	return k.completePoint(e, k.subtractElements(d, c), k.addElements(d, c), h)
+}
+
+func (k *kernel) doublePoint(p point) point {
+	sumSquared, differenceSquared := k.squareElement(p.sum), k.squareElement(p.difference)
+	halfG, zSquared := k.multiplyElements(p.sum, p.difference), k.squareElement(p.z)
+	e, h := k.carryElement(k.subtractElements(sumSquared, differenceSquared)), k.carryElement(k.addElements(sumSquared, differenceSquared))
+	halfF := k.subtractElements(k.addElements(zSquared, zSquared), halfG)
+	return k.completePoint(e, k.addElements(halfF, halfF), k.addElements(halfG, halfG), h)
+}
+
+// completePoint returns (X, Y, Z, T) = (ef, gh, fg, eh). e and h are carried; f and g are not.
+func (k *kernel) completePoint(e, f, g, h element) point {
+	f, g = k.carryElement(f), k.carryElement(g)
+	t := k.multiplyElements(e, h)
+	x, y := k.multiplyElements(e, f), k.multiplyElements(g, h)
+	t = k.carryElement(t)
+	z := k.multiplyElements(f, g)
+	return point{k.carryElement(k.addElements(y, x)), k.carryElement(k.subtractElements(y, x)), k.carryElement(z), t}
+}
+
+// encodedPoint holds the terms of the curve equation x^2 = u/v, and the sign bit of x as a mask.
+type encodedPoint struct {
+	y, u, v  element
+	signMask *value
+}
+
+func (k *kernel) loadEncodedPoint(source pointer) encodedPoint {
+	words, one := k.loadVectors(source, 4, unbounded), k.loadConstantLimbs(big.NewInt(1), fieldLimbBits)
+	y := k.convertRadix(words, 64, fieldLimbBits, limbCount)
+	ySquared := k.carryElement(k.squareElement(y))
+	v := k.carryElement(k.addElements(k.multiplyElements(ySquared, k.loadConstantLimbs(curveD, fieldLimbBits)), one))
+	return encodedPoint{y, k.carryElement(k.subtractElements(ySquared, one)), v, k.spreadSignBit(words[3])}
+}
+
+// decodePoint takes power = (uv)^((p-5)/8), so that u*power is a square root of u/v or of -u/v if there is any.
+// As ZIP-215 requires, it accepts an unreduced y, and a sign bit on x = 0.
+func (k *kernel) decodePoint(encoded encodedPoint, power element) (decoded addend, validMask *value) {
+	x := k.multiplyAndCarry(encoded.u, power)
+	actualU := k.multiplyElements(k.carryElement(k.squareElement(x)), encoded.v)
+	isRoot, isRootOfNegation := k.maskZeroLanes(k.subtractElements(actualU, encoded.u)), k.maskZeroLanes(k.addElements(actualU, encoded.u))
+	x = k.reduceElement(k.selectElement(isRoot, x, k.multiplyElements(x, k.loadConstantLimbs(sqrtMinusOne, fieldLimbBits))))
+	hasWrongSign := k.apply("VPXORQ", noImmediate, unbounded, k.spreadSignBit(k.shiftLeft(x[0], 63)), encoded.signMask)
+	x = k.carryElement(k.selectElement(hasWrongSign, k.negateElement(x), x))
+	return addend{
+		sum: k.carryElement(k.addElements(encoded.y, x)), difference: k.carryElement(k.subtractElements(encoded.y, x)),
+		scaledT: k.multiplyAndCarry(k.multiplyAndCarry(x, encoded.y), k.loadConstantLimbs(twiceCurveD, fieldLimbBits)),
+	}, k.or(isRoot, isRootOfNegation)
+}

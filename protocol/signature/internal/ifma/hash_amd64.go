@@ -1,0 +1,51 @@
+//go:build !purego
+
+package ifma
+
+import "encoding/binary"
+
+const (
+	blockBytes  = 128
+	lengthBytes = 16 // The length field that ends the padding.
+)
+
+var (
+	initialHashState = func() (state [8]vector) {
+		for index, word := range [...]uint64{
+			0x6a09e667f3bcc908, 0xbb67ae8584caa73b, 0x3c6ef372fe94f82b, 0xa54ff53a5f1d36f1,
+			0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179,
+		} {
+			state[index] = fillVector(word)
+		}
+		return state
+	}()
+	zeroBlock [blockBytes]byte
+)
+
+func fillVector(word uint64) vector { return vector{word, word, word, word, word, word, word, word} }
+
+// hashChallenges sets lane i of state to the SHA-512 state of R, the key and the message of items[i].
+func (v *verifier) hashChallenges(state *[8]vector, items []Item) {
+	for lane, item := range items {
+		input := append(append(append(v.hashInputs[lane][:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
+		bitCount := 8 * uint64(len(input))
+		input = append(append(input, 0x80), zeroBlock[:-(len(input)+1+lengthBytes)&(blockBytes-1)]...)
+		v.hashInputs[lane] = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, 0), bitCount)
+	}
+	*state = initialHashState
+	for offset := 0; ; offset += blockBytes {
+		var blocks [laneCount]*[blockBytes]byte
+		var activeLanes uint64
+		for lane := range blocks {
+			blocks[lane] = &zeroBlock
+			if lane < len(items) && offset < len(v.hashInputs[lane]) {
+				blocks[lane] = (*[blockBytes]byte)(v.hashInputs[lane][offset:])
+				activeLanes |= 1 << lane
+			}
+		}
+		if activeLanes == 0 {
+			return
+		}
+		hashBlocks(state, &blocks, activeLanes)
+	}
+}

@@ -1,0 +1,93 @@
+//go:build !purego
+
+package ifma
+
+const laneCount = 8
+
+// vector holds one word per lane.
+type vector [laneCount]uint64
+
+// wordVectors holds one little-endian 256-bit integer per lane.
+type wordVectors [4]vector
+
+// element holds one integer modulo 2^255-19 per lane, in five limbs of at most 2^51 + 2^18.
+type element [5]vector
+
+// point holds extended coordinates, with Y+X and Y-X in place of X and Y.
+type point struct{ sum, difference, z, t element }
+
+// affinePoint holds y+x, y-x and 2dxy.
+type affinePoint struct {
+	sum, difference, scaledT element
+	validMask                vector // Zero in the lanes whose encoding is not on the curve.
+}
+
+// entry is a single point in three cache lines. As a bucket it has the four coordinates of a point, and as an
+// addend it has Y+X, Y-X, 2dT and 2Z.
+type entry [24]uint64
+
+// scalarGroup holds the inputs and outputs of weighScalars.
+type scalarGroup struct {
+	coefficient, response wordVectors // z and s.
+	digest                [8]vector   // The final SHA-512 state.
+	keyScalar, baseScalar wordVectors // zk and zs modulo the group order, below 2^254.
+}
+
+// hashBlocks updates the SHA-512 state of each lane whose bit is set in activeLanes.
+//
+//go:noescape
+func hashBlocks(state *[8]vector, blocks *[laneCount]*[blockBytes]byte, activeLanes uint64)
+
+//go:noescape
+func weighScalars(group *scalarGroup)
+
+// startDecoding computes the product uv of the curve equation x^2 = u/v.
+//
+//go:noescape
+func startDecoding(product *element, encoded *wordVectors)
+
+// The functions on pairs keep the multipliers busier than two calls would. result may alias an input.
+//
+//go:noescape
+func squarePair(result, a *[2]element)
+
+//go:noescape
+func multiplyPair(result, a, b *[2]element)
+
+// finishDecoding takes power = (uv)^((p-5)/8).
+//
+//go:noescape
+func finishDecoding(result *affinePoint, encoded *wordVectors, power *element)
+
+//go:noescape
+func doublePoint(p *point)
+
+// doublePointWithoutT leaves p.t stale, so only another doubling or maskZeroX may follow.
+//
+//go:noescape
+func doublePointWithoutT(p *point)
+
+//go:noescape
+func addAffine(p *point, q *affinePoint, negatedLanes uint64)
+
+//go:noescape
+func storeAddends(entries *[laneCount]*entry, p *point)
+
+//go:noescape
+func addAddends(p *point, entries *[laneCount]*entry, negatedLanes uint64)
+
+// addToBuckets adds one lane of an affinePoint, given by its first limb, to eight distinct buckets.
+//
+//go:noescape
+func addToBuckets(buckets *[laneCount]*entry, firstLimb *uint64, negatedLanes uint64)
+
+//go:noescape
+func addBuckets(p *point, buckets *[laneCount]*entry)
+
+//go:noescape
+func addPoint(p, q *point)
+
+// maskZeroX sets mask to zero in the lanes where x is not zero.
+//
+//go:noescape
+func maskZeroX(mask *vector, p *point)

@@ -1,0 +1,155 @@
+//go:build !purego
+
+package ifma
+
+import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/cpu"
+)
+
+// IsSupported reports whether the processor can run FindInvalid.
+var IsSupported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
+
+// Item is one signature to verify.
+type Item = struct {
+	PublicKey *[32]byte
+	Signature *[64]byte
+	Message   []byte
+}
+
+const (
+	// A failed checkSum locates nothing, so it is not tried while invalid signatures keep arriving.
+	sumsSkippedAfterFailure = 4
+	maxPointVectors         = 2*maxPippengerItems/laneCount + 2 // R and the key of each item, and the base point.
+	maxEntries              = max(maxStrausGroups*laneCount*keyTableSize, laneCount*(maxBucketCount+1))
+)
+
+// workspace has no pointers and only fields of whole cache lines, so the allocator aligns every vector.
+type workspace struct {
+	scalars      scalarGroup
+	sum, partial point
+	powers       [5]elementPairs
+	encodings    [maxPointVectors]wordVectors
+	points       [maxPointVectors]affinePoint
+	entries      [maxEntries]entry
+}
+
+// verifier holds the memory of one call of FindInvalid.
+type verifier struct {
+	*workspace
+	random     *rand.Rand
+	hashInputs [laneCount][]byte
+
+	keySums    []scalar
+	recoded    [laneCount * maxPointVectors]recodedScalar // The scalars of the points.
+	keyIndexes map[[32]byte]int
+	itemKeys   []int
+	// remainingSkipCount is the number of upcoming batches that go straight to checkLanes.
+	remainingSkipCount int
+	additions          additionSchedule
+}
+
+var verifiers = sync.Pool{New: func() any {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	return &verifier{workspace: new(workspace), random: rand.New(rand.NewChaCha8(seed)), keyIndexes: map[[32]byte]int{}}
+}}
+
+// FindInvalid returns the ascending indexes of the invalid items. It requires IsSupported, and is safe for
+// concurrent use.
+func FindInvalid(items []Item) (invalidIndexes []int) {
+	v := verifiers.Get().(*verifier)
+	defer verifiers.Put(v)
+	var suspectIndexes []int
+	visitChunks(items, maxPippengerItems, func(offset int, chunk []Item) {
+		if v.remainingSkipCount > 0 {
+			v.remainingSkipCount--
+		} else if len(chunk) >= minPippengerItems && v.checkSum(chunk) {
+			return
+		}
+		visitChunks(chunk, maxStrausGroups*laneCount, func(innerOffset int, inner []Item) {
+			failedLanes := v.checkLanes(inner)
+			for index := 0; failedLanes != 0 && index < len(inner); index++ {
+				if failedLanes>>(index%laneCount)&1 == 1 {
+					suspectIndexes = append(suspectIndexes, offset+innerOffset+index)
+				}
+			}
+		})
+	})
+	if len(items) <= laneCount {
+		return suspectIndexes
+	}
+	if len(suspectIndexes) > 0 {
+		v.remainingSkipCount = sumsSkippedAfterFailure
+	}
+	for indexes := range slices.Chunk(suspectIndexes, laneCount) {
+		var suspects [laneCount]Item
+		for lane, index := range indexes {
+			suspects[lane] = items[index]
+		}
+		failedLanes := v.checkLanes(suspects[:len(indexes)])
+		for lane, index := range indexes {
+			if failedLanes>>lane&1 == 1 {
+				invalidIndexes = append(invalidIndexes, index)
+			}
+		}
+	}
+	return invalidIndexes
+}
+
+// visitChunks splits items into the fewest chunks of at most maxLength, and makes their lengths similar.
+func visitChunks(items []Item, maxLength int, visit func(offset int, chunk []Item)) {
+	for offset := 0; offset < len(items); {
+		remainingCount := len(items) - offset
+		length := min(remainingCount, laneCount*divideUp(divideUp(remainingCount, laneCount), divideUp(remainingCount, maxLength)))
+		visit(offset, items[offset:offset+length])
+		offset += length
+	}
+}
+
+func divideUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// weighGroup fills v.scalars for up to eight items, whose coefficients the caller has set. It returns the
+// lanes whose s is not canonical.
+func (v *verifier) weighGroup(items []Item) (invalidLanes uint8) {
+	v.hashChallenges(&v.scalars.digest, items)
+	for lane, item := range items {
+		response := parseScalar(item.Signature[32:])
+		v.scalars.response.setLane(lane, response)
+		if !response.isCanonical() {
+			invalidLanes |= 1 << lane
+		}
+	}
+	weighScalars(&v.scalars)
+	return invalidLanes
+}
+
+var identityPoint = point{sum: element{fillVector(1)}, difference: element{fillVector(1)}, z: element{fillVector(1)}}
+
+// doubleRepeatedly doubles p count times, and computes p.t only in the last doubling.
+func doubleRepeatedly(p *point, count int) {
+	for ; count > 1; count-- {
+		doublePointWithoutT(p)
+	}
+	if count == 1 {
+		doublePoint(p)
+	}
+}
+
+// findNonzeroLanes returns the lanes in which 8p is not the identity, and overwrites p. A multiple of 8 lies in
+// the subgroup of prime order, where only the identity has x = 0.
+func findNonzeroLanes(p *point) (lanes uint8) {
+	doubleRepeatedly(p, 3)
+	var mask vector
+	maskZeroX(&mask, p)
+	for lane, word := range mask {
+		if word == 0 {
+			lanes |= 1 << lane
+		}
+	}
+	return lanes
+}
