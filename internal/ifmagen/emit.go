@@ -16,8 +16,23 @@ type allocator struct {
 	spillSlots []*value
 }
 
+// removeDeadCode returns the instructions that some store depends on.
+func removeDeadCode(instructions []*instruction) (live []*instruction) {
+	isUsed := map[*value]bool{}
+	for _, next := range slices.Backward(instructions) {
+		if next.output == nil || isUsed[next.output] {
+			live = append(live, next)
+			for _, input := range next.inputs {
+				isUsed[input] = true
+			}
+		}
+	}
+	slices.Reverse(live)
+	return live
+}
+
 func (k *kernel) emitFunction() string {
-	instructions := scheduleInstructions(removeDeadCode(k.instructions))
+	instructions := removeDeadCode(k.instructions)
 	a := &allocator{uses: map[*value][]int{}}
 	for position, next := range instructions {
 		for _, input := range next.inputs {

@@ -28,7 +28,6 @@ type value struct {
 	bound       uint64 // No lane exceeds it.
 	home        string // A memory operand that holds the value, or empty.
 	isBroadcast bool   // home is one lane.
-	producer    *instruction
 }
 
 // instruction is one vector operation, or a store if target is set.
@@ -135,7 +134,7 @@ func (k *kernel) storeVectors(target pointer, stored ...*value) {
 
 func (k *kernel) apply(opcode string, immediate int, bound uint64, inputs ...*value) *value {
 	added := &instruction{opcode: opcode, immediate: immediate, inputs: inputs, isTied: len(inputs) == 3}
-	added.output = &value{bound: bound, producer: added}
+	added.output = &value{bound: bound}
 	k.instructions = append(k.instructions, added)
 	return added.output
 }

@@ -1,8 +1,8 @@
 // Command ifmagen writes the AVX-512 assembly of protocol/signature/internal/ifma to the file named by its argument.
 //
 // A kernel is straight-line code over vectors of eight 64-bit lanes, written here as a Go function over symbolic
-// values. The generator tracks an upper bound of every value and fails if a limb could overflow, orders the
-// instructions by a latency model, and allocates registers.
+// values. The generator tracks an upper bound of every value and fails if a limb could overflow, and allocates
+// registers.
 package main
 
 import (
