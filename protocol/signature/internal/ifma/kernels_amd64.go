@@ -13,13 +13,13 @@ type wordVectors [4]vector
 // element holds one integer modulo 2^255-19 per lane, in five limbs of at most 2^51 + 2^18.
 type element [5]vector
 
-// point holds extended coordinates, with Y+X and Y-X in place of X and Y.
-type point struct{ sum, difference, z, t element }
+// point holds the extended coordinates Y+X, Y-X, Z and T.
+type point [4]element
 
-// affinePoint holds y+x, y-x and 2dxy.
+// affinePoint is a decoded point.
 type affinePoint struct {
-	sum, difference, scaledT element
-	validMask                vector // Zero in the lanes whose encoding is not on the curve.
+	coordinates [3]element // y+x, y-x and 2dxy.
+	validMask   vector     // Zero in the lanes whose encoding is not on the curve.
 }
 
 // entry is a single point in three cache lines. As a bucket it has the four coordinates of a point, and as an
@@ -62,7 +62,7 @@ func finishDecoding(result *affinePoint, encoded *wordVectors, power *element)
 //go:noescape
 func doublePoint(p *point)
 
-// doublePointWithoutT leaves p.t stale, so only another doubling or maskZeroX may follow.
+// doublePointWithoutT leaves T stale, so only another doubling or maskZeroX may follow.
 //
 //go:noescape
 func doublePointWithoutT(p *point)

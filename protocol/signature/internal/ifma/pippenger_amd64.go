@@ -153,7 +153,7 @@ func (v *verifier) fillBuckets(firstPoint, endPoint int, shift uint, digits *dig
 			next := digits[uint8(words[lane]>>(shift%wordBits))]
 			buckets[lane], negatedLanes = &v.entries[laneCount*int(next.magnitude)+lane], 2*negatedLanes+uint64(next.signBit)
 		}
-		addToBuckets(&buckets, &v.points[index/laneCount].sum[0][index%laneCount], negatedLanes)
+		addToBuckets(&buckets, &v.points[index/laneCount].coordinates[0][0][index%laneCount], negatedLanes)
 	}
 }
 

@@ -128,9 +128,9 @@ func (v *verifier) weighGroup(items []Item) (invalidLanes uint8) {
 	return invalidLanes
 }
 
-var identityPoint = point{sum: element{fillVector(1)}, difference: element{fillVector(1)}, z: element{fillVector(1)}}
+var identityPoint = point{{fillVector(1)}, {fillVector(1)}, {fillVector(1)}}
 
-// doubleRepeatedly doubles p count times, and computes p.t only in the last doubling.
+// doubleRepeatedly doubles p count times, and computes T only in the last doubling.
 func doubleRepeatedly(p *point, count int) {
 	for ; count > 1; count-- {
 		doublePointWithoutT(p)
