@@ -1,0 +1,70 @@
+# Signature verification with AVX-512 IFMA
+
+## Problem
+
+Every validator verifies every signature. The library takes 16 µs per signature in a batch, half of the 33 µs budget of a
+transfer, and 45 µs once one signature in the batch is bad. An eight-lane prototype took 4.6 µs.
+
+## Method
+
+One core of an AMD EPYC (Zen 5, 3.15 GHz by a chain of multiplications), 146-byte messages, distinct keys unless stated. A busy
+sibling thread slows any run by up to 2x, so the variants ran alternately three times, and each figure is the third fastest of 120
+calls in the best run. Typical medians are 5% to 35% higher. In the same session the prototype's fastest rounds took 5.9, 4.8 and
+5.2 µs at 64, 256 and 1,024 signatures.
+
+| µs per signature at batch size | 1 | 17 | 32 | 64 | 256 | 2,048 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Library, as first used (fastest of 20 calls) | 59 | 27 | 27 | 27 | 16 | 18 |
+| **IFMA** | 38 | 4.4 | 2.9 | 2.6 | 1.9 | 1.5 |
+
+## Each change alone
+
+Each row removes one thing from the final code; compare it with the row above (2.57, 1.94 and 1.53).
+
+| Variant | 64 | 256 | 2,048 | Gain of the change |
+| --- | --- | --- | --- | --- |
+| Straus for every size | 2.50 | 2.21 | 2.26 | Pippenger: 0.3 at 256, 0.7 at 2,048, none at 64; 0.4 slower at 32 |
+| `crypto/sha512` | 2.84 | 2.25 | 1.86 | Eight-lane SHA-512: 0.3 |
+| `edwards25519` scalars | 2.89 | 2.26 | 1.86 | Eight-lane Montgomery products: 0.3 |
+| 45 additions per coefficient, about what a dense one costs | 2.78 | | | Sparse coefficients: 0.25 below 64 signatures |
+| Scalars as `[4]uint64`, digits by arithmetic | 2.59 | 2.06 | 1.64 | A struct stays in registers: 0.1 to 0.2 |
+| No merging of keys, 30% from Zipf-distributed firms | | 1.84 | 1.46 | Merging gives 1.77 and 1.32 |
+| No merging of keys, one sender | | 1.85 | 1.46 | Merging gives 0.98 and 0.73, and costs 0.05 on distinct keys |
+| No instruction scheduler | 2.54 | 1.95 | 1.51 | None, so it was removed |
+
+The rest of the distance from the prototype, about 1.9 µs, comes from changes that share one kernel and were not measured apart: a
+whole point addition per call, one carry per multiplication instead of two, accumulators kept as Y+X and Y-X, and table lookups by
+transposing eight entries instead of 160 masked loads.
+
+## Wrong guesses and failures
+
+- A list scheduler with a latency model seemed necessary, because one multiplication has a dependency chain twice as long as its
+  issue time. The processor's own reordering does as well. The scheduler is in the history, before the commit "Drop the
+  generator's instruction scheduler".
+- The first measurement showed Pippenger slower than Straus at every size. It was a noisy neighbor; hence the method above.
+- A fallback hides a broken fast path: a Pippenger sum that always failed would still give right answers. The tests call each path directly.
+- The `purego` tag also disables the library's own assembly (27 instead of 16 µs), so it is no way to measure the other path.
+  `GODEBUG=cpu.avx512f=off` is.
+- Considered and not built: 64-bit coefficients, as some BLS verifiers use (17% fewer additions, but a weaker bound than the
+  library's); half-size scalars by lattice reduction (the random coefficient doubles their size again).
+
+## Sparse coefficients
+
+A dense 128-bit coefficient costs 32 additions and a table. The doublings of a 253-bit scalar are paid for anyway, so 24 signed
+powers of two at random non-adjacent positions give 2^131 values for 24 additions and no table. A vector instruction needs the
+same positions in all lanes, which would be unsound if lanes were summed: two signatures would differ in only 24 sign bits. Each
+lane is therefore checked by itself, which also locates a bad signature to one eighth of the batch.
+
+## One bad signature
+
+At 256 signatures with one bad, the first such batch costs 4.9 µs each: the failed Pippenger sum, the lane sums, and one lane
+verified singly. The next four batches skip the Pippenger sum and cost 2.8 µs. A batch of only bad signatures costs the lane sums
+plus the 4.7 µs of single verification in groups of eight. On the library's path, chunks of 128 cut the cost of one bad signature
+in 2,048 from 50 to 20 µs each.
+
+## Distance from the roofline
+
+The core issues two IFMA instructions per cycle. A multiplication of eight elements needs 56 multiplier slots (28 cycles) and takes
+30; a squaring needs 18 cycles and takes 22. At 2,048 signatures the multiplier slots add up to 0.40 µs for the two square roots
+and 0.42 µs for the additions, so 1.5 µs is 55% of the limit of this algorithm. The remainder is transposition, SHA-512, bucket
+misses in the L1 cache, and the Go code that prepares each call. A single signature uses one lane of eight and is no faster than the library.
