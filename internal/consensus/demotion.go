@@ -12,10 +12,12 @@ const (
 	slowLeaderMargin = 80 * time.Millisecond
 )
 
-// demote makes this validator skip the leader for twice as many turns as the last time.
-func (m *memberState) demote() {
-	m.demotionTurns = min(max(2*m.demotionTurns, minDemotionTurns), maxDemotionTurns)
-	m.remainingTurns = m.demotionTurns
+// demoteLeader makes this validator skip another leader for twice as many turns as the last time.
+func (e *Engine) demoteLeader(leader *memberState) {
+	if leader.id != e.config.Self {
+		leader.demotionTurns = min(max(2*leader.demotionTurns, minDemotionTurns), maxDemotionTurns)
+		leader.remainingTurns = leader.demotionTurns
+	}
 }
 
 // recordCollectionTime stores the time from this validator's vote to the leader's notarization, and
@@ -38,21 +40,22 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 	epoch, round := e.epoch, &e.epoch.round
 	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
 	hasTimedOut := vote.View == epoch.view && !round.timedOutAt.IsZero()
-	if hasTimedOut {
+	// A certificate long after the timeout shows that the quorum was missing, not that anyone was slow.
+	wasSlow := hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout()
+	if wasSlow {
 		e.timeouts.increaseBackoff()
 	}
 	if vote.Kind != protocol.VoteNullify {
 		if vote.View == epoch.view && !round.votedAt.IsZero() && e.recordCollectionTime(leader, now.Sub(round.votedAt)) {
-			leader.demote()
+			e.demoteLeader(leader)
 		} else if !hasTimedOut {
 			leader.demotionTurns, leader.remainingTurns = 0, 0
 		}
 		return
 	}
 	e.nullifiedViewCount++
-	// A nullification long after the timeout shows that the quorum was missing, not the leader.
-	if hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout() || round.isRejected {
-		leader.demote()
+	if wasSlow || round.isRejected {
+		e.demoteLeader(leader)
 	} else if leader.remainingTurns > 0 {
 		leader.remainingTurns--
 	}

@@ -44,14 +44,14 @@ func (e *Engine) getSenderStatus() SenderStatus {
 	return status
 }
 
-// sumActiveStake returns the stake of the online members that can vote in the current view.
-func (e *Engine) sumActiveStake(now time.Time) uint64 {
+// sumActiveStake returns the stake that can vote in the current view, among the members heard after heardSince.
+func (e *Engine) sumActiveStake(heardSince time.Time) uint64 {
 	epoch := e.epoch
 	return epoch.sumStake(func(index int) bool {
 		if index == epoch.selfIndex {
 			return e.isActiveIn(epoch.view)
 		}
-		return epoch.members[index].status.isActiveIn(epoch.view) && epoch.members[index].isOnline(now)
+		return epoch.members[index].status.isActiveIn(epoch.view) && epoch.members[index].heardAt.After(heardSince)
 	})
 }
 
@@ -61,7 +61,11 @@ func (e *Engine) isShortOfActiveStake(now time.Time) bool {
 	epoch := e.epoch
 	for index := range epoch.members {
 		if epoch.members[index].status.FirstActiveView > epoch.view && epoch.members[index].isOnline(now) {
-			return !protocol.IsQuorum(e.sumActiveStake(now), epoch.totalStake)
+			heardSince := now.Add(-onlineInterval)
+			if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every online member has just broadcast a vote.
+				heardSince = epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
+			}
+			return !protocol.IsQuorum(e.sumActiveStake(heardSince), epoch.totalStake)
 		}
 	}
 	return false

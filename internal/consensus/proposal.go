@@ -70,6 +70,14 @@ func (s *epochState) findParentView() (view uint64, isKnown bool) {
 	return view, true
 }
 
+// getIdleWait returns the longest time from the newest notarization to the next proposal.
+func (s *epochState) getIdleWait() time.Duration {
+	if s.notarizedView > s.finalizedView {
+		return finalizationWait
+	}
+	return IdleInterval
+}
+
 func (e *Engine) proposeIfDue(now time.Time) {
 	epoch := e.epoch
 	if epoch.getLeaderIndex(epoch.view) != epoch.selfIndex || !e.isActiveIn(epoch.view) ||
@@ -85,11 +93,9 @@ func (e *Engine) proposeIfDue(now time.Time) {
 	if parent == nil {
 		return
 	}
-	isClosed, wait := epoch.closesEpoch(parent), IdleInterval
+	isClosed, wait := epoch.closesEpoch(parent), epoch.getIdleWait()
 	if !isClosed && epoch.proberFenceView > 0 && epoch.finalizedView <= epoch.proberFenceView {
 		wait = recoveryWait
-	} else if parentView > epoch.finalizedView {
-		wait = finalizationWait
 	}
 	if !e.isDue(now, epoch.notarizedAt.Add(wait)) && (isClosed || !e.config.Application.HasWork(now)) {
 		return

@@ -40,6 +40,13 @@ func (s *epochState) isNullifiedByThird(view uint64) bool {
 		protocol.IntersectsQuorums(state.tallies[protocol.VoteNullify].stake, s.totalStake)
 }
 
+// isAbandonedByLeader reports whether the current leader has nullified its view without proposing.
+func (s *epochState) isAbandonedByLeader() bool {
+	state := s.views[s.view]
+	return state != nil && !state.hasProposal && state.tallies[protocol.VoteNullify] != nil &&
+		state.tallies[protocol.VoteNullify].entries[s.getLeaderIndex(s.view)].vote != nil
+}
+
 func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {
 	epoch, vote := e.epoch, &signed.Vote
 	member := &epoch.members[memberIndex]

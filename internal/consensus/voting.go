@@ -76,7 +76,7 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 		return true
 	case !e.isActiveIn(epoch.view):
 		return e.recovery.isCold && e.log.signer.IsComplete
-	case epoch.round.isRejected || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
+	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
 		return true
 	case e.isDue(now, e.getViewDeadline()):
 		epoch.round.timedOutAt = now
@@ -90,7 +90,7 @@ func (e *Engine) getViewDeadline() time.Time {
 	start := e.epoch.round.proposalAt
 	if start.IsZero() {
 		start = e.epoch.round.enteredAt
-		if idleEnd := e.epoch.notarizedAt.Add(IdleInterval); idleEnd.After(start) {
+		if idleEnd := e.epoch.notarizedAt.Add(e.epoch.getIdleWait()); idleEnd.After(start) {
 			start = idleEnd
 		}
 	}

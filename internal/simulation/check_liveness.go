@@ -94,6 +94,10 @@ func (s *shard) findLaggard() (tag Tag, reason string) {
 	if len(s.turnover.joining) > 0 && !s.turnover.isRemoving {
 		return TagLiveness, fmt.Sprintf("shard %d has not registered %v", s.id, s.turnover.joining)
 	}
+	// Leaving validators may stop before any successor has backfilled, and take old blocks with them.
+	isHistoryServed := slices.ContainsFunc(s.validators, func(h *host) bool {
+		return s.isMember(h) && h.process != nil && h.process.replica.Chain().IsHistoryComplete()
+	})
 	for _, h := range s.hosts {
 		if h.shard != s || !s.needsToFollow(h) {
 			continue
@@ -102,7 +106,7 @@ func (s *shard) findLaggard() (tag Tag, reason string) {
 			return TagLiveness, fmt.Sprintf("%s is down", h)
 		}
 		status := h.process.replica.GetStatus(h.getTime())
-		if status.Height < s.progress.targetHeight || h != s.follower && status.Phase != consensus.PhaseRecovered.String() || status.Error != "" || !status.IsHistoryStored {
+		if status.Height < s.progress.targetHeight || h != s.follower && status.Phase != consensus.PhaseRecovered.String() || status.Error != "" || isHistoryServed && !status.IsHistoryStored {
 			return TagLiveness, fmt.Sprintf("%s is %s at height %d of %d, with history_stored=%t and error %q",
 				h, status.Phase, status.Height, s.progress.targetHeight, status.IsHistoryStored, status.Error)
 		}

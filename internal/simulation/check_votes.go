@@ -85,12 +85,10 @@ func (p *process) observeMessage(payload []byte) {
 
 // checkFence checks that a process only nullifies in the views that earlier ones may have used.
 func (p *process) checkFence(key viewKey, isNullify bool) {
-	h := p.host
-	h.shard.checkFact(TagFinality, isNullify || h.mayEquivocate || compareViews(key, p.inheritedView) > 0,
-		"%s is active in view %d of epoch %d, but signed in view %d of epoch %d before its restart", h, key.view, key.epoch, p.inheritedView.view, p.inheritedView.epoch)
-	if compareViews(key, h.signedView) > 0 {
-		h.signedView = key
-	}
+	h, inheritedView := p.host, p.inheritedViews[key.epoch]
+	h.shard.checkFact(TagFinality, isNullify || h.mayEquivocate || key.view > inheritedView,
+		"%s is active in view %d of epoch %d, but signed in view %d before its restart", h, key.view, key.epoch, inheritedView)
+	h.signedViews[key.epoch] = max(h.signedViews[key.epoch], key.view)
 }
 
 func (p *process) observeVote(vote protocol.Vote) {

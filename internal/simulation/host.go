@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -44,15 +45,15 @@ type host struct {
 	healthySince    time.Duration
 
 	newestVotes sentVotes // Those that its disk must still justify.
-	// signedView is the highest view in which any of its processes has signed or proposed.
-	signedView viewKey
+	// signedViews holds, by epoch, the highest view in which any of its processes has signed or proposed.
+	signedViews map[uint64]uint64
 	// mayEquivocate is set once it has lost its vote log in a shard where that counts as a Byzantine fault.
 	mayEquivocate bool
 }
 
 func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 	h := &host{
-		shard: s, index: len(s.hosts), name: fmt.Sprintf("s%dv%d", s.id, len(s.validators)), id: nodeKey.PublicKey(),
+		shard: s, index: len(s.hosts), name: fmt.Sprintf("s%dv%d", s.id, len(s.validators)), id: nodeKey.PublicKey(), signedViews: map[uint64]uint64{},
 		nodeKey: nodeKey, consensusKey: consensusKey, clockOffset: time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
 	if consensusKey == nil {
@@ -96,7 +97,7 @@ func (h *host) startProcess() {
 		return
 	}
 	s.logEvent("%s starts", h)
-	p := &process{host: h, inboundPeers: map[peer.ID]bool{}, inheritedView: h.signedView}
+	p := &process{host: h, inboundPeers: map[peer.ID]bool{}, inheritedViews: maps.Clone(h.signedViews)}
 	h.process, h.healthySince = p, s.Now()
 	opened, err := p.openReplica()
 	switch {

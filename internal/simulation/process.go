@@ -36,7 +36,7 @@ type process struct {
 
 	sendsUntilCrash int // Zero unless a fault has set it.
 	newestVotes     sentVotes
-	inheritedView   viewKey // host.signedView at the start.
+	inheritedViews  map[uint64]uint64 // host.signedViews at the start.
 	tampering       tamperingState
 }
 
