@@ -20,7 +20,9 @@ addresses after 750 ms and 62,000 messages. After all 400 validators were replac
 15,000 messages. A quiet network sends one request per node every 5 s, and no replies.
 
 A fresh node of a network with 548 epochs would verify 8,220 certificates of other shards. Its own state already records a stake
-document per shard, so it starts from those and fetches only their node keys.
+document per shard, so it starts from those. The first version fetched only their node keys, which left a gateway without the
+newest closing certificate that wallets ask a witness for: with one lying gateway, 91 of 100 wallets ended `unconfirmed`. It now fetches
+the preceding document, whose hash it knows, and verifies the last change against that.
 
 ## What the tests found
 

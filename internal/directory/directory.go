@@ -127,11 +127,11 @@ func (d *Directory) Observe(change *protocol.EpochChange) {
 	}
 }
 
-// ObserveDocuments takes verified stake documents, of which any may be nil, as starting points, so that the
-// epoch changes before them need not be fetched. It is cheap when none is new.
+// ObserveDocuments takes verified stake documents, of which any may be nil, as starting points, so that only
+// the epoch change that introduces each must be fetched. It is cheap when none is new.
 func (d *Directory) ObserveDocuments(documents []*protocol.StakeDocument) {
 	for _, document := range documents {
-		if document != nil && document.Epoch > d.shards[document.Shard].getTrustedDocument().Epoch {
+		if document != nil && document.Epoch > d.shards[document.Shard].getNextClosedEpoch()+1 {
 			d.shards[document.Shard].anchor = document
 			d.poller.resetInterval()
 		}

@@ -146,11 +146,20 @@ func TestTrustedDocumentReplacesTheHistory(t *testing.T) {
 		c.closeEpoch(1, c.committees[1])
 	}
 	newest := c.changes[1][len(c.changes[1])-1]
-	clear(c.changes[1]) // No archive can supply a change.
+	clear(c.changes[1][:maxRecentChanges]) // No archive can supply the early changes.
+	for _, node := range c.listRunningNodes(1) {
+		node.start()
+		node.directory.Observe(newest)
+	}
 	for _, node := range c.listRunningNodes(0) {
 		node.directory.ObserveDocuments([]*protocol.StakeDocument{nil, &newest.Next.Document})
 	}
+	forged := codec.Encode(&message{Sections: []section{{Shard: 1, Document: &protocol.StakeDocument{Epoch: newest.Closing.Header.Epoch}}}})
+	require.ErrorIs(t, c.gateways[0].directory.Handle(c.now, c.gateways[1].id, peer.TopicDirectory, forged), protocol.ErrInvalidDocument)
 	c.waitForConvergence(2 * maxPollInterval)
+	for _, node := range c.listRunningNodes(0) {
+		require.Equal(t, newest, node.directory.GetEpochChange(1, newest.Closing.Header.Epoch), "a gateway needs it as a witness")
+	}
 }
 
 func TestInvalidMessageChangesNothing(t *testing.T) {

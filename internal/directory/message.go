@@ -28,18 +28,18 @@ type message struct {
 
 // summary is what a requester knows about one shard.
 type summary struct {
-	Epoch          uint64 // Of the newest document that it trusts.
-	LacksDirectory bool   // It does not have the node keys of Epoch.
-	Digest         uint64 // Of its records of the members.
+	Epoch         uint64 // It needs the changes from the one that closes this epoch.
+	LacksDocument bool   // It has only the hash of the document of Epoch.
+	Digest        uint64 // Of its records of the members.
 }
 
 // section carries news of one shard.
 type section struct {
-	Shard     protocol.ShardID
-	Epoch     uint64                  // The sender's newest epoch; zero in a request.
-	Directory *protocol.Directory     // The node keys of Epoch, for a requester that lacks them.
-	Changes   []*protocol.EpochChange // Consecutive.
-	Records   []record
+	Shard    protocol.ShardID
+	Epoch    uint64                  // The sender's newest epoch; zero in a request.
+	Document *protocol.StakeDocument // Of the epoch that the first change closes, for a requester that lacks it.
+	Changes  []*protocol.EpochChange // Consecutive.
+	Records  []record
 }
 
 // Code implements codec.Value.
@@ -48,7 +48,7 @@ func (m *message) Code(c *codec.Codec) {
 	m.Shard.Code(c)
 	codec.List(c, &m.Summaries, protocol.MaxShards, func(s *summary, c *codec.Codec) {
 		c.Varint(&s.Epoch)
-		c.Bool(&s.LacksDirectory)
+		c.Bool(&s.LacksDocument)
 		c.Uint64(&s.Digest)
 	})
 	codec.List(c, &m.Sections, protocol.MaxShards, (*section).Code)
@@ -59,7 +59,7 @@ func (m *message) Code(c *codec.Codec) {
 func (s *section) Code(c *codec.Codec) {
 	s.Shard.Code(c)
 	c.Varint(&s.Epoch)
-	codec.Optional(c, &s.Directory, (*protocol.Directory).Code)
+	codec.Optional(c, &s.Document, (*protocol.StakeDocument).Code)
 	codeChanges(c, &s.Changes)
 	codec.List(c, &s.Records, maxSectionRecords, (*record).Code)
 }

@@ -134,7 +134,7 @@ func (d *Directory) pollReferrals() {
 // followUpMessage asks the sender of received again if it is likely to have more.
 func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *message, hasNews bool) {
 	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
-		return epoch > d.shards[shard].getTrustedDocument().Epoch
+		return epoch > d.shards[shard].getNextClosedEpoch()
 	}
 	isSenderAhead, hasMore := false, received.IsTruncated
 	for shard, known := range received.Summaries {
@@ -163,7 +163,7 @@ func (d *Directory) sendRequest(targets ...peer.ID) {
 	for index := range d.shards {
 		state := &d.shards[index]
 		digest := d.computeDigest(d.listRecordOwners(protocol.ShardID(index), d.config.Shard))
-		request.Summaries = append(request.Summaries, summary{state.getTrustedDocument().Epoch, state.anchor != nil, digest})
+		request.Summaries = append(request.Summaries, summary{state.getNextClosedEpoch(), state.anchor != nil, digest})
 	}
 	recent := slices.DeleteFunc(d.poller.recentTargets, func(id peer.ID) bool { return slices.Contains(targets, id) })
 	d.poller.recentTargets = slices.Concat(recent[max(0, len(recent)-maxRecentTargets):], targets)

@@ -16,51 +16,52 @@ const (
 
 // serveRequest replies with what the requester's summaries lack, if anything.
 func (d *Directory) serveRequest(from peer.ID, request *message) {
-	state := &d.shards[d.config.Shard]
-	firstEpoch, endEpoch := request.Summaries[d.config.Shard].Epoch, state.committee.Document.Epoch
-	if firstEpoch >= endEpoch || state.listChangesFrom(firstEpoch) != nil || d.archiveReadCount == maxArchiveReads {
-		d.sendReply(from, request, nil)
+	known := request.Summaries[d.config.Shard]
+	own := d.shards[d.config.Shard].buildSection(known)
+	if known.Epoch >= own.Epoch || len(own.Changes) > 0 || d.archiveReadCount == maxArchiveReads {
+		d.sendReply(from, request, own)
 		return
 	}
 	d.archiveReadCount++
-	var history []*protocol.EpochChange
-	d.config.Executor.Go(func() { history = readHistory(d.config.Archive, firstEpoch, endEpoch) }, func(time.Time) {
+	d.config.Executor.Go(func() { readHistory(d.config.Archive, known, &own) }, func(time.Time) {
 		d.archiveReadCount--
-		d.sendReply(from, request, history)
+		d.sendReply(from, request, own)
 	})
 }
 
-// readHistory reads one message's worth of changes. It stops at the first that the archive lacks, which is
-// normal while the node itself catches up.
-func readHistory(archive Archive, firstEpoch, endEpoch uint64) (history []*protocol.EpochChange) {
-	for epoch, byteCount := firstEpoch, 0; epoch < endEpoch && len(history) < maxSectionChanges && byteCount < maxSectionsBytes; epoch++ {
+// readHistory fills own with one message's worth of changes. It stops at the first that the archive lacks, which
+// is normal while the node itself catches up.
+func readHistory(archive Archive, known summary, own *section) {
+	if known.LacksDocument {
+		change, err := archive.ReadEpochChange(known.Epoch - 1)
+		if err != nil || change == nil {
+			return
+		}
+		own.Document = &change.Next.Document
+	}
+	for epoch, byteCount := known.Epoch, 0; epoch < own.Epoch && len(own.Changes) < maxSectionChanges && byteCount < maxSectionsBytes; epoch++ {
 		change, err := archive.ReadEpochChange(epoch)
 		if err != nil || change == nil {
 			break
 		}
-		history = append(history, change)
+		own.Changes = append(own.Changes, change)
 		byteCount += len(codec.Encode(change))
 	}
-	return history
 }
 
-func (d *Directory) sendReply(to peer.ID, request *message, history []*protocol.EpochChange) {
+func (d *Directory) sendReply(to peer.ID, request *message, own section) {
 	var sections []section
 	// A random first shard ensures that truncation omits no shard for ever.
 	firstShard := d.config.Random.IntN(len(d.shards))
 	for offset := range d.shards {
 		shard := protocol.ShardID((firstShard + offset) % len(d.shards))
-		state, known := &d.shards[shard], request.Summaries[shard]
-		next := section{Shard: shard, Epoch: state.committee.Document.Epoch, Changes: state.listChangesFrom(known.Epoch)}
+		known, next := request.Summaries[shard], own
+		if shard != own.Shard {
+			next = d.shards[shard].buildSection(known)
+		}
 		owners := d.listRecordOwners(shard, request.Shard)
-		if known.Epoch > next.Epoch || known.Epoch == next.Epoch && !known.LacksDirectory && known.Digest == d.computeDigest(owners) {
+		if known.Epoch > next.Epoch || known.Epoch == next.Epoch && (known.LacksDocument || known.Digest == d.computeDigest(owners)) {
 			continue
-		}
-		if known.Epoch == next.Epoch && known.LacksDirectory {
-			next.Directory = &state.committee.Directory
-		}
-		if shard == d.config.Shard && len(history) > 0 {
-			next.Changes = history
 		}
 		next.Records = d.listRecords(owners)
 		sections = append(sections, next)

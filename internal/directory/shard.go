@@ -18,8 +18,10 @@ type shardState struct {
 	committee       *protocol.Committee
 	previousMembers []peer.ID
 	recentChanges   []*protocol.EpochChange // Consecutive; the last one introduces committee.
-	// anchor is a verified document that is newer than committee and whose node keys are not known yet.
-	anchor *protocol.StakeDocument
+	// anchor is a verified document at least two epochs after committee. It vouches for its predecessor, which
+	// verifies the change that names the anchor's node keys, so no earlier change is needed.
+	anchor       *protocol.StakeDocument
+	baseDocument *protocol.StakeDocument // The predecessor of the last anchor, kept for peers with the same anchor.
 
 	// referrals are unverified members of epoch referralEpoch, to be asked for the changes that lead to it.
 	referrals     []peer.ID
@@ -31,11 +33,35 @@ type shardState struct {
 
 func (s *shardState) listMembers() []peer.ID { return s.committee.Directory.NodeKeys }
 
-func (s *shardState) getTrustedDocument() *protocol.StakeDocument {
+// getNextClosedEpoch returns the epoch whose change this node needs next.
+func (s *shardState) getNextClosedEpoch() uint64 {
 	if s.anchor != nil {
-		return s.anchor
+		return s.anchor.Epoch - 1
 	}
-	return &s.committee.Document
+	return s.committee.Document.Epoch
+}
+
+// findDocument returns the document of epoch if it is kept, or nil.
+func (s *shardState) findDocument(epoch uint64) *protocol.StakeDocument {
+	if s.baseDocument != nil && s.baseDocument.Epoch == epoch {
+		return s.baseDocument
+	}
+	if changes := s.listChangesFrom(epoch - 1); len(changes) > 0 {
+		return &changes[0].Next.Document
+	}
+	return nil
+}
+
+// buildSection returns the changes that a peer with known lacks, if they are kept.
+func (s *shardState) buildSection(known summary) section {
+	built := section{Shard: s.committee.Document.Shard, Epoch: s.committee.Document.Epoch}
+	if known.LacksDocument {
+		built.Document = s.findDocument(known.Epoch)
+	}
+	if !known.LacksDocument || built.Document != nil {
+		built.Changes = s.listChangesFrom(known.Epoch)
+	}
+	return built
 }
 
 // getOverdueTime returns the time after which a newer committee should have been known.
@@ -43,25 +69,22 @@ func (s *shardState) getOverdueTime() time.Time {
 	return s.committee.Document.EndsAt.Time().Add(overdueDelay)
 }
 
-func (s *shardState) adoptCommittee(next *protocol.Committee) {
-	s.previousMembers = s.listMembers()
-	if next.Document.Epoch != s.committee.Document.Epoch+1 {
-		s.previousMembers, s.recentChanges = nil, nil
-	}
-	s.committee = next
-	if s.anchor != nil && s.anchor.Epoch <= next.Document.Epoch {
-		s.anchor = nil
-	}
-	if s.referralEpoch <= next.Document.Epoch {
-		s.referrals = nil
-	}
-}
-
 func (s *shardState) adoptChange(change *protocol.EpochChange) (isNew bool) {
-	if change.Next.Document.Epoch <= s.committee.Document.Epoch {
+	epoch := change.Next.Document.Epoch
+	if epoch <= s.committee.Document.Epoch {
 		return false
 	}
-	s.adoptCommittee(&change.Next)
+	s.previousMembers = s.listMembers()
+	if epoch != s.committee.Document.Epoch+1 {
+		s.previousMembers, s.recentChanges = nil, nil
+	}
+	s.committee = &change.Next
+	if s.anchor != nil && s.anchor.Epoch <= epoch+1 {
+		s.anchor = nil
+	}
+	if s.referralEpoch <= epoch {
+		s.referrals = nil
+	}
 	s.recentChanges = append(s.recentChanges[max(0, len(s.recentChanges)+1-maxRecentChanges):], change)
 	return true
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ const maxReferrals = 8 // Per shard.
 // update is the part of a section that is new to this node.
 type update struct {
 	shard         protocol.ShardID
-	committee     *protocol.Committee // The anchor with its node keys.
+	baseDocument  *protocol.StakeDocument
 	changes       []*protocol.EpochChange
 	records       []record
 	referrals     []peer.ID
@@ -45,13 +46,13 @@ func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, er
 
 func (d *Directory) verifyChanges(next *update, news *section) error {
 	state := &d.shards[news.Shard]
-	document := state.getTrustedDocument()
+	document := &state.committee.Document
 	next.shard = news.Shard
-	if state.anchor != nil && news.Directory != nil && news.Epoch == document.Epoch {
-		if protocol.HashValue(news.Directory) != document.DirectoryHash {
-			return fmt.Errorf("%w: the node keys do not belong to epoch %d", protocol.ErrInvalidDocument, document.Epoch)
+	if state.anchor != nil && news.Document != nil && news.Document.Epoch == state.getNextClosedEpoch() {
+		if protocol.HashValue(news.Document) != state.anchor.PreviousHash {
+			return fmt.Errorf("%w: it is not the predecessor of epoch %d", protocol.ErrInvalidDocument, state.anchor.Epoch)
 		}
-		next.committee = &protocol.Committee{Document: *document, Directory: *news.Directory}
+		document, next.baseDocument = news.Document, news.Document
 	}
 	for _, change := range news.Changes {
 		if change.Closing.Header.Epoch != document.Epoch {
@@ -69,12 +70,9 @@ func (d *Directory) verifyChanges(next *update, news *section) error {
 func (d *Directory) selectRecords(next *update, news *section, acceptsReferrals bool) {
 	state := &d.shards[news.Shard]
 	var newMembers []peer.ID
-	switch {
-	case len(next.changes) > 0:
+	if len(next.changes) > 0 {
 		newMembers = next.changes[len(next.changes)-1].Next.Directory.NodeKeys
-	case next.committee != nil:
-		newMembers = next.committee.Directory.NodeKeys
-	case acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getTrustedDocument().Epoch:
+	} else if acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getNextClosedEpoch() {
 		next.referralEpoch = news.Epoch
 		for _, index := range d.config.Random.Perm(len(news.Records))[:min(maxReferrals, len(news.Records))] {
 			next.referrals = append(next.referrals, news.Records[index].NodeKey)
@@ -91,14 +89,11 @@ func (d *Directory) selectRecords(next *update, news *section, acceptsReferrals 
 // applyUpdate adopts next, and queues the pushes that it calls for.
 func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasNews bool) {
 	state := &d.shards[next.shard]
-	if next.committee != nil {
-		state.adoptCommittee(next.committee)
-		state.recentChanges = nil
-	}
+	state.baseDocument = cmp.Or(next.baseDocument, state.baseDocument)
 	for _, change := range next.changes {
 		state.adoptChange(change)
 	}
-	if hasNews = next.committee != nil || len(next.changes) > 0; hasNews {
+	if hasNews = len(next.changes) > 0; hasNews {
 		d.handleCommitteeChange(next.shard, isFromOtherShard)
 	}
 	for _, received := range next.records {
