@@ -101,14 +101,12 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 			cancelWitnesses()
 		}
 	}()
-	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, func(witness *Gateway, closingHash *protocol.Hash) error {
+	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, pageDone, func(witness *Gateway, closingHash *protocol.Hash) error {
 		switch <-pageDone; {
 		case pageErr != nil:
 			return pageErr
-		case closingHash == nil:
-			return ErrEpochOpen
 		case *closingHash != protocol.HashValue(&verified.closing):
-			return s.examineDissent(ctx, witness, trusted, verified)
+			return s.examineDissent(witness, trusted, verified)
 		}
 		return nil
 	})

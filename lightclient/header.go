@@ -73,7 +73,8 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 	retained.Certificate.Signers = slices.Clone(certified.Certificate.Signers) // It aliases a whole response.
 	switch {
 	case cached != nil && cached.Header.Height == header.Height && cached.Header.Epoch == header.Epoch:
-		return requirement{}, s.haltOnConflict(&Evidence{Trusted: *document, First: Branch{Header: cached}, Second: Branch{Header: retained}})
+		s.haltOnConflict(&Evidence{Trusted: *document, First: Branch{Header: cached}, Second: Branch{Header: retained}})
+		return requirement{}, s.checkHalted()
 	case isOverdue(document, now) && header.IsClosing():
 		return requirement{epoch: header.Epoch + 1}, nil
 	case isOverdue(document, now) && now.After(s.openUntil):

@@ -2,6 +2,7 @@ package lightclient
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/protocol"
@@ -30,8 +31,9 @@ type Gateway struct {
 	Shard    protocol.ShardID
 	Provider Provider
 
-	health  failover.Health
-	catchUp *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
+	health       failover.Health
+	hasDissented atomic.Bool
+	catchUp      *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
 }
 
 // GetHealth returns the record of the gateway's failed requests.

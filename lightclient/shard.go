@@ -122,13 +122,10 @@ func (s *shardState) trustDocument(document *protocol.StakeDocument, closing *pr
 	return s.saveCheckpoint(&checkpoint)
 }
 
-// haltOnConflict requires the mutex. It returns the *ConflictError.
-func (s *shardState) haltOnConflict(evidence *Evidence) error {
+// haltOnConflict requires the mutex.
+func (s *shardState) haltOnConflict(evidence *Evidence) {
 	checkpoint := *s.getCheckpoint()
 	checkpoint.Evidence = evidence
-	defer s.signalEpochChange()
-	if err := s.saveCheckpoint(&checkpoint); err != nil {
-		return fmt.Errorf("%w; %w", s.checkHalted(), err)
-	}
-	return s.checkHalted()
+	_ = s.saveCheckpoint(&checkpoint) // Callers get the evidence in a *ConflictError even if the store fails.
+	s.signalEpochChange()
 }

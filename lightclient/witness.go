@@ -1,6 +1,7 @@
 package lightclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,27 +14,52 @@ import (
 
 const (
 	witnessHedgeDelay = 500 * time.Millisecond
-	dissentTimeout    = 3 * time.Second // For a dissenting witness to prove its own chain.
+	witnessRetryDelay = 50 * time.Millisecond // Grows linearly with a witness's retries.
+	witnessTimeout    = 10 * time.Second      // From the time at which the answer is known to exist.
+	dissentTimeout    = 3 * time.Second       // For a dissenting witness to prove its own chain.
 	// maxForeignWitnesses bounds the gateways of other shards that replace unavailable witnesses.
 	maxForeignWitnesses = 6
 )
 
 // gatherWitnesses asks gateways of other operators than source's for the hash of the header that closed
-// epoch, until checkAnswer has accepted enough operators. A nil hash means that the epoch is open.
-func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch uint64, checkAnswer func(*Gateway, *protocol.Hash) error) error {
+// epoch, until checkAnswer has accepted enough operators.
+//
+// closingKnown is closed once the caller has a proof that the epoch has closed. From then on, a witness
+// that failed or had not seen that yet is asked again. If closingKnown is nil, checkAnswer instead gets
+// a nil hash from a gateway of the shard that says that the epoch is open.
+func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch uint64, closingKnown <-chan struct{}, checkAnswer func(*Gateway, *protocol.Hash) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	awaitClosing := func(delay time.Duration) bool {
+		if closingKnown != nil {
+			select {
+			case <-ctx.Done():
+			case <-closingKnown:
+			}
+		}
+		return failover.Sleep(ctx, delay)
+	}
+	go func() {
+		awaitClosing(witnessTimeout)
+		cancel(fmt.Errorf("too few answers within %s", witnessTimeout))
+	}()
 	operators := []string{source.Operator}
 	isCounted := func(gateway *Gateway) bool { return slices.Contains(operators, gateway.Operator) }
-	foreign := slices.DeleteFunc(failover.OrderEndpoints(s.config.Gateways), func(gateway *Gateway) bool { return gateway.Shard == s.id || isCounted(gateway) })
+	foreign := slices.DeleteFunc(slices.Clone(s.config.Gateways), func(gateway *Gateway) bool { return gateway.Shard == s.id || isCounted(gateway) })
+	foreign = failover.OrderEndpoints(foreign)
 	err := failover.Plan[*Gateway, *protocol.Hash]{
 		Endpoints:     append(slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isCounted), foreign[:min(len(foreign), maxForeignWitnesses)]...),
 		RequiredCount: s.config.Witnesses,
 		HedgeDelay:    witnessHedgeDelay,
 		SendRequest: func(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
 			hash, err := witness.Provider.FetchClosingHash(ctx, s.id, epoch)
-			if errors.Is(err, ErrEpochOpen) && witness.Shard == s.id {
-				return nil, nil //nolint:nilnil // A nil hash is the answer that the epoch is open.
+			if errors.Is(err, ErrEpochOpen) && witness.Shard == s.id && closingKnown == nil {
+				return nil, nil
 			}
 			return &hash, err
+		},
+		AwaitRetry: func(retryCount int) bool {
+			return closingKnown != nil && awaitClosing(failover.AddJitter(time.Duration(retryCount)*witnessRetryDelay))
 		},
 		AcceptResponse: func(witness *Gateway, hash *protocol.Hash) error {
 			if err := checkAnswer(witness, hash); err != nil {
@@ -52,25 +78,35 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 	return nil
 }
 
-// examineDissent halts the client if witness can prove another chain than verified. It always returns an error.
-func (s *shardState) examineDissent(ctx context.Context, witness *Gateway, trusted *protocol.StakeDocument, verified *page) error {
-	if witness.Shard == s.id {
-		ctx, cancel := context.WithTimeout(ctx, dissentTimeout)
+// examineDissent halts the client if witness can prove another chain than verified. It always returns an
+// error. It waits for that proof unless the witness has failed to give one before, so that a false
+// witness can delay only one epoch.
+func (s *shardState) examineDissent(witness *Gateway, trusted *protocol.StakeDocument, verified *page) error {
+	witness.health.RecordFailure(time.Now(), nil)
+	requestProof := func() {
+		ctx, cancel := context.WithTimeout(context.Background(), dissentTimeout)
 		defer cancel()
 		if other, err := s.fetchPage(ctx, witness, trusted, verified.document.Epoch); err == nil && other.closing != verified.closing {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			return s.haltOnConflict(&Evidence{Trusted: *trusted, First: Branch{Chain: verified.chain}, Second: Branch{Chain: other.chain}})
+			s.haltOnConflict(&Evidence{Trusted: *trusted, First: Branch{Chain: verified.chain}, Second: Branch{Chain: other.chain}})
 		}
+		witness.hasDissented.Store(true)
 	}
-	witness.health.RecordFailure(time.Now(), nil)
-	return errors.New("it names another closing header and does not prove it")
+	switch {
+	case witness.Shard != s.id: // It serves no chain of this shard.
+	case witness.hasDissented.Load():
+		go requestProof()
+	default:
+		requestProof()
+	}
+	return cmp.Or(s.checkHalted(), errors.New("it names another closing header and does not prove it"))
 }
 
 // confirmOpenEpoch establishes that the committee of an overdue epoch has not retired, as on a shard
 // that stalled before its boundary.
 func (s *shardState) confirmOpenEpoch(ctx context.Context, source *Gateway, epoch uint64) error {
-	err := s.gatherWitnesses(ctx, source, epoch, func(_ *Gateway, closingHash *protocol.Hash) error {
+	err := s.gatherWitnesses(ctx, source, epoch, nil, func(_ *Gateway, closingHash *protocol.Hash) error {
 		if closingHash != nil {
 			return ErrRetired
 		}

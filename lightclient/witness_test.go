@@ -150,6 +150,39 @@ func TestFollowerKnowsAnEpochWhenItsFirstHeaderArrives(t *testing.T) {
 	})
 }
 
+// lateWitness is a gateway of another shard. It learns of a closing block later, and holds no request.
+type lateWitness struct {
+	*clienttest.Shard
+	lag time.Duration
+}
+
+func (w lateWitness) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	if header, _ := w.FetchHeader(ctx); header.Header.Epoch <= epoch || time.Since(header.Header.Time.Time()) < w.lag {
+		return protocol.Hash{}, errors.New("status 421")
+	}
+	return w.Shard.FetchClosingHash(ctx, shard, epoch)
+}
+
+func TestWithholdingWitnessDelaysAnEpochOnlyUntilAnotherShardKnowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lag = 200 * time.Millisecond
+		f := newFixture(t, ledgertest.Options{EpochDuration: 5 * time.Second})
+		gateways := append(newGateways(0, f.shards[0], f.shards[0], newSilentProvider()), newGateways(1, lateWitness{f.shards[0], lag})...)
+		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: gateways})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = client.FollowShard(ctx, 0) }()
+		time.Sleep(5 * time.Second)
+		f.shards[0].CloseEpochs(1, clienttest.Turnover{})
+		arrivedAt := time.Now()
+		header, _ := f.shards[0].FetchHeader(ctx)
+		require.NoError(t, client.VerifyHeader(ctx, gateways[0], header))
+		require.Less(t, time.Since(arrivedAt), 2*lag)
+		cancel()
+		time.Sleep(time.Minute)
+	})
+}
+
 func FuzzCheckpoint(f *testing.F) {
 	network := newFixture(f, ledgertest.Options{})
 	buildHeaderEvidence(f, network)

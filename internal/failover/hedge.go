@@ -16,6 +16,9 @@ type Plan[E Endpoint, T any] struct {
 	SendRequest func(context.Context, E) (T, error)
 	// AcceptResponse runs in the goroutine of Gather. After an error, one more endpoint is asked.
 	AcceptResponse func(E, T) error
+	// AwaitRetry, if not nil, is called after each error of SendRequest, which is repeated if it returns
+	// true. Meanwhile one more endpoint is asked.
+	AwaitRetry func(retryCount int) bool
 }
 
 type response[T any] struct {
@@ -29,7 +32,7 @@ type response[T any] struct {
 func (p Plan[E, T]) Gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := make(chan response[T], len(p.Endpoints))
+	responses, retries := make(chan response[T], len(p.Endpoints)), make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
 	var errs []error
 	timer := time.NewTimer(p.HedgeDelay)
@@ -40,16 +43,15 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 		}
 		for index := len(hasResponded); index < min(len(p.Endpoints), p.RequiredCount+len(errs)+hedgeCount); index++ {
 			hasResponded = append(hasResponded, false)
-			go func() {
-				value, err := p.SendRequest(ctx, p.Endpoints[index])
-				responses <- response[T]{index, value, err}
-			}()
+			go func() { responses <- p.askEndpoint(ctx, index, retries) }()
 		}
 		timer.Reset(p.HedgeDelay)
 		select {
 		case <-ctx.Done():
 			return errors.Join(append(errs, context.Cause(ctx))...)
 		case <-timer.C:
+			hedgeCount++
+		case <-retries:
 			hedgeCount++
 		case received := <-responses:
 			hasResponded[received.index] = true
@@ -61,6 +63,18 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// askEndpoint sends one element to retries if it starts to repeat the request.
+func (p Plan[E, T]) askEndpoint(ctx context.Context, index int, retries chan<- struct{}) response[T] {
+	value, err := p.SendRequest(ctx, p.Endpoints[index])
+	if err != nil && p.AwaitRetry != nil {
+		retries <- struct{}{}
+		for retryCount := 0; err != nil && p.AwaitRetry(retryCount); retryCount++ {
+			value, err = p.SendRequest(ctx, p.Endpoints[index])
+		}
+	}
+	return response[T]{index, value, err}
 }
 
 func (p Plan[E, T]) handleResponse(ctx context.Context, received response[T]) error {

@@ -1,0 +1,71 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type mockEndpoint struct {
+	health       Health
+	latency      time.Duration
+	err          error
+	requestCount atomic.Int64
+}
+
+func (e *mockEndpoint) GetHealth() *Health { return &e.health }
+func (e *mockEndpoint) String() string     { return "endpoint" }
+
+func sendMockRequest(ctx context.Context, endpoint *mockEndpoint) (*mockEndpoint, error) {
+	endpoint.requestCount.Add(1)
+	Sleep(ctx, endpoint.latency)
+	return endpoint, endpoint.err
+}
+
+func TestGatherAsksOneMoreEndpointPerFailureOrDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoints := []*mockEndpoint{{latency: time.Hour}, {err: errors.New("refused")}, {}, {}, {}}
+		startedAt := time.Now()
+		require.NoError(t, Plan[*mockEndpoint, *mockEndpoint]{
+			Endpoints: endpoints, RequiredCount: 2, HedgeDelay: time.Second, SendRequest: sendMockRequest,
+			AcceptResponse: func(_, _ *mockEndpoint) error { return nil },
+		}.Gather(t.Context()))
+		require.Equal(t, time.Second, time.Since(startedAt))
+		require.Zero(t, endpoints[4].requestCount.Load())
+		require.Same(t, endpoints[0], OrderEndpoints(endpoints)[4], "the overtaken endpoint is in backoff")
+	})
+}
+
+func TestSilentEndpointDelaysFewRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoints := []*mockEndpoint{{latency: time.Hour}, {}}
+		sendRequests := func(duration time.Duration) {
+			for range duration / (10 * time.Millisecond) {
+				go func() { _, _ = RequestFirst(t.Context(), endpoints, time.Second, sendMockRequest) }()
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		sendRequests(3 * time.Second)
+		endpoints[0].requestCount.Store(0)
+		sendRequests(40 * time.Second)
+		require.Positive(t, endpoints[0].requestCount.Load())
+		require.LessOrEqual(t, endpoints[0].requestCount.Load(), int64(40*time.Second/maxBackoff))
+	})
+}
+
+type delayError time.Duration
+
+func (delayError) Error() string                  { return "overloaded" }
+func (e delayError) GetRetryAfter() time.Duration { return time.Duration(e) }
+
+func TestFindRetryAfterReturnsTheShortestBoundedDelay(t *testing.T) {
+	require.Zero(t, FindRetryAfter(errors.Join(errors.New("refused"), delayError(0))))
+	require.Equal(t, maxRetryAfter, FindRetryAfter(delayError(time.Hour)))
+	require.Equal(t, time.Second, FindRetryAfter(errors.Join(delayError(0), delayError(time.Hour), fmt.Errorf("wrapped: %w", delayError(time.Second)))))
+}
