@@ -12,23 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// A gateway is replaced when it delivers no verified result for latencyFactor times the lane's usual
-// latency, within the bounds below. Heartbeats do not count, because they prove nothing.
-const (
-	initialLatency     = 500 * time.Millisecond
-	latencyFactor      = 3
-	latencySmoothing   = 8
-	minProgressTimeout = 500 * time.Millisecond
-	maxProgressTimeout = 2 * time.Second
-	// attemptTimeout moves transfers that a gateway leaves unanswered while it answers others.
-	attemptTimeout = 6 * time.Second
-)
-
-var (
-	errNoProgress  = errors.New("no verified result within the timeout")
-	errUnanswered  = errors.New("transfers are unanswered after the attempt timeout")
-	errStreamEnded = errors.New("stream ended with unanswered transfers")
-)
+var errStreamEnded = errors.New("stream ended with unanswered transfers")
 
 // attempt is one batch on one stream.
 type attempt struct {
@@ -65,24 +49,6 @@ func (a *attempt) runAttempt() {
 		}
 	}
 	a.finishAttempt(err)
-}
-
-// watchProgress cancels the attempt at its deadline, which the gateway's results on other streams extend.
-func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseFunc) {
-	l, now := a.lane, time.Now()
-	l.mutex.Lock()
-	timeout := min(max(latencyFactor*l.latency, minProgressTimeout)<<l.timeoutCount, maxProgressTimeout)
-	remaining := timeout - min(now.Sub(a.startedAt), now.Sub(a.route.progressAt))
-	l.mutex.Unlock()
-	switch {
-	case ctx.Err() != nil:
-	case remaining <= 0:
-		cancel(errNoProgress)
-	case now.Sub(a.startedAt) >= attemptTimeout:
-		cancel(errUnanswered)
-	default:
-		time.AfterFunc(remaining, func() { a.watchProgress(ctx, cancel) })
-	}
 }
 
 func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
@@ -132,18 +98,6 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 	return err
 }
 
-func (a *attempt) recordProgress(resultCount int) {
-	l, now := a.lane, time.Now()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !a.hasResult {
-		l.latency += (now.Sub(a.startedAt) - l.latency) / latencySmoothing
-	}
-	a.hasResult, l.timeoutCount = true, 0
-	a.route.inFlightCount -= resultCount
-	a.route.recordProgress(now, resultCount)
-}
-
 // reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.
 func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Receipt) {
 	debited := map[protocol.ShardID][]*transfer{}
@@ -169,18 +123,15 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 
 // finishAttempt returns the unanswered transfers to the lane. cause says why they are unanswered.
 func (a *attempt) finishAttempt(cause error) {
-	l, now := a.lane, time.Now()
+	l := a.lane
 	unanswered := slices.DeleteFunc(a.batch, func(pending *transfer) bool { return pending == nil })
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
 	l.mutex.Lock()
 	l.attemptCount--
 	a.route.attemptCount--
 	a.route.inFlightCount -= len(unanswered)
-	if len(unanswered) > 0 && !errors.Is(cause, errUnanswered) {
-		if errors.Is(cause, errNoProgress) && a.route.isAvailable(now) && !l.hasProgressSince(a.startedAt) {
-			l.timeoutCount = min(l.timeoutCount+1, 2)
-		}
-		a.route.health.RecordFailure(now, cause)
+	if len(unanswered) > 0 {
+		a.recordFailure(time.Now(), cause)
 	}
 	l.mutex.Unlock()
 	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
@@ -198,9 +149,4 @@ func (a *attempt) finishAttempt(cause error) {
 		}
 	}
 	l.enqueueTransfers(unanswered, 0)
-}
-
-// hasProgressSince requires the mutex.
-func (l *lane) hasProgressSince(instant time.Time) bool {
-	return slices.ContainsFunc(l.routes, func(other *route) bool { return other.progressAt.After(instant) })
 }

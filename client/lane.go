@@ -43,15 +43,12 @@ type lane struct {
 	delayed      []delayedTransfers
 	senders      senderWindows // Of the submission lane.
 	attemptCount int
-	latency      time.Duration // A moving average of the time to an attempt's first result.
-	// timeoutCount counts the rounds of timeouts since the newest result. From two on, the shard is taken
-	// to be stalled, and only one probe per gateway is in flight however many transfers wait.
-	timeoutCount int
-	isClosed     bool
+	laneProgress
+	isClosed bool
 }
 
 func newLane(client *Client, shard protocol.ShardID, operation *operation) *lane {
-	l := &lane{client: client, operation: operation, wakeUp: make(chan struct{}, 1), senders: senderWindows{}, latency: initialLatency}
+	l := &lane{client: client, operation: operation, wakeUp: make(chan struct{}, 1), senders: senderWindows{}, laneProgress: laneProgress{latency: initialLatency}}
 	for index, opened := range client.connections[shard] {
 		l.routes = append(l.routes, &route{connection: opened, bit: 1 << index, window: maxRouteWindow})
 	}
@@ -178,7 +175,7 @@ func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool)
 // selected has refused while another available gateway has not.
 func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 	room := min(selected.computeRoom(now), maxBatchTransfers, len(l.ready))
-	if l.timeoutCount >= 2 {
+	if l.isStalled() {
 		if room = min(room, probeSize); selected.attemptCount > 0 {
 			return nil
 		}

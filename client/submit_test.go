@@ -156,6 +156,23 @@ func TestPausedGatewayDelaysTransfersByUnderASecond(t *testing.T) {
 	})
 }
 
+func TestShortCertificationGapCausesNoResubmission(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const gap = 1200 * time.Millisecond
+		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
+		time.AfterFunc(2*time.Second, func() { n.shards[0].isStalled.Store(true) })
+		time.AfterFunc(2*time.Second+gap, func() { n.shards[0].isStalled.Store(false) })
+		for index := range uint64(250) {
+			recorder.submitTransaction(t, connected, n.signTransfer(0, index+1))
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.Equal(t, map[client.Status]int{client.StatusSettled: 250}, recorder.awaitResults(t))
+		require.LessOrEqual(t, recorder.maxLatency, gap+2*blockInterval)
+		_, elementCount := n.shards[0].countRequests()
+		require.EqualValues(t, 250, elementCount)
+	})
+}
+
 func TestEpochChangesAddNoLatency(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{EpochDuration: 2 * time.Second}, func(t *testing.T, n *mockNetwork) {
 		time.Sleep(15 * time.Second)

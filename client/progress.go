@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A gateway is replaced when it delivers no verified result for latencyFactor times the lane's usual
+// latency, within the bounds below. Heartbeats do not count, because they prove nothing.
+const (
+	initialLatency     = 500 * time.Millisecond
+	latencyFactor      = 3
+	latencySmoothing   = 8
+	minProgressTimeout = 500 * time.Millisecond
+	maxProgressTimeout = 2 * time.Second
+	// attemptTimeout moves transfers that a gateway leaves unanswered while it answers others.
+	attemptTimeout = 6 * time.Second
+	// stalledTimeoutCount is the number of rounds of timeouts after which a shard is taken to be stalled.
+	stalledTimeoutCount = 2
+)
+
+var (
+	errNoProgress = errors.New("no verified result within the timeout")
+	errUnanswered = errors.New("transfers are unanswered after the attempt timeout")
+)
+
+// laneProgress tells a silent gateway from a silent shard. The lane's mutex guards it.
+type laneProgress struct {
+	latency    time.Duration // A moving average of the time to an attempt's first result.
+	progressAt time.Time     // Of the newest result from any gateway.
+	// isSilent is set while several gateways deliver nothing, as while the shard replaces a leader.
+	isSilent  bool
+	resumedAt time.Time // When isSilent was last cleared.
+	// timeoutCount counts the rounds of timeouts since progressAt. The newest ended at timeoutAt.
+	timeoutCount int
+	timeoutAt    time.Time
+}
+
+// isStalled reports whether only one probe per gateway may be in flight, however many transfers wait.
+func (p *laneProgress) isStalled() bool { return p.timeoutCount >= stalledTimeoutCount }
+
+// watchProgress cancels the attempt at its deadline, which the gateway's results on other streams extend.
+func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseFunc) {
+	if ctx.Err() != nil {
+		return
+	}
+	switch remaining, now := a.computeRemainingTime(), time.Now(); {
+	case remaining <= 0:
+		cancel(errNoProgress)
+	case now.Sub(a.startedAt) >= attemptTimeout:
+		cancel(errUnanswered)
+	default:
+		time.AfterFunc(min(remaining, minProgressTimeout), func() { a.watchProgress(ctx, cancel) })
+	}
+}
+
+func (a *attempt) computeRemainingTime() time.Duration {
+	l, now := a.lane, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	timeout := max(latencyFactor*l.latency, minProgressTimeout) << l.timeoutCount
+	silence := min(now.Sub(a.startedAt), now.Sub(a.route.progressAt))
+	remaining := timeout - min(silence, now.Sub(l.resumedAt))
+	if remaining <= 0 && now.Sub(l.progressAt) > timeout/2 && l.attemptCount > a.route.attemptCount {
+		// Sending the transfers to another silent gateway would only give the validators duplicates.
+		l.isSilent, remaining = true, maxProgressTimeout
+	}
+	return min(remaining, maxProgressTimeout-silence)
+}
+
+func (a *attempt) recordProgress(resultCount int) {
+	l, now := a.lane, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !a.hasResult {
+		l.latency += (now.Sub(a.startedAt) - l.latency) / latencySmoothing
+	}
+	if l.isSilent {
+		l.resumedAt = now
+	}
+	a.hasResult, l.isSilent, l.timeoutCount, l.progressAt = true, false, 0, now
+	a.route.inFlightCount -= resultCount
+	a.route.recordProgress(now, resultCount)
+}
+
+// errShardSilent gives a gateway no backoff, so that a probe is waiting when its shard resumes.
+var errShardSilent = &RefusalError{RetryAfter: time.Nanosecond}
+
+// recordFailure requires the mutex.
+func (a *attempt) recordFailure(now time.Time, cause error) {
+	l := a.lane
+	if errors.Is(cause, errUnanswered) {
+		return
+	}
+	if errors.Is(cause, errNoProgress) && l.progressAt.Before(a.startedAt.Add(now.Sub(a.startedAt)/2)) {
+		if l.isSilent || l.timeoutCount > 0 {
+			cause = errShardSilent
+		}
+		if !a.startedAt.Before(l.timeoutAt) {
+			l.timeoutCount, l.timeoutAt = min(l.timeoutCount+1, stalledTimeoutCount), now
+		}
+	}
+	a.route.health.RecordFailure(now, cause)
+}
