@@ -39,6 +39,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"shard = 'one'":                                         `:1: key "shard"`,
 		"shard = 0":                                             `key "advertise"`,
 		"shard = 0\nadvertise = '0.0.0.0:1'":                    `key "advertise"`,
+		minimalConfig + "retention_days = 1":                    `key "retention_days"`,
 		minimalConfig + "version = 2":                           `key "version"`,
 		minimalConfig + "data_dir = 'x'":                        `:3: unknown key "data_dir"`,
 		minimalConfig + "listen = ':70000'":                     `key "listen"`,

@@ -22,6 +22,8 @@ const (
 	DefaultAPIListen   = "127.0.0.1:7402"
 )
 
+const minRetentionDays, maxRetentionDays = 2, 36500
+
 // Peer is a node with a known address.
 type Peer struct {
 	NodeKey protocol.PublicKey `toml:"node_key" json:"node_key"`
@@ -42,6 +44,8 @@ type Node struct {
 	AdminListen     string           `toml:"admin_listen"`          // Metrics, health, status and profiles.
 	APIListen       string           `toml:"api_listen,omitempty"`  // The public API of a gateway.
 	LogLevel        slog.Level       `toml:"log_level"`
+	// RetentionDays is how long blocks are kept; 0 keeps all. At least 2, because a transfer stays valid for a day.
+	RetentionDays int `toml:"retention_days,omitempty"`
 	// Followers are the node keys that may read this node's feed and send it batches.
 	Followers []protocol.PublicKey `toml:"followers,omitempty,multiline"`
 	// Seeds are the nodes from which this node first learns committees and addresses.
@@ -113,6 +117,8 @@ func (n *Node) Validate() error {
 	requireNoError("advertise", CheckDialAddress(n.Advertise))
 	requireNoError("admin_listen", checkListenAddress(n.AdminListen))
 	requireNoError("api_listen", checkListenAddress(n.APIListen))
+	require(n.RetentionDays == 0 || n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays, "retention_days",
+		"is %d, expected 0 or %d to %d", n.RetentionDays, minRetentionDays, maxRetentionDays)
 	requirePeers("seeds", n.Seeds)
 	requirePeers("upstreams", n.Upstreams)
 	if n.Testing.InjectLatency || n.Testing.Region != "" {
