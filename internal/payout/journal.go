@@ -20,16 +20,17 @@ import (
 const StatusPending client.Status = "pending"
 
 const (
-	maxStatusBytes = 128
-	segmentBytes   = 64 << 20
+	maxStatusBytes  = 128
+	maxRecordStates = 4096
+	segmentBytes    = 64 << 20
 )
 
 var (
-	tagRowState = codec.Tag{Domain: "PJ", Version: 1}
-	tagSource   = codec.Tag{Domain: "PS", Version: 1}
+	tagRowStates = codec.Tag{Domain: "PJ", Version: 1}
+	tagSource    = codec.Tag{Domain: "PS", Version: 1}
 )
 
-// RowState is what is known about one row. A journal record replaces the previous state of its row.
+// RowState is what is known about one row. In a journal it replaces the previous state of its row.
 type RowState struct {
 	index      uint64
 	Nonce      uint64 // 0 until the row is assigned.
@@ -41,9 +42,15 @@ type RowState struct {
 	Time       protocol.Timestamp // Of the block that settled or rejected it.
 }
 
-// Code implements codec.Value.
-func (s *RowState) Code(c *codec.Codec) {
-	c.Tag(tagRowState)
+// stateRecord is one record of a journal.
+type stateRecord []RowState
+
+func (r *stateRecord) Code(c *codec.Codec) {
+	c.Tag(tagRowStates)
+	codec.List(c, (*[]RowState)(r), maxRecordStates, (*RowState).codeState)
+}
+
+func (s *RowState) codeState(c *codec.Codec) {
 	c.Varint(&s.index)
 	c.Varint(&s.Nonce)
 	s.validUntil.Code(c)
@@ -71,6 +78,7 @@ type Journal struct {
 
 	log, sourceLog *store.Segments
 	unboundSource  *sourceRecord // Nil once sourceLog holds it.
+	changes        stateRecord   // Not yet appended to log.
 	isStarted      bool
 }
 
@@ -109,14 +117,16 @@ func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName stri
 }
 
 func (j *Journal) applyRecord(_ store.Position, record []byte) error {
-	var state RowState
-	if err := codec.Decode(record, &state); err != nil {
+	var states stateRecord
+	if err := codec.Decode(record, &states); err != nil {
 		return err
 	}
-	if state.index >= uint64(len(j.States)) {
-		return fmt.Errorf("a record names row %d of %d", state.index, len(j.States))
+	for _, state := range states {
+		if state.index >= uint64(len(j.States)) {
+			return fmt.Errorf("a record names row %d of %d", state.index, len(j.States))
+		}
+		j.States[state.index], j.isStarted = state, true
 	}
-	j.States[state.index], j.isStarted = state, true
 	return nil
 }
 
@@ -126,7 +136,17 @@ func (j *Journal) IsStarted() bool { return j.isStarted }
 // setState is durable after the next syncRecords.
 func (j *Journal) setState(state RowState) error {
 	j.States[state.index] = state
-	_, err := j.log.Append(&state)
+	if j.changes = append(j.changes, state); len(j.changes) < maxRecordStates {
+		return nil
+	}
+	return j.appendChanges()
+}
+
+func (j *Journal) appendChanges() (err error) {
+	if len(j.changes) > 0 {
+		_, err = j.log.Append(&j.changes)
+		j.changes = j.changes[:0]
+	}
 	return err
 }
 
@@ -138,8 +158,10 @@ func (j *Journal) syncRecords() error {
 		}
 		j.unboundSource, j.isStarted = nil, true
 	}
-	return j.log.Sync()
+	return errors.Join(j.appendChanges(), j.log.Sync())
 }
 
 // Close syncs and releases the journal.
-func (j *Journal) Close() error { return errors.Join(j.log.Sync(), j.log.Close(), j.sourceLog.Close()) }
+func (j *Journal) Close() error {
+	return errors.Join(j.appendChanges(), j.log.Sync(), j.log.Close(), j.sourceLog.Close())
+}

@@ -54,7 +54,7 @@ type runner struct {
 	journal  *Journal
 	payer    Payer
 	watchdog *time.Timer
-	events   chan event // Has room for every callback, so none blocks.
+	events   chan *event // Has room for every callback, so none blocks.
 	// awaitedCount is the number of sent rows without a last result, and undebitedCount those without any.
 	awaitedCount, undebitedCount int
 }
@@ -125,7 +125,7 @@ func (r *runner) checkBalance(ctx context.Context, indexes []int) error {
 }
 
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
-	r.events = make(chan event, 2*len(indexes))
+	r.events = make(chan *event, 2*len(indexes))
 	for chunk := range slices.Chunk(indexes, chunkRows) {
 		if err := r.receiveUntil(ctx, func() bool { return len(r.events) == 0 && r.undebitedCount+len(chunk) <= maxUndebitedRows }); err != nil {
 			return err
@@ -181,7 +181,7 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 			for _, index := range part {
 				row, state := &r.journal.File.Rows[index], &r.journal.States[index]
 				payment := client.Payment{Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, Nonce: state.Nonce, ValidUntil: state.validUntil.Time()}
-				if err := r.payer.SendPayment(ctx, payment, func(result client.Result, isLast bool) { events <- event{index, result, isLast} }); err != nil {
+				if err := r.payer.SendPayment(ctx, payment, func(result client.Result, isLast bool) { events <- &event{index, result, isLast} }); err != nil {
 					return fmt.Errorf("line %d: %w", row.Line, err)
 				}
 			}
@@ -212,7 +212,7 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 	return context.Cause(ctx)
 }
 
-func (r *runner) recordEvent(received event) error {
+func (r *runner) recordEvent(received *event) error {
 	state, view := r.journal.States[received.index], jsonview.NewResult(received.result)
 	if received.isLast {
 		r.awaitedCount--
