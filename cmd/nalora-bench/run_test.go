@@ -77,27 +77,36 @@ func requireConsistentOutput(t *testing.T, directory string) *report.Report {
 	for _, row := range balances {
 		require.Equal(t, strconv.Itoa(initialBalance+changes[row[0]]), row[1], "account %s", row[0])
 	}
-	text, err := os.ReadFile(filepath.Join(directory, report.JSONFile))
-	require.NoError(t, err)
-	var result report.Report
-	require.NoError(t, json.Unmarshal(bytes.ReplaceAll(text, []byte("1e999"), []byte("1e300")), &result))
+	result := readReport(t, directory)
 	for _, tag := range check.Tags {
 		assert.True(t, result.Promises[tag].Held && result.Promises[tag].Facts > 0, "%s: %+v", tag, result.Promises[tag])
 	}
-	return &result
+	return result
+}
+
+func readReport(t *testing.T, directory string) (result *report.Report) {
+	text, err := os.ReadFile(filepath.Join(directory, report.JSONFile))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(bytes.ReplaceAll(text, []byte("1e999"), []byte("1e300")), &result))
+	return result
 }
 
 func runScenario(t *testing.T, overrides ...string) (*report.Report, string) {
+	directory, err := tryScenario(t, overrides...)
+	require.NoError(t, err)
+	return requireConsistentOutput(t, directory), directory
+}
+
+func tryScenario(t *testing.T, overrides ...string) (directory string, err error) {
 	if testing.Short() {
 		t.Skip("it runs a network of real processes")
 	}
-	directory := t.TempDir()
+	directory = t.TempDir()
 	arguments := []string{"run", "testdata/small.toml", "--output", directory, "--pin=false"}
 	for _, override := range overrides {
 		arguments = append(arguments, "--set", override)
 	}
-	require.NoError(t, executeCommand(t, arguments...))
-	return requireConsistentOutput(t, directory), directory
+	return directory, executeCommand(t, arguments...)
 }
 
 func TestTraceWithEveryKind(t *testing.T) {
@@ -121,6 +130,54 @@ func TestStallWithOldAndEmptyDisks(t *testing.T) {
 	assert.Zero(t, result.Stalls[0].BlocksCertified)
 	assert.Positive(t, result.Stalls[0].Backlog)
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+}
+
+func TestLinkFaultsAndPausesStallAShard(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=6s", `fault=[
+		{at="1s", duration="1s", type="partition", shards=[1], validators=[0, 1]},
+		{at="3s", duration="1s", type="pause", shards=[1], validators=[0]},
+		{at="3s", duration="1s", type="drop_inbound", shards=[1], validators=[1]},
+		{at="5s", duration="1s", type="isolate", shards=[1]}]`)
+	require.Len(t, result.Stalls, 2)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+}
+
+func TestReplacementByStaking(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=7s", `fault=[{at="0s", type="replace", shards=[0], validators=[0, 1]}]`)
+	assert.Equal(t, []int{2, 2}, []int{result.Turnover.ReplacementsCompleted, result.Turnover.RetiredStopped})
+}
+
+// runWakeWithLies lets the named gateways of shard 1 lie to wallets that slept through 70 epochs.
+func runWakeWithLies(t *testing.T, gateways, modes string) (*report.Report, error) {
+	directory, err := tryScenario(t, "network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
+		"network.gateways_per_shard=3", `wake=[{at="1s", wallets=30, min_sleep_epochs=60, max_sleep_epochs=70}]`,
+		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[1], gateways=%s, modes=%s}]`, gateways, modes))
+	return readReport(t, directory), err
+}
+
+func TestWalletsOvercomeALyingGateway(t *testing.T) {
+	t.Parallel()
+	result, err := runWakeWithLies(t, "[0]", "[]")
+	require.NoError(t, err)
+	assert.Equal(t, 30, result.Wakes[0].Verified)
+	assert.NotEmpty(t, result.Lies)
+}
+
+func TestOneHonestWitnessExposesARetiredQuorum(t *testing.T) {
+	t.Parallel()
+	result, err := runWakeWithLies(t, "[0, 1]", `["retired_fork"]`)
+	require.NoError(t, err)
+	assert.Equal(t, map[string]int64{"halted_with_evidence": int64(30 - result.Wakes[0].Verified)}, result.Wakes[0].Failures)
+}
+
+// A retired quorum whose fork every witness confirms is outside the trust assumption, so wallets accept it.
+func TestRunFailsWhenWalletsAcceptAFork(t *testing.T) {
+	t.Parallel()
+	result, err := runWakeWithLies(t, "[0, 1, 2]", `["retired_fork"]`)
+	require.ErrorContains(t, err, "the run failed")
+	assert.False(t, result.Promises[check.LightClient].Held)
 }
 
 func TestHostsRunSeparatelyAndMerge(t *testing.T) {
