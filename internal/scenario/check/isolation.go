@@ -43,7 +43,7 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 		}
 		times := settledTimes[[2]int{source, destination}]
 		if position, _ := slices.BinarySearch(times, scheduled); verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
-			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither had a fault",
+			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
 				index, source, destination, maxRouteSilence, formatMicros(scheduled))
 		}
 	}

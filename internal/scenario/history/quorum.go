@@ -137,19 +137,23 @@ func ListDowntimes(node *record.Node) []Interval {
 	return downtimes
 }
 
-// ListDisturbances returns the intervals in which a fault, or an outage that the scenario does not name,
-// affected a node of shard. A replacement is routine, and not a disturbance.
+// ListDisturbances returns the intervals in which shard may fail to serve clients or other shards: it had
+// no quorum, was isolated or delayed, or had a faulty gateway. Losing a minority of the stake is routine.
 func (h *History) ListDisturbances(shard *Shard) (disturbances []Interval) {
+	for _, period := range shard.Periods {
+		if !period.HasQuorum {
+			disturbances = append(disturbances, period.Interval)
+		}
+	}
 	for index := range h.Scenario.Faults {
-		if fault := &h.Scenario.Faults[index]; fault.Type != scenario.FaultReplace && slices.Contains(fault.Shards, shard.Index) {
+		fault := &h.Scenario.Faults[index]
+		if slices.Contains(fault.Shards, shard.Index) && (fault.Type == scenario.FaultIsolate || fault.Type == scenario.FaultDelay || len(fault.Gateways) > 0) {
 			disturbances = append(disturbances, Interval{fault.At.Microseconds(), fault.ComputeEnd().Microseconds()})
 		}
 	}
 	for _, node := range shard.Nodes {
-		for _, downtime := range ListDowntimes(node)[1:] {
-			if downtime.EndMicros < h.EndMicros { // A retired validator never returns.
-				disturbances = append(disturbances, downtime)
-			}
+		if node.Process.Role == scenario.RoleGateway {
+			disturbances = append(disturbances, slices.DeleteFunc(ListDowntimes(node)[1:], func(downtime Interval) bool { return downtime.BeginMicros >= h.EndMicros })...)
 		}
 	}
 	return disturbances

@@ -16,7 +16,7 @@ type TimelinePoint struct {
 	ScheduledPerSecond Number `json:"scheduled_per_second"`
 	SettledPerSecond   Number `json:"settled_per_second"`
 	Latencies
-	Pending              int   `json:"pending"`         // Valid transfers without a final result at the end of the step.
+	Pending              int   `json:"pending"`         // Valid transfers without a final result at Time.
 	HandoffBacklog       int   `json:"handoff_backlog"` // Those of them that are debited.
 	ValidatorMaxRSSBytes int64 `json:"validator_max_rss_bytes"`
 	GatewayMaxRSSBytes   int64 `json:"gateway_max_rss_bytes"`
@@ -25,24 +25,24 @@ type TimelinePoint struct {
 func buildTimeline(h *history.History) []TimelinePoint {
 	second := time.Second.Microseconds()
 	stepMicros := second * (1 + h.EndMicros/second/maxTimelinePoints)
-	points := make([]TimelinePoint, h.EndMicros/stepMicros+1)
+	points := make([]TimelinePoint, h.EndMicros/stepMicros+2)
 	getPoint := func(micros int64) *TimelinePoint { return &points[min(max(0, int(micros/stepMicros)), len(points)-1)] }
 	for index := range h.Rows {
 		if !h.IsValid(index) {
 			continue
 		}
-		outcome, scheduled := &h.Outcomes[index], getPoint(h.Rows[index].OffsetMicros)
-		scheduled.ScheduledPerSecond++
-		scheduled.Pending++
+		outcome := &h.Outcomes[index]
+		getPoint(h.Rows[index].OffsetMicros).ScheduledPerSecond++
+		getPoint(h.Rows[index].OffsetMicros+stepMicros).Pending++
 		if outcome.DebitedMicros != record.Never {
-			getPoint(outcome.DebitedMicros).HandoffBacklog++
+			getPoint(outcome.DebitedMicros+stepMicros).HandoffBacklog++
 		}
 		if outcome.FinalMicros != record.Never {
-			getPoint(outcome.FinalMicros).Pending--
+			getPoint(outcome.FinalMicros+stepMicros).Pending--
 		}
 		if outcome.Result == record.ResultSettled {
 			getPoint(outcome.FinalMicros).SettledPerSecond++
-			getPoint(outcome.FinalMicros).HandoffBacklog--
+			getPoint(outcome.FinalMicros+stepMicros).HandoffBacklog--
 		}
 	}
 	for _, node := range h.Nodes {
