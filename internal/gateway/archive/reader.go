@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
@@ -45,16 +46,29 @@ func (a *Archive) NewReader(height uint64) *Reader {
 	return reader
 }
 
-func (r *Reader) readMatch(location uint64) (Match, error) {
+// readChunks reads the chunks of locations that the reader does not have yet.
+func (r *Reader) readChunks(locations []uint64) error {
+	var positions []store.Position
+	for _, location := range locations {
+		if r.chunks[location>>chunkLevel] == nil {
+			positions = append(positions, location>>chunkLevel)
+		}
+	}
+	slices.Sort(positions)
+	positions = slices.Compact(positions)
+	records, err := r.archive.log.ReadAll(positions)
+	for index := 0; err == nil && index < len(records); index++ {
+		chunk := &chunkRecord{}
+		if err = codec.Decode(records[index], chunk); err == nil {
+			r.chunks[positions[index]] = chunk
+		}
+	}
+	return err
+}
+
+func (r *Reader) decodeMatch(location uint64) (Match, error) {
 	position, slot := location>>chunkLevel, location%chunkReceipts
 	chunk := r.chunks[position]
-	if chunk == nil {
-		chunk = &chunkRecord{}
-		if err := r.archive.log.Decode(position, chunk); err != nil {
-			return Match{}, err
-		}
-		r.chunks[position] = chunk
-	}
 	if slot >= uint64(len(chunk.receipts)) {
 		return Match{}, fmt.Errorf("%w: the chunk at position %d has no slot %d", store.ErrDamaged, position, slot)
 	}
@@ -62,19 +76,34 @@ func (r *Reader) readMatch(location uint64) (Match, error) {
 	return match, codec.Decode(match.Encoded, match.Receipt)
 }
 
-// scanMatches passes the receipts of a range of the index to visit, until that returns false.
-func (r *Reader) scanMatches(key, first, last uint64, visit func(Match) bool) error {
+// scanMatches passes the receipts of a range of the index to visit, until that returns false. It reads
+// them in groups of groupSize.
+func (r *Reader) scanMatches(key, first, last uint64, groupSize int, visit func(Match) bool) error {
 	var readErr error
+	locations := make([]uint64, 0, groupSize)
+	visitGroup := func() bool {
+		group := locations
+		locations, readErr = locations[:0], r.readChunks(group)
+		for index := 0; readErr == nil && index < len(group); index++ {
+			var match Match
+			if match, readErr = r.decodeMatch(group[index]); readErr == nil && match.Height <= r.height && !visit(match) {
+				return false
+			}
+		}
+		return readErr == nil
+	}
 	err := r.archive.index.Scan(key, first, last, func(entry index.Entry) bool {
-		var match Match
-		match, readErr = r.readMatch(entry.Value)
-		return readErr == nil && (match.Height > r.height || visit(match))
+		locations = append(locations, entry.Value)
+		return len(locations) < groupSize || visitGroup()
 	})
+	if len(locations) > 0 {
+		visitGroup()
+	}
 	return r.archive.recordDamage(errors.Join(err, readErr))
 }
 
 func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receipt) bool) (found Match, err error) {
-	err = r.scanMatches(key, ordinal, ordinal, func(match Match) bool {
+	err = r.scanMatches(key, ordinal, ordinal, 1, func(match Match) bool {
 		if isExpected(match.Receipt) {
 			found = match
 		}
@@ -117,7 +146,7 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 // ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, missingCount := make([]Match, count), count
-	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence, firstSequence+uint64(count)-1, func(match Match) bool {
+	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence, firstSequence+uint64(count)-1, count, func(match Match) bool {
 		if offset := match.Receipt.Sequence - firstSequence; match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
 			matches[offset] = match
 			missingCount--

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -34,7 +35,9 @@ type viewHistory struct {
 }
 
 func (h *viewHistory) appendView(view *View) {
-	view.replaced = make(chan struct{})
+	// The signer bitmap aliases the message that brought the blocks, which a retained view must not keep alive.
+	view.Tip, view.replaced = new(*view.Tip), make(chan struct{})
+	view.Tip.Certificate.Signers = slices.Clone(view.Tip.Certificate.Signers)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.views) > 0 {
