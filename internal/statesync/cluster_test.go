@@ -36,10 +36,10 @@ type cluster struct {
 type testNode struct {
 	*chaintest.Node
 	*Syncer
-	id     peer.ID
-	isDown bool
-	tickAt time.Time
-	log    bytes.Buffer
+	id                    peer.ID
+	isDown, areJobsPaused bool
+	tickAt                time.Time
+	log                   bytes.Buffer
 }
 
 func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
@@ -120,8 +120,9 @@ func (c *cluster) advanceStep() {
 	}
 	for _, node := range c.nodes {
 		if !node.isDown && !c.now.Before(node.tickAt) {
-			node.Tick(c.now)
-			node.Executor.RunAll(c.now)
+			if node.Tick(c.now); !node.areJobsPaused {
+				node.Executor.RunAll(c.now)
+			}
 			node.tickAt = node.Tick(c.now)
 			require.True(c.t, node.tickAt.After(c.now), "Tick would make the loop spin")
 		}

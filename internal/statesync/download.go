@@ -38,7 +38,9 @@ type download struct {
 	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
 	snapshotCount int
 	allowedAt     time.Time
-	lateRequests  []request // For blocks; timed out, oldest first.
+	// The outstanding request for a part is repeated at resendAt, and fails at silenceDeadline.
+	resendAt, silenceDeadline time.Time
+	lateRequests              []request // For blocks; timed out, oldest first.
 }
 
 func (d *download) isWaitingForBlocks() bool { return d.restore == nil && !d.deadline.IsZero() }
@@ -67,10 +69,6 @@ func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
 	d.source, d.firstHeight = source, s.getNextHeight()
 	maxLagBytes := s.config.MaxCatchUpBytes << min(d.snapshotCount, bits.LeadingZeros64(s.config.MaxCatchUpBytes))
 	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, maxLagBytes})
-}
-
-func (s *Syncer) requestPart(now time.Time) {
-	s.sendRequest(now, &s.download.exchange, kindGetPart, new(s.download.restore.GetNextPart()))
 }
 
 func (s *Syncer) endDownload(nextAllowedAt time.Time) {
@@ -109,12 +107,10 @@ func (s *Syncer) selectDownloadSource(now time.Time) (peer.ID, bool) {
 	return s.sources.selectNext(now)
 }
 
-func (s *Syncer) expireDownload(now time.Time) {
+// abandonRequest stops waiting for the outstanding answer.
+func (s *Syncer) abandonRequest(now time.Time) {
 	d := &s.download
-	if !d.checkTimeout(now) {
-		return
-	}
-	if d.restore == nil {
+	if d.deadline = (time.Time{}); d.restore == nil {
 		d.lateRequests = append(d.lateRequests[max(0, len(d.lateRequests)-maxLateRequests+1):], d.request)
 	}
 	s.failDownload(now, errTimeout)
@@ -145,26 +141,9 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 		d.refusalCount++
 		s.retryDownload(now)
 	default:
-		s.config.Logger.Info("downloading a snapshot", "source", d.source, "height", s.getHeight(), "source_height", header.height)
-		d.restore = s.chain.BeginRestore()
-		d.snapshotCount++
-		s.requestPart(now)
+		s.beginSnapshot(now, header.height)
 	}
 	return nil
-}
-
-func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
-	d := &s.download
-	if !isFinished {
-		s.requestPart(now)
-		return
-	}
-	if d.restore = nil; err != nil {
-		s.failDownload(now, err)
-		return
-	}
-	d.refusalCount, s.backfill.snapshotSource = 0, d.source
-	s.beginDownload(now, d.source)
 }
 
 func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, sourceHeight uint64, err error) {

@@ -139,6 +139,36 @@ func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
 	}
 }
 
+func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendEpochs(3)
+	joiner, seenRequests := c.addFollower(Config{MaxCatchUpBytes: snapshotLag / 2}), map[uint64]bool{}
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		isRepeated := seenRequests[header.requestID]
+		seenRequests[header.requestID] = true
+		return header.kind != kindGetPart || isRepeated
+	}
+	c.runUntil(3*time.Second, func() bool {
+		return joiner.download.restore != nil && joiner.download.restore.GetNextPart().Kind == chain.PartChunks
+	})
+	require.NotContains(t, joiner.log.String(), "cannot sync")
+	c.findNode(joiner.download.source).isDown, c.filterMessage = true, nil
+	c.waitForTip(joiner, 1200*time.Millisecond)
+}
+
+func TestSnapshotWaitsForSlowSource(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendEpochs(3)
+	source, joiner := c.sources[0], c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
+	c.runUntil(time.Second, func() bool { return joiner.download.restore != nil })
+	source.areJobsPaused = true
+	c.runFor(3 * time.Second)
+	require.Len(t, source.server.jobs, 1)
+	source.areJobsPaused = false
+	c.waitForTip(joiner, time.Second)
+	require.NotContains(t, joiner.log.String(), "cannot sync")
+}
+
 func TestJoinerLogsWhyNoSourceHelps(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(2)

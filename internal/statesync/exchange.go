@@ -20,7 +20,7 @@ const (
 	maxPenalties    = 1024
 )
 
-// request identifies the answer to one request.
+// request identifies a request by the node at the other end and by its ID.
 type request struct {
 	source peer.ID
 	id     uint64

@@ -13,10 +13,12 @@ const (
 	// every slowPollInterval, to notice a slow source; a member does so only while it is not progressing.
 	fastPollInterval = 200 * time.Millisecond
 	slowPollInterval = time.Second
+	// pollTimeout ends the wait for a fast poll's answer, because that source may be down too.
+	pollTimeout = 75 * time.Millisecond
 	// memberQuietPeriod exceeds the block interval of an idle shard.
 	memberQuietPeriod = 1500 * time.Millisecond
 	// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
-	claimGracePeriod = 100 * time.Millisecond
+	claimGracePeriod = 50 * time.Millisecond
 	// Near the tip, a request that is unanswered after hedgeDelay is repeated to a source with a claim.
 	hedgeDelay      = 100 * time.Millisecond
 	maxHedgedBlocks = 64
@@ -35,6 +37,7 @@ type follower struct {
 	renewAt   time.Time
 
 	progressAt, polledAt time.Time
+	polledSource         peer.ID // Zero once it has answered.
 	claim                *claim
 	hasReachedTip        bool // Since the start.
 	confirmations        []confirmation
@@ -115,6 +118,8 @@ func (s *Syncer) computePollTime() time.Time {
 	f := &s.follower
 	slowPollAt := f.polledAt.Add(slowPollInterval)
 	switch {
+	case f.isEnabled && f.polledSource != (peer.ID{}) && f.polledAt.Sub(f.progressAt) >= fastPollInterval:
+		return f.polledAt.Add(pollTimeout)
 	case f.isEnabled:
 		return peer.PickEarliest(slowPollAt, pickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
 	case s.download.isBusy:
@@ -133,7 +138,11 @@ func pickLatest(first, second time.Time) time.Time {
 func (s *Syncer) tickPolling(now time.Time) time.Time {
 	if !now.Before(s.computePollTime()) {
 		s.follower.polledAt = now
-		if source, isFound := s.sources.selectNext(now); isFound {
+		source, isFound := s.sources.selectNext(now)
+		if source == s.follower.source { // It reports its height with each renewal.
+			source, isFound = s.sources.selectNext(now)
+		}
+		if s.follower.polledSource = source; isFound {
 			s.sendMessage(source, kindPoll, 0, nil)
 		}
 	}
@@ -142,6 +151,9 @@ func (s *Syncer) tickPolling(now time.Time) time.Time {
 
 func (s *Syncer) handleStatus(now time.Time, from peer.ID, height uint64) {
 	f := &s.follower
+	if from == f.polledSource {
+		f.polledSource = peer.ID{}
+	}
 	if height < s.getHeight() || !slices.Contains(s.sources.list(), from) {
 		return
 	}
@@ -185,8 +197,7 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 		if hedgeAt := s.download.deadline.Add(hedgeDelay - blocksTimeout); now.Before(hedgeAt) {
 			return hedgeAt
 		}
-		s.download.deadline = now
-		s.expireDownload(now)
+		s.abandonRequest(now)
 	}
 	return time.Time{}
 }

@@ -38,7 +38,7 @@ func TestFollowerLeavesFaultySource(t *testing.T) {
 		},
 	}
 	for name, applyFault := range faults {
-		for seed := range uint64(4) {
+		for seed := range uint64(10) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				c := newCluster(t, 4, seed)
 				follower := c.addFollower(Config{})

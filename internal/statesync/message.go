@@ -26,6 +26,7 @@ const (
 	kindData                               // The answer to a request.
 	kindRefusal                            // The source lacks the data, or the requester is too far behind.
 	kindBusy                               // The source is serving too many requests.
+	kindWorking                            // The source is still preparing the answer to a repeated request.
 )
 
 // envelopeBytes is the size of an encoded envelope.
@@ -41,7 +42,7 @@ type envelope struct {
 func (e *envelope) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
 	c.Uint8((*uint8)(&e.kind))
-	if e.kind < kindPoll || e.kind > kindBusy {
+	if e.kind < kindPoll || e.kind > kindWorking {
 		c.Failf("unknown sync message kind %d", e.kind)
 	}
 	c.Uint64(&e.requestID)

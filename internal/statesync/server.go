@@ -29,8 +29,7 @@ var errTooFarBehind = errors.New("a snapshot is cheaper than these blocks")
 
 type server struct {
 	subscribers []subscriber
-	jobCounts   map[peer.ID]int
-	jobCount    int
+	jobs        []request
 }
 
 type subscriber struct {
@@ -62,23 +61,29 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 	}
 }
 
-// admitRequest reserves a job for the request, or answers that the server is busy.
+// admitRequest reserves a job for the request, or answers why it does not.
 func (s *Syncer) admitRequest(from peer.ID, header envelope) bool {
-	if s.server.jobCount == maxJobs || s.server.jobCounts[from] == maxJobsPerPeer {
-		s.sendMessage(from, kindBusy, header.requestID, nil)
-		return false
+	job, peerJobCount := request{from, header.requestID}, 0
+	for _, running := range s.server.jobs {
+		if running.source == from {
+			peerJobCount++
+		}
 	}
-	s.server.jobCount++
-	s.server.jobCounts[from]++
-	return true
+	switch {
+	case slices.Contains(s.server.jobs, job):
+		s.sendMessage(from, kindWorking, header.requestID, nil)
+	case len(s.server.jobs) == maxJobs || peerJobCount == maxJobsPerPeer:
+		s.sendMessage(from, kindBusy, header.requestID, nil)
+	default:
+		s.server.jobs = append(s.server.jobs, job)
+		return true
+	}
+	return false
 }
 
 // finishRequest releases the job, and sends answer or, after an error, a refusal.
 func (s *Syncer) finishRequest(to peer.ID, header envelope, answer []byte, err error) {
-	s.server.jobCount--
-	if s.server.jobCounts[to]--; s.server.jobCounts[to] == 0 {
-		delete(s.server.jobCounts, to)
-	}
+	s.server.jobs = slices.DeleteFunc(s.server.jobs, func(job request) bool { return job == request{to, header.requestID} })
 	if err != nil {
 		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.kind, "reason", err)
 		answer = s.encodeMessage(kindRefusal, header.requestID, nil)

@@ -29,11 +29,11 @@ func TestServerBoundsJobsPerPeerAndInTotal(t *testing.T) {
 	for range 2 { // The second round needs the jobs of the first to be released.
 		answerCounts := map[messageKind]int{}
 		for peerIndex := range 2 * maxJobs {
-			for range 2 * maxJobsPerPeer {
-				request := source.encodeMessage(kindGetBackfill, 1, &rangeRequest{firstHeight: 1})
+			for requestID := range uint64(2 * maxJobsPerPeer) {
+				request := source.encodeMessage(kindGetBackfill, requestID, &rangeRequest{firstHeight: 1})
 				require.NoError(t, source.Handle(c.now, peer.ID{byte(peerIndex + 2)}, peer.TopicSync, request))
 			}
-			require.LessOrEqual(t, source.server.jobCount, (peerIndex+1)*maxJobsPerPeer)
+			require.LessOrEqual(t, len(source.server.jobs), (peerIndex+1)*maxJobsPerPeer)
 		}
 		source.RunJobs()
 		for _, message := range c.mailbox.TakeAll() {

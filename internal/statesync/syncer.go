@@ -73,7 +73,6 @@ func New(config Config) *Syncer {
 	}
 	s := &Syncer{
 		config: config, chain: config.Chain, network: config.Chain.GetCommitted().Header.Network,
-		server:  server{jobCounts: map[peer.ID]int{}},
 		sources: sources{list: config.ListSources, cursor: config.Random.Uint32()},
 		// A restarted node must not reuse the IDs of requests whose answers are still in flight.
 		lastRequestID: config.Random.Uint64() >> 1,
@@ -97,6 +96,8 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	switch header.kind {
 	case kindStatus:
 		s.handleStatus(now, from, header.height)
+	case kindWorking:
+		s.handleWorking(now, request{from, header.requestID})
 	case kindFeed:
 		return s.handleFeed(now, from, body)
 	case kindData, kindRefusal, kindBusy:
@@ -117,7 +118,9 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 // Tick implements peer.Component.
 func (s *Syncer) Tick(now time.Time) time.Time {
 	s.chain.Maintain(now)
-	s.expireDownload(now)
-	dueAt := peer.PickEarliest(now.Add(maxTickInterval), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now), s.tickBackfill(now))
+	if s.download.checkTimeout(now) {
+		s.abandonRequest(now)
+	}
+	dueAt := peer.PickEarliest(now.Add(maxTickInterval), s.tickPartRequest(now), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now), s.tickBackfill(now))
 	return peer.PickEarliest(dueAt, s.download.deadline)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,6 +29,18 @@ func (e *logEntry) Code(c *codec.Codec) {
 	codec.List(c, &e.records, maxRecordsPerEntry, func(record *[]byte, c *codec.Codec) { c.Bytes(record, MaxRecordBytes) })
 }
 
+// mergeEntry applies the encoded entry that follows e.
+func (e *logEntry) mergeEntry(_ Position, encoded []byte) error {
+	var next logEntry
+	err := codec.Decode(encoded, &next)
+	if next.isRewrite {
+		*e = next
+	} else {
+		e.records = append(e.records, next.records...)
+	}
+	return err
+}
+
 // Log is a sequence of records that fits in memory and can be replaced atomically. It is safe for
 // concurrent use.
 type Log struct {
@@ -43,24 +56,22 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	}
 	// A crash can undo any subset of the removals of a Rewrite, so segments before the newest
 	// rewrite may be followed by gaps. Only that rewrite and what follows it must be intact.
-	for index := len(segments.bases) - 1; index >= 0; index-- {
-		var records [][]byte
-		hasFirstRecord := segments.bases[index] == 0
-		err := segments.Recover(segments.bases[index], func(_ Position, payload []byte) error {
-			var entry logEntry
-			if err := codec.Decode(payload, &entry); err != nil {
-				return fmt.Errorf("read %s: %w", path, err)
-			}
-			if entry.isRewrite {
-				records, hasFirstRecord = nil, true
-			}
-			records = append(records, entry.records...)
-			return nil
-		})
+	var groups [][][]byte // The records of each segment, newest first.
+	for index, base := range slices.Backward(segments.bases) {
+		var group logEntry
+		var err error
+		if index == len(segments.bases)-1 {
+			err = segments.Recover(base, group.mergeEntry)
+		} else {
+			older := &Segments{fileOpener: segments.fileOpener, bases: segments.bases, open: buffer{begin: base}}
+			err = older.recoverSegment(index, group.mergeEntry)
+		}
 		if err != nil {
-			return nil, nil, err
-		} else if hasFirstRecord {
-			return &Log{segments}, records, nil
+			return nil, nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		if groups = append(groups, group.records); group.isRewrite || base == 0 {
+			slices.Reverse(groups)
+			return &Log{segments}, slices.Concat(groups...), nil
 		}
 	}
 	if len(segments.bases) > 0 {

@@ -1,0 +1,67 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+)
+
+// A source may need seconds for one part, but a validator that the quorum needs cannot wait that long
+// for a dead one. So the request is repeated, and a live source answers each repetition.
+const (
+	partResendInterval = 300 * time.Millisecond
+	// The tolerated silence grows by partSilenceStep with each snapshot, so that a slow link finishes too.
+	partSilenceTimeout = 750 * time.Millisecond
+	partSilenceStep    = 250 * time.Millisecond
+)
+
+func (s *Syncer) beginSnapshot(now time.Time, sourceHeight uint64) {
+	d := &s.download
+	s.config.Logger.Info("downloading a snapshot", "source", d.source, "height", s.getHeight(), "source_height", sourceHeight)
+	d.restore = s.chain.BeginRestore()
+	d.snapshotCount++
+	s.requestPart(now)
+}
+
+func (s *Syncer) requestPart(now time.Time) {
+	d := &s.download
+	s.sendRequest(now, &d.exchange, kindGetPart, new(d.restore.GetNextPart()))
+	d.resendAt = now.Add(partResendInterval)
+	s.handleWorking(now, d.request)
+}
+
+func (s *Syncer) handleWorking(now time.Time, answered request) {
+	if d := &s.download; answered == d.request {
+		d.silenceDeadline = now.Add(partSilenceTimeout + time.Duration(d.snapshotCount)*partSilenceStep)
+	}
+}
+
+func (s *Syncer) tickPartRequest(now time.Time) time.Time {
+	d := &s.download
+	if d.restore == nil || d.deadline.IsZero() {
+		return time.Time{}
+	}
+	if !now.Before(d.silenceDeadline) {
+		s.abandonRequest(now)
+		return time.Time{}
+	}
+	if !now.Before(d.resendAt) {
+		s.sendMessage(d.source, kindGetPart, d.id, new(d.restore.GetNextPart()))
+		d.resendAt = now.Add(partResendInterval)
+	}
+	return peer.PickEarliest(d.resendAt, d.silenceDeadline)
+}
+
+func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
+	d := &s.download
+	if !isFinished {
+		s.requestPart(now)
+		return
+	}
+	if d.restore = nil; err != nil {
+		s.failDownload(now, err)
+		return
+	}
+	d.refusalCount, s.backfill.snapshotSource = 0, d.source
+	s.beginDownload(now, d.source)
+}
