@@ -17,7 +17,7 @@ type Chain struct {
 	config  Config
 	network protocol.NetworkID
 	files   *files
-	lock    io.Closer
+	lock    io.Closer // Nil if the chain is read-only.
 
 	// The next group belongs to the event loop.
 	state       *ledger.State
@@ -100,6 +100,9 @@ func (c *Chain) syncBlocks() error {
 
 // Close syncs the block log, waits for running jobs and releases all files.
 func (c *Chain) Close() error {
+	if c.lock == nil {
+		return c.files.close()
+	}
 	err := c.Sync()
 	if c.isClosed.Swap(true) {
 		return nil
@@ -133,7 +136,7 @@ func (c *Chain) startJob(work func() error, done func(now time.Time, err error))
 func (c *Chain) checkRead(err error) error {
 	switch {
 	case errors.Is(err, store.ErrDamaged):
-		if c.damageErr.CompareAndSwap(nil, &err) {
+		if c.damageErr.CompareAndSwap(nil, &err) && c.lock != nil {
 			c.config.Logger.Error("stored data is damaged; this node must resynchronize", "error", err, "marker_error", c.files.markDamaged())
 		}
 	case errors.Is(err, store.ErrNotFound):

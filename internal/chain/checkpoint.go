@@ -52,6 +52,16 @@ func (c *Chain) writeCheckpoint(id uint64, snapshot *ledger.Snapshot) (checkpoin
 	return checkpoint{id: id, header: snapshot.Version().Header, bytes: writer.segments.GetEnd()}, nil
 }
 
+// LoadOldestState returns a new copy of the oldest state from which the stored blocks lead to the tip:
+// the genesis state if no block is missing, and otherwise the checkpoint. It is safe off the loop.
+func (c *Chain) LoadOldestState() (*ledger.State, error) {
+	stored := c.manifest.Load()
+	if stored.firstHeight == 1 && len(stored.gaps) == 0 {
+		return c.loadCheckpoint(checkpoint{})
+	}
+	return c.loadCheckpoint(stored.restart.checkpoint)
+}
+
 // loadCheckpoint returns the state of stored, verified against its header.
 func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {
 	if stored.id == 0 {

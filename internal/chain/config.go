@@ -49,13 +49,15 @@ type Limits struct {
 	ResidentOutboxPages int
 }
 
-func (l Limits) applyDefaults() Limits {
-	return Limits{
-		SegmentBytes:        cmp.Or(l.SegmentBytes, 64<<20),
-		CheckpointBlocks:    cmp.Or(l.CheckpointBlocks, 4096),
-		CheckpointBytes:     cmp.Or(l.CheckpointBytes, 128<<20),
-		ResidentOutboxPages: cmp.Or(l.ResidentOutboxPages, 32),
+func (c Config) applyDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Limits = Limits{
+		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, 64<<20),
+		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
+		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
+		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
 	}
+	return c
 }
 
 var (

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"slices"
 
 	"github.com/nalora/nalora/internal/ledger"
@@ -23,12 +22,9 @@ func Open(config Config) (*Chain, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", config.Directory, err)
 	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
 	c, err := load(config)
 	if errors.Is(err, store.ErrDamaged) {
-		config.Logger.Error("discarding damaged chain data and resynchronizing", "error", err)
+		config.applyDefaults().Logger.Error("discarding damaged chain data and resynchronizing", "error", err)
 		if err = Quarantine(config); err == nil {
 			c, err = load(config)
 		}
@@ -37,6 +33,16 @@ func Open(config Config) (*Chain, error) {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
 	c.lock = lock
+	return c, nil
+}
+
+// OpenReadOnly is Open for tools. It takes no lock, never writes and reports damage as an error, so it
+// can read the directory of a running node. The result supports only reads and Close.
+func OpenReadOnly(config Config) (*Chain, error) {
+	c, err := load(config)
+	if err != nil {
+		return nil, fmt.Errorf("read the chain in %s: %w", config.Directory, err)
+	}
 	return c, nil
 }
 
@@ -58,7 +64,7 @@ func Quarantine(config Config) error {
 
 // load builds a Chain from the files. It writes nothing.
 func load(config Config) (*Chain, error) {
-	config.Limits = config.Limits.applyDefaults()
+	config = config.applyDefaults()
 	c := &Chain{
 		config: config, network: config.Genesis.ComputeNetworkID(), files: newFiles(config.FS, config.Directory),
 		pending: map[protocol.Hash]*pendingBlock{}, maintenance: maintenance{reservations: map[uint64]store.Position{}},

@@ -10,8 +10,8 @@ import (
 // prolong a download with tiny parts.
 const (
 	epochsPerPart        = 128
-	chunksPerPart        = 4
-	outboxEntriesPerPart = 64 * outboxPageEntries
+	chunksPerPart        = 2
+	outboxEntriesPerPart = 32 * outboxPageEntries
 )
 
 // PartKind is one stage of a snapshot. Each is verified against those before it.

@@ -34,6 +34,7 @@ func NewRootCommand() *cobra.Command {
 		NewGatewayCommand(),
 		newValidatorCommand(),
 		newUnionCommand(),
+		newAuditCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -2,22 +2,31 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/commitlog"
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/protocol"
 )
 
 // NewChainConfig returns the configuration of this node's chain.
 func (n *Node) NewChainConfig() chain.Config {
+	chainConfig := NewChainConfig(n.Config, n.Genesis)
+	chainConfig.Executor, chainConfig.Logger = n.Loop, n.Logger
+	return chainConfig
+}
+
+// NewChainConfig returns the configuration of a node's chain without an executor, which suffices for reading.
+func NewChainConfig(settings *config.Node, network *protocol.Genesis) chain.Config {
 	return chain.Config{
-		FS: vfs.Default, Directory: n.Config.DataDirectory, Genesis: n.Genesis, Shard: n.Config.Shard,
-		Executor: n.Loop, Logger: n.Logger,
+		FS: vfs.Default, Directory: settings.DataDirectory, Genesis: network, Shard: settings.Shard,
+		Retention: time.Duration(settings.RetentionDays) * 24 * time.Hour,
 		LoadAllocations: func() (protocol.Allocations, error) {
-			allocations, err := genesis.LoadAllocations(n.Config.Allocations)
+			allocations, err := genesis.LoadAllocations(settings.Allocations)
 			if err != nil {
 				return nil, fmt.Errorf(`key "allocations": %w`, err)
 			}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/audit"
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/node"
+)
+
+func newAuditCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "audit CONFIG...",
+		Short: "Re-execute stored blocks and prove that the shards add up to the supply",
+		Long: "Takes the configuration file of one validator or gateway per shard, and verifies every certificate, signature and\n" +
+			"state root in its data directory. It only reads, so the nodes can keep running. With every shard given, it proves\n" +
+			"that balances, bonds and money in flight add up to the supply.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: runAudit,
+	}
+}
+
+func runAudit(command *cobra.Command, paths []string) error {
+	var configs []chain.Config
+	for _, path := range paths {
+		settings, err := config.Load(path)
+		if err != nil {
+			return err
+		}
+		loaded, err := genesis.Load(settings.Genesis)
+		if err != nil {
+			return fmt.Errorf(`%s: key "genesis": %w`, path, err)
+		}
+		configs = append(configs, node.NewChainConfig(settings, loaded))
+	}
+	bar := newProgressBar(command, 1, "Verifying blocks")
+	var setTotal sync.Once
+	report, err := audit.VerifyChains(command.Context(), configs, func(blockCount, totalBlockCount uint64) {
+		setTotal.Do(func() { bar.ChangeMax64(int64(totalBlockCount)) })
+		_ = bar.Add64(int64(blockCount)) // A broken terminal must not end an audit.
+	})
+	if _ = bar.Clear(); err != nil {
+		return err
+	}
+	return printResult(command, report, "%s", formatAuditReport(report))
+}
+
+func newProgressBar(command *cobra.Command, total int, description string) *progressbar.ProgressBar {
+	return progressbar.NewOptions(total, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(!isJSON(command)),
+		progressbar.OptionThrottle(progressInterval), progressbar.OptionShowCount(), progressbar.OptionSetDescription(description))
+}
+
+func formatAuditReport(report *audit.Report) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "shard\theight\tepoch\tblocks\ttransactions\texecuted from\theld\t")
+	for _, shard := range report.Shards {
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n",
+			shard.Shard, shard.Height, shard.Epoch, shard.BlockCount, shard.TransactionCount, shard.ExecutedFrom, shard.Held)
+	}
+	_ = table.Flush() // A strings.Builder cannot fail.
+	fmt.Fprintf(&text, "\nheld %d + in flight %d", report.Held, report.InFlight)
+	if report.CreditedLater > 0 {
+		fmt.Fprintf(&text, " - credited after the source's last block %d", report.CreditedLater)
+	}
+	if report.IsComplete {
+		fmt.Fprintf(&text, " = supply %d\nThe audit passed.", report.Supply)
+	} else {
+		fmt.Fprintf(&text, " + net exports %d = genesis supply of these shards %d\nThese shards passed. Give one node of every shard to prove the whole supply.",
+			report.NetExported, report.Supply)
+	}
+	return text.String()
+}
