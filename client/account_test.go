@@ -134,8 +134,11 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, client.StatusDebited, result.Status)
 
-		n.shards[1].isStalled.Store(false)
-		settled := executeTransaction(t, connected, transaction)
+		time.AfterFunc(time.Minute, func() { n.shards[1].isStalled.Store(false) })
+		repeated := client.Payment{Recipient: transaction.Recipient, Amount: 1, Nonce: 1}
+		settled, err := account.Pay(t.Context(), repeated)
+		require.NoError(t, err)
+		require.Equal(t, executeTransaction(t, connected, transaction), settled)
 		result, err = account.LookUpNonce(t.Context(), 1)
 		require.NoError(t, err)
 		require.Equal(t, settled, result)
@@ -143,10 +146,6 @@ func TestLookups(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, settled.Credit, result.Credit)
 
-		repeated := client.Payment{Recipient: transaction.Recipient, Amount: 1, Nonce: 1}
-		result, err = account.Pay(t.Context(), repeated)
-		require.NoError(t, err)
-		require.Equal(t, settled, result)
 		repeated.Amount++
 		result, err = account.Pay(t.Context(), repeated)
 		require.NoError(t, err)

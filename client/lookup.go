@@ -5,11 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	minCreditPollDelay = 100 * time.Millisecond
+	maxCreditPollDelay = 2 * time.Second
 )
 
 // LookUpID returns the verified state of the transaction id, given the shard of its sender or of its
@@ -102,12 +109,16 @@ func (c *Client) verifyReceipts(ctx context.Context, source *lightclient.Gateway
 
 // ResolveRepeat interprets the result of a payment that was signed again under its stored Nonce. If an
 // earlier signing of the same payment used that nonce, it returns that transaction's result instead of
-// StatusNotExecuted, and otherwise result itself.
+// StatusNotExecuted, and waits for its credit until ctx ends. Otherwise it returns result itself.
 func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Result) Result {
 	earlier := result.Receipt
 	if result.Status != StatusNotExecuted || earlier == nil || !earlier.UsesNonce() || earlier.Operation != protocol.KindTransfer ||
 		earlier.Counterparty != payment.Recipient || earlier.Amount != payment.Amount || !bytes.Equal(earlier.Reference, payment.Reference) {
 		return result
 	}
-	return a.client.resolveReceipt(ctx, earlier)
+	for delay := minCreditPollDelay; ; delay = min(2*delay, maxCreditPollDelay) {
+		if result = a.client.resolveReceipt(ctx, earlier); result.Status != StatusDebited || a.client.ctx.Err() != nil || !failover.Sleep(ctx, delay) {
+			return result
+		}
+	}
 }
