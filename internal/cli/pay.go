@@ -130,7 +130,10 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 		remainingCount := initial.RowCount - initial.StatusCounts[client.StatusSettled]
 		bar = progressbar.NewOptions(max(1, remainingCount), progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(!isJSON(command)),
 			progressbar.OptionThrottle(progressInterval), progressbar.OptionShowCount(), progressbar.OptionSetDescription("Paying"))
-		return journal.WriteResults(o.outputPath)
+		if _, err := os.Stat(o.outputPath); err == nil {
+			return nil
+		}
+		return journal.WriteResults(o.outputPath) // Proves that the path is writable, and marks the file as started.
 	}
 	o.run.OnProgress = func() { _ = bar.Add(1) } // A broken terminal must not end a payout.
 	runErr := payout.Run(command.Context(), journal, payer, o.run)

@@ -67,7 +67,7 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 	stored, err := s.Keys.loadOrStorePayment(key, func() (*client.Payment, error) {
 		assigned := payment
 		assigned.ValidUntil = time.Now().Add(client.DefaultValidity)
-		assigned.Nonce, err = s.Account.ReserveNonces(ctx, 1)
+		assigned.Nonce, err = s.nonces.reserveNonce(ctx)
 		return &assigned, err
 	})
 	if err != nil {
@@ -80,7 +80,7 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 	if result.ID == (protocol.Hash{}) {
 		return 0, nil, err // Nothing was signed.
 	}
-	return newResultResponse(s.Account.ResolveRepeat(ctx, *stored, result))
+	return newResultResponse(result)
 }
 
 func (s *server) handleTransaction(ctx context.Context, request *http.Request) (status int, body any, err error) {

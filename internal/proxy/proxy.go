@@ -42,12 +42,13 @@ func newInvalidRequestError(err error) error {
 
 type server struct {
 	Config
-	slots chan struct{}
+	slots  chan struct{}
+	nonces nonceBatcher
 }
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
+	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces}}
 	routes := http.NewServeMux()
 	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
 		"POST /v1/payments":      s.withTimeout(s.handlePayment),
