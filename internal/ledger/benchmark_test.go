@@ -108,3 +108,27 @@ func executeBody(b *testing.B, state *ledger.State, body *protocol.Body) {
 	require.Zero(b, len(result.Skipped)+len(result.SkippedSlices))
 	state.Commit()
 }
+
+// BenchmarkSnapshot reports the time that a snapshot takes on the event loop, off it, and to restore.
+func BenchmarkSnapshot(b *testing.B) {
+	network := newWorkload(b, 187_500, 4000).network
+	state := network.NewState(b, 0)
+	b.Run("fork", func(b *testing.B) {
+		for b.Loop() {
+			state.Snapshot()
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			snapshot := state.Snapshot()
+			for index := range snapshot.CountChunks() {
+				snapshot.EncodeChunk(index)
+			}
+		}
+	})
+	b.Run("encode and restore", func(b *testing.B) {
+		for b.Loop() {
+			restoreSnapshot(b, network.Genesis, state.Snapshot())
+		}
+	})
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Version is the state after one block, apart from the accounts. It is immutable and safe to share.
@@ -48,9 +49,7 @@ type Skip struct {
 
 func hashChannels(channels []protocol.Channel) protocol.Tree {
 	leaves := make([]protocol.Hash, len(channels))
-	for index := range channels {
-		leaves[index] = protocol.HashValue(&channels[index])
-	}
+	protocol.HashValues(leaves, func(index int, c *codec.Codec) { channels[index].Code(c) })
 	return merkle.NewTree(leaves).ComputeTree()
 }
 

@@ -1,0 +1,61 @@
+# Execution speed
+
+## Problem
+
+The budget for 80,000 transfers/s on one core is 12 us per transfer, of which execution may take 3 to 4. The first
+version, with `crypto/sha256` and a Go map, took 6.1 us. It already had the dense tree, one leaf update per account and
+block, and records without pointers, because those are formats and layouts that are expensive to change later.
+
+## Roofline
+
+A transfer needs about 50 SHA-256 blocks: 4 for its ID, 1 for its key, 6 for two receipts, 4 for the receipt tree, 3 for
+outbox and inbox entries, and about 30 for 1.4 account leaves and their paths. At 14 ns per block in AVX-512 lanes that is 0.7 us.
+It also touches about 10 cache lines that are not in the level 2 cache: 1 us if they are loaded one after another.
+
+## Steps
+
+`go test ./internal/ledger -run xxx -bench Execute`: 187,500 accounts, blocks of 4,000 skewed transfers with 1,333
+incoming credits, decoding included, no signature checks. Zen 5, one core, on a machine whose other cores were busy.
+Nine alternating runs of each step; each row includes the rows above it.
+
+| Step | Best | Median | Worst | Gain of the median |
+| --- | --- | --- | --- | --- |
+| First version | 5,288 ns | 6,118 ns | 7,527 ns | |
+| 16-lane AVX-512 SHA-256 for leaves and tree levels | 3,439 | 4,058 | 5,774 | 2,060 |
+| Receipts hashed in passes, one per account and pass | 3,180 | 3,838 | 5,744 | 220 |
+| IDs and sender keys hashed in batches while decoding | 3,187 | 3,743 | 5,127 | 95 |
+| Slice entries hashed in batches | 3,090 | 3,407 | 4,547 | 336 |
+| Linear probing instead of the Go map | 2,665 | 3,095 | 4,822 | 312 |
+| Load 32 transactions' accounts ahead; records of 128 bytes | 1,920 | 2,247 | 3,462 | 848 |
+| Pages as slices; probing in the prefetch | 2,065 | 2,204 | 3,414 | 43, within the noise |
+| A bitmap instead of sorting dirty indexes | 1,861 | 2,063 | 3,387 | 141 |
+
+| Other cases (three runs) | First version | Now |
+| --- | --- | --- |
+| Blocks of 100 | 7.8 to 9.5 us | 3.5 to 4.1 us |
+| 1,875,000 accounts | 7.5 to 7.6 us | 2.2 to 4.0 us |
+| Without AVX-512 (`GODEBUG=cpu.avx512f=off`) | | 4.6 to 5.8 us |
+
+One tree node takes 25 to 31 ns in lanes against 150 to 160 ns with `crypto/sha256` and SHA-NI. Below 4 messages the
+library is faster, so the tail of a hot account's receipt chain uses it.
+
+A snapshot takes 13 us on the event loop, 44 ms to encode, and about 175 ms to verify and restore.
+
+## Wrong guesses
+
+- Hashing was expected to remain the largest cost. After the first step it was under a fifth; the rest was cache misses,
+  and a Go map cannot be prefetched.
+- Go checks an array pointer for nil by loading its first byte. With pages as `*[64]record`, every access therefore
+  loaded one more cache line. The disassembly showed it, but removing it gained little: those lines were mostly cached.
+- Moving `PreviousHash` to the end of a receipt would leave one serial block per receipt of a hot account instead of
+  three. The serial receipts take about 60 ns per transfer in all, so the format stayed.
+
+## What is left
+
+In the last profile the two assembly kernels take 22%, encoding through `codec` about 18%, and cache misses in the tree
+and the records about 15%. A hand-written receipt encoder might save 0.2 us, at the price of a second definition of
+the format; signature verification costs more than twice as much as all of execution, so it was not done.
+
+An account's unused nonces are copied and hashed whole in each block that touches it. That is nothing for a firm with
+thousands of transfers in flight, but an account that leaves every second nonce of its window unused has 131,072 ranges,
+about 256 KB to hash per block. Only the fee limits how many such accounts a sender can build.
