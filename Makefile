@@ -5,7 +5,7 @@ BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 FUZZ_TIME ?= 10s
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
-.PHONY: build web test test-tools race mutations fuzz lint format cross-compile release check-install clean
+.PHONY: build docs web test test-tools race mutations fuzz lint format cross-compile release check-install clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -46,6 +46,10 @@ lint: web/node_modules
 	$(GOLANGCI_LINT) run
 	cd api && $(BUF) lint
 	cd web && npm run check && npx tsc -p ../internal/gateway/page
+
+# Regenerates the command reference from the help texts.
+docs:
+	go test ./internal/cli -run TestReferenceMatchesCommands -update-reference
 
 format:
 	$(GOLANGCI_LINT) fmt

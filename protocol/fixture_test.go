@@ -155,6 +155,14 @@ func (s *sampleChain) buildEpochChange() *protocol.EpochChange {
 	return &protocol.EpochChange{Closing: *s.certifyHeader(s.closing), Next: s.nextCommittee}
 }
 
+func (s *sampleChain) buildStrictChain() *protocol.Chain {
+	next := protocol.DocumentDelta{EndsAt: s.nextCommittee.Document.EndsAt, ProtocolVersion: 1}
+	for index := range s.nextCommittee.Document.Members {
+		next.Members = append(next.Members, protocol.MemberDelta{BaseNumber: uint64(index + 1)})
+	}
+	return &protocol.Chain{Steps: []protocol.ChainStep{{Closing: *s.certifyHeader(s.closing), Next: next}}}
+}
+
 func (s *sampleChain) signTransfer() *protocol.Transaction {
 	return protocol.TransactionContent{
 		Network: s.network, Sender: deriveSampleAddress(0, "sender"), Recipient: deriveSampleAddress(1, "recipient"),

@@ -35,10 +35,14 @@ func TestEveryVerifierNeedsMoreThanTwoThirds(t *testing.T) {
 		chain := newSampleChain(third, third, 1, third-1)
 		document := &chain.committee.Document
 		for name, verify := range map[string]func() error{
-			"certificate":   func() error { return chain.certifyHeader(chain.closing).Certificate.Verify(chain.network, document) },
-			"header":        func() error { return chain.certifyHeader(chain.closing).Verify(chain.network, document) },
-			"epoch change":  func() error { return chain.buildEpochChange().Verify(chain.network, document) },
-			"slice":         func() error { return chain.verifySlice(chain.buildSlice(0, 3)) },
+			"certificate":  func() error { return chain.certifyHeader(chain.closing).Certificate.Verify(chain.network, document) },
+			"header":       func() error { return chain.certifyHeader(chain.closing).Verify(chain.network, document) },
+			"epoch change": func() error { return chain.buildEpochChange().Verify(chain.network, document) },
+			"slice":        func() error { return chain.verifySlice(chain.buildSlice(0, 3)) },
+			"document chain": func() error {
+				_, _, err := chain.buildStrictChain().Verify(chain.network, document, 1, protocol.ChainStrict)
+				return err
+			},
 			"receipt proof": func() error { return chain.verifyReceiptProof(chain.buildReceiptProof()) },
 		} {
 			for _, chain.signerIndexes = range [][]int{nil, {0, 1}, {0, 2, 3}, {0, 1, 1, 0}} {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +43,7 @@ func listSamples() []sample {
 		BatchIDs: deriveSampleLeaves(1), Slices: []protocol.Slice{*partialSlice}, Notices: notices, Transactions: []*protocol.Transaction{transfer},
 	}}
 	block.Header.BodyHash = block.Body.ComputeHash()
-	return []sample{
+	return append([]sample{
 		{"genesis", chain.genesis},
 		{"allocations", &protocol.Allocations{{Address: transfer.Sender, Balance: 1000}}},
 		{"committee", chain.committee},
@@ -65,6 +66,46 @@ func listSamples() []sample {
 		{"ready_notice", &notices[0]},
 		{"evidence_notice", &notices[1]},
 		{"block", block},
+	}, listServiceSamples(chain)...)
+}
+
+// listServiceSamples returns the structures of light clients, read access and staking.
+func listServiceSamples(chain *sampleChain) []sample {
+	key, sender, validUntil := deriveSampleKey("sender"), deriveSampleAddress(0, "sender"), sampleGenesisTime.Add(time.Minute)
+	grant := protocol.ReadGrant{Network: chain.network, Address: sender, Scope: protocol.ScopeHistory, ExpiresAt: validUntil}
+	delegation := &protocol.Delegation{ReadGrant: grant, Key: key.PublicKey(), Delegate: deriveSampleKey("delegate").PublicKey()}
+	delegation.Signature = key.Sign(delegation.EncodeContent())
+	delegatedToken := &protocol.ReadToken{ReadGrant: grant, Key: delegation.Delegate, Delegation: delegation}
+	delegatedToken.Signature = deriveSampleKey("delegate").Sign(delegatedToken.EncodeContent())
+
+	stateHeader, accountProofs := newSampleState(6)
+	viewHeader := chain.closing
+	viewHeader.Accounts = stateHeader.Accounts
+	proof := protocol.NewKeyProof(chain.network, sender, deriveSampleKey("node"), deriveSampleKey("consensus"))
+	resolution := &protocol.Resolution{ResolutionContent: protocol.ResolutionContent{
+		Network: chain.network, Nonce: 1, ValidUntil: validUntil, Admissions: []protocol.Admission{{Owner: sender, NodeKey: proof.NodeKey}},
+		Removals: chain.committee.Directory.NodeKeys[:1], Parameters: &chain.genesis.Parameters, Union: &chain.genesis.Union, ProtocolVersion: 1,
+	}}
+	resolution.Approve(deriveSampleKey("union"))
+	return []sample{
+		{"read_token", protocol.NewReadToken(grant, key)},
+		{"delegated_token", delegatedToken},
+		{"strict_chain", chain.buildStrictChain()},
+		{"account_view", &protocol.AccountView{Header: *chain.certifyHeader(viewHeader), History: proveSampleLeaves(chain.history, 2), Account: accountProofs[3]}},
+		{"peer_committee_proof", &protocol.PeerCommitteeProof{
+			Header: *chain.certifyHeader(chain.closing), Channel: protocol.ProveChannel(chain.channels, 1), Document: chain.genesis.BuildCommittee(1).Document,
+		}},
+		{"account_keys", &protocol.AccountKeys{Key: key.PublicKey(), RecoveryKey: deriveSampleKey("recovery").PublicKey()}},
+		{"register_transaction", protocol.NewRegisterOperation(proof, 3).NewContent(chain.network, sender, 2, validUntil).Sign(key)},
+		{"key_change", &protocol.KeyChange{NodeKey: chain.committee.Directory.NodeKeys[0], Next: proof}},
+		{"resolution", resolution},
+		{"registry", &protocol.Registry{
+			DocumentHash: protocol.HashValue(&chain.committee.Document), Parameters: chain.genesis.Parameters, Union: chain.genesis.Union, TargetVersion: 1, NextValidatorID: 1,
+			Validators: []protocol.Validator{{
+				Owner: sender, NodeKey: proof.NodeKey, ConsensusKey: proof.ConsensusKey, Stake: 4, Bond: 5, IsAdmitted: true, Withdrawals: []protocol.Withdrawal{{Amount: 1, ReleaseEpoch: 65}},
+			}},
+			Terms: []protocol.Term{{Members: chain.committee.Document.Members[:1], ValidatorIDs: []uint64{0}}},
+		}},
 	}
 }
 

@@ -35,6 +35,15 @@ func (s *terminal) waitForStatus(configPath, description string, isExpected func
 	})
 }
 
+// initializeJoiner creates the directory joiner for a new validator of shard 0 of the devnet.
+func (s *terminal) initializeJoiner(owner string) {
+	s.runCommand("validator", "init", "joiner", "--owner", owner, "--address", reserveAddress(s.t), "--template", "net/validator-0-0/config.toml")
+	var settings config.Node
+	require.NoError(s.t, config.DecodeFile(s.joinPath("joiner", "config.toml"), &settings))
+	settings.AdminListen = reserveAddress(s.t)
+	require.NoError(s.t, config.EncodeFile(s.joinPath("joiner", "config.toml"), &settings))
+}
+
 func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	user := newTerminal(t)
 	owner, apiAddress := user.createWallet("owner.key", "0"), reserveAddress(t)
@@ -76,11 +85,7 @@ func TestValidatorLifecycle(t *testing.T) {
 	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
 	owner := user.createWallet("owner.key", "0")
 	user.runCommand("wallet", "send", owner, "900000")
-	user.runCommand("validator", "init", "joiner", "--owner", owner, "--address", reserveAddress(t), "--template", "net/validator-0-0/config.toml")
-	var settings config.Node
-	require.NoError(t, config.DecodeFile(user.joinPath(configPath), &settings))
-	settings.AdminListen = reserveAddress(t)
-	require.NoError(t, config.EncodeFile(user.joinPath(configPath), &settings))
+	user.initializeJoiner(owner)
 	process := user.startCommand(nil, "node", "--config", configPath)
 	asOwner := func(arguments ...string) []string {
 		return append(append([]string{"validator"}, arguments...), "--wallet", "owner.key", "--config", configPath)
@@ -120,4 +125,28 @@ func TestValidatorLifecycle(t *testing.T) {
 	})
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait(), "a validator shuts down cleanly")
+}
+
+func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
+	const oldConfig, newConfig, ownerWallet = "net/validator-0-0/config.toml", "joiner/config.toml", "net/validator-0-0/owner.key"
+	user := newTerminal(t)
+	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
+	user.initializeJoiner(user.runJSON("wallet", "address", "--wallet", ownerWallet)["address"].(string))
+	require.NoError(t, os.CopyFS(user.joinPath("backup"), os.DirFS(user.joinPath("joiner", "signer", "votes.log"))))
+	process := user.startCommand(nil, "node", "--config", newConfig)
+	oldNodeKey := user.runJSON("validator", "status", "--config", oldConfig)["node_key"].(string)
+	user.runCommand("validator", "rotate-keys", "--node-key", oldNodeKey, "--config", newConfig, "--wallet", ownerWallet)
+	isVoting := func(status replica.Status) bool {
+		return status.Role == replica.RoleMember && status.Phase == "recovered" && status.ActiveStake == status.TotalStake
+	}
+	user.waitForStatus(newConfig, "the new node votes", isVoting)
+	user.waitForStatus(oldConfig, "the old node may stop", func(status replica.Status) bool { return status.CanStop })
+
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Wait())
+	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "data")))
+	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "signer", "votes.log")))
+	require.NoError(t, os.Rename(user.joinPath("backup"), user.joinPath("joiner", "signer", "votes.log")))
+	user.startCommand(nil, "node", "--restored", "--config", newConfig)
+	user.waitForStatus(newConfig, "the restored node votes", isVoting)
 }
