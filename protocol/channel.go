@@ -113,10 +113,9 @@ func (s *Slice) Verify(network NetworkID, document *StakeDocument, destination S
 	if err := s.Channel.Verify(header, destination); err != nil {
 		return Frontier{}, err
 	}
-	extended := inbox.Clone()
-	for index := range s.Entries {
-		extended.AppendLeaf(HashValue(&s.Entries[index]))
-	}
+	leaves := make([]Hash, len(s.Entries))
+	HashValues(leaves, func(index int, c *codec.Codec) { s.Entries[index].Code(c) })
+	extended := inbox.Extend(leaves...)
 	if err := extended.VerifyPrefix(outbox, s.Remainder); err != nil {
 		return Frontier{}, err
 	}

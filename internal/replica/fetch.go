@@ -17,6 +17,8 @@ const (
 	// blockFetchDelay lets a late proposal execute from the pool, which is cheaper than fetching its block.
 	blockFetchDelay    = 100 * time.Millisecond
 	fetchRetryInterval = 250 * time.Millisecond
+	// blockFetchFanout is the number of members asked at once, since a dead one ends a walk over them.
+	blockFetchFanout = 3
 	// fetchLifetime ends a fetch that nothing has required since.
 	fetchLifetime = time.Second
 	// maxOrphans bounds the fetched blocks that wait for their parent. Blocks are fetched from the newest
@@ -70,6 +72,8 @@ type fetch struct {
 	dueAt        time.Time
 	attemptCount int
 	isVerifying  bool
+	// memberOffset walks over the members; remainingMembers bounds the walk between two attempts.
+	memberOffset, remainingMembers int
 }
 
 // fetcher obtains the batches and unfinalized blocks that consensus is waiting for, and serves them.
@@ -121,7 +125,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 }
 
 // requireBlock requests the block, or its oldest missing ancestor, when due. The first request goes to
-// source; later ones go to random members and also start state sync. It returns the time of the next attempt.
+// source, and later ones to the other members in turn. It returns the time of the next attempt.
 func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID) (retryAt time.Time) {
 	delay := blockFetchDelay
 	for _, waiting := range f.orphans {
@@ -136,18 +140,33 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 		}
 	}
 	state, isDue := touchFetch(now, f.blocks, hash, delay)
-	if isDue {
-		if state.attemptCount > 1 || source == f.self || source == (peer.ID{}) {
-			members := f.listSyncSources()
-			if len(members) == 0 {
-				return state.dueAt
-			}
-			source = members[f.config.Random.IntN(len(members))]
-			f.syncer.CatchUp(now, source)
+	if !isDue {
+		return state.dueAt
+	}
+	state.remainingMembers = len(f.listSyncSources())
+	if state.attemptCount == 1 {
+		state.memberOffset = f.config.Random.IntN(protocol.MaxCommitteeSize)
+		if source != f.self && source != (peer.ID{}) {
+			f.send(source, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+			return state.dueAt
 		}
-		f.send(source, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+	}
+	for range blockFetchFanout {
+		f.askNextMember(hash, state)
 	}
 	return state.dueAt
+}
+
+// askNextMember requests a block that, after disk losses, only one member may hold.
+func (f *fetcher) askNextMember(hash protocol.Hash, state *fetch) {
+	members := f.listSyncSources()
+	if state.remainingMembers == 0 || len(members) == 0 {
+		return
+	}
+	state.remainingMembers--
+	state.memberOffset++
+	member := members[state.memberOffset%len(members)]
+	f.send(member, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
 }
 
 func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
@@ -181,6 +200,9 @@ func (f *fetcher) handleBlock(now time.Time, from peer.ID, hash protocol.Hash, b
 		return nil
 	case block == nil:
 		f.syncer.CatchUp(now, from)
+		if state.attemptCount > 1 {
+			f.askNextMember(hash, state)
+		}
 		return nil
 	case protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash:
 		return fmt.Errorf("fetched block does not have the hash %s", hash)

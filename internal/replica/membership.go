@@ -29,8 +29,25 @@ func (r *Replica) mayReadChain(id peer.ID) bool {
 
 // listSyncSources returns the other members of the newest committee that is known, which may be ahead of the chain.
 func (r *Replica) listSyncSources() []peer.ID {
-	nodeKeys := slices.Clone(r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys)
-	return slices.DeleteFunc(nodeKeys, func(id peer.ID) bool { return id == r.self })
+	return r.listOtherMembers(r.directory.GetCommittee(r.config.Chain.Shard))
+}
+
+// listFormerSources returns the other members of the previous committee, which after a turnover may
+// alone hold the blocks that a joiner backfills.
+func (r *Replica) listFormerSources() []peer.ID {
+	if epoch := r.chain.State().Committed().Committee.Document.Epoch; epoch != r.formerSourcesEpoch {
+		previous, err := r.chain.ReadCommittee(epoch - 1)
+		if err != nil {
+			r.config.Logger.Error("cannot read the previous committee", "epoch", epoch-1, "error", err)
+			return nil
+		}
+		r.formerSources, r.formerSourcesEpoch = r.listOtherMembers(previous), epoch
+	}
+	return r.formerSources
+}
+
+func (r *Replica) listOtherMembers(committee *protocol.Committee) []peer.ID {
+	return slices.DeleteFunc(slices.Clone(committee.Directory.NodeKeys), func(id peer.ID) bool { return id == r.self })
 }
 
 // getConsensusKey also finds a replacement key that the operator wrote after this process started.
@@ -47,19 +64,10 @@ func (r *Replica) loadReplacementKey() {
 
 // applyMembership tells the directory about the committed state.
 func (r *Replica) applyMembership(committed *ledger.Version) {
-	r.directory.ObserveDocuments(committed.PeerDocuments)
-	if committed.Registry == r.appliedRegistry {
-		return
-	}
-	r.appliedRegistry = committed.Registry
-	r.directory.SetCandidates(committed.Registry.ListCandidates())
-	if epoch := committed.Committee.Document.Epoch; epoch > r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {
-		change, err := r.chain.ReadEpochChange(epoch - 1)
-		if err != nil {
-			r.config.Logger.Error("cannot read the newest epoch change", "epoch", epoch-1, "error", err)
-			return
-		}
-		r.directory.Observe(change)
+	r.directory.ObserveCommitted(committed.PeerDocuments)
+	if committed.Registry != r.appliedRegistry {
+		r.appliedRegistry = committed.Registry
+		r.directory.SetCandidates(committed.Registry.ListCandidates())
 	}
 }
 

@@ -63,8 +63,10 @@ type Replica struct {
 	fetcher     fetcher
 	notices     noticePool
 
-	appliedRegistry *protocol.Registry
-	readyAttemptAt  time.Time
+	appliedRegistry    *protocol.Registry
+	readyAttemptAt     time.Time
+	formerSources      []peer.ID
+	formerSourcesEpoch uint64
 }
 
 // Open restores a validator from its directories. The caller must call Close after the event loop has stopped.
@@ -88,7 +90,8 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers)})
 	r.syncer = statesync.New(statesync.Config{
 		Chain: r.chain, Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
-		ListSources: r.listSyncSources, MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified, MaxCatchUpBytes: config.MaxCatchUpBytes,
+		ListSources: r.listSyncSources, ListFormerSources: r.listFormerSources,
+		MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified, MaxCatchUpBytes: config.MaxCatchUpBytes,
 	})
 	r.relay = relay.New(relay.Config{
 		Self: r.self, Chain: r.chain, Directory: r.directory, Network: config.Network, Executor: config.Chain.Executor, Logger: config.Logger,
@@ -105,7 +108,10 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 		GetConsensusKey: r.getConsensusKey, Log: r.voteLog, Records: records, IsRestored: config.IsRestored,
 		FindInvalidSignatures: config.FindInvalidSignatures,
 	})
-	return r, err
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // openVoteLog replaces a damaged log by an empty one, which restart recovery treats as incomplete.

@@ -26,12 +26,20 @@ type Options struct {
 // Run runs the validator until ctx ends. When stored data turns out to be damaged, it starts again
 // without that data and syncs from its peers.
 func Run(ctx context.Context, settings *config.Node, options Options) error {
-	for {
-		isDamaged, err := runUntilDamaged(ctx, settings, options)
-		if !isDamaged {
+	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) (err error) {
+		validator, err := openReplica(process, options)
+		if err != nil {
 			return err
 		}
-	}
+		defer func() { err = errors.Join(err, validator.Close()) }()
+		if err := process.ObserveChain(validator.Chain()); err != nil {
+			return err
+		}
+		registerMetrics(process, validator)
+		process.SetStatus(func(now time.Time) any { return validator.GetStatus(now) })
+		process.SetReadiness(func(now time.Time) error { return checkReadiness(validator.GetStatus(now)) })
+		return process.Run(ctx, damageMonitor{Replica: validator, stop: stop})
+	})
 }
 
 // damageMonitor stops the event loop when the chain reports damaged data.
@@ -45,32 +53,6 @@ func (m damageMonitor) Tick(now time.Time) time.Time {
 		m.stop(err)
 	}
 	return m.Replica.Tick(now)
-}
-
-func runUntilDamaged(ctx context.Context, settings *config.Node, options Options) (isDamaged bool, err error) {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	process, err := node.Open(ctx, settings)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, process.Close()) }()
-	validator, err := openReplica(process, options)
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, validator.Close()) }()
-	if err := process.ObserveChain(validator.Chain()); err != nil {
-		return false, err
-	}
-	registerMetrics(process, validator)
-	process.SetStatus(func(now time.Time) any { return validator.GetStatus(now) })
-	process.SetReadiness(func(now time.Time) error { return checkReadiness(validator.GetStatus(now)) })
-	err = process.Run(ctx, damageMonitor{Replica: validator, stop: stop})
-	if isDamaged = errors.Is(err, store.ErrDamaged); isDamaged {
-		process.Logger.Error("stored data is damaged; restarting to sync from peers", "error", err)
-	}
-	return isDamaged, err
 }
 
 func openReplica(process *node.Node, options Options) (*replica.Replica, error) {
