@@ -166,6 +166,7 @@ type testNode struct {
 	diskErr                  error
 	wakeAt                   time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
+	withholdsVotes           bool
 	sentVotes                []protocol.Vote
 }
 
@@ -219,6 +220,10 @@ func (n *testNode) wakeAfter(delay time.Duration) {
 func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	c, message := n.cluster, new(Message)
 	require.NoError(c.t, codec.Decode(payload, message))
+	if n.withholdsVotes {
+		message.Votes = nil
+		payload = codec.Encode(message)
+	}
 	c.messageCount++
 	for _, signed := range message.Votes {
 		if !slices.Contains(n.sentVotes[max(0, len(n.sentVotes)-4):], signed.Vote) {

@@ -27,6 +27,7 @@ type Engine struct {
 	epoch    *epochState
 
 	previousCommittee  *protocol.Committee
+	previousClosing    *protocol.Certificate // Nil if the tip skipped past that block.
 	earlyMessages      earlyMessageBuffer
 	laterEpochSource   *peer.ID // Has claimed a later epoch since the last periodic work.
 	nextPeriodicAt     time.Time
@@ -97,7 +98,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 		e.answerRequest(now, sender, message.RequestView)
 	}
 	if message.ProbeReply != nil {
-		e.addProbeReply(memberIndex, message)
+		e.addProbeReply(now, memberIndex, message)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // epochState is everything that an epoch change discards.
@@ -100,6 +101,9 @@ func (e *Engine) followTip(now time.Time) {
 func (e *Engine) startEpoch(now time.Time, tip Tip) {
 	previous := e.epoch
 	e.epoch, e.laterEpochSource = newEpochState(now, e.config.Self, tip), nil
+	if e.previousClosing = nil; tip.Certified != nil && tip.Certified.Header.IsClosing() {
+		e.previousClosing = &tip.Certified.Certificate
+	}
 	if previous != nil {
 		e.previousCommittee = previous.committee
 		e.epoch.inheritLeaderState(previous)
@@ -157,6 +161,11 @@ func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int)
 			e.earlyMessages.addMessage(from, message, byteCount)
 		}
 	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
+		if closing := e.previousClosing; closing != nil && closing.Vote.Epoch == epoch {
+			// A member that holds the closing block needs nothing else.
+			response := &Message{Sender: SenderStatus{Epoch: epoch}, Certificates: []*protocol.Certificate{closing}}
+			e.config.Network.Send(from, peer.TopicConsensus, codec.Encode(response))
+		}
 		e.sendMessage(from, &Message{})
 	}
 }

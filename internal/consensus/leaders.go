@@ -44,11 +44,7 @@ func (s *epochState) inheritLeaderState(previous *epochState) {
 
 // getSilenceDeadline returns the time from which the member at memberIndex counts as silent.
 func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
-	start := e.epoch.members[memberIndex].responsiveAt
-	if e.timeouts.resumedAt.After(start) {
-		start = e.timeouts.resumedAt
-	}
-	return start.Add(e.timeouts.getDetectionInterval())
+	return peer.PickLatest(e.epoch.members[memberIndex].responsiveAt, e.timeouts.resumedAt).Add(e.timeouts.getDetectionInterval())
 }
 
 // canLead reports whether the leader at memberIndex is responsive and says that it can propose in view.

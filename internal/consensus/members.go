@@ -20,6 +20,8 @@ type memberState struct {
 	answeredAt   time.Time   // When it was last sent requested certificates.
 	newestVote   *SignedVote // Not verified.
 
+	hasWithheldNullify bool
+
 	collectionTime time.Duration // In its last notarized turn.
 	demotionTurns  int           // The length of its last demotion, or zero after a successful turn.
 	remainingTurns int           // Of that demotion.

@@ -17,7 +17,8 @@ type recoveryState struct {
 	fence       uint64
 	catchUpView uint64 // The finalized view at the time when the fence was set.
 	hasCaughtUp bool   // The tip has reached catchUpView.
-	isCold      bool   // The outcome of the newest probe.
+	caughtUpAt  time.Time
+	isCold      bool // The outcome of the newest probe.
 	probe       *probeRound
 	nextProbeAt time.Time
 }
@@ -51,7 +52,9 @@ func (e *Engine) advanceRecovery(now time.Time) {
 		e.evaluateProbe(now)
 	}
 	if recovery.phase == PhaseFenced && epoch.committedView >= recovery.catchUpView {
-		recovery.hasCaughtUp = true
+		if !recovery.hasCaughtUp {
+			recovery.hasCaughtUp, recovery.caughtUpAt = true, now
+		}
 		if epoch.view > recovery.fence {
 			recovery.isCold, recovery.probe = false, nil
 			e.setPhase(PhaseActive)
@@ -105,7 +108,7 @@ func (e *Engine) answerProbe(prober peer.ID, nonce uint64) {
 }
 
 // addProbeReply runs after the certificates of message have been applied.
-func (e *Engine) addProbeReply(memberIndex int, message *Message) {
+func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
 	probe, reply := e.recovery.probe, message.ProbeReply
 	if e.recovery.phase < PhaseActive && reply.ProberVote != nil && e.epoch.isMember() &&
 		e.log.isMissingVote(&reply.ProberVote.Vote) && e.verifyVote(e.epoch.selfIndex, reply.ProberVote) {
@@ -118,11 +121,26 @@ func (e *Engine) addProbeReply(memberIndex int, message *Message) {
 	switch {
 	case message.Sender.isActiveIn(message.Sender.View):
 		probe.responders[memberIndex] = responderActive
+		if e.detectWithheldNullify(now, memberIndex) {
+			probe.responders[memberIndex] = responderComplete
+		}
 	case reply.IsLogComplete:
 		probe.responders[memberIndex] = responderComplete
 	default:
 		probe.responders[memberIndex] = responderIncomplete
 	}
+}
+
+// detectWithheldNullify reports whether a member that claims to be active has let a view outlast its timeout
+// without a nullify vote, which a probe reply would carry. Counting it as active would keep every probe warm,
+// and the fenced validators waiting for ever.
+func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
+	epoch, member := e.epoch, &e.epoch.members[memberIndex]
+	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
+	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > IdleInterval+e.timeouts.getViewTimeout() && !epoch.hasNullifyVote(memberIndex) {
+		member.hasWithheldNullify = true
+	}
+	return member.hasWithheldNullify
 }
 
 // evaluateProbe ends the probe round if it is warm or cold. The first such round sets the fence.

@@ -128,6 +128,14 @@ func TestColdProbeWaitsForActiveResponders(t *testing.T) {
 	c.requireBlocks(1, time.Second)
 }
 
+func TestResponderThatWithholdsItsVotesCannotKeepProbesWarm(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.nodes[0].withholdsVotes = true
+	c.startNodes(c.nodes[2:]...) // Node 1 is active with 15%, and node 0 claims another 20%.
+	c.requireStall(time.Second)
+	c.requireBlocks(1, 4*time.Second)
+}
+
 func TestPeersExposeAnOldVoteLog(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	node := c.nodes[4]

@@ -40,11 +40,15 @@ func (s *epochState) isNullifiedByThird(view uint64) bool {
 		protocol.IntersectsQuorums(state.tallies[protocol.VoteNullify].stake, s.totalStake)
 }
 
+// hasNullifyVote reports whether the member at memberIndex has voted nullify in the current view.
+func (s *epochState) hasNullifyVote(memberIndex int) bool {
+	state := s.views[s.view]
+	return state != nil && state.tallies[protocol.VoteNullify] != nil && state.tallies[protocol.VoteNullify].entries[memberIndex].vote != nil
+}
+
 // isAbandonedByLeader reports whether the current leader has nullified its view without proposing.
 func (s *epochState) isAbandonedByLeader() bool {
-	state := s.views[s.view]
-	return state != nil && !state.hasProposal && state.tallies[protocol.VoteNullify] != nil &&
-		state.tallies[protocol.VoteNullify].entries[s.getLeaderIndex(s.view)].vote != nil
+	return s.round.proposalAt.IsZero() && s.hasNullifyVote(s.getLeaderIndex(s.view))
 }
 
 func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {

@@ -89,10 +89,7 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 func (e *Engine) getViewDeadline() time.Time {
 	start := e.epoch.round.proposalAt
 	if start.IsZero() {
-		start = e.epoch.round.enteredAt
-		if idleEnd := e.epoch.notarizedAt.Add(e.epoch.getIdleWait()); idleEnd.After(start) {
-			start = idleEnd
-		}
+		start = peer.PickLatest(e.epoch.round.enteredAt, e.epoch.notarizedAt.Add(e.epoch.getIdleWait()))
 	}
 	return start.Add(e.timeouts.getViewTimeout())
 }
