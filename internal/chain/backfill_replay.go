@@ -24,10 +24,13 @@ type replayer struct {
 
 func (c *Chain) startReplay(now time.Time) {
 	stored, r := c.manifest.Load(), &c.replayer
-	if stored.replayEnd == 0 || c.config.OnBackfill == nil || !r.isIdle(now) {
+	if c.config.OnBackfill == nil || !r.isIdle(now) {
 		return
 	}
-	if r.state != nil && !stored.hasBlock(r.state.Committed().Header.Height+1) {
+	if r.state != nil && (stored.replayEnd == 0 || r.state.Committed().Header.Height < stored.replayBase.header.Height) {
+		r.state, r.unsavedCost = nil, 0 // Its range is finished, or has expired.
+	}
+	if stored.replayEnd == 0 || r.state != nil && !stored.hasBlock(r.state.Committed().Header.Height+1) {
 		return
 	}
 	id, base := c.reserveID(), stored.replayBase
@@ -41,7 +44,6 @@ func (c *Chain) startReplay(now time.Time) {
 		switch c.releaseID(id); {
 		case err != nil:
 		case r.state.Committed().Header.Height+1 >= c.manifest.Load().replayEnd:
-			r.state, r.unsavedCost = nil, 0
 			c.updateManifest(true, func(next *manifest) { next.replayBase, next.replayEnd = checkpoint{}, 0 })
 		case base.id == id:
 			r.unsavedCost = 0

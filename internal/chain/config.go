@@ -26,6 +26,9 @@ type Config struct {
 	Logger          *slog.Logger
 
 	Limits Limits
+	// CheckpointStagger, from 0 to 1, starts each checkpoint up to a quarter of its interval early. If the
+	// members of a committee use different values, few write checkpoints at the same time.
+	CheckpointStagger float64
 	// Retention is the age beyond which blocks are deleted. Zero keeps all blocks.
 	Retention time.Duration
 

@@ -102,8 +102,9 @@ func (c *Chain) startCheckpoint(now time.Time) {
 	if blockCount == 0 || !c.maintenance.checkpoint.isIdle(now) || c.savedRevision.Load() < c.maintenance.dueRevision {
 		return
 	}
-	limits := &c.config.Limits
-	if blockCount < limits.CheckpointBlocks && c.files.blocks.GetEnd()-previous.replayPosition < max(limits.CheckpointBytes, previous.bytes) {
+	limits, logBytes := &c.config.Limits, c.files.blocks.GetEnd()-previous.replayPosition
+	elapsedShare := max(float64(blockCount)/float64(limits.CheckpointBlocks), float64(logBytes)/float64(max(limits.CheckpointBytes, previous.bytes)))
+	if elapsedShare < 1-c.config.CheckpointStagger/4 {
 		return
 	}
 	id, snapshot := c.reserveID(), c.state.Snapshot()

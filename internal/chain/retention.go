@@ -24,8 +24,7 @@ func (c *Chain) isExpired(header, newest *protocol.Header) bool {
 // as the proof to a joining node that it needs no older one. It runs off the loop.
 func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retentionBoundary, err error) {
 	stored := c.manifest.Load()
-	// A gateway keeps the blocks that it has yet to re-execute.
-	if c.config.Retention == 0 || stored.replayEnd > 0 {
+	if c.config.Retention == 0 {
 		return boundary, nil
 	}
 	sort.Search(int(newest.Height-min(stored.firstHeight, newest.Height)), func(offset int) bool {
@@ -53,10 +52,11 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 
 // applyRetention makes the blocks below boundary unreachable in next.
 func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
-	if boundary.height <= next.firstHeight || next.replayEnd > 0 {
+	// Blocks that are owed to Config.OnBackfill stay until all of them have expired.
+	if boundary.height <= next.firstHeight || boundary.height < next.replayEnd {
 		return
 	}
-	next.firstHeight = boundary.height
+	next.firstHeight, next.replayBase, next.replayEnd = boundary.height, checkpoint{}, 0
 	for index := range next.gaps {
 		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
 	}

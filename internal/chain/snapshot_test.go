@@ -211,7 +211,7 @@ func TestOnBackfillReceivesEverySkippedBlockAcrossRestarts(t *testing.T) {
 	reference := buildReference(t, 4, 2)
 	source := chaintest.NewNode(t, reference, chain.Config{})
 	receipts, deliveryErr := map[uint64][]protocol.Receipt{}, errors.New("the archive is full")
-	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: time.Hour, OnBackfill: func(result *ledger.Result) error {
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 30 * time.Hour, OnBackfill: func(result *ledger.Result) error {
 		if deliveryErr == nil {
 			receipts[result.Version.Header.Height] = result.Receipts
 		}
@@ -235,6 +235,24 @@ func TestOnBackfillReceivesEverySkippedBlockAcrossRestarts(t *testing.T) {
 		require.Contains(t, receipts, height)
 		require.Equal(t, reference.Results[height].Receipts, receipts[height])
 	}
+}
+
+func TestRetentionGivesUpOnceAllOwedBlocksHaveExpired(t *testing.T) {
+	reference := buildReference(t, 6, 1)
+	source := chaintest.NewNode(t, reference, chain.Config{})
+	source.AdvanceTo(6)
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 36 * time.Hour, OnBackfill: func(*ledger.Result) error {
+		return errors.New("no block was backfilled")
+	}})
+	require.NoError(t, restoreFrom(t, node, source))
+	require.NoError(t, backfillOnce(t, node, source), "header hashes")
+	node.AdvanceTo(11)
+	require.False(t, node.IsHistoryComplete())
+	node.AdvanceToTip()
+	require.True(t, node.IsHistoryComplete())
+	require.Greater(t, node.GetFirstHeight(), uint64(6))
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+	node.LosePower().RequireHistory()
 }
 
 func TestBackfillRefusesForkOfRetiredQuorumAndFalseHashes(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 func (n *Node) NewChainConfig() chain.Config {
 	chainConfig := NewChainConfig(n.Config, n.Genesis)
 	chainConfig.Executor, chainConfig.Logger = n.Loop, n.Logger
+	chainConfig.CheckpointStagger = float64(n.Key.PublicKey()[0]) / 256
 	return chainConfig
 }
 
