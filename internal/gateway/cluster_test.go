@@ -27,10 +27,11 @@ const (
 // cluster is two shards of four validators and three gateways, on loopback and in this process.
 type cluster struct {
 	*devnet.Network
-	t        *testing.T
-	ctx      context.Context
-	gateways []*devnet.Node // Of shard 0.
-	stoppers map[*devnet.Node]func()
+	t               *testing.T
+	ctx             context.Context
+	gateways        []*devnet.Node // Of shard 0.
+	maxCatchUpBytes uint64
+	stoppers        map[*devnet.Node]func()
 }
 
 // newCluster starts the validators, after configure has edited the nodes' settings.
@@ -60,7 +61,7 @@ func (c *cluster) startNodes(nodes ...*devnet.Node) {
 		var running sync.WaitGroup
 		running.Go(func() {
 			if node.Role == devnet.RoleGateway {
-				assert.NoError(c.t, gateway.Run(ctx, node.Config))
+				assert.NoError(c.t, gateway.RunWithCatchUpLimit(ctx, node.Config, c.maxCatchUpBytes))
 			} else {
 				assert.NoError(c.t, validator.Run(ctx, node.Config, validator.Options{}))
 			}

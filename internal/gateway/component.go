@@ -27,7 +27,7 @@ type component struct {
 	follower  *follower.Follower
 }
 
-func newComponent(now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc) (_ *component, err error) {
+func newComponent(now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc, maxCatchUpBytes uint64) (_ *component, err error) {
 	c := &component{process: process, data: data, stop: stop}
 	for _, upstream := range process.Config.Upstreams {
 		c.upstreams = append(c.upstreams, upstream.NodeKey)
@@ -37,7 +37,8 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	}
 	c.syncer = statesync.New(statesync.Config{
 		Chain: data.chain, Network: process.Network, Executor: process.Loop, Random: process.Random, Logger: process.Logger,
-		ListSources: c.listSources, MayServe: func(id peer.ID) bool { return slices.Contains(process.Config.Followers, id) },
+		MaxCatchUpBytes: maxCatchUpBytes, ListSources: c.listSources, ListFormerSources: c.listFormerSources,
+		MayServe: func(id peer.ID) bool { return slices.Contains(process.Config.Followers, id) },
 	})
 	c.syncer.SetFollowing(true)
 	c.follower = follower.New(now, follower.Config{
@@ -58,6 +59,16 @@ func (c *component) listSources() []peer.ID {
 		return c.upstreams
 	}
 	return c.directory.GetCommittee(c.process.Config.Shard).Directory.NodeKeys
+}
+
+// listFormerSources returns the previous committee, which after a turnover may alone hold the blocks to backfill.
+func (c *component) listFormerSources() []peer.ID {
+	if epoch := c.data.chain.GetCommitted().Committee.Document.Epoch; epoch > 0 && len(c.upstreams) == 0 {
+		if previous, err := c.data.chain.ReadCommittee(epoch - 1); err == nil {
+			return previous.Directory.NodeKeys
+		}
+	}
+	return nil
 }
 
 func (c *component) updateDirectory() {

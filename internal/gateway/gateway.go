@@ -18,23 +18,26 @@ import (
 
 // Run runs the gateway until ctx ends. When stored data turns out to be damaged, it starts again without
 // that data and syncs from its peers.
-func Run(ctx context.Context, settings *config.Node) error {
+func Run(ctx context.Context, settings *config.Node) error { return runGateway(ctx, settings, 0) }
+
+// runGateway is Run with a statesync.Config.MaxCatchUpBytes.
+func runGateway(ctx context.Context, settings *config.Node, maxCatchUpBytes uint64) error {
 	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) error {
 		data, err := openStorage(process)
 		if err != nil {
 			return err
 		}
-		if err = process.ObserveChain(data.chain); err == nil {
-			err = runComponents(ctx, process, data, stop)
+		loop, err := newComponent(time.Now(), process, data, stop, maxCatchUpBytes)
+		if err == nil {
+			err = runComponents(ctx, process, data, loop)
 		}
 		return errors.Join(err, data.close())
 	})
 }
 
 // runComponents runs the event loop, the API server and the archive's maintenance until ctx ends.
-func runComponents(ctx context.Context, process *node.Node, data *storage, stop context.CancelCauseFunc) error {
-	loop, err := newComponent(time.Now(), process, data, stop)
-	if err != nil {
+func runComponents(ctx context.Context, process *node.Node, data *storage, loop *component) error {
+	if err := process.ObserveChain(data.chain); err != nil {
 		return err
 	}
 	handlers := service.New(service.Config{

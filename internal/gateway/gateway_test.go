@@ -19,6 +19,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/lightclient"
@@ -74,6 +75,31 @@ func TestResultsSurviveARestartAnEmptyDiskAndDamage(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, first.Receipt, found.Receipt, name)
 	}
+}
+
+func TestGatewayThatJoinsBySnapshotRestoresTheReceiptsBeforeIt(t *testing.T) {
+	const paymentCount = 12
+	commitLogPath := filepath.Join(t.TempDir(), "commits")
+	c := newCluster(t, func(c *cluster) { c.maxCatchUpBytes, c.gateways[1].Config.Testing.CommitLog = 32<<10, commitLogPath })
+	c.startNodes(c.gateways[0])
+	account := c.openAccount(c.gateways[0], client.Options{})
+	var expected []protocol.Receipt
+	for range paymentCount {
+		expected = append(expected, *c.settlePayment(account).Receipt)
+	}
+	c.startNodes(c.gateways[1])
+	c.waitForStatus(c.gateways[1], (*api.GetStatusResponse).GetHistoryComplete)
+	var actual []protocol.Receipt
+	_, err := c.openAccount(c.gateways[1], client.Options{}).ReadStatement(c.ctx, client.Period{}, func(receipt *protocol.Receipt) error {
+		actual = append(actual, *receipt)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	c.stopNodes(c.gateways[1])
+	commits, err := commitlog.ReadFile(commitLogPath)
+	require.NoError(t, err)
+	require.True(t, len(commits) == 0 || commits[0].Height > 1, "the gateway skipped the first blocks")
 }
 
 func TestGatewayThatStartsDuringAStallServesAnExplicitStaleResult(t *testing.T) {
