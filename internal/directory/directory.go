@@ -55,6 +55,7 @@ type Directory struct {
 	memberShards map[peer.ID]protocol.ShardID // Of the newest and previous committees.
 	records      map[peer.ID]*record          // Of members, candidates, referrals and this node.
 	candidates   []peer.ID
+	relayPeers   []peer.ID
 
 	isStarted         bool
 	hasReplacedRecord bool
@@ -145,6 +146,13 @@ func (d *Directory) SetCandidates(ids []peer.ID) {
 	d.shouldAnnounce = d.shouldAnnounce || slices.Contains(ids, d.self) && !d.IsCandidate(d.self)
 	d.candidates, d.areRoutesStale = slices.Clone(ids), true
 	d.poller.resetInterval()
+}
+
+// SetRelayPeers keeps bulk connections to ids open, so that a slice never waits for a handshake.
+func (d *Directory) SetRelayPeers(ids []peer.ID) {
+	if !slices.Equal(ids, d.relayPeers) {
+		d.relayPeers, d.areRoutesStale = slices.Clone(ids), true
+	}
 }
 
 // Handle implements peer.Component.

@@ -52,6 +52,7 @@ func (d *Directory) publishRoutes() {
 	}
 	updateRoutes(slices.Concat(d.candidates, d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams)), admit)
 	updateRoutes(d.poller.recentTargets, keepAddresses)
+	updateRoutes(d.relayPeers, func(route *peer.Route) { route.KeepBulkOpen = true })
 	if len(d.config.Upstreams) == 0 {
 		updateRoutes(append(d.listShardPeers(), d.listAllCounterparts()...), func(route *peer.Route) { route.KeepControlOpen = true })
 	}

@@ -30,8 +30,8 @@ type Route struct {
 	Addresses []string
 	// IsKnown admits the peer to every topic. Each component still checks the sender's role.
 	IsKnown bool
-	// KeepControlOpen opens the connection for non-bulk topics before the first message, and exempts it from the idle timeout.
-	KeepControlOpen bool
+	// KeepControlOpen and KeepBulkOpen open a connection before the first message and exempt it from the idle timeout.
+	KeepControlOpen, KeepBulkOpen bool
 }
 
 // Routes is an immutable table of routes by node key.

@@ -136,7 +136,7 @@ func (t *Transport) closeIdleLinks(now time.Time) {
 		}
 		for _, candidate := range slices.Clone(target.links) {
 			// The dialer decides about a link to a known peer: only it knows whether its route keeps the link open.
-			isKept := key.class == classControl && route.KeepControlOpen || candidate.isInbound && route.IsKnown
+			isKept := key.class.isKeptOpen(route) || candidate.isInbound && route.IsKnown
 			if !isKept && len(candidate.queue.frames) == 0 && now.Sub(time.Unix(0, candidate.usedAt.Load())) > timeout {
 				t.detachLink(candidate)
 			}
@@ -149,8 +149,10 @@ func (t *Transport) closeIdleLinks(now time.Time) {
 
 func (t *Transport) openKeptChannels() {
 	for id, route := range *t.routes.Load() {
-		if route.KeepControlOpen && len(route.Addresses) > 0 && id != t.self {
-			t.startDialing(t.obtainChannel(channelKey{id, classControl}))
+		for linkClass := range classCount {
+			if linkClass.isKeptOpen(route) && len(route.Addresses) > 0 && id != t.self {
+				t.startDialing(t.obtainChannel(channelKey{id, linkClass}))
+			}
 		}
 	}
 }

@@ -36,6 +36,10 @@ func classifyTopic(topic peer.Topic) class {
 
 func (c class) String() string { return [classCount]string{"control", "bulk"}[c] }
 
+func (c class) isKeptOpen(route peer.Route) bool {
+	return [classCount]bool{route.KeepControlOpen, route.KeepBulkOpen}[c]
+}
+
 func getPayloadLimit(topic peer.Topic) int {
 	if topic == peer.TopicDirectory {
 		return peer.MaxDirectoryPayloadBytes

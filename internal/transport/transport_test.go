@@ -105,15 +105,15 @@ func TestTwinsAreBothHeardAndBothAddressed(t *testing.T) {
 
 func TestOnlyKeptLinksSurviveTheIdleTimeout(t *testing.T) {
 	dialer, acceptor := startPair(t)
-	dialer.SetRoutes(peer.Routes{acceptor.self: {Addresses: []string{acceptor.GetAddress()}, IsKnown: true, KeepControlOpen: true}})
+	dialer.SetRoutes(peer.Routes{acceptor.self: {Addresses: []string{acceptor.GetAddress()}, IsKnown: true, KeepBulkOpen: true}})
 	dialer.waitForLinks(t, 1)
-	dialer.sendText(acceptor, peer.TopicRelay, "slice")
+	dialer.sendText(acceptor, peer.TopicConsensus, "vote")
 	acceptor.receiveMessage(t)
 	dialer.mutex.Lock()
 	defer dialer.mutex.Unlock()
 	dialer.closeIdleLinks(time.Now().Add(2 * idleTimeout))
-	require.Empty(t, dialer.obtainChannel(channelKey{acceptor.self, classBulk}).links)
-	require.Len(t, dialer.channels[channelKey{acceptor.self, classControl}].links, 1)
+	require.Empty(t, dialer.obtainChannel(channelKey{acceptor.self, classControl}).links)
+	require.Len(t, dialer.channels[channelKey{acceptor.self, classBulk}].links, 1)
 }
 
 func TestUnknownPeerMayUseOnlyTheDirectoryTopic(t *testing.T) {
