@@ -134,3 +134,15 @@ func TestNetworkFileErrorsNameTheKey(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func FuzzWalletFile(f *testing.F) {
+	sample, err := os.ReadFile("testdata/wallet.json")
+	require.NoError(f, err)
+	f.Add(sample)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		path := filepath.Join(t.TempDir(), "wallet.key")
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		wallet, err := client.LoadWalletFile(path)
+		require.Equal(t, err == nil, wallet.Key != nil)
+	})
+}
