@@ -81,7 +81,7 @@ func (s *Syncer) failDownload(now time.Time, cause error) {
 	if !s.sources.hasPenalty(now, d.source) {
 		s.config.Logger.Info("cannot sync from a source", "source", d.source, "height", s.getHeight(), "reason", cause)
 	}
-	s.sources.addPenalty(now, d.source)
+	s.sources.addPenalty(now, d.source, cause)
 	if d.restore != nil {
 		d.restore.Abort()
 		d.restore = nil

@@ -42,6 +42,27 @@ func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
 	c.waitForTip(member, blocksTimeout+failedDownloadInterval)
 }
 
+func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
+	for partitionSteps := 10; partitionSteps < 30; partitionSteps++ {
+		c := newCluster(t, 2, 1)
+		c.appendBlocks(5)
+		empty, member := c.addNode(Config{ListSources: func() []peer.ID { return nil }}), c.addNode(Config{})
+		c.sources = append(c.sources, empty)
+		c.filterMessage = func(message *peertest.Message, _ envelope) bool {
+			return message.From == empty.id || message.To == empty.id
+		}
+		for step := range partitionSteps + 12 {
+			if step == partitionSteps {
+				c.filterMessage = nil
+			}
+			member.CatchUp(c.now, peer.ID{})
+			member.tickAt = c.now
+			c.runFor(100 * time.Millisecond)
+		}
+		require.EqualValues(t, 5, member.GetHeight(), "1.2 s after a partition of %d steps", partitionSteps)
+	}
+}
+
 func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(2)

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -15,9 +16,11 @@ const (
 	maxLateRequests = 16
 	// bulkTimeout applies to backfill and to one part of a snapshot.
 	bulkTimeout = 5 * time.Second
-	// A peer that failed is asked again within penaltyDuration only if all sources have failed.
-	penaltyDuration = 5 * time.Second
-	maxPenalties    = 1024
+	// A peer that failed is avoided for a while, unless all sources have failed. Silence counts for
+	// little: after a partition, the silent peers may be the only ones that have the blocks.
+	silencePenalty     = 500 * time.Millisecond
+	invalidDataPenalty = 5 * time.Second
+	maxPenalties       = 1024
 )
 
 // request identifies a request by the node at the other end and by its ID.
@@ -71,9 +74,13 @@ type penalty struct {
 	until time.Time
 }
 
-func (s *sources) addPenalty(now time.Time, id peer.ID) {
+func (s *sources) addPenalty(now time.Time, id peer.ID, cause error) {
+	duration := invalidDataPenalty
+	if errors.Is(cause, errTimeout) || errors.Is(cause, errBusy) || errors.Is(cause, errRefused) {
+		duration = silencePenalty
+	}
 	s.penalties = slices.DeleteFunc(s.penalties, func(entry penalty) bool { return entry.id == id || !now.Before(entry.until) })
-	s.penalties = append(s.penalties[max(0, len(s.penalties)-maxPenalties+1):], penalty{id, now.Add(penaltyDuration)})
+	s.penalties = append(s.penalties[max(0, len(s.penalties)-maxPenalties+1):], penalty{id, now.Add(duration)})
 }
 
 func (s *sources) hasPenalty(now time.Time, id peer.ID) bool {

@@ -209,7 +209,7 @@ func (s *Syncer) handleFeed(now time.Time, from peer.ID, body []byte) error {
 	return s.enqueueRun(now, &queuedRun{isFromFeed: true, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
 			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
-			s.sources.addPenalty(now, from)
+			s.sources.addPenalty(now, from, err)
 			s.setFeedSource(peer.ID{})
 		} else if run.lastHeight > s.getHeight() {
 			s.recordClaim(now, from, run.lastHeight)
