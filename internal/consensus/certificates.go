@@ -67,7 +67,12 @@ func (s *epochState) appendCertificates(certificates []*protocol.Certificate, vi
 }
 
 // listRetainedCertificates returns what the vote log keeps: the certificates from the finalized view on.
+// It also keeps the previous closing certificate. A validator that loses its data directory cannot vote in
+// that epoch again, so the others may be unable to form another.
 func (e *Engine) listRetainedCertificates() (certificates []*protocol.Certificate) {
+	if e.previousClosing != nil {
+		certificates = append(certificates, e.previousClosing)
+	}
 	for _, view := range slices.Sorted(maps.Keys(e.epoch.views)) {
 		if view >= e.epoch.finalizedView {
 			certificates = append(certificates, e.epoch.appendCertificates(nil, view)...)

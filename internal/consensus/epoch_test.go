@@ -99,6 +99,20 @@ func TestVoteLogOfALaterEpochIsKeptWhileTheChainCatchesUp(t *testing.T) {
 	}
 }
 
+func TestVoteLogKeepsTheOnlyCopyOfAClosingCertificate(t *testing.T) {
+	c := startTestCluster(t, []uint64{35, 32, 31, 2})
+	c.epochDuration = time.Second
+	// Only node 0 learns of the closing certificate, and it then loses its data directory.
+	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return c.findClosingHeader() != nil })
+	c.nodes[1].isStuck = true // Node 0 leads the closing view.
+	require.True(t, c.RunUntil(5*time.Second, func() bool { return c.nodes[0].engine.log.signer.Epoch == 1 }))
+	c.RunFor(100 * time.Millisecond)
+	require.Zero(t, c.nodes[2].getStatus().Epoch)
+	c.nodes[0].testChain, c.getDelay = newTestChain(c.nodes[0]), fixDelay(time.Millisecond)
+	c.startNodes(c.nodes[0])
+	c.requireBlocks(1, 3*time.Second)
+}
+
 func TestStallAcrossSeveralBoundaries(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.epochDuration = time.Second

@@ -24,7 +24,7 @@ func (s *signerState) hasSigned(view uint64, kind protocol.VoteKind) bool {
 }
 
 // record is one entry of the vote log: the signer state, which replaces that of earlier records, and the
-// certificates of its epoch that have been accepted since the previous record.
+// certificates that have been accepted since the previous record.
 type record struct {
 	Signer       signerState
 	Certificates []*protocol.Certificate

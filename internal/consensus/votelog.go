@@ -46,9 +46,8 @@ func (l *voteLog) load(config *Config) error {
 	}
 	config.Records = nil
 	for _, certificate := range l.loaded {
-		if vote := &certificate.Vote; vote.Network != config.NetworkID || vote.Epoch != l.signer.Epoch {
-			return fmt.Errorf("%w: the vote log of epoch %d holds a certificate of network %s and epoch %d, expected network %s",
-				protocol.ErrWrongNetwork, l.signer.Epoch, vote.Network, vote.Epoch, config.NetworkID)
+		if vote := &certificate.Vote; vote.Network != config.NetworkID {
+			return fmt.Errorf("%w: the vote log belongs to %s, expected %s", protocol.ErrWrongNetwork, vote.Network, config.NetworkID)
 		}
 	}
 	if !config.IsRestored {
@@ -67,15 +66,14 @@ func (l *voteLog) isAheadOf(epoch uint64) bool { return l.signer.Epoch > epoch }
 
 // startEpoch returns the stored certificates of epoch.
 func (l *voteLog) startEpoch(epoch uint64) (certificates []*protocol.Certificate) {
+	certificates = slices.DeleteFunc(slices.Clone(l.loaded), func(certificate *protocol.Certificate) bool { return certificate.Vote.Epoch != epoch })
 	if l.isAheadOf(epoch) {
-		return nil
+		return certificates
 	}
-	if l.signer.Epoch == epoch {
-		certificates = l.loaded
-	} else {
+	if l.signer.Epoch < epoch {
 		l.signer = signerState{IsComplete: l.signer.IsComplete, Epoch: epoch}
 	}
-	// The rewrite drops the previous epoch's closing certificate, so the block log must hold it by then.
+	// Once the log is in the new epoch, a restart must find the chain there too.
 	l.loaded, l.certificates, l.needsRewrite, l.needsBlockSync = nil, nil, true, true
 	return certificates
 }

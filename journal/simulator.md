@@ -1,0 +1,50 @@
+# The simulator
+
+## Problem
+
+The recovery model leaves out blocks, snapshots, timing and epochs with real staking. Runs with real processes reach a few interleavings a minute and do not replay.
+
+## Choices
+
+- **Production replicas, with Byzantine behaviours as filters on their messages.** Separate Byzantine implementations would have to follow every change of the protocol.
+  A filter cannot collude, so the checker makes up for it: it adds the faulty validators' signatures to every vote that was ever sent, and fails if conflicting
+  certificates could be formed. No actual fork is needed.
+- **Direct checks of the rules that safety rests on.** A missing fsync forks a shard only in a rare interleaving. Checking after each restart that the disk still justifies the
+  votes that were sent catches it within 8 seeds.
+- **Real signatures.** They are about two thirds of the 0.33 core-seconds that a seed takes; the aim was 0.2. Votes are verified once per run for all validators. The ledger,
+  sync and the directory verify for themselves. Fake signatures would need a switch in production code.
+- **Mutations by build overlay,** for the same reason.
+- **Profiles.** Unconstrained faults leave the fault model, and then a fork proves nothing. Each shard draws one of the mixes that the model found safe.
+
+## What the mutations taught
+
+Three of the first 18 were not caught, and two of those appeared to be. Their runs failed on an unrelated bug in snapshot sync, so a mutation now counts only if the same seed passes
+without it.
+
+| Mutation | Why it survived | Change |
+| --- | --- | --- |
+| Parent without nullifications | The forker proposed 20 ms after the notarization, when members already held the finalization | It proposes on its own finalize vote |
+| Fence of H+1 | It needs votes that no survivor has seen, just before a disk loss | A fault that starts at the publication of a notarization, and a direct check of the fence |
+MUTATIONROW
+
+## Bugs found
+
+| Found in | Effect | Cause |
+| --- | --- | --- |
+| 9 of 2,600 seeds | A candidate never became ready | An idle shard with short epochs finalized too few blocks to pass a fence |
+| 4 of 1,500 | A shard stalled | A joiner was sent the same cached snapshot for ever |
+| 4 of 3,000 | Over 3 s to resume | One lost snapshot part cost a 4 s timeout |
+| 1 of 1,200 | Over 3 s to resume | A leader demoted itself; see `consensus.md` |
+| 2 of 3,000 | Over 3 s to resume | A notarized block that one member held was requested from one random member every 250 ms |
+| 2 of 8,000 | A shard stalled for good | A new committee synced only from itself, although only the leavers held the closing block |
+| 1 of 8,000 | Over 3 s to resume | Two wiped validators asked only each other, because their other sources had timed out once |
+MOREBUGS
+
+None was a violation of safety.
+
+## Wrong checks
+
+- The first fence check compared views across epochs. A validator that loses the closing certificate in a power cut rightly votes in the old epoch again.
+- A validator that has lost its vote log can equivocate once a Byzantine responder lowers its fence. That is why the model counts it towards the third, and the checker now does too.
+- The checker demanded a complete history on every node. When a whole committee joins by snapshot and the leavers stop at once, old blocks remain only on the leavers' disks.
+  It now demands it while some member has it, and operators are told to keep those disks.
