@@ -51,6 +51,14 @@ func (p *Pool) Select(excludedIDs map[protocol.Hash]bool, transactionLimit int, 
 	return ids
 }
 
+// CountBatchTransactions returns the number of validly signed transactions in a result of Select.
+func (p *Pool) CountBatchTransactions(ids []protocol.Hash) (count int) {
+	for _, id := range ids {
+		count += len(p.entries[id].transactions)
+	}
+	return count
+}
+
 // Resolve returns the validly signed transactions of the batches with ids, in order. It fails with
 // *MissingBatchesError or ErrUnverified if it can succeed later.
 func (p *Pool) Resolve(ids []protocol.Hash) ([]*protocol.Transaction, error) {

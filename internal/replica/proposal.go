@@ -13,8 +13,12 @@ import (
 )
 
 const (
-	// minBlockInterval spaces blocks, whose votes, certificates and fsyncs cost the same at any size.
-	minBlockInterval = 20 * time.Millisecond
+	// The votes, certificates and fsyncs of a block cost as much as about 400 transfers at any size. So a
+	// block follows its parent after minBlockInterval, or after smallBlockInterval if it would hold fewer
+	// than smallBlockSize transfers and credits. Under heavy load execution itself spaces the blocks.
+	minBlockInterval   = 20 * time.Millisecond
+	smallBlockInterval = 60 * time.Millisecond
+	smallBlockSize     = 24
 	// proposalTransactions keeps the execution of one block well below the view timeout.
 	proposalTransactions = 12288
 	maxProposalBytes     = 12 << 20
@@ -59,12 +63,28 @@ func (a *application) HasWork(now time.Time) bool {
 	if a.chain.MoveHead(a.loadedHash) != nil {
 		return true // BuildProposal reports the error.
 	}
-	dueAt := a.chain.State().Committed().Committee.Document.EndsAt.Time()
-	if now.Before(dueAt) && len(a.selectBatches()) == 0 && len(a.relay.CollectSlices()) == 0 && len(a.notices.listPending()) == 0 {
+	dueAt := a.computeProposalTime()
+	if now.Before(dueAt) {
 		a.requestTick(dueAt)
-		return false
 	}
-	return true
+	return !now.Before(dueAt)
+}
+
+// computeProposalTime returns when the pending work justifies a block, at the latest the end of the epoch.
+func (a *application) computeProposalTime() time.Time {
+	batchIDs, slices := a.selectBatches(), a.relay.CollectSlices()
+	size := a.pool.CountBatchTransactions(batchIDs)
+	for index := range slices {
+		size += len(slices[index].Entries)
+	}
+	endsAt := a.chain.State().Committed().Committee.Document.EndsAt.Time()
+	switch {
+	case size >= smallBlockSize:
+		return a.executedAt.Add(minBlockInterval)
+	case len(batchIDs) > 0 || len(slices) > 0 || len(a.notices.listPending()) > 0:
+		return peer.PickEarliest(endsAt, a.executedAt.Add(smallBlockInterval))
+	}
+	return endsAt
 }
 
 // BuildProposal implements consensus.Application.
