@@ -99,7 +99,8 @@ func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
 	if index, isFound := t.findAccount(address); isFound {
 		return index
 	}
-	index, addressHash := uint32(t.size), protocol.HashValue(address)
+	// Hashing a copy keeps the caller's address, and the entry that holds it, off the heap.
+	index, addressHash := uint32(t.size), protocol.HashValue(new(*address))
 	link, previousIndex := t.order.findLink(addressHash)
 	t.modifyRecord(previousIndex).linkHash = protocol.HashValue(&protocol.AccountLink{AddressHash: link.AddressHash, NextHash: addressHash})
 	t.growStore(t.size + 1)
