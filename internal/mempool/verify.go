@@ -9,7 +9,7 @@ import (
 
 // verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
 // cost less per signature, but delay their first batch.
-const verifierJobTransactions = 512
+const verifierJobTransactions = 2048
 
 func (p *Pool) startVerifiers() {
 	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
