@@ -30,15 +30,12 @@ var tagProposal = codec.Tag{Domain: "PP", Version: 1}
 type proposal struct {
 	Time protocol.Timestamp
 	Body protocol.Body
-	// Batches holds the encodings of Body.BatchIDs. Gateways send batches only to the leaders.
-	Batches [][]byte
 }
 
 func (p *proposal) Code(c *codec.Codec) {
 	c.Tag(tagProposal)
 	p.Time.Code(c)
 	p.Body.Code(c)
-	codec.List(c, &p.Batches, protocol.MaxBlockBatches, func(batch *[]byte, c *codec.Codec) { c.Bytes(batch, mempool.MaxBatchBytes) })
 	if len(p.Body.Transactions) > 0 {
 		c.Failf("proposal carries %d transactions, expected only batch IDs", len(p.Body.Transactions))
 	}
@@ -95,15 +92,9 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 	if err := a.chain.MoveHead(parentHash); err != nil {
 		return nil, err
 	}
-	batchIDs := a.selectBatches()
-	batches := make([][]byte, len(batchIDs))
-	for index, id := range batchIDs {
-		batches[index] = a.pool.GetPayload(id)
-	}
 	return codec.Encode(&proposal{
-		Batches: batches,
-		Time:    max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
-		Body:    protocol.Body{BatchIDs: batchIDs, Slices: a.relay.CollectSlices(), Notices: a.notices.listPending()},
+		Time: max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
+		Body: protocol.Body{BatchIDs: a.selectBatches(), Slices: a.relay.CollectSlices(), Notices: a.notices.listPending()},
 	}), nil
 }
 
@@ -133,14 +124,6 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 		return nil, consensus.ErrNotReady
 	}
 	body := proposed.Body
-	for index, batch := range proposed.Batches[:min(len(proposed.Batches), len(body.BatchIDs))] {
-		if id := body.BatchIDs[index]; a.pool.GetPayload(id) == nil {
-			if err := a.pool.AddIf(now, leader, batch, func(actual protocol.Hash) bool { return actual == id }); err != nil {
-				return nil, err
-			}
-			a.pool.Tick(now)
-		}
-	}
 	body.Transactions, err = a.pool.Resolve(body.BatchIDs)
 	if missing, isMissing := errors.AsType[*mempool.MissingBatchesError](err); isMissing {
 		a.requestTick(a.fetcher.requireBatches(now, leader, missing.IDs))

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/eventloop"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/pool"
@@ -59,7 +58,7 @@ func New(now time.Time, config Config) *Follower {
 	f := &Follower{config: config}
 	config.Pool.Publisher, config.Pool.CheckTransaction, config.Pool.ObserveLatency = &f.publisher, f.checkTransaction, f.recordLatency
 	f.pool, f.credits = pool.New(now, config.Pool), subscription.NewCreditWatcher(&f.publisher)
-	f.pool.SetCommittee(listLeaders(config.Chain.State().Committed().Committee))
+	f.pool.SetCommittee(config.Chain.State().Committed().Committee.Directory.NodeKeys)
 	f.poolStats.Store(&pool.Stats{})
 	config.Chain.OnCommit(f.handleCommit)
 	return f
@@ -94,7 +93,7 @@ func (f *Follower) handleCommit(now time.Time, results []*ledger.Result, tip *pr
 		f.credits.ResolveSkipped(view.Version.Channels)
 	}
 	f.pool.FinishCommit(now, consumedIDs, now.Sub(tip.Header.Time.Time()))
-	f.pool.SetCommittee(listLeaders(view.Version.Committee))
+	f.pool.SetCommittee(view.Version.Committee.Directory.NodeKeys)
 	if f.GetView() != nil {
 		f.history.appendView(view)
 	}
@@ -157,10 +156,3 @@ func (f *Follower) Tick(now time.Time) time.Time {
 
 // GetPoolStats returns the load of the pool after the last iteration of the loop.
 func (f *Follower) GetPoolStats() pool.Stats { return *f.poolStats.Load() }
-
-func listLeaders(committee *protocol.Committee) (nodeKeys []protocol.PublicKey) {
-	for _, index := range consensus.ListLeaderIndexes(&committee.Document) {
-		nodeKeys = append(nodeKeys, committee.Directory.NodeKeys[index])
-	}
-	return nodeKeys
-}
