@@ -1,0 +1,48 @@
+# State sync
+
+## Problem
+
+Gateways need each block within milliseconds and must survive their source's death; a validator with an empty disk must vote within 30 s; and a validator that
+the quorum needs must catch up within the 3 s liveness bound. No source is trusted.
+
+## Choices
+
+**Polls instead of heartbeats.** A heartbeat shows that a source is alive, not that it has the newest block. Polling *other* sources catches dead, partitioned and
+withholding sources with one rule. On a virtual clock with a block every 50 ms and four sources, the follower lags by at most 400 ms. The first version reached 750 ms with a
+source that answered polls but withheld blocks (fixed by repeating the request elsewhere), and 500 ms when a poll went to the faulty source itself.
+
+**Snapshots on demand, not the checkpoint file.** A checkpoint can be 128 MiB of blocks old, and a validator would verify all their signatures. A copy-on-write snapshot
+is current. The price is that sources have different heights, so a failover starts again; at 19 MB that is under a second. Fetching chunks from several sources was not built.
+With ten times the accounts it would be worth it.
+
+**Header hashes before blocks.** The snapshot carries only the history frontier: all header hashes of 18 months would be 1.5 GB even at one block a second. They are
+backfilled first, because wallets need them and because they let each backfilled block be checked against the real chain.
+
+**Receipts by re-execution.** Validators store no receipts, so a gateway cannot download them from its usual sources. It replays on a second state. Gateways prefer block
+sync up to 512 MiB for that reason.
+
+## Measured
+
+`scenarios/empty-disk.toml` at 20,000 transfers/s: 187,500 accounts, 7 validators, disks wiped after 30 s, unpinned on a shared machine, one run.
+
+| Node | Path | Result |
+| --- | --- | --- |
+| Validator | Snapshot in 0.87 s | First vote 1.4 s after its start; 118 MB backfilled in a further 7.7 s |
+| Gateway | Block sync of over 600,000 transfers | Caught up after 5.2 s |
+
+## What failed
+
+All four were liveness bugs. The simulator found the first, third and fourth; the second was found by reading.
+
+1. **A snapshot loop.** A node installed a cached snapshot, was again too far behind, and was offered the same one for ever. The request now carries the lowest useful
+   height, and each snapshot doubles the lag that block sync accepts.
+2. **Timeouts that doubled.** Meant for slow links, they reached 16 s during a partition and would have outlasted it. They are now fixed, and late answers are used.
+3. **One long timeout per snapshot part.** A lost message cost 4 s. Requests are now repeated and acknowledged.
+4. **A 5 s penalty for any failure.** After packet loss, two empty validators avoided the only peers with data and asked each other. Silence now costs 500 ms.
+
+The simulator also showed that after a disjoint turnover the whole new committee can have joined by snapshot, so backfill asks former sources too. If those have all stopped, the
+gap stays until a node with the blocks joins the committee: validators do not fetch from gateways.
+
+## Not needed
+
+Storing a closing certificate that grows with late signatures was planned. The closing leader waits for late votes before it publishes instead, so the certificate is immutable.
