@@ -28,4 +28,4 @@ its first instruction. Other systems have no such signal: there, only SIGKILL of
 All keys derive from the seed. The genesis commits to every shard's allocations, though, so each host would derive all 3,000,000 account
 keys. A spec can carry the allocation hashes, and a host then derives, and checks, only the shards on which it has nodes.
 
-The default devnet of 28 processes starts, settles both transfers and stops in about 0.5 s on 32 cores.
+The default devnet of 28 processes starts, settles both transfers and stops in about 0.5 s on 32 cores, and in 1.7 to 1.9 s on 2 (three runs).
