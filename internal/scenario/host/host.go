@@ -154,6 +154,11 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 	earliestEnd, latestEnd := r.computeDrainBounds()
 	clientContext, cancel := context.WithDeadline(ctx, r.clock.Start.Add(latestEnd))
 	defer cancel()
+	runContext := ctx
+	if !r.isLocal() {
+		runContext, cancel = context.WithDeadline(ctx, r.clock.Start.Add(latestEnd+r.Inventory.BalanceDuration.Duration))
+		defer cancel()
+	}
 	var clients sync.WaitGroup
 	for _, process := range r.Profiles {
 		clients.Go(func() { r.recordError(r.captureProfile(ctx, process)) })
@@ -169,12 +174,12 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 		clients.Go(func() {
 			r.record.Loads[index] = generator.Run(ctx, r.clock, earliestEnd, latestEnd)
 			r.Logger.Info("drained; reading the final balances")
-			r.recordError(generator.Audit(ctx))
+			r.recordError(generator.Audit(runContext))
 		})
 	}
 	clients.Wait()
 	if !r.isLocal() && len(r.nodes) > 0 {
-		r.clock.WaitUntil(ctx, (latestEnd + r.Inventory.BalanceDuration.Duration).Microseconds())
+		<-runContext.Done()
 	}
 	if r.isLocal() {
 		return context.Cause(ctx)

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,6 +78,9 @@ func (r *runner) createNetwork() (err error) {
 		}
 		node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
 		node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
+		if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
+			node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+		}
 		if spec.AllowFaults {
 			node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")
 		}

@@ -61,17 +61,17 @@ func (g *Generator) recheckRows(ctx context.Context, clients regionClients) {
 }
 
 func (g *Generator) readFinalBalances(ctx context.Context, clients regionClients) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentFinalReads)
 	for _, account := range g.share.Accounts {
 		g.record.FinalBalances = append(g.record.FinalBalances, newBalanceRead(account, g.record.DrainedMicros))
 	}
 	for position, account := range g.share.Accounts {
-		if ctx.Err() != nil {
+		if groupContext.Err() != nil {
 			break
 		}
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+			ctx, cancel := context.WithTimeout(groupContext, finalReadTimeout)
 			defer cancel()
 			key, _ := g.accounts.Get(account)
 			read := g.record.FinalBalances[position]
@@ -91,7 +91,10 @@ func (g *Generator) readFinalBalances(ctx context.Context, clients regionClients
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return fmt.Errorf("the run ended before all %d final balances were read (on several hosts, see balance_duration): %w", len(g.share.Accounts), ctx.Err())
 }
 
 // retryUntilDone repeats attempt until it succeeds, finds a fork, or ctx ends. It returns the last error.
