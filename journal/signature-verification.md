@@ -60,7 +60,9 @@ lane is therefore checked by itself, which also locates a bad signature to one e
 At 256 signatures with one bad, the first such batch costs 4.9 µs each: the failed Pippenger sum, the lane sums, and one lane
 verified singly. The next four batches skip the Pippenger sum and cost 2.8 µs. A batch of only bad signatures costs the lane sums
 plus the 4.7 µs of single verification in groups of eight. On the library's path, chunks of 128 cut the cost of one bad signature
-in 2,048 from 50 to 20 µs each.
+in 2,048 from 50 to 20 µs each, but slowed valid batches: on a Zen 3 core the library takes 18.4 µs at 128, 15.2 at 512 and 13.1 at
+2,048, which made a saturated validator slower than before. It now tries 1,024 first, and chunks of 128 only after a failure. One bad
+signature then makes a batch of 2,048 cost 1.6 times as much, and one of 256 three times.
 
 ## Distance from the roofline
 

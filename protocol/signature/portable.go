@@ -6,8 +6,9 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// maxPortableItems bounds the items that one invalid signature causes to be verified one by one.
-const maxPortableItems = 128
+// portableChunkLengths are tried in turn on a chunk that fails. Long chunks are the cheapest per signature, and
+// short ones bound the signatures that an invalid one causes to be verified singly.
+var portableChunkLengths = []int{1024, 128, 1}
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -16,17 +17,20 @@ func verifyPortably(item Item) bool {
 }
 
 func findInvalidPortably(items []Item) (invalidIndexes []int) {
-	for first := 0; first < len(items); first += maxPortableItems {
-		chunk := items[first:min(len(items), first+maxPortableItems)]
-		if len(chunk) > 1 && verifyBatchPortably(chunk) {
-			continue
-		}
-		for index, item := range chunk {
-			if !verifyPortably(item) {
-				invalidIndexes = append(invalidIndexes, first+index)
+	var searchChunks func(first, end, level int)
+	searchChunks = func(first, end, level int) {
+		for length := portableChunkLengths[level]; first < end; first += length {
+			switch chunk := items[first:min(end, first+length)]; {
+			case len(chunk) == 1:
+				if !verifyPortably(chunk[0]) {
+					invalidIndexes = append(invalidIndexes, first)
+				}
+			case len(chunk) <= portableChunkLengths[level+1] || !verifyBatchPortably(chunk):
+				searchChunks(first, first+len(chunk), level+1)
 			}
 		}
 	}
+	searchChunks(0, len(items), 0)
 	return invalidIndexes
 }
 

@@ -202,6 +202,7 @@ func TestCorruptedItemsAreFoundConcurrently(t *testing.T) {
 				}
 				slices.Sort(expected)
 				assert.Equal(t, expected, FindInvalid(items))
+				assert.Equal(t, expected, findInvalidPortably(items))
 			}
 		})
 	}
