@@ -1,6 +1,9 @@
 package index
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // Entry maps a key and an ordinal to a value. Several entries may share both.
 type Entry struct {
@@ -19,6 +22,32 @@ func compareEntries(left, right Entry) int {
 		return 1
 	}
 	return 0
+}
+
+// sortEntries returns a sorted copy of entries. Keys are hashes, so one pass over their highest bits leaves
+// only small buckets to compare, and those of busy keys, which arrive almost in order.
+func sortEntries(entries []Entry) []Entry {
+	bucketBits := bits.Len(uint(len(entries) / 2))
+	shift, offsets := 64-bucketBits, make([]int32, 1<<bucketBits+1)
+	for index := range entries {
+		offsets[entries[index].Key>>shift+1]++
+	}
+	for bucket := 1; bucket < len(offsets); bucket++ {
+		offsets[bucket] += offsets[bucket-1]
+	}
+	sorted := make([]Entry, len(entries))
+	for _, entry := range entries {
+		sorted[offsets[entry.Key>>shift]] = entry
+		offsets[entry.Key>>shift]++
+	}
+	begin := int32(0)
+	for _, end := range offsets {
+		if end-begin > 1 {
+			slices.SortFunc(sorted[begin:end], compareEntries)
+		}
+		begin = end
+	}
+	return sorted
 }
 
 // mergeEntries returns the sorted union of two sorted lists.

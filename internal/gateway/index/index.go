@@ -53,12 +53,12 @@ func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
 	return x, x.stored.recoveryPoint, nil
 }
 
-// Add inserts entries, and takes ownership of the slice.
+// Add inserts entries.
 func (x *Index) Add(entries []Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	slices.SortFunc(entries, compareEntries)
+	entries = sortEntries(entries)
 	// Each run is more than twice as long as the next, which keeps their number logarithmic.
 	runs := x.active
 	for len(runs) > 0 && len(runs[len(runs)-1]) <= 2*len(entries) {

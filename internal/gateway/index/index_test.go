@@ -18,6 +18,9 @@ import (
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
+// keyStride spreads the keys of a test over the buckets of sortEntries.
+const keyStride = 1 << 60
+
 func sortByValue(entries []Entry) []Entry {
 	return slices.SortedFunc(slices.Values(entries), func(left, right Entry) int { return cmp.Compare(left.Value, right.Value) })
 }
@@ -34,7 +37,7 @@ func listEntries(t require.TestingT, x *Index, key, first, last uint64) (entries
 func generateEntries(firstValue, count int) (entries []Entry) {
 	random := rand.New(rand.NewPCG(uint64(firstValue), 0))
 	for offset := range count {
-		entries = append(entries, Entry{random.Uint64N(4), random.Uint64N(100), uint64(firstValue + offset)})
+		entries = append(entries, Entry{random.Uint64N(4) * keyStride, random.Uint64N(100), uint64(firstValue + offset)})
 	}
 	return entries
 }
@@ -79,7 +82,7 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 				require.Equal(t, flushedPoint, point)
 			},
 			"": func(t *rapid.T) {
-				key, first := rapid.Uint64Range(0, 4).Draw(t, "key"), rapid.Uint64Range(0, 100).Draw(t, "first")
+				key, first := rapid.Uint64Range(0, 4).Draw(t, "key")*keyStride, rapid.Uint64Range(0, 100).Draw(t, "first")
 				last := first + rapid.Uint64Range(0, 100).Draw(t, "extent")
 				expected := slices.DeleteFunc(slices.Clone(model), func(entry Entry) bool {
 					return entry.Key != key || entry.Ordinal < first || entry.Ordinal > last || entry.Value < minValue
@@ -133,9 +136,9 @@ func TestFailureOfEachFileOperationLosesNoFlushedEntry(t *testing.T) {
 			require.NoError(t, x.Flush([]byte("new"), 0))
 			require.NoError(t, x.Compact(t.Context()))
 		}
-		hasOtherKey := func(entry Entry) bool { return entry.Key != 1 }
-		require.Equal(t, slices.DeleteFunc(slices.Clone(durable), hasOtherKey), listEntries(t, crashed, 1, 0, 100))
-		require.Equal(t, slices.DeleteFunc(entries, hasOtherKey), listEntries(t, x, 1, 0, 100))
+		hasOtherKey := func(entry Entry) bool { return entry.Key != keyStride }
+		require.Equal(t, slices.DeleteFunc(slices.Clone(durable), hasOtherKey), listEntries(t, crashed, keyStride, 0, 100))
+		require.Equal(t, slices.DeleteFunc(entries, hasOtherKey), listEntries(t, x, keyStride, 0, 100))
 	}
 }
 
