@@ -12,7 +12,6 @@ import (
 
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -43,7 +42,12 @@ type Archive struct {
 
 	syncMutex sync.Mutex
 
-	addMutex       sync.Mutex
+	queueMutex         sync.Mutex
+	queue              []queuedBlock
+	queuedReceiptCount int
+	queued             chan struct{} // Wakes Maintain.
+
+	storeMutex     sync.Mutex
 	unflushedCount int
 }
 
@@ -54,7 +58,7 @@ func Open(config Config) (*Archive, error) {
 		return nil, err
 	}
 	config.FlushEntries, config.SegmentBytes = cmp.Or(config.FlushEntries, defaultFlushEntries), cmp.Or(config.SegmentBytes, defaultSegmentBytes)
-	a := &Archive{index: opened, config: config}
+	a := &Archive{index: opened, config: config, queued: make(chan struct{}, 1)}
 	var point recoveryPoint
 	if encodedPoint != nil {
 		err = codec.Decode(encodedPoint, &point)
@@ -70,15 +74,13 @@ func Open(config Config) (*Archive, error) {
 	return a, nil
 }
 
-// Add stores the receipts of the finalized block at height, whose tree readNode reads. It ignores a
-// height that is already stored. It fails only while a failing disk has let the write buffer fill up.
-func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) error {
-	a.addMutex.Lock()
-	defer a.addMutex.Unlock()
-	if a.FindMissingHeight(height) != height {
+// storeBlock appends block to the log and the index, unless they have it. The caller holds storeMutex.
+func (a *Archive) storeBlock(block queuedBlock) error {
+	height, receipts := block.height, block.receipts
+	if a.heights.Load().findMissing(height) != height {
 		return nil
 	}
-	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), readNode))
+	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))
 	if err != nil {
 		return err
 	}
@@ -108,9 +110,6 @@ func (a *Archive) publishBlock(height uint64, position store.Position, entries [
 	a.heights.Store(&heights)
 }
 
-// FindMissingHeight returns the lowest height at or above first whose receipts are not stored.
-func (a *Archive) FindMissingHeight(first uint64) uint64 { return a.heights.Load().findMissing(first) }
-
 // recordDamage returns err, and keeps it for CheckDamage if it wraps store.ErrDamaged.
 func (a *Archive) recordDamage(err error) error {
 	if errors.Is(err, store.ErrDamaged) {
@@ -128,7 +127,9 @@ func (a *Archive) CheckDamage() error {
 }
 
 // Close syncs and releases the archive.
-func (a *Archive) Close() error { return errors.Join(a.log.Sync(), a.log.Close(), a.index.Close()) }
+func (a *Archive) Close() error {
+	return errors.Join(a.storeQueued(), a.log.Sync(), a.log.Close(), a.index.Close())
+}
 
 // logReplayer indexes the blocks of the log. It skips a block whose last chunks were never written.
 type logReplayer struct {

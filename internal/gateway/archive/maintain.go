@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,6 +25,9 @@ const (
 func (a *Archive) Sync() error {
 	a.syncMutex.Lock()
 	defer a.syncMutex.Unlock()
+	if err := a.storeQueued(); err != nil {
+		return errors.Join(err, a.log.Sync()) // The sync makes room for the next attempt.
+	}
 	if !a.isFlushDue() {
 		return a.log.Sync()
 	}
@@ -31,26 +35,26 @@ func (a *Archive) Sync() error {
 	if err != nil {
 		return a.recordDamage(err)
 	}
-	a.addMutex.Lock()
+	a.storeMutex.Lock()
 	a.index.Freeze()
 	point, frozenCount := &recoveryPoint{position: a.log.GetEnd(), heights: a.heights.Load().removeBelow(firstHeight)}, a.unflushedCount
 	a.heights.Store(&point.heights)
-	a.addMutex.Unlock()
+	a.storeMutex.Unlock()
 	if err := a.log.Sync(); err != nil {
 		return err
 	}
 	if err := a.index.Flush(codec.Encode(point), floor<<chunkLevel); err != nil {
 		return err
 	}
-	a.addMutex.Lock()
+	a.storeMutex.Lock()
 	a.unflushedCount -= frozenCount
-	a.addMutex.Unlock()
+	a.storeMutex.Unlock()
 	return a.log.RemoveBefore(floor)
 }
 
 func (a *Archive) isFlushDue() bool {
-	a.addMutex.Lock()
-	defer a.addMutex.Unlock()
+	a.storeMutex.Lock()
+	defer a.storeMutex.Unlock()
 	return a.unflushedCount >= a.config.FlushEntries
 }
 
@@ -66,7 +70,7 @@ func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Posit
 	return firstHeight, floor, err
 }
 
-// Maintain syncs the archive and compacts its index until ctx ends. It logs failures and tries again.
+// Maintain stores queued blocks, syncs the archive and compacts its index until ctx ends. It logs failures and tries again.
 func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	reportError := func(err error) {
@@ -74,9 +78,18 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 			errorLog.Do(func() { logger.Error("cannot write the receipt archive", "error", err) })
 		}
 	}
-	// A compaction with nothing to claim returns at once, so at most one per level is running.
-	var compactions sync.WaitGroup
-	defer compactions.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-a.queued:
+				reportError(a.storeQueued())
+			}
+		}
+	})
 	for syncTicks, compactTicks := time.Tick(syncInterval), time.Tick(compactInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -84,7 +97,8 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 		case <-syncTicks:
 			reportError(a.Sync())
 		case <-compactTicks:
-			compactions.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
+			// A compaction with nothing to claim returns at once, so at most one per level is running.
+			tasks.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
 		}
 	}
 }

@@ -39,8 +39,11 @@ type Reader struct {
 
 // NewReader returns a Reader of the blocks up to height.
 func (a *Archive) NewReader(height uint64) *Reader {
+	if slices.ContainsFunc(a.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
+		_ = a.storeQueued() // After a failure, which Maintain reports, heights are missing.
+	}
 	reader := &Reader{archive: a, height: height, missingErr: ErrNotFound, chunks: map[store.Position]*chunkRecord{}}
-	if missingHeight := a.FindMissingHeight(1); missingHeight <= height {
+	if missingHeight := a.heights.Load().findMissing(1); missingHeight <= height {
 		reader.missingErr = fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
 	}
 	return reader

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// Beyond either bound, Add stores the queued blocks itself.
+const (
+	maxQueuedBlocks   = 256
+	maxQueuedReceipts = 1 << 18
+)
+
+type queuedBlock struct {
+	height   uint64
+	receipts []protocol.Receipt
+	readNode protocol.NodeReader
+}
+
+// Add accepts the receipts of the finalized block at height, whose tree readNode reads, and ignores a
+// height that it already has. Maintain encodes and indexes them on another goroutine, but every later
+// Reader and Sync includes them. Add fails only while a failing disk has let the write buffer fill up.
+func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) error {
+	a.queueMutex.Lock()
+	a.queue = append(a.queue, queuedBlock{height, receipts, readNode})
+	a.queuedReceiptCount += len(receipts)
+	isFull := len(a.queue) > maxQueuedBlocks || a.queuedReceiptCount > maxQueuedReceipts
+	a.queueMutex.Unlock()
+	if isFull {
+		return a.storeQueued()
+	}
+	select {
+	case a.queued <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (a *Archive) listQueued() []queuedBlock {
+	a.queueMutex.Lock()
+	defer a.queueMutex.Unlock()
+	return slices.Clone(a.queue)
+}
+
+// storeQueued stores the blocks that Add has accepted so far. After an error the rest stay queued.
+func (a *Archive) storeQueued() error {
+	a.storeMutex.Lock()
+	defer a.storeMutex.Unlock()
+	for _, block := range a.listQueued() {
+		if err := a.storeBlock(block); err != nil {
+			return err
+		}
+		a.queueMutex.Lock()
+		a.queue, a.queuedReceiptCount = slices.Delete(a.queue, 0, 1), a.queuedReceiptCount-len(block.receipts)
+		a.queueMutex.Unlock()
+	}
+	return nil
+}
+
+// FindMissingHeight returns the lowest height at or above first whose receipts the archive does not have.
+func (a *Archive) FindMissingHeight(first uint64) uint64 {
+	// A block leaves the queue after it is stored, so reading in this order misses none.
+	queue := a.listQueued()
+	for heights := a.heights.Load(); ; first++ {
+		if first = heights.findMissing(first); !slices.ContainsFunc(queue, func(block queuedBlock) bool { return block.height == first }) {
+			return first
+		}
+	}
+}
