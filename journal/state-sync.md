@@ -32,13 +32,15 @@ sync up to 512 MiB for that reason.
 
 ## What failed
 
-All four were liveness bugs. The simulator found the first, third and fourth; the second was found by reading.
+All five were liveness bugs. The second was found by reading, the others by the simulator.
 
 1. **A snapshot loop.** A node installed a cached snapshot, was again too far behind, and was offered the same one for ever. The request now carries the lowest useful
    height, and each snapshot doubles the lag that block sync accepts.
 2. **Timeouts that doubled.** Meant for slow links, they reached 16 s during a partition and would have outlasted it. They are now fixed, and late answers are used.
 3. **One long timeout per snapshot part.** A lost message cost 4 s. Requests are now repeated and acknowledged.
 4. **A 5 s penalty for any failure.** After packet loss, two empty validators avoided the only peers with data and asked each other. Silence now costs 500 ms.
+5. **Wasted round trips before a snapshot.** With 100 ms of delay, a needed validator with an empty disk missed the bound. A refusal that arrived after its request
+   was hedged did not count, and even an empty node waited for a second one.
 
 The simulator also showed that after a disjoint turnover the whole new committee can have joined by snapshot, so backfill asks former sources too. If those have all stopped, the
 gap stays until a node with the blocks joins the committee: validators do not fetch from gateways.

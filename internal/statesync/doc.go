@@ -2,7 +2,7 @@
 //
 // A follower subscribes to one source, which pushes each finalized block. It also polls the other
 // sources for their heights, and moves its subscription to one that delivers blocks which its own
-// source has not. A node that is behind pulls runs of blocks; if two sources in a row say that it is
+// source has not. A node that is behind pulls runs of blocks; if the sources say that it is
 // too far behind, it downloads a snapshot instead, and backfills the skipped blocks afterwards.
 //
 // Heights that peers report only decide whom to ask. Everything that changes the chain is verified

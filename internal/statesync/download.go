@@ -13,7 +13,7 @@ import (
 const (
 	// maxDownloadAttempts bounds the sources that one download tries in a row. Polling starts the next.
 	maxDownloadAttempts = 4
-	// refusalsBeforeSnapshot keeps a single source from forcing a snapshot.
+	// refusalsBeforeSnapshot keeps a single source from forcing a snapshot on a node that has blocks.
 	refusalsBeforeSnapshot = 2
 	// The pauses after a download that has reached its source's tip, and after one that has failed.
 	minDownloadInterval    = 20 * time.Millisecond
@@ -116,13 +116,19 @@ func (s *Syncer) abandonRequest(now time.Time) {
 	s.failDownload(now, errTimeout)
 }
 
-func (s *Syncer) handleLateBlocks(now time.Time, answered request, body []byte) error {
+func (s *Syncer) handleLateAnswer(now time.Time, answered request, header envelope, body []byte) error {
 	index := slices.Index(s.download.lateRequests, answered)
 	if index < 0 {
 		return nil
 	}
 	s.download.lateRequests = slices.Delete(s.download.lateRequests, index, index+1)
-	return s.enqueueRun(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
+	if header.kind == kindData {
+		return s.enqueueRun(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
+	}
+	if header.kind == kindRefusal && header.height >= s.getNextHeight() {
+		s.download.refusalCount++
+	}
+	return nil
 }
 
 func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) error {
@@ -137,7 +143,7 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 		s.failDownload(now, errRefused)
 	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
 		s.endDownload(now.Add(minDownloadInterval))
-	case d.refusalCount+1 < refusalsBeforeSnapshot:
+	case d.refusalCount+1 < refusalsBeforeSnapshot && s.getHeight() > 0:
 		d.refusalCount++
 		s.retryDownload(now)
 	default:

@@ -106,8 +106,8 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 			return s.handleDownload(now, header, body)
 		case s.backfill.acceptAnswer(answered):
 			return s.handleBackfill(now, header, body)
-		case header.kind == kindData:
-			return s.handleLateBlocks(now, answered, body)
+		default:
+			return s.handleLateAnswer(now, answered, header, body)
 		}
 	default:
 		return s.handleRequest(now, from, header, body)
