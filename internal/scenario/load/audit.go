@@ -19,7 +19,7 @@ const (
 	recheckTimeout = 10 * time.Second
 	// finalReadTimeout bounds the retries of one final balance.
 	finalReadTimeout        = 30 * time.Second
-	maxConcurrentFinalReads = 256
+	maxConcurrentFinalReads = 768
 	retryInterval           = 100 * time.Millisecond
 )
 
