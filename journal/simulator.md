@@ -10,7 +10,7 @@ The recovery model leaves out blocks, snapshots, timing and epochs with real sta
   A filter cannot collude, so the checker makes up for it: it adds the faulty validators' signatures to every vote that was ever sent, and fails if conflicting
   certificates could be formed. No actual fork is needed.
 - **Direct checks of the rules that safety rests on.** A missing fsync forks a shard only in a rare interleaving. Checking after each restart that the disk still justifies the
-  votes that were sent catches it within 8 seeds.
+  votes that were sent catches it within 10 seeds.
 - **Real signatures.** They are about two thirds of the 0.33 core-seconds that a seed takes; the aim was 0.2. Votes are verified once per run for all validators. The ledger,
   sync and the directory verify for themselves. Fake signatures would need a switch in production code.
 - **Mutations by build overlay,** for the same reason.
@@ -25,7 +25,10 @@ without it.
 | --- | --- | --- |
 | Parent without nullifications | The forker proposed 20 ms after the notarization, when members already held the finalization | It proposes on its own finalize vote |
 | Fence of H+1 | It needs votes that no survivor has seen, just before a disk loss | A fault that starts at the publication of a notarization, and a direct check of the fence |
-MUTATIONROW
+| A fenced validator nullifies at once | Both certificates need a late notarization as well; 4,000 seeds did not produce one | A direct check of each nullify vote that contradicts a finalize vote |
+
+The last one once seemed caught a second time, by a missed 3 s bound that its other timing had exposed. Each mutation now names the promise that it must violate. All 18 are caught
+within the first 100 seeds.
 
 ## Bugs found
 
@@ -38,7 +41,8 @@ MUTATIONROW
 | 2 of 3,000 | Over 3 s to resume | A notarized block that one member held was requested from one random member every 250 ms |
 | 2 of 8,000 | A shard stalled for good | A new committee synced only from itself, although only the leavers held the closing block |
 | 1 of 8,000 | Over 3 s to resume | Two wiped validators asked only each other, because their other sources had timed out once |
-MOREBUGS
+| 1 of 10,000 | A shard stalled for good | The only holders of a closing certificate lost their data directories, while their vote logs were in the next epoch |
+| 1 of 14,000 | A shard stalled for good | A validator with a full disk announced ready, became the only member, lost power, and synced only from its own committee |
 
 None was a violation of safety.
 

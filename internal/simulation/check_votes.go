@@ -93,7 +93,11 @@ func (p *process) checkFence(key viewKey, isNullify bool) {
 
 func (p *process) observeVote(vote protocol.Vote) {
 	h, s := p.host, p.host.shard
-	s.votes.addSigner(vote, slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id))
+	memberIndex := slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id)
+	if vote.Kind == protocol.VoteNullify && !h.mayEquivocate {
+		s.checkNullify(h, viewKey{vote.Epoch, vote.View}, memberIndex)
+	}
+	s.votes.addSigner(vote, memberIndex)
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify)
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
 		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {
@@ -104,6 +108,30 @@ func (p *process) observeVote(vote protocol.Vote) {
 	nullify, finalize := &p.newestVotes[protocol.VoteNullify], &p.newestVotes[protocol.VoteFinalize]
 	s.checkFact(TagFinality, nullify.View == 0 || nullify.Epoch != finalize.Epoch || nullify.View != finalize.View,
 		"%s signs nullify and finalize in view %d of epoch %d", h, vote.View, vote.Epoch)
+}
+
+// checkNullify checks that a validator contradicts its own finalize vote only in a view that others have
+// already kept from being finalized.
+func (s *shard) checkNullify(h *host, key viewKey, memberIndex int) {
+	var signerMasks [len(sentVotes{})]uint64
+	for _, signed := range s.votes.votes[key] {
+		signerMasks[signed.vote.Kind] |= signed.signerMask
+	}
+	if signerMasks[protocol.VoteFinalize]>>memberIndex&1 == 1 {
+		nullifierMask := signerMasks[protocol.VoteNullify] | s.getFaultyMask(key.epoch)
+		s.checkFact(TagFinality, !hasQuorum(&s.committees[key.epoch].Document, func(index int) bool { return nullifierMask>>index&1 == 0 }),
+			"%s nullifies view %d of epoch %d, which it voted to finalize, before a third of the stake has", h, key.view, key.epoch)
+	}
+}
+
+// getFaultyMask returns a bit for each faulty member of epoch.
+func (s *shard) getFaultyMask(epoch uint64) (mask uint64) {
+	for index, id := range s.committees[epoch].Directory.NodeKeys {
+		if s.hostsByID[id][0].isFaulty() {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }
 
 // checkVoteHistory checks that no set of the votes could form conflicting certificates.
@@ -126,13 +154,8 @@ func (s *shard) checkVoteHistory() {
 
 // checkViewVotes returns the votes of a view that could be certified.
 func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
-	committee := s.committees[key.epoch]
-	var faultyMask, notarizerMask uint64
-	for index, id := range committee.Directory.NodeKeys {
-		if s.hostsByID[id][0].isFaulty() {
-			faultyMask |= 1 << index
-		}
-	}
+	committee, faultyMask := s.committees[key.epoch], s.getFaultyMask(key.epoch)
+	var notarizerMask uint64
 	for _, signed := range s.votes.votes[key] {
 		if signed.vote.Kind == protocol.VoteNotarize {
 			s.checkFact(TagFinality, notarizerMask&signed.signerMask&^faultyMask == 0,

@@ -18,29 +18,31 @@ var mutationSeeds = flag.String("mutation-seeds", "", "run TestMutationsAreCaugh
 
 // mutation is a protocol bug: one replacement in one production file. It exists only in a build overlay.
 type mutation struct {
-	name, path, original, replacement string
+	name                        string
+	expectedTag                 Tag
+	path, original, replacement string
 }
 
 var mutations = []mutation{
-	{"lowered quorum", "protocol/document.go", "bits.Mul64(3, stake)", "bits.Mul64(4, stake)"},
-	{"certificate signatures unchecked", "internal/consensus/certificates.go", "len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0"},
-	{"no fence", "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
-	{"fence one view too low", "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
-	{"no fsync of the vote log", "internal/consensus/votelog.go", "err = config.Log.Sync()", "err = nil"},
-	{"no fsync of the block", "internal/consensus/votelog.go", " || kind == protocol.VoteNotarize\n", "\n"},
-	{"finalize after nullify", "internal/consensus/votelog.go", "kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false"},
-	{"fenced validator nullifies at once", "internal/consensus/voting.go", "return e.recovery.isCold && e.log.signer.IsComplete", "return true"},
-	{"parent without nullifications", "internal/consensus/proposal.go", "view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView"},
-	{"closing block is not proposed again", "internal/consensus/proposal.go", "return header.Epoch == s.number && header.IsClosing()", "return false"},
-	{"missing certificates are not served", "internal/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
-	{"block time unchecked", "internal/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
-	{"skipped cursor check", "internal/ledger/channels.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
+	{"lowered quorum", TagThreshold, "protocol/document.go", "bits.Mul64(3, stake)", "bits.Mul64(4, stake)"},
+	{"certificate signatures unchecked", TagThreshold, "internal/consensus/certificates.go", "len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0"},
+	{"no fence", TagFinality, "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
+	{"fence one view too low", TagFinality, "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
+	{"no fsync of the vote log", TagFinality, "internal/consensus/votelog.go", "err = config.Log.Sync()", "err = nil"},
+	{"no fsync of the block", TagFinality, "internal/consensus/votelog.go", " || kind == protocol.VoteNotarize\n", "\n"},
+	{"finalize after nullify", TagFinality, "internal/consensus/votelog.go", "kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false"},
+	{"fenced validator nullifies at once", TagFinality, "internal/consensus/voting.go", "return e.recovery.isCold && e.log.signer.IsComplete", "return true"},
+	{"parent without nullifications", TagFinality, "internal/consensus/proposal.go", "view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView"},
+	{"closing block is not proposed again", TagLiveness, "internal/consensus/proposal.go", "return header.Epoch == s.number && header.IsClosing()", "return false"},
+	{"missing certificates are not served", TagLiveness, "internal/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
+	{"block time unchecked", TagFinality, "internal/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
+	{"skipped cursor check", TagExactlyOnce, "internal/ledger/channels.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
 		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
-	{"slice certificate unchecked", "protocol/channel.go", "return extended, s.Source.Verify(network, document)", "return extended, nil"},
-	{"outbox released before the credit", "internal/ledger/channels.go", "max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size"},
-	{"nonce not recorded", "internal/ledger/transactions.go", "e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)"},
-	{"wallet ignores its checkpoint", "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
-	{"account proof for any address", "protocol/account.go", "p.Account.Address != address || p.Link.AddressHash != addressHash", "false"},
+	{"slice certificate unchecked", TagExactlyOnce, "protocol/channel.go", "return extended, s.Source.Verify(network, document)", "return extended, nil"},
+	{"outbox released before the credit", TagExactlyOnce, "internal/ledger/channels.go", "max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size"},
+	{"nonce not recorded", TagExactlyOnce, "internal/ledger/transactions.go", "e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)"},
+	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
+	{"account proof for any address", TagLightClient, "protocol/account.go", "p.Account.Address != address || p.Link.AddressHash != addressHash", "false"},
 }
 
 // TestMutationsAreCaught shows that the simulator can fail. `make mutations` runs it.
@@ -48,7 +50,6 @@ func TestMutationsAreCaught(t *testing.T) {
 	if *mutationSeeds == "" {
 		t.Skip("it compiles the simulator once per mutation; set -mutation-seeds")
 	}
-	violationPattern := regexp.MustCompile(`seed (\d+) violates .*`)
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
 			path, err := filepath.Abs(filepath.Join("..", "..", m.path))
@@ -64,9 +65,9 @@ func TestMutationsAreCaught(t *testing.T) {
 			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
 
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
-				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds).CombinedOutput()
-			violation := violationPattern.FindStringSubmatch(string(output))
-			require.NotNil(t, violation, "no seed failed:\n%s", output)
+				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag)).CombinedOutput()
+			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(string(output))
+			require.NotNil(t, violation, "no seed violates %s:\n%s", m.expectedTag, output)
 			t.Log(violation[0])
 			seed, err := strconv.ParseUint(violation[1], 10, 64)
 			require.NoError(t, err)

@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var lastSeed = flag.Uint64("last-seed", 40, "TestSeedsKeepEveryPromise runs the seeds from 1 to this one")
+var (
+	lastSeed = flag.Uint64("last-seed", 40, "TestSeedsKeepEveryPromise runs the seeds from 1 to this one")
+	stopTag  = flag.String("stop-tag", "", "TestSeedsKeepEveryPromise stops at the first violation of this tag")
+)
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -20,7 +23,9 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	err := RunSeeds(ctx, 1, *lastSeed, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Violation != nil && ctx.Err() == nil {
 			t.Errorf("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
-			cancel()
+			if string(result.Violation.Tag) == *stopTag {
+				cancel()
+			}
 		}
 		for name, count := range result.Counts {
 			counts[name] += count
