@@ -293,3 +293,18 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		require.Empty(t, f.queue.senders)
 	})
 }
+
+func TestWindowFollowsASlowNetworkButNotABurstOfSlowBlocks(t *testing.T) {
+	const blockInterval, blockTransactions = 100 * time.Millisecond, 1000
+	now, sizer := time.Unix(1000, 0), newWindow()
+	runBlocks := func(count int, blockAge time.Duration) int {
+		for range count {
+			now = now.Add(blockInterval)
+			sizer.recordCommit(now, blockAge, blockTransactions)
+		}
+		return sizer.limit
+	}
+	require.Equal(t, 5*blockTransactions, runBlocks(10, 50*time.Millisecond))
+	require.Equal(t, 5*blockTransactions, runBlocks(30, 500*time.Millisecond))
+	require.Equal(t, 11*blockTransactions, runBlocks(300, 500*time.Millisecond))
+}

@@ -16,6 +16,8 @@ const (
 	maxWindowBytes   = mempool.MaxGatewayBytes * 3 / 4
 	minHorizon       = 400 * time.Millisecond
 	maxHorizon       = 1500 * time.Millisecond
+	// baseLatencyInertia is the ratio of elapsed time to the growth of window.baseLatency.
+	baseLatencyInertia = 50
 )
 
 type consumption struct {
@@ -29,9 +31,12 @@ type window struct {
 	transactionCount, batchCount, byteCount int
 	history                                 []consumption
 	consumedCount                           int // The sum of history.
+	// baseLatency is the time from proposal to commit without a backlog. It follows a decrease at once and an
+	// increase slowly, because a wider window makes blocks larger and slower, which would widen it further.
+	baseLatency time.Duration
 }
 
-func newWindow() window { return window{limit: minWindow} }
+func newWindow() window { return window{limit: minWindow, baseLatency: maxHorizon / 2} }
 
 // countFree returns the number of transactions that the next batch may hold.
 func (w *window) countFree() int {
@@ -49,11 +54,15 @@ func (w *window) adjustUsage(changed *batch, sign int) {
 }
 
 // recordCommit resizes the window after a commit whose newest block was proposed blockAge ago. Twice
-// that age is about the latency of a batch that does not queue, so the horizon is not shorter.
+// the base latency is about the latency of a batch that does not queue, so the horizon is not shorter.
 func (w *window) recordCommit(now time.Time, blockAge time.Duration, transactionCount int) {
+	if len(w.history) > 0 {
+		w.baseLatency += now.Sub(w.history[len(w.history)-1].at) / baseLatencyInertia
+	}
+	w.baseLatency = max(0, min(w.baseLatency, blockAge, maxHorizon/2))
 	w.history = append(w.history, consumption{now, transactionCount})
 	w.consumedCount += transactionCount
-	horizon := max(minHorizon, 2*min(blockAge, maxHorizon/2))
+	horizon := max(minHorizon, 2*w.baseLatency)
 	for now.Sub(w.history[0].at) > horizon {
 		w.consumedCount -= w.history[0].transactionCount
 		w.history = w.history[1:]
