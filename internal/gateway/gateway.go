@@ -23,7 +23,7 @@ func Run(ctx context.Context, settings *config.Node) error { return runGateway(c
 // runGateway is Run with a statesync.Config.MaxCatchUpBytes.
 func runGateway(ctx context.Context, settings *config.Node, maxCatchUpBytes uint64) error {
 	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) error {
-		data, err := openStorage(process)
+		data, err := openStorage(process.NewChainConfig())
 		if err != nil {
 			return err
 		}

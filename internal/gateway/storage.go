@@ -10,7 +10,6 @@ import (
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/ledger"
-	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/store"
 )
 
@@ -25,14 +24,14 @@ type storage struct {
 	archiveConfig archive.Config
 }
 
-func openStorage(process *node.Node) (_ *storage, err error) {
-	s := &storage{chainConfig: process.NewChainConfig()}
+func openStorage(chainConfig chain.Config) (_ *storage, err error) {
+	s := &storage{chainConfig: chainConfig}
 	s.archiveConfig = archive.Config{
 		FS: s.chainConfig.FS, Directory: filepath.Join(s.chainConfig.Directory, archiveDirectory),
 		GetFirstHeight: func() uint64 { return s.chain.GetFirstHeight() },
 	}
 	if s.archive, err = archive.Open(s.archiveConfig); errors.Is(err, store.ErrDamaged) {
-		process.Logger.Error("discarding the damaged receipt archive", "error", err)
+		chainConfig.Logger.Error("discarding the damaged receipt archive", "error", err)
 		if err = s.discardData(); err == nil {
 			s.archive, err = archive.Open(s.archiveConfig)
 		}

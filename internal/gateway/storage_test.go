@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Only checkpoints sync the archive here, so every receipt after the last one must come from the chain's replay.
+func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
+	network := ledgertest.NewNetwork(ledgertest.Options{})
+	source, fileSystem, executor := network.NewChain(t, 0), vfs.NewCrashableMem(), &peertest.Executor{}
+	open := func(fileSystem vfs.FS) *storage {
+		opened, err := openStorage(chain.Config{
+			FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
+			LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil }, Limits: chain.Limits{CheckpointBlocks: 4},
+		})
+		require.NoError(t, err)
+		return opened
+	}
+	running, now := open(fileSystem), network.Genesis.Time.Time()
+	running.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		require.NoError(t, follower.ArchiveResult(running.archive, results[0]))
+	})
+	for height := uint64(1); height <= 14; height++ {
+		now = now.Add(time.Minute)
+		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, height))
+		require.NoError(t, running.chain.Import(added.Block))
+		require.NoError(t, running.chain.Finalize(now, &source.CertifyTip().Certificate))
+		running.chain.Maintain(now)
+		executor.RunAll(now)
+		require.NoError(t, running.chain.Sync())
+
+		restarted := open(fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		require.Equal(t, height, restarted.chain.GetCommitted().Header.Height)
+		for _, result := range source.Results[1:] {
+			match, err := restarted.archive.NewReader(height).FindByID(result.Receipts[0].TransactionID)
+			require.NoError(t, err, "power loss at height %d", height)
+			require.Equal(t, result.Receipts[0], *match.Receipt)
+		}
+		require.NoError(t, restarted.close())
+	}
+}
