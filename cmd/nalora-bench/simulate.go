@@ -52,7 +52,7 @@ func newSimulateCommand() *cobra.Command {
 				return fmt.Errorf("--trace needs a single seed, got %q", seeds)
 			}
 			debug.SetGCPercent(simulationGCPercent)
-			summary, reportedAt := simulationSummary{Counts: map[string]int{}}, time.Now()
+			summary, reportedAt := simulationSummary{Failures: []simulation.Result{}, Counts: map[string]int{}}, time.Now()
 			addResult := func(result simulation.Result) {
 				summary.addResult(command.ErrOrStderr(), result)
 				if time.Since(reportedAt) >= progressInterval {
