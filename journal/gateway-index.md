@@ -3,7 +3,7 @@
 ## Problem
 
 A gateway must find a receipt by transaction ID, by sender and nonce, and by account and sequence number. That is four
-random keys per same-shard transfer, at 80,000 transfers/s on 4 cores, or a third of that on the fleet's one core. Blocks
+random keys per same-shard transfer, at 80,000 transfers/s on 4 cores. Blocks
 hold no receipts, so it must store those too, and after a snapshot sync they arrive out of order.
 
 ## Options

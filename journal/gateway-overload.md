@@ -18,8 +18,8 @@ and three gateways. The figure is the wallets' p99 while the burst drains. Pairs
 | **Consumption over twice a base latency that rises only 20 ms per second** (same series) | 408, 409, 563 | 1.6, 1.6, 1.8 |
 
 The second design was barely better than a fixed window. A wider window makes larger blocks, which take longer to finalize, which
-widened the window: the metrics showed it at its maximum within 4 s. The slow base latency breaks that loop for bursts. Under
-overload that lasts tens of seconds it still reaches the maximum, which is 0.6 s of work at this capacity. A fixed horizon was
+widened the window: the metrics showed it at its maximum within 6 s. The slow base latency breaks that loop for bursts. Under
+overload that lasts tens of seconds it can still reach the maximum, which is 0.6 s of work at this capacity. A fixed horizon was
 rejected on paper: with 100 ms between validators a batch takes longer than 400 ms, and the window could never grow. A leader
 whose clock is ahead makes the base latency too low; the cost is that same limit, about 3,000 transfers/s per gateway.
 
