@@ -85,7 +85,7 @@ func Build(h *history.History) *Report {
 		}
 	}
 	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
-	r.Resources = buildResources(h, settledCount)
+	r.Resources = buildResources(h, r.Nodes, settledCount)
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
 	for _, shard := range h.Shards {
 		r.Shards = append(r.Shards, buildShard(h, shard))

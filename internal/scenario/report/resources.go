@@ -29,6 +29,8 @@ type Node struct {
 	CPUCores    Number           `json:"cpu_cores"`
 	MaxRSSBytes int64            `json:"max_rss_bytes"`
 	Height      int64            `json:"height"` // Its highest committed block.
+	// CommitLag is how long after the first node of its shard it committed the blocks of the load period.
+	CommitLag Distribution `json:"commit_lag_ms"`
 }
 
 // measureCPU returns node's CPU time within interval, interpolated between samples.
@@ -59,16 +61,23 @@ func measureValidatorCores(h *history.History, interval history.Interval) Number
 func buildNodes(h *history.History) (nodes []Node) {
 	loadPeriod := getLoadPeriod(h)
 	for _, node := range h.Nodes {
-		nodes = append(nodes, Node{node.Process, measureCPU(node, loadPeriod) / Number(loadPeriod.ComputeLength()), node.MaxRSSBytes, node.Channels.Height})
+		var lags []Number
+		for _, commit := range node.Commits {
+			if loadPeriod.Contains(commit.BlockMicros) {
+				lags = append(lags, toMillis(commit.ObservedMicros-h.Shards[node.Process.Shard].FindBlock(commit.Height).ObservedMicros))
+			}
+		}
+		cpuCores := measureCPU(node, loadPeriod) / Number(loadPeriod.ComputeLength())
+		nodes = append(nodes, Node{node.Process, cpuCores, node.MaxRSSBytes, node.Channels.Height, newDistribution(lags)})
 	}
 	return nodes
 }
 
-func buildResources(h *history.History, settledCount int) Resources {
+func buildResources(h *history.History, nodes []Node, settledCount int) Resources {
 	loadPeriod := getLoadPeriod(h)
 	microsPerTransfer := divide(loadPeriod.ComputeLength(), int64(settledCount))
 	r := Resources{ValidatorsPinned: true, ValidatorCPUPerTransfer: measureValidatorCores(h, loadPeriod) * Number(len(h.Shards)) * microsPerTransfer}
-	for index, node := range buildNodes(h) {
+	for index, node := range nodes {
 		if node.Name.IsValidator() {
 			r.ValidatorMaxCPUCores, r.ValidatorMaxRSSBytes = max(r.ValidatorMaxCPUCores, node.CPUCores), max(r.ValidatorMaxRSSBytes, node.MaxRSSBytes)
 			r.ValidatorsPinned = r.ValidatorsPinned && h.Nodes[index].IsPinned
