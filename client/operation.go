@@ -34,8 +34,9 @@ var submitOperation = &operation{
 }
 
 // A credit is certified a block or more after its request could arrive, so a longer interval costs no latency.
+// Every client has a lane to every shard, so this interval sets most of a gateway's request rate.
 var creditOperation = &operation{
-	batchInterval: 10 * time.Millisecond,
+	batchInterval: 40 * time.Millisecond,
 	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
 		request, queries := &api.WatchCreditsRequest{Credits: make([]*api.CreditQuery, len(batch))}, make([]api.CreditQuery, len(batch))
 		for index, pending := range batch {
