@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/protocol"
 )
+
+const setupGCPercent = 40
 
 // NewSpec returns the network of s with its genesis at setupTime.
 func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
@@ -53,6 +56,9 @@ func (r *runner) findNode(process scenario.Process) *devnet.Node {
 
 // createNetwork derives the whole network, and writes the directories of this host's nodes.
 func (r *runner) createNetwork() (err error) {
+	// Generating a history holds the state of every shard, and the nodes need that memory afterwards.
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(setupGCPercent))
 	spec := NewSpec(r.Scenario, r.setupTime)
 	spec.AllocationsHashes = r.Inventory.AllocationsHashes
 	if r.network, err = devnet.New(r.DataDirectory, spec); err != nil {
