@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,7 +30,6 @@ type nodeRunner struct {
 	stateMutex sync.Mutex
 	running    *devnet.Process // Nil while the node is stopped on purpose.
 	isPaused   bool
-	isRetired  bool
 }
 
 // listFaults returns the faults of the given types that this host applies to the node.
@@ -83,7 +84,7 @@ func (n *nodeRunner) applyFaults(ctx context.Context) {
 func (n *nodeRunner) reconcileState(offset time.Duration) error {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	if n.isRetired || !n.shouldRun(offset) {
+	if _, err := os.Stat(n.getRetirementPath()); err == nil || !n.shouldRun(offset) {
 		n.stop((*devnet.Process).Kill)
 		return n.replaceDisk(offset)
 	}
@@ -125,6 +126,11 @@ func (n *nodeRunner) stop(endProcess func(*devnet.Process)) {
 	}
 }
 
+// getRetirementPath returns the file whose presence keeps a retired validator stopped, also after its host restarts.
+func (n *nodeRunner) getRetirementPath() string {
+	return filepath.Join(n.JournalDirectory, n.node.Name+".retired")
+}
+
 // stopWhenRetired does what an operator would: it stops a replaced validator once that says it may stop.
 func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
 	for _, replacement := range n.Scenario.ListReplacements() {
@@ -138,7 +144,7 @@ func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
 			body, err := n.callAdmin(ctx, http.MethodGet, "/status", nil)
 			if err == nil && json.Unmarshal(body, &status) == nil && status.CanStop {
 				n.stateMutex.Lock()
-				n.isRetired = true
+				n.recordError(os.WriteFile(n.getRetirementPath(), nil, 0o600))
 				n.stop((*devnet.Process).Stop)
 				n.stateMutex.Unlock()
 				return
