@@ -77,6 +77,7 @@ type Load struct {
 	FirmSenderShare float64 `toml:"firm_sender_share" json:"firm_sender_share"`
 	ZipfExponent    float64 `toml:"zipf_exponent" json:"zipf_exponent"`
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
+	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
 	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
 	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
 	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.
@@ -88,7 +89,8 @@ type Wake struct {
 	Wallets        int      `toml:"wallets" json:"wallets"`
 	MinSleepEpochs int      `toml:"min_sleep_epochs" json:"min_sleep_epochs"`
 	MaxSleepEpochs int      `toml:"max_sleep_epochs" json:"max_sleep_epochs"`
-	Strict         bool     `toml:"strict" json:"strict"` // Verify every link of the chain instead of hops.
+	Gateways       []int    `toml:"gateways" json:"gateways,omitempty"` // As in Load.
+	Strict         bool     `toml:"strict" json:"strict"`               // Verify every link of the chain instead of hops.
 }
 
 func newDefaultScenario() *Scenario {

@@ -65,6 +65,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "load.firm_share", s.Load.FirmShare, 0, 1)
 	requireRange(v, "load.firm_sender_share", s.Load.FirmSenderShare, 0, 1)
 	requireRange(v, "load.zipf_exponent", s.Load.ZipfExponent, 0, maxZipfExponent)
+	v.requireIndexes("load.gateways", s.Load.Gateways, s.Network.GatewaysPerShard)
 	v.requireIndexes("load.sender_shards", s.Load.SenderShards, s.Network.Shards)
 	for index := range s.Faults {
 		s.Faults[index].validate(v, fmt.Sprintf("fault.%d.", index), s)
@@ -72,6 +73,7 @@ func (s *Scenario) validate() error {
 	for index, wake := range s.Wakes {
 		prefix := fmt.Sprintf("wake.%d.", index)
 		requireRange(v, prefix+"at", wake.At.Duration, 0, s.Duration.Duration)
+		v.requireIndexes(prefix+"gateways", wake.Gateways, s.Network.GatewaysPerShard)
 		requireRange(v, prefix+"wallets", wake.Wallets, 1, maxWakeWallets)
 		v.require(wake.MaxSleepEpochs <= s.Network.HistoryEpochs, prefix+"max_sleep_epochs",
 			"%d exceeds network.history_epochs, which is %d", wake.MaxSleepEpochs, s.Network.HistoryEpochs)

@@ -5,6 +5,7 @@ package load
 import (
 	"context"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -36,9 +37,21 @@ func (e Environment) newDialer(homeShard int) dialFunc {
 	}
 }
 
+// selectGateways returns the network with only the gateways at indexes in each shard, or all without any.
+func (e Environment) selectGateways(indexes []int) *client.Network {
+	selected := *e.Network
+	selected.Gateways = nil
+	for position, gateway := range e.Network.Gateways {
+		if len(indexes) == 0 || slices.Contains(indexes, position%e.Scenario.Network.GatewaysPerShard) {
+			selected.Gateways = append(selected.Gateways, gateway)
+		}
+	}
+	return &selected
+}
+
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
-	return client.New(e.Network, client.Options{DialGateway: e.newDialer(homeShard), MaxPending: scenario.MaxRows})
+	return client.New(e.selectGateways(e.Scenario.Load.Gateways), client.Options{DialGateway: e.newDialer(homeShard), MaxPending: scenario.MaxRows})
 }
 
 // readBalance completes read, whose Account and ScheduledMicros are set, unless it returns an error.

@@ -87,6 +87,7 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 	if g.Scenario.Wakes[wakeIndex].Strict {
 		mode = protocol.ChainStrict
 	}
+	network := g.selectGateways(g.Scenario.Wakes[wakeIndex].Gateways)
 	var byteCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxAwakeWalletsPerCore * runtime.GOMAXPROCS(0))
@@ -96,7 +97,7 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 		result.Reads[index] = newBalanceRead(wallets[index].Account, wallets[index].OffsetMicros)
 		clock.WaitUntil(ctx, wallets[index].OffsetMicros)
 		group.Go(func() error {
-			failures[index] = g.wakeWallet(ctx, clock, &wallets[index], mode, &byteCount, &result.Reads[index])
+			failures[index] = g.wakeWallet(ctx, clock, network, &wallets[index], mode, &byteCount, &result.Reads[index])
 			return nil
 		})
 	}
@@ -110,9 +111,9 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 	return result
 }
 
-func (g *WalletGroup) wakeWallet(ctx context.Context, clock record.Clock, wallet *sleepingWallet, mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead) error {
+func (g *WalletGroup) wakeWallet(ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet, mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead) error {
 	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account))
-	sdk, err := client.New(g.Network, client.Options{
+	sdk, err := client.New(network, client.Options{
 		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
 		DialGateway: func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
 			connection, err := dial(ctx, gateway, address)

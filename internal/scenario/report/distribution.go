@@ -121,6 +121,8 @@ func compareLatencies(h *history.History, event history.Interval, isIncluded fun
 	return Comparison{before, during, divide(during.SameShard.P99, before.SameShard.P99), divide(during.CrossShard.P99, before.CrossShard.P99)}
 }
 
+// getPrecedingInterval is the baseline for event. It is short enough to leave out an earlier event.
 func getPrecedingInterval(event history.Interval) history.Interval {
-	return history.Interval{EndMicros: event.BeginMicros}
+	const baselineMicros = 20_000_000
+	return history.Interval{BeginMicros: max(0, event.BeginMicros-baselineMicros), EndMicros: event.BeginMicros}
 }
