@@ -70,5 +70,7 @@ p99 of each 3 minutes stayed between 53 and 65 ms, and the largest validator bet
 per transfer on a validator, 585 on a gateway.
 
 Ten times the accounts, 1,875,000, at 60,000/s (one run): 16.7 us per transfer instead of 8.9, p99 1,891 ms, and
-1,131 MiB per validator instead of 236. Execution alone grows by only 0.4 us (`execution.md`). The rest was not
-profiled; the likely cause is the checkpoint, which is ten times larger and makes every account page be copied.
+1,131 MiB per validator instead of 236.
+The first guess was the ten times larger checkpoint, but a profiled run with 4 validators wrote none. Its profile adds up to
+9.0 us per transfer, of which execution is 4.1 us (2.8 with 187,500 accounts), and its p99 was 105 ms. The operating
+system's figure for that run was 14.0 us; the difference may be the construction of the state at start-up, which the profile does not cover.
