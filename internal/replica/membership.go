@@ -27,9 +27,8 @@ func (r *Replica) mayReadChain(id peer.ID) bool {
 	return r.isLocalValidator(id) || slices.Contains(r.config.Directory.Followers, id)
 }
 
-// listSyncSources returns the other members of the newest committee that is known, which may be ahead of the chain.
 func (r *Replica) listSyncSources() []peer.ID {
-	return r.listOtherMembers(r.directory.GetCommittee(r.config.Chain.Shard))
+	return r.directory.ListSyncSources(r.chain.GetCommitted().Committee.Document.Epoch)
 }
 
 // listFormerSources returns the other members of the previous committee, which after a turnover may
@@ -102,13 +101,14 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 }
 
 // announceReady adds this validator's Ready notice when it is due, and returns when to check again.
-func (r *Replica) announceReady(now time.Time, phase consensus.Phase) time.Time {
+func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Time {
 	committed := r.chain.State().Committed()
 	document := &committed.Committee.Document
 	if dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(readyRetryInterval)); now.Before(dueAt) {
 		return dueAt
 	}
-	if phase != consensus.PhaseRecovered || r.notices.contains(noticeKey{sender: r.self}) || !committed.Registry.NeedsReady(r.self) {
+	if status.Phase != consensus.PhaseRecovered || status.Err != nil || r.chain.Err() != nil ||
+		r.notices.contains(noticeKey{sender: r.self}) || !committed.Registry.NeedsReady(r.self) {
 		return time.Time{}
 	}
 	r.readyAttemptAt = now

@@ -180,7 +180,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
 		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
-		r.announceReady(now, status.Phase), r.notices.tick(now, leaders.Online),
+		r.announceReady(now, &status), r.notices.tick(now, leaders.Online),
 	)
 }
 
