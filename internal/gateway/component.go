@@ -53,12 +53,12 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	return c, nil
 }
 
-// listSources returns the upstream gateways, or else the newest known committee, which may be ahead of the chain.
+// listSources returns the upstream gateways, or else the validators from which the chain can catch up.
 func (c *component) listSources() []peer.ID {
 	if len(c.upstreams) > 0 {
 		return c.upstreams
 	}
-	return c.directory.GetCommittee(c.process.Config.Shard).Directory.NodeKeys
+	return c.directory.ListSyncSources(c.data.chain.GetCommitted().Committee.Document.Epoch)
 }
 
 // listFormerSources returns the previous committee, which after a turnover may alone hold the blocks to backfill.
