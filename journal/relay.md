@@ -34,3 +34,14 @@ that have their own certificate, and those would all have to be kept.
 A carrier that has executed view v offers the entries after v's cursor to the leader of v+1, which may not
 have executed v yet. Dropping that offer as a gap would delay the credits by a whole view, so the leader
 keeps the last four such slices unverified and retries them whenever its head moves.
+
+## Failover: wrong on the first attempt
+
+The first version moved to the next source member after 1.5 s of silence, a timeout sized for a TLS handshake
+across the world, and derived its starting member from its node key. Killing validators 1 and 2 of 7 (28% of
+the stake) in all four shards at 2,000 transfers/s gave a cross-shard p99 of 2,613 ms and a maximum of
+4,337 ms, while same-shard p99 was 334 ms: two carriers often shared a member, and the next member was dead too.
+
+Now silence never drops the member. After 500 ms the carrier also subscribes to the next four, and keeps
+whichever answers first, so a slow handshake costs nothing but a spare stream for 2 s. Carriers start from
+distinct members, and leaders keep two connections per source open.

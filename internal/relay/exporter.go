@@ -13,10 +13,12 @@ import (
 const (
 	// deliveryInterval spaces the slices of a stream that has no backlog. Every validator of the
 	// destination verifies one certificate per slice.
-	deliveryInterval = 50 * time.Millisecond
-	// keepAliveInterval spaces acknowledgements and empty deliveries.
-	keepAliveInterval = 400 * time.Millisecond
-	streamLease       = 2 * time.Second
+	deliveryInterval  = 50 * time.Millisecond
+	keepAliveInterval = 200 * time.Millisecond
+	// acknowledgementInterval spaces slices without entries. It exceeds the time that the destination
+	// needs to report one as executed.
+	acknowledgementInterval = 600 * time.Millisecond
+	streamLease             = 2 * time.Second
 )
 
 // stream is the source's side of one subscription. Each subscriber has at most one.
@@ -26,6 +28,7 @@ type stream struct {
 	destination protocol.ShardID
 	renewedAt   time.Time
 	sentAt      time.Time
+	slicedAt    time.Time // When the last slice was sent.
 	hasBacklog  bool
 	isBuilding  bool
 }
@@ -62,12 +65,13 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 		if hasProgress && open.hasBacklog {
 			dueAt = now
 		} else if hasProgress {
-			dueAt = open.sentAt.Add(deliveryInterval)
+			dueAt = open.slicedAt.Add(deliveryInterval)
 		}
 		switch {
 		case dueAt.After(now):
 			next = peer.PickEarliest(next, dueAt)
-		case hasProgress || channel.Inbox.Size > open.Acknowledged && open.Position.Epoch == committed.Header.Epoch:
+		case hasProgress || channel.Inbox.Size > open.Acknowledged && open.Position.Epoch == committed.Header.Epoch &&
+			now.Sub(open.slicedAt) >= acknowledgementInterval:
 			e.deliverSlice(open, committed.Header.Time)
 		default:
 			e.deliver(now, open, committed.Header.Time, nil)
@@ -85,7 +89,7 @@ func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
 	e.config.Executor.Go(func() {
 		slice, err = e.config.Chain.BuildSlice(destination, request.Position.Epoch, request.Position.Index, entryLimit)
 	}, func(now time.Time) {
-		open.isBuilding = false
+		open.isBuilding, open.slicedAt = false, now
 		if err != nil {
 			// The subscriber asked for released entries, or is ahead of this node. It replaces a member that
 			// reports no block time.

@@ -76,6 +76,8 @@ func (h *harness) FindShard(id peer.ID) (protocol.ShardID, bool) {
 	return destinationShard, slices.Contains(h.listMembers(destinationShard), id)
 }
 
+func (*harness) SetRelayPeers([]peer.ID) {}
+
 func (h *harness) getRelay(id peer.ID) *Relay {
 	if h.relays[id] == nil {
 		shard, _ := h.FindShard(id)

@@ -13,8 +13,10 @@ import (
 
 const (
 	renewalInterval = 400 * time.Millisecond
-	// memberTimeout allows for a TLS handshake and a round trip between the most distant regions.
-	memberTimeout = 1500 * time.Millisecond
+	// silenceTimeout is the time after which a carrier also asks other members, and asks the next ones.
+	silenceTimeout = 500 * time.Millisecond
+	// probeFanout is the number of members asked at once. Light members can be most of a committee, and all dead.
+	probeFanout = 4
 	// maxTipAge exceeds the idle block interval plus the permitted clock drift.
 	maxTipAge = 3 * time.Second
 	// dutyOverlap keeps a former carrier subscribed until its successor's stream runs.
@@ -28,14 +30,30 @@ type importer struct {
 
 	carriesUntil time.Time
 	member       peer.ID // The source member that serves the subscription.
-	memberOffset uint64  // Counts the members that failed.
-	hasDelivered bool    // Whether member delivered a slice during this duty.
+	isTried      bool    // Whether member served an earlier duty.
+	hasDelivered bool    // Whether member delivered a slice during the last duty.
 	heardAt      time.Time
 	sentAt       time.Time
 	sent         subscription
 
+	// While isProbing, the first member that answers the subscription becomes member.
+	isProbing   bool
+	probeOffset int
+	probedAt    time.Time
+
 	offeredTo  []peer.ID
 	offeredEnd position
+}
+
+// getMember returns the source member at offset from the current one. Without a current one it counts
+// from an index that differs between the members of this shard, so that two carriers do not share a member.
+func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
+	nodeKeys := m.config.Directory.GetCommittee(m.source).Directory.NodeKeys
+	index := slices.Index(nodeKeys, m.member)
+	if index < 0 {
+		index = max(0, slices.Index(head.Committee.Directory.NodeKeys, m.config.Self))*probeFanout/2 + int(head.Header.Shard)
+	}
+	return nodeKeys[(index+offset)%len(nodeKeys)]
 }
 
 // updateSubscription opens, renews or moves the subscription while this validator is a carrier.
@@ -46,22 +64,37 @@ func (m *importer) updateSubscription(now time.Time, isCarrier bool, committed, 
 	} else if !isSubscribed {
 		return
 	}
-	// A member that answers keep-alives but withholds slices is replaced at the next duty.
-	if isSubscribed && now.Sub(m.heardAt) > memberTimeout || !isSubscribed && !m.hasDelivered {
-		m.memberOffset++
-	}
-	nodeKeys := m.config.Directory.GetCommittee(m.source).Directory.NodeKeys
-	member := nodeKeys[(uint64(m.config.Self[0])+uint64(m.config.Self[1])<<8+m.memberOffset)%uint64(len(nodeKeys))]
-	if !isSubscribed || member != m.member || now.Sub(m.heardAt) > memberTimeout {
-		m.member, m.heardAt, m.hasDelivered = member, now, false
+	if !isSubscribed {
+		// A member that answers keep-alives but withholds slices is replaced at the next duty.
+		offset := 0
+		if m.isTried && !m.hasDelivered {
+			offset = 1
+		}
+		m.member, m.isTried, m.hasDelivered, m.heardAt = m.getMember(offset, head), true, false, now
 		m.restartStream(now)
 	}
 	indexLimit := getCursor(committed, m.source).Index + windowEntries
 	if now.Sub(m.sentAt) >= renewalInterval || indexLimit >= m.sent.IndexLimit+windowEntries/4 {
-		m.sent.Position, m.sent.IndexLimit, m.sent.Acknowledged = m.getEnd(), indexLimit, head.Channels[m.source].Acknowledged
-		m.sentAt = now
-		m.config.Network.Send(m.member, peer.TopicRelay, codec.Encode(&message{Subscription: &m.sent}))
+		m.sent.IndexLimit, m.sentAt = indexLimit, now
+		m.sendSubscription(m.member, head)
 	}
+	if now.Sub(m.probedAt) < silenceTimeout {
+		return
+	}
+	if m.isProbing = now.Sub(m.heardAt) > silenceTimeout || m.getMember(0, head) != m.member; !m.isProbing {
+		m.probeOffset = 0
+		return
+	}
+	m.probedAt = now
+	for range probeFanout {
+		m.probeOffset++
+		m.sendSubscription(m.getMember(m.probeOffset, head), head)
+	}
+}
+
+func (m *importer) sendSubscription(to peer.ID, head *ledger.Version) {
+	m.sent.Position, m.sent.Acknowledged = m.getEnd(), head.Channels[m.source].Acknowledged
+	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&message{Subscription: &m.sent}))
 }
 
 // restartStream derives the ID from the clock, so that it also differs from those of an earlier process.
@@ -76,21 +109,22 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *deliver
 			return err
 		}
 	}
-	if from != m.member || received.StreamID != m.sent.StreamID {
+	isCurrent := received.Slice != nil || protocol.NewTimestamp(now) < received.TipTime.Add(maxTipAge)
+	if received.StreamID != m.sent.StreamID || !isCurrent {
 		return nil
 	}
-	if m.getEnd().isBefore(received.Position) {
-		// A full buffer is no fault of the member. The next keep-alive shows the gap again.
-		if len(m.segments) < maxSegments {
-			m.restartStream(now)
-			return nil
-		}
-	} else if received.Slice != nil {
-		m.hasDelivered = true
+	if m.isProbing && slices.Contains(m.config.Directory.GetCommittee(m.source).Directory.NodeKeys, from) {
+		m.member, m.isProbing = from, false
 	}
-	if received.Slice != nil || protocol.NewTimestamp(now) < received.TipTime.Add(maxTipAge) {
-		m.heardAt = now
+	if from != m.member {
+		return nil
 	}
+	// A full buffer is no fault of the member. The next keep-alive shows the gap again.
+	if m.getEnd().isBefore(received.Position) && len(m.segments) < maxSegments {
+		m.restartStream(now)
+		return nil
+	}
+	m.heardAt, m.hasDelivered = now, m.hasDelivered || received.Slice != nil
 	return nil
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/ledger"
@@ -30,6 +31,7 @@ type Chain interface {
 type Directory interface {
 	GetCommittee(shard protocol.ShardID) *protocol.Committee
 	FindShard(id peer.ID) (shard protocol.ShardID, isMember bool)
+	SetRelayPeers(ids []peer.ID)
 }
 
 // Config holds the dependencies of a Relay.
@@ -57,6 +59,9 @@ type Relay struct {
 	importers []*importer // By source shard; nil for this shard.
 	// alignedWith holds the committed and head versions at the last alignment of the inboxes.
 	alignedWith [2]*ledger.Version
+	// relayPeers are the source members to which connections stay open.
+	relayPeers   []peer.ID
+	relayPeersAt time.Time
 }
 
 // New returns a relay for the shard of config.Chain.
@@ -122,6 +127,7 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 // Tick serves streams, maintains subscriptions and sends offers. It returns the time of the next due work.
 func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
 	committed, head := r.alignInboxes()
+	r.updateRelayPeers(now, leaders.Online, head)
 	var offer []protocol.Slice
 	for _, channel := range r.importers {
 		if channel != nil {
@@ -137,7 +143,26 @@ func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
 			}
 		}
 	}
-	return peer.PickEarliest(r.exporter.tick(now, committed), now.Add(renewalInterval/2))
+	return peer.PickEarliest(r.exporter.tick(now, committed), now.Add(renewalInterval/4))
+}
+
+// updateRelayPeers keeps a leader connected to its member of each source and to the next one, so that
+// neither a new duty nor a failover waits for a handshake.
+func (r *Relay) updateRelayPeers(now time.Time, online []peer.ID, head *ledger.Version) {
+	if now.Sub(r.relayPeersAt) < renewalInterval {
+		return
+	}
+	r.relayPeersAt = now
+	var relayPeers []peer.ID
+	for _, channel := range r.importers {
+		if channel != nil && slices.Contains(online, r.config.Self) {
+			relayPeers = append(relayPeers, channel.getMember(0, head), channel.getMember(1, head))
+		}
+	}
+	if !slices.Equal(relayPeers, r.relayPeers) {
+		r.relayPeers = relayPeers
+		r.config.Directory.SetRelayPeers(relayPeers)
+	}
 }
 
 func (r *Relay) isCarrier(now time.Time, source protocol.ShardID, online []peer.ID) bool {
