@@ -24,6 +24,7 @@ type Status struct {
 	Epoch         uint64
 	View          uint64
 	FinalizedView uint64
+	ViewTimeout   time.Duration // With the current back-off.
 	IsMember      bool
 	IsLogComplete bool
 	// OnlineStake belongs to the members heard from recently, this validator included, and ActiveStake
@@ -41,7 +42,7 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
 		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
-		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
+		ViewTimeout: e.timeouts.getViewTimeout(), NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
 	}
 	if epoch.isMember() {
 		status.OwnStake, status.ActiveStake = epoch.members[epoch.selfIndex].stake, e.sumActiveStake(now.Add(-onlineInterval))

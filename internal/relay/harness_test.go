@@ -99,10 +99,10 @@ func (h *harness) step() {
 	for _, chain := range h.chains {
 		members := h.listMembers(chain.Shard)
 		if chain.Shard == sourceShard || !h.isDestinationStalled {
-			h.appendBlock(chain, protocol.Body{Slices: h.getRelay(members[3]).CollectSlices()})
+			h.appendBlock(chain, protocol.Body{Slices: h.getRelay(members[3]).CollectSlices(MaxCreditLimit)})
 		}
 		for _, id := range members {
-			h.getRelay(id).Tick(h.now, Leaders{Online: members[:2], NextProposers: members[3:]})
+			h.getRelay(id).Tick(h.now, Leaders{Online: members[:2], NextProposers: members[3:], CreditLimit: MaxCreditLimit})
 		}
 	}
 	h.executor.RunAll(h.now)

@@ -41,8 +41,7 @@ type importer struct {
 	probeOffset int
 	probedAt    time.Time
 
-	offeredTo  []peer.ID
-	offeredEnd position
+	offered progress // What Relay.offeredTo has received from this validator.
 }
 
 // getMember returns the source member at offset from the current one. Without a current one it counts
@@ -126,18 +125,4 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *deliver
 	}
 	m.heardAt, m.hasDelivered = now, m.hasDelivered || received.Slice != nil
 	return nil
-}
-
-// collectOffer returns the slices that a carrier has yet to offer to proposers.
-func (m *importer) collectOffer(now time.Time, proposers []peer.ID, head *ledger.Version) []protocol.Slice {
-	if !now.Before(m.carriesUntil) || !m.hasPending(head) {
-		m.offeredTo = nil
-		return nil
-	}
-	if slices.Equal(m.offeredTo, proposers) && (m.offeredEnd == m.getEnd() || m.offeredEnd.Index >= getCursor(head, m.source).Index+blockEntries) {
-		return nil
-	}
-	offer, _ := m.collect(head, blockEntries)
-	m.offeredTo, m.offeredEnd = proposers, getEnd(&offer[len(offer)-1])
-	return offer
 }

@@ -36,21 +36,40 @@ func getCursor(version *ledger.Version, source protocol.ShardID) position {
 
 func (b *inbox) getEnd() position { return position{Epoch: b.document.Epoch, Index: b.frontier.Size} }
 
-// isUseful reports whether executing slice at cursor, with the given acknowledgement on record, changes the state.
-func isUseful(slice *protocol.Slice, cursor position, acknowledged uint64) bool {
+// progress is what a state, or a receiver of slices, already has of one channel.
+type progress struct {
+	cursor       position
+	acknowledged uint64
+}
+
+func getProgress(version *ledger.Version, source protocol.ShardID) progress {
+	return progress{getCursor(version, source), version.Channels[source].Acknowledged}
+}
+
+// isAdvancedBy reports whether slice has entries, an epoch change or an acknowledgement beyond p.
+func (p progress) isAdvancedBy(slice *protocol.Slice) bool {
 	end := getEnd(slice)
-	return cursor.isBefore(end) || end == cursor && getStart(slice).Epoch == cursor.Epoch && getAcknowledgement(slice) > acknowledged
+	return p.cursor.isBefore(end) ||
+		end == p.cursor && getStart(slice).Epoch == p.cursor.Epoch && getAcknowledgement(slice) > p.acknowledged
+}
+
+// dropKnownSegments returns the suffix of the consecutive segments that advances p.
+func (p progress) dropKnownSegments(segments []protocol.Slice) []protocol.Slice {
+	for len(segments) > 0 && !p.isAdvancedBy(&segments[0]) {
+		segments = segments[1:]
+	}
+	return segments
 }
 
 // align drops what committed has credited, and restarts the buffer at head unless it covers head's cursor.
 func (b *inbox) align(committed, head *ledger.Version) {
-	committedCursor, acknowledged := getCursor(committed, b.source), committed.Channels[b.source].Acknowledged
-	b.segments = slices.DeleteFunc(b.segments, func(segment protocol.Slice) bool { return !isUseful(&segment, committedCursor, acknowledged) })
+	credited := getProgress(committed, b.source)
+	b.segments = slices.DeleteFunc(b.segments, func(segment protocol.Slice) bool { return !credited.isAdvancedBy(&segment) })
 	cursor := getCursor(head, b.source)
 	if b.document != nil {
 		start := b.getEnd()
 		if len(b.segments) > 0 {
-			b.segments[0] = trimSlice(b.segments[0], committedCursor.Index)
+			b.segments[0] = trimSlice(b.segments[0], credited.cursor.Index)
 			start = getStart(&b.segments[0])
 		}
 		if !cursor.isBefore(start) && !b.getEnd().isBefore(cursor) {
@@ -85,7 +104,7 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if last >= 0 {
 		acknowledged = max(acknowledged, getAcknowledgement(&b.segments[last]))
 	}
-	if getStart(&slice).Epoch != end.Epoch || !isUseful(&slice, end, acknowledged) || getEnd(&slice).Index < end.Index ||
+	if getStart(&slice).Epoch != end.Epoch || !(progress{end, acknowledged}).isAdvancedBy(&slice) || getEnd(&slice).Index < end.Index ||
 		getEnd(&slice).Index > getCursor(committed, b.source).Index+2*windowEntries || len(b.segments) >= maxSegments {
 		return nil
 	}
@@ -121,31 +140,4 @@ func (b *inbox) retryEarlySlices(committed, head *ledger.Version) {
 	for _, slice := range earlySlices {
 		_ = b.addOffer(slice, committed, head) // An invalid slice is dropped; its sender is no longer known.
 	}
-}
-
-// hasPending reports whether collect would return a slice.
-func (b *inbox) hasPending(head *ledger.Version) bool {
-	return len(b.segments) > 0 && isUseful(&b.segments[len(b.segments)-1], getCursor(head, b.source), head.Channels[b.source].Acknowledged)
-}
-
-// collect returns the slices that continue head's cursor, one per source epoch. It takes whole
-// segments while fewer than entryBudget entries are taken.
-func (b *inbox) collect(head *ledger.Version, entryBudget int) (collected []protocol.Slice, entryCount int) {
-	cursor, acknowledged := getCursor(head, b.source), head.Channels[b.source].Acknowledged
-	for _, segment := range b.segments {
-		if !isUseful(&segment, cursor, acknowledged) {
-			continue
-		}
-		if entryCount >= entryBudget {
-			break
-		}
-		segment = trimSlice(segment, cursor.Index)
-		entryCount += len(segment.Entries)
-		if last := len(collected) - 1; last >= 0 && collected[last].NextDocument == nil {
-			collected[last] = joinSlices(collected[last], segment)
-		} else {
-			collected = append(collected, segment)
-		}
-	}
-	return collected, entryCount
 }

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// blockEntries is the number of credits at which a proposal takes no further segment. It leaves local
-	// transfers their share of a block while a backlog drains.
-	blockEntries = 8192
 	carrierCount = 2
 	// carrierTerm is how long one leader carries a channel. The carriers' terms are staggered.
 	carrierTerm = 20 * time.Second
@@ -50,6 +47,8 @@ type Leaders struct {
 	Online []peer.ID
 	// NextProposers lists the leaders that may build the next block: one, if the view is known.
 	NextProposers []peer.ID
+	// CreditLimit is the argument that they probably pass to CollectSlices.
+	CreditLimit int
 }
 
 // Relay serves this shard's outboxes and fills its inboxes. All methods run on the event loop.
@@ -62,6 +61,9 @@ type Relay struct {
 	// relayPeers are the source members to which connections stay open.
 	relayPeers   []peer.ID
 	relayPeersAt time.Time
+	// offeredTo and offeredOn are the proposers and the head of the current offers.
+	offeredTo []peer.ID
+	offeredOn *ledger.Version
 }
 
 // New returns a relay for the shard of config.Chain.
@@ -128,21 +130,12 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
 	committed, head := r.alignInboxes()
 	r.updateRelayPeers(now, leaders.Online, head)
-	var offer []protocol.Slice
 	for _, channel := range r.importers {
 		if channel != nil {
 			channel.updateSubscription(now, r.isCarrier(now, channel.source, leaders.Online), committed, head)
-			offer = append(offer, channel.collectOffer(now, leaders.NextProposers, head)...)
 		}
 	}
-	if len(offer) > 0 {
-		payload := codec.Encode(&message{Offer: offer[:min(len(offer), protocol.MaxBlockSlices)]})
-		for _, proposer := range leaders.NextProposers {
-			if proposer != r.config.Self {
-				r.config.Network.Send(proposer, peer.TopicRelay, payload)
-			}
-		}
-	}
+	r.sendOffer(now, leaders, head)
 	return peer.PickEarliest(r.exporter.tick(now, committed), now.Add(renewalInterval/4))
 }
 
@@ -177,24 +170,4 @@ func (r *Relay) isCarrier(now time.Time, source protocol.ShardID, online []peer.
 		}
 	}
 	return false
-}
-
-// CollectSlices returns the slices for a proposal on top of the state's head.
-func (r *Relay) CollectSlices() (collected []protocol.Slice) {
-	_, head := r.alignInboxes()
-	entryCount := 0
-	// The first source rotates, and the budget leaves every later source one segment, so that a backlog
-	// from one shard does not delay the others.
-	for offset := range r.importers {
-		channel := r.importers[(head.Header.Height+uint64(offset))%uint64(len(r.importers))]
-		if channel == nil || !channel.hasPending(head) {
-			continue
-		}
-		taken, count := channel.collect(head, max(1, blockEntries-entryCount))
-		if entryCount+count > protocol.MaxBlockCredits || len(collected)+len(taken) > protocol.MaxBlockSlices {
-			break
-		}
-		collected, entryCount = append(collected, taken...), entryCount+count
-	}
-	return collected
 }

@@ -87,8 +87,32 @@ func TestBuffersOneWindowOfABacklog(t *testing.T) {
 	h.runFor(1500 * time.Millisecond)
 	require.Equal(t, backlog, h.getCreditedAmount())
 	for _, result := range h.chains[destinationShard].Results[1:] {
-		require.Less(t, len(result.Receipts), blockEntries+segmentEntries)
+		require.Less(t, len(result.Receipts), MaxCreditLimit+segmentEntries)
 	}
+}
+
+func TestOffersEachEntryOnceDuringAStall(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	h.isDestinationStalled = true
+	offeredCount := 0
+	h.filterMessage = func(sent *peertest.Message) bool {
+		var decoded message
+		require.NoError(t, codec.Decode(sent.Payload, &decoded))
+		for _, slice := range decoded.Offer {
+			offeredCount += len(slice.Entries)
+		}
+		return true
+	}
+	for range 100 {
+		h.sendTransfers(10)
+		h.step()
+	}
+	h.runFor(time.Second)
+	require.Equal(t, carrierCount*1000, offeredCount)
+	h.isDestinationStalled = false
+	h.step()
+	require.Equal(t, 1000, h.getCreditedAmount())
 }
 
 // Every first delivery is lost, and every member that certified the transfers has stopped.
@@ -117,7 +141,7 @@ func TestRefusesSlicesOfARetiredQuorum(t *testing.T) {
 	members := h.listMembers(destinationShard)
 	proposer := h.getRelay(members[3])
 	require.NoError(t, proposer.Handle(h.now, members[0], codec.Encode(&message{Offer: []protocol.Slice{forged}})))
-	require.Empty(t, proposer.CollectSlices())
+	require.Empty(t, proposer.CollectSlices(MaxCreditLimit))
 }
 
 func TestRefusesMessagesFromTheWrongRole(t *testing.T) {

@@ -15,8 +15,11 @@ const (
 	// batchFetchDelay lets a gateway's batch arrive just after the proposal that names it.
 	batchFetchDelay = 15 * time.Millisecond
 	// blockFetchDelay lets a late proposal execute from the pool, which is cheaper than fetching its block.
-	blockFetchDelay    = 100 * time.Millisecond
-	fetchRetryInterval = 250 * time.Millisecond
+	blockFetchDelay = 100 * time.Millisecond
+	// blockRetryInterval is short because the member that was asked may be dead.
+	blockRetryInterval = 250 * time.Millisecond
+	// batchRetryInterval is long because a slow reply means that the leader's uplink is full.
+	batchRetryInterval = time.Second
 	// blockFetchFanout is the number of members asked at once, since a dead one ends a walk over them.
 	blockFetchFanout = 3
 	// fetchLifetime ends a fetch that nothing has required since.
@@ -72,6 +75,7 @@ type fetch struct {
 	dueAt        time.Time
 	attemptCount int
 	isVerifying  bool
+	leader       peer.ID // Of the proposal that names the batch.
 	// memberOffset walks over the members; remainingMembers bounds the walk between two attempts.
 	memberOffset, remainingMembers int
 }
@@ -95,14 +99,14 @@ func (f *fetcher) send(to peer.ID, message *fetchMessage) {
 }
 
 // touchFetch returns the fetch of id, which it starts if need be, and whether a request is due.
-func touchFetch(now time.Time, fetches map[protocol.Hash]*fetch, id protocol.Hash, delay time.Duration) (state *fetch, isDue bool) {
+func touchFetch(now time.Time, fetches map[protocol.Hash]*fetch, id protocol.Hash, delay, retryInterval time.Duration) (state *fetch, isDue bool) {
 	if state = fetches[id]; state == nil {
 		state = &fetch{dueAt: now.Add(delay)}
 		fetches[id] = state
 	}
 	state.requiredAt = now
 	if isDue = !now.Before(state.dueAt); isDue {
-		state.dueAt = now.Add(fetchRetryInterval)
+		state.dueAt = now.Add(retryInterval)
 		state.attemptCount++
 	}
 	return state, isDue && !state.isVerifying
@@ -112,7 +116,11 @@ func touchFetch(now time.Time, fetches map[protocol.Hash]*fetch, id protocol.Has
 func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.Hash) (retryAt time.Time) {
 	var dueIDs []protocol.Hash
 	for _, id := range ids {
-		state, isDue := touchFetch(now, f.batches, id, batchFetchDelay)
+		if state := f.batches[id]; state != nil && state.leader != leader {
+			delete(f.batches, id)
+		}
+		state, isDue := touchFetch(now, f.batches, id, batchFetchDelay, batchRetryInterval)
+		state.leader = leader
 		if isDue {
 			dueIDs = append(dueIDs, id)
 		}
@@ -139,7 +147,7 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 			delay = 0
 		}
 	}
-	state, isDue := touchFetch(now, f.blocks, hash, delay)
+	state, isDue := touchFetch(now, f.blocks, hash, delay, blockRetryInterval)
 	if !isDue {
 		return state.dueAt
 	}

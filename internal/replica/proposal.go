@@ -19,9 +19,7 @@ const (
 	minBlockInterval   = 20 * time.Millisecond
 	smallBlockInterval = 60 * time.Millisecond
 	smallBlockSize     = 24
-	// proposalTransactions keeps the execution of one block well below the view timeout.
-	proposalTransactions = 12288
-	maxProposalBytes     = 12 << 20
+	maxProposalBytes   = 12 << 20
 )
 
 var tagProposal = codec.Tag{Domain: "PP", Version: 1}
@@ -50,7 +48,7 @@ func (a *application) selectBatches() []protocol.Hash {
 			excludedIDs[id] = true
 		}
 	}
-	return a.pool.Select(excludedIDs, proposalTransactions, head.Header.Height)
+	return a.pool.Select(excludedIDs, a.blockLimit.getTransactionLimit(), head.Header.Height)
 }
 
 // HasWork implements consensus.Application.
@@ -72,16 +70,13 @@ func (a *application) HasWork(now time.Time) bool {
 
 // computeProposalTime returns when the pending work justifies a block, at the latest the end of the epoch.
 func (a *application) computeProposalTime() time.Time {
-	batchIDs, slices := a.selectBatches(), a.relay.CollectSlices()
-	size := a.pool.CountBatchTransactions(batchIDs)
-	for index := range slices {
-		size += len(slices[index].Entries)
-	}
+	batchIDs := a.selectBatches()
+	creditCount, hasSlices := a.relay.CountPending()
 	endsAt := a.chain.State().Committed().Committee.Document.EndsAt.Time()
 	switch {
-	case size >= smallBlockSize:
+	case a.pool.CountBatchTransactions(batchIDs)+creditCount >= smallBlockSize:
 		return a.executedAt.Add(minBlockInterval)
-	case len(batchIDs) > 0 || len(slices) > 0 || len(a.notices.listPending()) > 0:
+	case len(batchIDs) > 0 || hasSlices || len(a.notices.listPending()) > 0:
 		return peer.PickEarliest(endsAt, a.executedAt.Add(smallBlockInterval))
 	}
 	return endsAt
@@ -94,7 +89,9 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 	}
 	return codec.Encode(&proposal{
 		Time: max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
-		Body: protocol.Body{BatchIDs: a.selectBatches(), Slices: a.relay.CollectSlices(), Notices: a.notices.listPending()},
+		Body: protocol.Body{
+			BatchIDs: a.selectBatches(), Slices: a.relay.CollectSlices(a.blockLimit.getCreditLimit()), Notices: a.notices.listPending(),
+		},
 	}), nil
 }
 
@@ -138,5 +135,10 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 		return nil, err
 	}
 	a.executedAt, a.executedLeader = now, leader
+	creditCount := 0
+	for index := range body.Slices {
+		creditCount += len(body.Slices[index].Entries)
+	}
+	a.blockLimit.recordExecution(len(body.Transactions), creditCount)
 	return &result.Block.Header, nil
 }

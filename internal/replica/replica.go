@@ -62,6 +62,7 @@ type Replica struct {
 	application application
 	fetcher     fetcher
 	notices     noticePool
+	blockLimit  blockLimit
 
 	appliedRegistry    *protocol.Registry
 	readyAttemptAt     time.Time
@@ -71,7 +72,7 @@ type Replica struct {
 
 // Open restores a validator from its directories. The caller must call Close after the event loop has stopped.
 func Open(now time.Time, config Config) (_ *Replica, err error) {
-	r := &Replica{config: config, self: config.Signer.NodeKey().PublicKey()}
+	r := &Replica{config: config, self: config.Signer.NodeKey().PublicKey(), blockLimit: newBlockLimit()}
 	r.application = application{Replica: r}
 	r.fetcher = fetcher{Replica: r, batches: map[protocol.Hash]*fetch{}, blocks: map[protocol.Hash]*fetch{}}
 	r.notices = noticePool{Replica: r}
@@ -174,8 +175,11 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.pool.Tick(now)
 	r.fetcher.tick(now)
 	r.application.retryFinalization(now)
-	engineAt := r.engine.Tick(now)
+	// A message may have ended the view, and the engine's Tick may propose in the next one.
 	status := r.engine.GetStatus(now)
+	r.blockLimit.observeView(now, &status)
+	engineAt := r.engine.Tick(now)
+	status = r.engine.GetStatus(now)
 	r.syncer.SetFollowing(!status.IsMember)
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
@@ -186,7 +190,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 
 func (r *Replica) describeLeaders(now time.Time, status *consensus.Status) relay.Leaders {
 	upcoming := r.engine.ListUpcomingLeaders(now, protocol.MaxCommitteeSize)
-	leaders := relay.Leaders{Online: slices.Clone(upcoming), NextProposers: upcoming}
+	leaders := relay.Leaders{Online: slices.Clone(upcoming), NextProposers: upcoming, CreditLimit: r.blockLimit.getCreditLimit()}
 	slices.SortFunc(leaders.Online, func(first, second peer.ID) int { return bytes.Compare(first[:], second[:]) })
 	if r.application.executedLeader == upcoming[0] {
 		r.application.executedView = status.View
