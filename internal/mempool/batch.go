@@ -19,8 +19,8 @@ const (
 
 var tagBatch = codec.Tag{Domain: "BA", Version: 1}
 
-// Batch is the payload of peer.TopicBatch. A gateway sends it to every member of the committee, and
-// sends it again until a finalized block lists its ID in Body.BatchIDs.
+// Batch is a payload of peer.TopicBatch. A gateway sends it to every member of the committee, and
+// lists it in an Inventory until a finalized block has its ID in Body.BatchIDs.
 type Batch struct {
 	// Salt distinguishes batches with equal transactions, because validators ignore a consumed ID.
 	Salt         uint64

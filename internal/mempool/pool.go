@@ -66,11 +66,13 @@ func New(config Config) *Pool {
 
 // Add admits an encoded Batch from a gateway. It ignores a batch that is present or consumed.
 func (p *Pool) Add(now time.Time, from peer.ID, payload []byte) error {
-	return p.AddIf(now, from, payload, func(id protocol.Hash) bool {
-		_, isRecent := p.consumed[0][id]
-		_, isOld := p.consumed[1][id]
-		return !isRecent && !isOld
-	})
+	return p.AddIf(now, from, payload, func(id protocol.Hash) bool { return !p.isConsumed(id) })
+}
+
+func (p *Pool) isConsumed(id protocol.Hash) bool {
+	_, isRecent := p.consumed[0][id]
+	_, isOld := p.consumed[1][id]
+	return isRecent || isOld
 }
 
 // AddIf admits an encoded Batch, even a consumed one, if isAdmissible holds for its ID.

@@ -160,13 +160,24 @@ func (r *Replica) Handle(now time.Time, from peer.ID, topic peer.Topic, payload 
 	case topic == peer.TopicRelay:
 		return r.relay.Handle(now, from, payload)
 	case topic == peer.TopicBatch && slices.Contains(r.config.Directory.Followers, from):
-		return r.pool.Add(now, from, payload)
+		return r.handleGatewayMessage(now, from, payload)
 	case topic == peer.TopicNotice && r.isLocalValidator(from):
 		return r.notices.handle(from, payload)
 	case topic == peer.TopicFetch && r.isLocalValidator(from):
 		return r.fetcher.handle(now, from, payload)
 	}
 	return fmt.Errorf("%w to send on the topic %s", ErrNotPermitted, topic)
+}
+
+func (r *Replica) handleGatewayMessage(now time.Time, gateway peer.ID, payload []byte) error {
+	if !mempool.IsInventory(payload) {
+		return r.pool.Add(now, gateway, payload)
+	}
+	reply, err := r.pool.CompareInventory(now, payload)
+	if reply != nil {
+		r.config.Network.Send(gateway, peer.TopicBatch, reply)
+	}
+	return err
 }
 
 // Tick implements peer.Component.

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	accountCount        = 4
-	initialBalance      = 1_000_000
-	maxBatchSize        = 3
-	batchResendInterval = 500 * time.Millisecond
+	accountCount      = 4
+	initialBalance    = 1_000_000
+	maxBatchSize      = 3
+	inventoryInterval = 500 * time.Millisecond
 )
 
 type account struct {
@@ -89,26 +89,42 @@ func (s *shard) drawTransaction() *protocol.Transaction {
 
 func (s *shard) submitBatch(transactions ...*protocol.Transaction) {
 	batch := &mempool.Batch{Salt: s.random.Uint64(), Transactions: transactions}
-	pending := &pendingBatch{id: batch.ComputeID(), payload: codec.Encode(batch)}
+	pending := &pendingBatch{id: batch.ComputeID(), payload: codec.Encode(batch), sentAt: s.Now()}
 	s.gateway.batches = append(s.gateway.batches, pending)
-	s.sendBatch(pending)
+	s.broadcastPayload(pending.payload)
 }
 
-func (s *shard) sendBatch(batch *pendingBatch) {
-	batch.sentAt = s.Now()
+func (s *shard) broadcastPayload(payload []byte) {
 	for _, id := range s.getCommittee().Directory.NodeKeys {
 		for _, member := range s.hostsByID[id] {
-			if member.process != nil {
-				s.network.deliverMessage(s.follower, member, peer.TopicBatch, batch.payload)
-			}
+			s.sendPayload(member, payload)
 		}
 	}
 }
 
-func (s *shard) resendBatches() {
+func (s *shard) sendPayload(member *host, payload []byte) {
+	if member.process != nil {
+		s.network.deliverMessage(s.follower, member, peer.TopicBatch, payload)
+	}
+}
+
+func (s *shard) sendInventory() {
+	var inventory mempool.Inventory
+	for _, batch := range s.gateway.batches[:min(len(s.gateway.batches), mempool.MaxGatewayBatches)] {
+		inventory.IDs = append(inventory.IDs, batch.id)
+	}
+	if len(inventory.IDs) > 0 && s.Now()-s.gateway.batches[0].sentAt >= inventoryInterval {
+		s.broadcastPayload(codec.Encode(&inventory))
+	}
+}
+
+// resendMissing answers member's reply to an inventory.
+func (s *shard) resendMissing(member *host, payload []byte) {
+	var missing mempool.Inventory
+	_ = codec.Decode(payload, &missing) // A malformed reply names no batch.
 	for _, batch := range s.gateway.batches {
-		if s.Now()-batch.sentAt >= batchResendInterval {
-			s.sendBatch(batch)
+		if slices.Contains(missing.IDs, batch.id) {
+			s.sendPayload(member, batch.payload)
 		}
 	}
 }

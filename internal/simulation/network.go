@@ -74,7 +74,9 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 		n.traceHash = (n.traceHash ^ field) * fnvPrime
 	}
 	w.RunAt(deliveryTime, func() {
-		if topic == peer.TopicDirectory || receiver.routes[from.id].IsKnown {
+		if topic == peer.TopicBatch && to == to.shard.follower {
+			to.shard.resendMissing(from, payload)
+		} else if topic == peer.TopicDirectory || receiver.routes[from.id].IsKnown {
 			receiver.inboundPeers[from.id] = true
 			receiver.receiveMessage(from, topic, payload)
 		}

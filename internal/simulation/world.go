@@ -133,7 +133,7 @@ func (w *world) runScenario() {
 	for w.violation == nil {
 		w.RunUntil(checkInterval, func() bool { return w.violation != nil })
 		for _, s := range w.shards {
-			s.resendBatches()
+			s.sendInventory()
 			s.advanceTurnover()
 			s.checkLiveness()
 			s.checkLightClient()

@@ -122,9 +122,12 @@ func (f *Follower) resolveReceipts(now time.Time, result *ledger.Result) (credit
 	return creditCount
 }
 
-// Handle implements peer.Component. It admits the batch of a gateway that follows this one. That gateway
-// learns the results from its own copy of the chain, and repeats what this one refuses.
+// Handle implements peer.Component. It answers a validator that lacks batches, or admits the batch of a gateway
+// that follows this one. That gateway learns the results from its own chain, and repeats what this one refuses.
 func (f *Follower) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
+	if mempool.IsInventory(payload) {
+		return f.pool.ResendMissing(now, from, payload)
+	}
 	if !slices.Contains(f.config.Followers, from) {
 		return errors.New(`batch from a node that is not in "followers"`)
 	}

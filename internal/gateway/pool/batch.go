@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,11 +18,8 @@ const (
 	batchInterval = 20 * time.Millisecond
 	// batchBytesLimit leaves room for the batch's header and for its last transaction.
 	batchBytesLimit = mempool.MaxBatchBytes - 2*protocol.MaxPayloadBytes
-	// An unconsumed batch is sent again after resendInterval if the shard has finalized a block since it
-	// was sent, and otherwise after stalledResendInterval.
-	resendInterval        = time.Second
-	stalledResendInterval = 4 * time.Second
-	resendCheckInterval   = 100 * time.Millisecond
+	// stallTimeout is how long a batch may be outstanding without any commit before new batches are withheld.
+	stallTimeout = 1500 * time.Millisecond
 )
 
 type batch struct {
@@ -45,6 +43,7 @@ func (p *Pool) SetCommittee(members []peer.ID) {
 		}
 	}
 	p.committee = members
+	maps.DeleteFunc(p.resentAt, func(member peer.ID, _ time.Time) bool { return !slices.Contains(members, member) })
 }
 
 // Tick starts signature checks and sends the batches that are due. It returns the time of the next, or the zero time.
@@ -52,14 +51,18 @@ func (p *Pool) Tick(now time.Time) (deadline time.Time) {
 	p.startVerifiers(now)
 	if !now.Before(p.nextResendAt) {
 		p.nextResendAt = now.Add(resendCheckInterval)
-		p.resendBatches(now)
+		if p.isForwarding() {
+			p.releaseForwarded(now)
+		} else {
+			p.sendInventory(now)
+		}
 	}
 	if !now.Before(p.nextBatchAt) {
-		for !p.queue.isEmpty() && p.window.countFree() > 0 {
+		for p.canSendBatch(now) {
 			p.sendNewBatch(now)
 		}
 	}
-	if !p.queue.isEmpty() && p.window.countFree() > 0 {
+	if p.canSendBatch(now) {
 		return p.nextBatchAt
 	}
 	if len(p.batches) > 0 {
@@ -68,8 +71,14 @@ func (p *Pool) Tick(now time.Time) (deadline time.Time) {
 	return time.Time{}
 }
 
+// canSendBatch is false during a stall, so that the shard resumes with a small block and little to fetch.
+func (p *Pool) canSendBatch(now time.Time) bool {
+	isStalled := len(p.batches) > 0 && now.Sub(peer.PickLatest(p.batches[0].sentAt, p.committedAt)) > stallTimeout
+	return !isStalled && !p.queue.isEmpty() && p.window.countFree() > 0
+}
+
 func (p *Pool) sendNewBatch(now time.Time) {
-	created, content := &batch{upstream: p.upstream}, mempool.Batch{Salt: p.nextSalt}
+	created, content := &batch{sentAt: now, upstream: p.upstream}, mempool.Batch{Salt: p.nextSalt}
 	byteCount, limit := 0, min(p.window.countFree(), mempool.MaxBatchTransactions)
 	for len(created.entries) < limit && byteCount < batchBytesLimit && !p.queue.isEmpty() {
 		if entry := p.queue.popEntry(); !entry.isRemoved {
@@ -85,36 +94,17 @@ func (p *Pool) sendNewBatch(now time.Time) {
 	created.id, created.payload = content.ComputeID(), codec.Append(make([]byte, 0, headerBytes+byteCount), &content)
 	p.batches, p.nextSalt, p.nextBatchAt = append(p.batches, created), p.nextSalt+1, now.Add(batchInterval)
 	p.window.adjustUsage(created, 1)
-	p.sendBatch(now, created)
-}
-
-func (p *Pool) sendBatch(now time.Time, outstanding *batch) {
-	recipients := p.committee
 	if p.isForwarding() {
-		recipients = p.config.Upstreams[outstanding.upstream:][:1]
+		p.config.Network.Send(p.config.Upstreams[p.upstream], peer.TopicBatch, created.payload)
+	} else {
+		p.broadcastPayload(created.payload)
 	}
-	for _, recipient := range recipients {
-		p.config.Network.Send(recipient, peer.TopicBatch, outstanding.payload)
-	}
-	outstanding.sentAt = now
 }
 
-func (p *Pool) resendBatches(now time.Time) {
-	p.releaseBatches(func(outstanding *batch) bool {
-		age := now.Sub(outstanding.sentAt)
-		if age < resendInterval || age < stalledResendInterval && !p.committedAt.After(outstanding.sentAt) {
-			return false
-		}
-		if !p.isForwarding() {
-			p.sendBatch(now, outstanding)
-			return false
-		}
-		// An upstream forms its own batches and reports nothing, so what is unanswered goes to the next one.
-		if outstanding.upstream == p.upstream {
-			p.upstream = (p.upstream + 1) % len(p.config.Upstreams)
-		}
-		return true
-	})
+func (p *Pool) broadcastPayload(payload []byte) {
+	for _, member := range p.committee {
+		p.config.Network.Send(member, peer.TopicBatch, payload)
+	}
 }
 
 // FinishCommit releases the batches that finalized blocks consumed, after ResolveReceipt has seen their receipts.

@@ -87,18 +87,23 @@ type Pool struct {
 	activeVerifiers int
 	verifyDelay     time.Duration // How long the entries of the newest signature check waited for it.
 
-	committee    []peer.ID
-	batches      []*batch // Oldest first.
-	nextSalt     uint64
-	nextBatchAt  time.Time
-	nextResendAt time.Time
-	committedAt  time.Time
-	upstream     int // An index into Config.Upstreams.
+	committee       []peer.ID
+	batches         []*batch // Oldest first.
+	nextSalt        uint64
+	nextBatchAt     time.Time
+	nextResendAt    time.Time
+	committedAt     time.Time
+	inventorySentAt time.Time
+	resentAt        map[peer.ID]time.Time // By member.
+	upstream        int                   // An index into Config.Upstreams.
 }
 
 // New returns an empty pool.
 func New(now time.Time, config Config) *Pool {
-	pool := &Pool{config: config, origin: now, entries: map[nonceKey]*poolEntry{}, queue: newFairQueue(), window: newWindow(), nextSalt: config.FirstSalt}
+	pool := &Pool{
+		config: config, origin: now, entries: map[nonceKey]*poolEntry{}, queue: newFairQueue(), window: newWindow(),
+		nextSalt: config.FirstSalt, resentAt: map[peer.ID]time.Time{},
+	}
 	if len(config.Upstreams) > 0 {
 		pool.upstream = int(config.FirstSalt % uint64(len(config.Upstreams)))
 	}

@@ -27,15 +27,16 @@ var (
 // fixture is a pool with a model of its shard, in which a nonce executes once unless the transaction has expired.
 type fixture struct {
 	*Pool
-	t         require.TestingT
-	now       time.Time
-	mailbox   peertest.Mailbox
-	executor  peertest.Executor
-	publisher subscription.Publisher
-	executed  map[nonceKey]protocol.Hash
-	consumed  map[protocol.Hash]bool
-	received  []*mempool.Batch // What firstMember holds.
-	messages  []peertest.Message
+	t           require.TestingT
+	now         time.Time
+	mailbox     peertest.Mailbox
+	executor    peertest.Executor
+	publisher   subscription.Publisher
+	executed    map[nonceKey]protocol.Hash
+	consumed    map[protocol.Hash]bool
+	received    []*mempool.Batch // What firstMember holds.
+	messages    []peertest.Message
+	resentCount int
 }
 
 func newFixture(t require.TestingT, upstreams ...peer.ID) *fixture {
@@ -94,12 +95,37 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		if message.To != firstMember {
 			continue
 		}
-		batch := &mempool.Batch{}
-		require.NoError(f.t, codec.Decode(message.Payload, batch))
-		require.LessOrEqual(f.t, len(message.Payload), mempool.MaxBatchBytes)
-		if !slices.ContainsFunc(f.received, func(held *mempool.Batch) bool { return held.Salt == batch.Salt }) && !f.consumed[batch.ComputeID()] {
-			f.received = append(f.received, batch)
+		if mempool.IsInventory(message.Payload) {
+			f.answerInventory(message.Payload)
+		} else {
+			f.receiveBatch(message.Payload)
 		}
+	}
+}
+
+func (f *fixture) isKnown(id protocol.Hash) bool {
+	return f.consumed[id] || slices.ContainsFunc(f.received, func(held *mempool.Batch) bool { return held.ComputeID() == id })
+}
+
+func (f *fixture) receiveBatch(payload []byte) {
+	batch := &mempool.Batch{}
+	require.NoError(f.t, codec.Decode(payload, batch))
+	require.LessOrEqual(f.t, len(payload), mempool.MaxBatchBytes)
+	if !f.isKnown(batch.ComputeID()) {
+		f.received = append(f.received, batch)
+	}
+}
+
+func (f *fixture) answerInventory(payload []byte) {
+	var inventory mempool.Inventory
+	require.NoError(f.t, codec.Decode(payload, &inventory))
+	if inventory.IDs = slices.DeleteFunc(inventory.IDs, f.isKnown); len(inventory.IDs) > 0 {
+		require.NoError(f.t, f.ResendMissing(f.now, firstMember, codec.Encode(&inventory)))
+	}
+	for _, message := range f.mailbox.TakeAll() {
+		require.Equal(f.t, firstMember, message.To)
+		f.receiveBatch(message.Payload)
+		f.resentCount++
 	}
 }
 
@@ -152,22 +178,47 @@ func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
 	require.Len(t, f.received[1].Transactions, 3)
 }
 
-func TestUnconsumedBatchGoesToNewMembersAndIsResent(t *testing.T) {
+func TestUnconsumedBatchGoesToNewMembers(t *testing.T) {
 	f := newFixture(t)
 	f.submit(newContent(1, 1).Sign(signingKey))
 	f.advanceTime(0)
 	f.SetCommittee([]peer.ID{{2}, {3}})
 	require.Equal(t, []peer.ID{{3}}, listRecipients(f.mailbox.TakeAll()))
-	f.advanceTime(resendInterval)
-	require.Empty(t, f.messages, "the shard is stalled")
-	f.commitBlock(0)
-	f.advanceTime(resendCheckInterval)
-	require.Equal(t, []peer.ID{{2}, {3}}, listRecipients(f.messages))
-	f.advanceTime(stalledResendInterval)
-	require.Len(t, f.messages, 2)
-	f.commitBlock(1)
-	f.advanceTime(stalledResendInterval)
+}
+
+func TestOnlyAMemberThatLacksABatchGetsItAgain(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	for range 10 {
+		f.commitBlock(0)
+		f.advanceTime(inventoryInterval)
+		require.Equal(t, []peer.ID{firstMember, {2}}, listRecipients(f.messages))
+		require.True(t, mempool.IsInventory(f.messages[0].Payload))
+	}
+	require.Zero(t, f.resentCount)
+	for range 4 {
+		f.received = nil
+		f.advanceTime(inventoryInterval)
+	}
+	require.Equal(t, int(4*inventoryInterval/resendInterval), f.resentCount)
+	require.ErrorContains(t, f.ResendMissing(f.now, peer.ID{3}, f.messages[0].Payload), "not in the committee")
+	f.advanceTime(inventoryInterval)
+	require.Len(t, f.commitBlock(1).Receipts, 1)
+	f.advanceTime(inventoryInterval)
 	require.Empty(t, f.messages)
+}
+
+func TestStalledShardGetsNoNewBatchesUntilItCommits(t *testing.T) {
+	f := newFixture(t)
+	for sender := range 200 {
+		f.submitVerified(sender, 1, 1)
+		f.advanceTime(batchInterval)
+	}
+	require.Len(t, f.received, 1+int(stallTimeout/batchInterval))
+	executedCount := len(f.commitBlock(200).Receipts)
+	f.advanceTime(0)
+	require.Equal(t, 200, executedCount+len(f.commitBlock(200).Receipts))
 }
 
 func TestForwardingPoolMovesToTheNextUpstream(t *testing.T) {
@@ -231,12 +282,14 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
 }
 
-func TestStalledShardFillsThePoolWithinTheValidatorsLimits(t *testing.T) {
+func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	f := newFixture(t)
 	for sender := range minCapacity {
 		f.submitVerified(sender, 1, 1)
 		if sender < 2*mempool.MaxGatewayBatches {
-			f.Tick(f.now.Add(time.Duration(sender) * batchInterval))
+			f.now = f.now.Add(batchInterval)
+			f.FinishCommit(f.now, nil, 0)
+			f.Tick(f.now)
 			f.mailbox.TakeAll()
 		}
 	}
@@ -306,5 +359,7 @@ func TestWindowFollowsASlowNetworkButNotABurstOfSlowBlocks(t *testing.T) {
 	}
 	require.Equal(t, 5*blockTransactions, runBlocks(10, 50*time.Millisecond))
 	require.Equal(t, 5*blockTransactions, runBlocks(30, 500*time.Millisecond))
+	now = now.Add(2 * time.Minute)
+	require.Equal(t, 5*blockTransactions, runBlocks(10, time.Second), "a stall does not widen the window")
 	require.Equal(t, 11*blockTransactions, runBlocks(300, 500*time.Millisecond))
 }

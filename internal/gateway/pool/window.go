@@ -57,7 +57,8 @@ func (w *window) adjustUsage(changed *batch, sign int) {
 // the base latency is about the latency of a batch that does not queue, so the horizon is not shorter.
 func (w *window) recordCommit(now time.Time, blockAge time.Duration, transactionCount int) {
 	if len(w.history) > 0 {
-		w.baseLatency += now.Sub(w.history[len(w.history)-1].at) / baseLatencyInertia
+		// A stall says nothing about the latency without a backlog, and the largest backlog follows it.
+		w.baseLatency += min(now.Sub(w.history[len(w.history)-1].at), maxHorizon) / baseLatencyInertia
 	}
 	w.baseLatency = max(0, min(w.baseLatency, blockAge, maxHorizon/2))
 	w.history = append(w.history, consumption{now, transactionCount})

@@ -1,0 +1,32 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
+	f := newFixture()
+	presentID, consumedID, missingID := f.addBatch(t, 1, 0, signTransfer(1)), protocol.Hash{1}, protocol.Hash{2}
+	f.Consume([]protocol.Hash{consumedID})
+	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
+	require.True(t, IsInventory(payload))
+	require.False(t, IsInventory(f.GetPayload(presentID)))
+
+	reply, err := f.CompareInventory(startTime.Add(batchLifetime), payload)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(&Inventory{IDs: []protocol.Hash{missingID}}), reply)
+	f.Tick(startTime.Add(2 * batchLifetime))
+	require.NotNil(t, f.GetPayload(presentID))
+
+	reply, err = f.CompareInventory(startTime, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
+	require.NoError(t, err)
+	require.Nil(t, reply)
+}
+
+func FuzzInventory(f *testing.F) { codectest.Fuzz(f, &Inventory{IDs: []protocol.Hash{{1}}}) }
