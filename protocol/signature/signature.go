@@ -1,8 +1,8 @@
 // Package signature verifies Ed25519 signatures under the ZIP-215 validation rules, which make single and batch
 // verification accept exactly the same signatures.
 //
-// It uses AVX-512 IFMA where the processor has it, and curve25519-voi elsewhere or under the purego build tag.
-// Setting GODEBUG=cpu.avx512f=off selects the library at run time.
+// It uses AVX-512 IFMA or AVX2 where the processor has them, and curve25519-voi elsewhere or under the purego
+// build tag. At run time, GODEBUG=cpu.avx512f=off selects AVX2, and GODEBUG=cpu.avx2=off the library.
 package signature
 
 // Item is one signature to verify.
@@ -12,7 +12,7 @@ type Item = struct {
 	Message   []byte
 }
 
-// findInvalid is replaced at initialization on processors with IFMA.
+// findInvalid is replaced at initialization on processors with AVX2.
 var findInvalid = findInvalidPortably
 
 // Verify reports whether the signature of item is valid.

@@ -2,10 +2,20 @@
 
 package signature
 
-import "github.com/nalora/nalora/protocol/signature/internal/ifma"
+import "github.com/nalora/nalora/protocol/signature/internal/simd"
+
+// minAVX2Items is the smallest batch for which eight AVX2 lanes are faster than the library.
+const minAVX2Items = 5
 
 func init() {
-	if ifma.IsSupported {
-		findInvalid = ifma.FindInvalid
+	if simd.IsSupported {
+		findInvalid = findInvalidWithSIMD
 	}
+}
+
+func findInvalidWithSIMD(items []Item) (invalidIndexes []int) {
+	if !simd.UsesIFMA && len(items) < minAVX2Items {
+		return findInvalidPortably(items)
+	}
+	return simd.FindInvalid(items)
 }

@@ -59,7 +59,10 @@ func verifyByDefinition(item Item) bool {
 	return sum.MultByCofactor(sum.Add(sum, nonce)).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
-// requireAgreement checks both implementations against the definition, and returns the invalid indexes.
+// runWithEachInstructionSet calls check once for each set of kernels that the processor can run.
+var runWithEachInstructionSet = func(check func()) { check() }
+
+// requireAgreement checks all implementations against the definition, and returns the invalid indexes.
 func requireAgreement(t testing.TB, items []Item) (invalidIndexes []int) {
 	t.Helper()
 	for index, item := range items {
@@ -67,7 +70,7 @@ func requireAgreement(t testing.TB, items []Item) (invalidIndexes []int) {
 			invalidIndexes = append(invalidIndexes, index)
 		}
 	}
-	require.Equal(t, invalidIndexes, FindInvalid(items))
+	runWithEachInstructionSet(func() { require.Equal(t, invalidIndexes, FindInvalid(items)) })
 	require.Equal(t, invalidIndexes, findInvalidPortably(items))
 	return invalidIndexes
 }
@@ -116,7 +119,7 @@ func TestValidBatchesOfEverySizeAndMessageLength(t *testing.T) {
 	items := listValidItems()
 	require.Empty(t, requireAgreement(t, items))
 	for size := range 130 {
-		require.Empty(t, FindInvalid(items[3*size:][:size]))
+		runWithEachInstructionSet(func() { require.Empty(t, FindInvalid(items[3*size:][:size])) })
 	}
 	require.True(t, Verify(signItem(rand.NewChaCha8([32]byte{}), 1, 100_000)))
 }
@@ -177,7 +180,7 @@ func TestErrorsThatCancelWithoutCoefficientsAreFound(t *testing.T) {
 			}
 			items := slices.Clone(listValidItems()[:size])
 			items[pair[0]], items[pair[1]] = addToResponse(items[pair[0]], big.NewInt(1)), addToResponse(items[pair[1]], big.NewInt(-1))
-			require.Equal(t, pair, FindInvalid(items))
+			require.Equal(t, pair, requireAgreement(t, items))
 		}
 	}
 }
@@ -190,6 +193,10 @@ func flipBit(item Item, bitIndex int) Item {
 }
 
 func TestCorruptedItemsAreFoundConcurrently(t *testing.T) {
+	runWithEachInstructionSet(func() { checkCorruptedItemsConcurrently(t) })
+}
+
+func checkCorruptedItemsConcurrently(t *testing.T) {
 	var workers sync.WaitGroup
 	for seed := range uint64(4) {
 		workers.Go(func() {

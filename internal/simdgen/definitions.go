@@ -50,7 +50,7 @@ var kernelDefinitions = []struct {
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
 	}},
 	{"addToBuckets", func(k *kernel) {
-		lanes, q := k.declareLanePointers("buckets"), k.declarePointer("firstLimb")
+		lanes, q := k.declareLanePointers("buckets"), k.declareBroadcastPointer("firstLimb")
 		broadcast := func(position int) element {
 			return mapLimbs(func(index int) *value {
 				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)

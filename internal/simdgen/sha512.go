@@ -26,10 +26,14 @@ func listRoundConstants() (constants []uint64) {
 	return constants
 }
 
-// mixRotations returns the XOR of two rotations of a, and a third rotation or shift.
-func (k *kernel) mixRotations(a *value, first, second int, thirdOpcode string, third int) *value {
-	return k.apply("VPTERNLOGQ", logicXOR, unbounded,
-		k.apply("VPRORQ", first, unbounded, a), k.apply("VPRORQ", second, unbounded, a), k.apply(thirdOpcode, third, unbounded, a))
+// mixState is the function that FIPS 180-4 writes as an upper-case sigma.
+func (k *kernel) mixState(a *value, first, second, third int) *value {
+	return k.xorThree(k.rotateRight(a, first), k.rotateRight(a, second), k.rotateRight(a, third))
+}
+
+// mixWord is the function that FIPS 180-4 writes as a lower-case sigma.
+func (k *kernel) mixWord(a *value, first, second, shift int) *value {
+	return k.xorThree(k.rotateRight(a, first), k.rotateRight(a, second), k.shiftRight(a, shift))
 }
 
 // buildHashBlocks applies the SHA-512 compression function to one block in each active lane.
@@ -43,11 +47,11 @@ func buildHashBlocks(k *kernel) {
 	a, b, c, d, e, f, g, h := initial[0], initial[1], initial[2], initial[3], initial[4], initial[5], initial[6], initial[7]
 	for round, constant := range listRoundConstants() {
 		if round >= sha512BlockWords {
-			mixed := add(k.mixRotations(words[round-15], 1, 8, "VPSRLQ", 7), k.mixRotations(words[round-2], 19, 61, "VPSRLQ", 6))
+			mixed := add(k.mixWord(words[round-15], 1, 8, 7), k.mixWord(words[round-2], 19, 61, 6))
 			words = append(words, add(add(words[round-16], words[round-7]), mixed))
 		}
-		first := add(add(add(h, add(words[round], k.loadConstant(constant))), k.selectBits(e, f, g)), k.mixRotations(e, 14, 18, "VPRORQ", 41))
-		second := add(k.apply("VPTERNLOGQ", logicMajority, unbounded, c, a, b), k.mixRotations(a, 28, 34, "VPRORQ", 39))
+		first := add(add(add(h, add(words[round], k.loadConstant(constant))), k.selectBits(e, f, g)), k.mixState(e, 14, 18, 41))
+		second := add(k.selectMajority(a, b, c), k.mixState(a, 28, 34, 39))
 		a, b, c, d, e, f, g, h = add(first, second), a, b, c, add(d, first), e, f, g
 	}
 	activeMask := k.declareLaneMask("activeLanes")

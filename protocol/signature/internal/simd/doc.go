@@ -1,4 +1,5 @@
-// Package ifma verifies Ed25519 signatures under ZIP-215, eight lanes at a time, with AVX-512 IFMA.
+// Package simd verifies Ed25519 signatures under ZIP-215, eight lanes at a time, with AVX-512 IFMA or with AVX2.
+// Only the assembly kernels differ between the two.
 //
 // A signature (R, s) of a key A with the challenge k is valid if 8(R + kA - sB) is the identity. A batch multiplies
 // each equation by a secret coefficient z, drawn from at least 2^128 values, and checks the sum. So a valid
@@ -10,6 +11,6 @@
 //
 // All inputs are public, so nothing here runs in constant time. The package is empty on other architectures and
 // under the purego build tag.
-package ifma
+package simd
 
-//go:generate go run github.com/nalora/nalora/internal/ifmagen kernels_amd64.s
+//go:generate go run github.com/nalora/nalora/internal/simdgen kernels_amd64.s

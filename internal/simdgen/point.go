@@ -16,7 +16,7 @@ func (k *kernel) loadPoint(source pointer) point {
 	return splitPoint(k.loadVectors(source, 4*limbCount, maxCarriedLimb))
 }
 
-func (k *kernel) gatherPoint(lanes [laneCount]pointer) point {
+func (k *kernel) gatherPoint(lanes []pointer) point {
 	return splitPoint(k.gatherWords(lanes, 4*limbCount, maxCarriedLimb))
 }
 
@@ -89,7 +89,7 @@ func (k *kernel) decodePoint(encoded encodedPoint, power element) (decoded adden
 	actualU := k.multiplyElements(k.carryElement(k.squareElement(x)), encoded.v)
 	isRoot, isRootOfNegation := k.maskZeroLanes(k.subtractElements(actualU, encoded.u)), k.maskZeroLanes(k.addElements(actualU, encoded.u))
 	x = k.reduceElement(k.selectElement(isRoot, x, k.multiplyElements(x, k.loadConstantLimbs(sqrtMinusOne, fieldLimbBits))))
-	hasWrongSign := k.apply("VPXORQ", noImmediate, unbounded, k.spreadSignBit(k.shiftLeft(x[0], 63)), encoded.signMask)
+	hasWrongSign := k.xor(k.spreadSignBit(k.shiftLeft(x[0], 63)), encoded.signMask)
 	x = k.carryElement(k.selectElement(hasWrongSign, k.negateElement(x), x))
 	return addend{
 		sum: k.carryElement(k.addElements(encoded.y, x)), difference: k.carryElement(k.subtractElements(encoded.y, x)),

@@ -65,7 +65,7 @@ func (k *kernel) negateElement(a element) element {
 	for index, limb := range a {
 		for extractLimb(fieldPrime, fieldLimbBits, index)<<shift < limb.bound {
 			if shift++; fieldLimbBits+shift > 64 {
-				panic(k.name + ": a subtrahend is too large")
+				panic(k.functionName + ": a subtrahend is too large")
 			}
 		}
 	}
@@ -90,60 +90,6 @@ func (k *kernel) carryElement(a element) element {
 		}
 		return k.add(low, carry)
 	})
-}
-
-// productColumns are the sums of partial products by limb position. Nil is zero.
-type productColumns [2 * limbCount]*value
-
-// accumulateProducts adds the low or high halves of the products a[i]*b[j] that isIncluded selects.
-func (k *kernel) accumulateProducts(columns *productColumns, a, b []*value, isHigh bool, isIncluded func(i, j int) bool) {
-	for i := range a {
-		for j := range b {
-			column := i + j
-			if isHigh {
-				column++
-			}
-			if isIncluded(i, j) && a[i].bound > 0 && b[j].bound > 0 {
-				columns[column] = k.multiplyAdd(columns[column], a[i], b[j], isHigh)
-			}
-		}
-	}
-}
-
-func includeAll(int, int) bool { return true }
-
-func (k *kernel) doubleColumns(columns *productColumns) {
-	for index, column := range columns {
-		columns[index] = k.add(column, column)
-	}
-}
-
-func (k *kernel) foldColumns(columns *productColumns) element {
-	return mapLimbs(func(index int) *value {
-		return k.add(columns[index], k.multiplyByConstant(columns[limbCount+index], 19))
-	})
-}
-
-// multiplyElements returns the uncarried product. A high half has weight 2^52, which is twice the radix.
-func (k *kernel) multiplyElements(a, b element) element {
-	var columns productColumns
-	k.accumulateProducts(&columns, a, b, true, includeAll)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, b, false, includeAll)
-	return k.foldColumns(&columns)
-}
-
-// squareElement returns the uncarried square. It adds the partial products of weight 4, 2 and 1 by Horner's rule.
-func (k *kernel) squareElement(a element) element {
-	var columns productColumns
-	isCross, isDiagonal := func(i, j int) bool { return i < j }, func(i, j int) bool { return i == j }
-	k.accumulateProducts(&columns, a, a, true, isCross)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, isCross)
-	k.accumulateProducts(&columns, a, a, true, isDiagonal)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, isDiagonal)
-	return k.foldColumns(&columns)
 }
 
 func (k *kernel) multiplyAndCarry(a, b element) element {

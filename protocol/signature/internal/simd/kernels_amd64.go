@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package simd
 
 const laneCount = 8
 

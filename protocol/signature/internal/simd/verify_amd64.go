@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package simd
 
 import (
 	cryptorand "crypto/rand"
@@ -12,7 +12,10 @@ import (
 )
 
 // IsSupported reports whether the processor can run FindInvalid.
-var IsSupported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
+var IsSupported = cpu.X86.HasAVX2
+
+// UsesIFMA selects the AVX-512 body of every kernel instead of the AVX2 body. Only tests change it.
+var UsesIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW
 
 // Item is one signature to verify.
 type Item = struct {
@@ -56,8 +59,12 @@ type verifier struct {
 var verifiers = sync.Pool{New: func() any {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	return &verifier{workspace: new(workspace), random: rand.New(rand.NewChaCha8(seed)), keyIndexes: map[[32]byte]int{}}
+	return newVerifier(rand.NewChaCha8(seed))
 }}
+
+func newVerifier(source rand.Source) *verifier {
+	return &verifier{workspace: new(workspace), random: rand.New(source), keyIndexes: map[[32]byte]int{}}
+}
 
 // FindInvalid returns the ascending indexes of the invalid items. It requires IsSupported, and is safe for
 // concurrent use.

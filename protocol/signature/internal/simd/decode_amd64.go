@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package simd
 
 // decodingPairs is the number of pairs of vectors that are decoded together, so that consecutive kernel calls
 // are independent.

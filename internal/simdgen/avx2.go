@@ -1,0 +1,134 @@
+package main
+
+import "math"
+
+// avx2 implements instructionSet with AVX2, whose multiplier takes factors of 32 bits.
+type avx2 struct{ *kernel }
+
+var avx2Target = target{
+	name: "avx2", registerPrefix: "Y", registerCount: 16, registerLanes: 4, usesMemoryOperands: true,
+	mnemonics:         map[string]string{"VPANDQ": "VPAND", "VPORQ": "VPOR", "VPXORQ": "VPXOR", "VMOVDQU64": "VMOVDQU"},
+	newInstructionSet: func(k *kernel) instructionSet { return avx2{k} },
+}
+
+// halfBits is the position at which a limb is split into two factors.
+const halfBits = factorBits / 2
+
+func (k avx2) and(a, b *value) *value { return k.apply("VPANDQ", noImmediate, unbounded, a, b) }
+
+func (k avx2) selectBits(mask, ifSet, ifClear *value) *value {
+	return k.apply("VPXORQ", noImmediate, findMaxBound(ifSet, ifClear), k.and(k.xor(ifSet, ifClear), mask), ifClear)
+}
+
+func (k avx2) selectMajority(a, b, c *value) *value { return k.xor(k.and(k.xor(a, b), k.xor(b, c)), b) }
+
+func (k avx2) xorThree(a, b, c *value) *value { return k.xor(k.xor(a, b), c) }
+
+func (k avx2) rotateRight(a *value, count int) *value {
+	return k.or(k.shiftRight(a, count), k.shiftLeft(a, 64-count))
+}
+
+func (k avx2) spreadSignBit(a *value) *value {
+	return k.apply("VPCMPGTQ", noImmediate, unbounded, k.loadConstant(0), a)
+}
+
+func (k avx2) transpose(rows []*value) (columns []*value) {
+	bound := findMaxBound(rows...)
+	for _, half := range []int{0x20, 0x31} {
+		even, odd := k.apply("VPERM2I128", half, bound, rows[0], rows[2]), k.apply("VPERM2I128", half, bound, rows[1], rows[3])
+		columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd), k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
+	}
+	return columns
+}
+
+func (k avx2) multiply(a, b *value) *value {
+	k.requireBound(a, math.MaxUint32)
+	k.requireBound(b, math.MaxUint32)
+	return k.apply("VPMULUDQ", noImmediate, a.bound*b.bound, a, b)
+}
+
+// splitLimb returns the low 26 bits of limb, and the remaining ones.
+func (k avx2) splitLimb(limb *value) (low, high *value) {
+	k.requireBound(limb, maxFactor)
+	if limb.isConstant {
+		return k.loadConstant(limb.bound & (1<<halfBits - 1)), k.loadConstant(limb.bound >> halfBits)
+	}
+	return k.keepLowBits(limb, halfBits), k.shiftRight(limb, halfBits)
+}
+
+func (k avx2) multiplyAdd(sum, a, b *value, isHigh bool) *value {
+	if !isHigh && max(a.bound, b.bound) < 1<<halfBits {
+		return k.add(sum, k.multiply(a, b))
+	}
+	aLow, aHigh := k.splitLimb(a)
+	bLow, bHigh := k.splitLimb(b)
+	middle := k.add(k.multiply(aLow, bHigh), k.multiply(aHigh, bLow))
+	low := k.add(k.multiply(aLow, bLow), k.shiftLeft(k.keepLowBits(middle, halfBits), halfBits))
+	if !isHigh {
+		return k.add(sum, k.keepLowBits(low, factorBits))
+	}
+	return k.add(sum, k.add(k.add(k.multiply(aHigh, bHigh), k.shiftRight(middle, halfBits)), k.shiftRight(low, factorBits)))
+}
+
+// halfLimbs is an element in ten limbs that alternate between 26 and 25 bits. Nil is zero.
+type halfLimbs [2 * limbCount]*value
+
+func (k avx2) splitElement(a element) (halves halfLimbs) {
+	for index, limb := range a {
+		halves[2*index], halves[2*index+1] = k.splitLimb(limb)
+	}
+	return halves
+}
+
+// joinColumns returns the uncarried element with the value of columns.
+func (k avx2) joinColumns(columns *halfLimbs) element {
+	const highBits = fieldLimbBits - halfBits
+	return mapLimbs(func(index int) *value {
+		carry := k.shiftRight(columns[(2*index+len(columns)-1)%len(columns)], highBits)
+		if index == 0 {
+			carry = k.multiply(carry, k.loadConstant(19))
+		}
+		return k.add(k.add(columns[2*index], k.shiftLeft(k.keepLowBits(columns[2*index+1], highBits), halfBits)), carry)
+	})
+}
+
+// accumulateProduct adds a times b, the half limbs at the positions i and j, to its column. Two odd positions
+// add up to one bit more than that column's, and 2^255 is 19.
+func (k avx2) accumulateProduct(columns *halfLimbs, a, b *value, i, j int) {
+	if i%2 == 1 && j%2 == 1 {
+		a = k.add(a, a)
+	}
+	if i+j >= len(columns) {
+		b = k.multiply(b, k.loadConstant(19))
+	}
+	// Ten columns and one row's factors fill the registers.
+	b.prefersMemory = true
+	column := &columns[(i+j)%len(columns)]
+	*column = k.add(*column, k.multiply(a, b))
+}
+
+func (k avx2) multiplyElements(a, b element) element {
+	var columns halfLimbs
+	second := k.splitElement(b)
+	for index, limb := range a {
+		low, high := k.splitLimb(limb)
+		for offset, row := range []*value{low, high} {
+			for j, factor := range second {
+				k.accumulateProduct(&columns, row, factor, 2*index+offset, j)
+			}
+		}
+	}
+	return k.joinColumns(&columns)
+}
+
+func (k avx2) squareElement(a element) element {
+	var columns halfLimbs
+	halves := k.splitElement(a)
+	for i, row := range halves {
+		k.accumulateProduct(&columns, row, row, i, i)
+		for j := i + 1; j < len(halves); j++ {
+			k.accumulateProduct(&columns, k.add(row, row), halves[j], i, j)
+		}
+	}
+	return k.joinColumns(&columns)
+}
