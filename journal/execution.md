@@ -56,6 +56,24 @@ In the last profile the two assembly kernels take 22%, encoding through `codec` 
 and the records about 15%. A hand-written receipt encoder might save 0.2 us, at the price of a second definition of
 the format; signature verification costs more than twice as much as all of execution, so it was not done.
 
-An account's unused nonces are copied and hashed whole in each block that touches it. That is nothing for a firm with
-thousands of transfers in flight, but an account that leaves every second nonce of its window unused has 131,072 ranges,
-about 256 KB to hash per block. Only the fee limits how many such accounts a sender can build.
+## Transactions that make a block slow
+
+An account's unused nonces were one list, copied and hashed whole in each block that touched the account, credits included. An
+account that leaves every second nonce of its window unused has 131,072 ranges. `BenchmarkFragmentedNonces`, three runs:
+
+| Per transfer | One list | Groups of 1,024 nonces |
+| --- | --- | --- |
+| One transfer per sender and block | 2,410 to 3,318 us | 34 to 38 us |
+| 64 per sender, each in another group | 86 to 104 us | 13 to 17 us |
+
+With the list, 400 such accounts would have made every block take a second.
+
+- *Cap the ranges and void the oldest.* A firm with 8,192 transfers in flight can have 4,096 ranges, so a safe cap is
+  too high to bound anything, and a lower one voids valid transfers.
+- *A budget of ranges per block.* Fragmented accounts could use it up and starve honest firms, and credits cannot be skipped.
+- *A binary tree over the ranges.* About 13 hashes per transfer, but a canonical shape is harder to specify and to maintain.
+- **Two levels.** The account's hash covers a cached hash of group hashes. An account without gaps hashes as before.
+
+Reading the code for the same kind of fault found three more, now limited per block. Anyone could submit resolutions with one bad
+approval, at 50 us each, which is 0.6 s for a full block. Stored-up ranges could all be voided in one block. A faulty leader could
+propose 2,048 slices or 512 notices with invalid certificates.

@@ -51,8 +51,15 @@ Evidence holds member indexes of an epoch up to 64 back, and keys change in betw
 `ready` names the next consensus key, so a thief could move the validator to a key of their own. The owner's key change
 therefore overrides and pins the next key, and stays available to a member whose exit is deferred.
 
-## Known consequence
+## Exits that wait for a replacement
 
-As the design says, exits wait only for a ready quorum. When a replacement's candidate dies, the old member still
-leaves, and the heaviest member can end up with 1/3 (20 of 59 in `turnover-small` if all three candidates die). Deferring
-such exits would trap a member of a four-validator committee for ever, so the rule was kept.
+In the starting design exits wait only for a ready quorum. When a replacement's candidate dies, the old member still
+leaves, and the heaviest member can end up with 1/3 (20 of 59 in `turnover-small` if all three candidates die), so that
+one machine can stall the shard.
+
+- *Defer every exit that leaves a member with 1/3.* It traps a member of a four-validator committee for ever.
+- *Defer exits up to the stake of the unready candidates.* One dead candidate then holds back exits that are harmless.
+- *Let a resolution pair each removal with an admission.* A new field, and an owner's own `leave` is still unprotected.
+- **Defer an exit that leaves a member with 1/3, but only while a candidate exists.** The union ends the wait by removing
+  the candidate. Exits of unready members are exempt, since they add nothing to the online stake. The price: in a committee
+  that already has such a member, a replacement takes two boundaries, one for the join and one for the exit.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -20,14 +21,42 @@ type Account struct {
 
 // Code implements codec.Value.
 func (a *Account) Code(c *codec.Codec) {
+	a.codePrefix(c)
+	a.Nonces.Unused.Code(c)
+	a.codeSuffix(c)
+}
+
+func (a *Account) codePrefix(c *codec.Codec) {
 	c.Tag(tagAccount)
 	a.Address.Code(c)
 	a.Key.codeOptional(c)
 	a.RecoveryKey.codeOptional(c)
 	c.Uint64(&a.Balance)
-	a.Nonces.Code(c)
+	c.Varint(&a.Nonces.Highest)
+}
+
+func (a *Account) codeSuffix(c *codec.Codec) {
 	c.Varint(&a.EntryCount)
 	a.EntryHash.Code(c)
+}
+
+// EncodeHashInput writes the message of ComputeHash. It does not read Nonces.Unused: unusedHash must be
+// their ComputeHash, which a caller can keep between blocks.
+func (a *Account) EncodeHashInput(c *codec.Codec, unusedHash *Hash) {
+	a.codePrefix(c)
+	hasUnused := *unusedHash != Hash{}
+	if c.Bool(&hasUnused); hasUnused {
+		unusedHash.Code(c)
+	}
+	a.codeSuffix(c)
+}
+
+// ComputeHash returns the account's hash in the state tree: that of its encoding with the unused nonces
+// replaced by their optional hash.
+func (a *Account) ComputeHash() Hash {
+	var c codec.Codec
+	a.EncodeHashInput(&c, new(a.Nonces.Unused.ComputeHash()))
+	return sha256.Sum256(c.Buffer())
 }
 
 // HasKey reports whether key is the account's current key.
@@ -41,7 +70,7 @@ func (a *Account) HasKey(key PublicKey) bool {
 // AccountLink threads the leaves of the state tree, which are in creation order, into a list sorted
 // by HashValue(&address). A link whose interval holds an address's hash proves that address absent.
 //
-// A leaf is HashChildren(HashValue(link), HashValue(account)). Leaf 0 is the head of the list: it has
+// A leaf is HashChildren(HashValue(link), account.ComputeHash()). Leaf 0 is the head of the list: it has
 // a zero AddressHash, and the zero hash instead of an account's hash.
 type AccountLink struct {
 	AddressHash Hash
@@ -85,7 +114,7 @@ func (p *AccountProof) Verify(header *Header, address Address) (*Account, error)
 		if p.Account.Address != address || p.Link.AddressHash != addressHash {
 			return nil, fmt.Errorf("%w: proof is not for the account %s", ErrInvalidProof, address)
 		}
-		accountHash = HashValue(p.Account)
+		accountHash = p.Account.ComputeHash()
 	} else if bytes.Compare(addressHash[:], p.Link.AddressHash[:]) <= 0 ||
 		p.Link.NextHash != (Hash{}) && bytes.Compare(addressHash[:], p.Link.NextHash[:]) >= 0 {
 		return nil, fmt.Errorf("%w: link does not exclude the account %s", ErrInvalidProof, address)

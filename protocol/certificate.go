@@ -139,6 +139,10 @@ func (t *Certificate) Verify(network NetworkID, document *StakeDocument) error {
 	if err != nil {
 		return err
 	}
+	return t.verifyItems(items)
+}
+
+func (t *Certificate) verifyItems(items []signature.Item) error {
 	if invalidIndexes := signature.FindInvalid(items); len(invalidIndexes) > 0 {
 		return fmt.Errorf("%w at index %d of the certificate for view %d", ErrInvalidSignature, invalidIndexes[0], t.Vote.View)
 	}

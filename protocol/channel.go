@@ -106,6 +106,15 @@ func (s *Slice) Code(c *codec.Codec) {
 // Verify checks s for the destination that has credited inbox and trusts the source's document. It
 // returns inbox extended by Entries, and does not modify its argument.
 func (s *Slice) Verify(network NetworkID, document *StakeDocument, destination ShardID, inbox *Frontier) (Frontier, error) {
+	extended, err := s.VerifyInclusion(destination, inbox)
+	if err != nil {
+		return Frontier{}, err
+	}
+	return extended, s.Source.Verify(network, document)
+}
+
+// VerifyInclusion is Verify for a caller that verifies Source itself.
+func (s *Slice) VerifyInclusion(destination ShardID, inbox *Frontier) (Frontier, error) {
 	if s.FirstIndex != inbox.Size {
 		return Frontier{}, fmt.Errorf("%w: slice starts at index %d, the cursor is %d", ErrInvalidProof, s.FirstIndex, inbox.Size)
 	}
@@ -127,5 +136,5 @@ func (s *Slice) Verify(network NetworkID, document *StakeDocument, destination S
 			return Frontier{}, err
 		}
 	}
-	return extended, s.Source.Verify(network, document)
+	return extended, nil
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -60,6 +61,9 @@ func (u *Union) Code(c *codec.Codec) {
 func (u *Union) Validate() error {
 	distinctKeys := map[PublicKey]bool{}
 	for _, key := range u.Keys {
+		if key == (PublicKey{}) {
+			return errors.New("union has a key that is zero, for which anyone can sign")
+		}
 		distinctKeys[key] = true
 	}
 	if len(u.Keys) > maxUnionKeys || len(distinctKeys) != len(u.Keys) || u.Threshold == 0 || u.Threshold > uint64(len(u.Keys)) {
@@ -159,8 +163,8 @@ func (g *Genesis) BuildCommittee(shard ShardID) *Committee {
 
 // Validate checks everything except the allocations. Errors wrap ErrInvalidGenesis.
 func (g *Genesis) Validate() error {
-	if len(g.Name) > maxNetworkNameBytes || g.Time < 0 || len(g.Shards) == 0 || len(g.Shards) > MaxShards {
-		return fmt.Errorf("%w: expected a name of at most %d bytes, a time after 1970 and 1 to %d shards", ErrInvalidGenesis, maxNetworkNameBytes, MaxShards)
+	if len(g.Name) > maxNetworkNameBytes || g.Time < 0 || g.Time >= MaxBlockTime || len(g.Shards) == 0 || len(g.Shards) > MaxShards {
+		return fmt.Errorf("%w: expected a name of at most %d bytes, a time_us from 0 to 2^62-1 and 1 to %d shards", ErrInvalidGenesis, maxNetworkNameBytes, MaxShards)
 	}
 	for _, err := range []error{g.Parameters.Validate(), g.Union.Validate()} {
 		if err != nil {
@@ -188,6 +192,9 @@ func (g *Genesis) validateShard(shard ShardID, nodeKeys map[PublicKey]bool) erro
 	for _, validator := range g.Shards[shard].Validators {
 		if validator.Owner.Shard != shard {
 			return fmt.Errorf("validator owner %s is on shard %d", validator.Owner, validator.Owner.Shard)
+		}
+		if validator.NodeKey == (PublicKey{}) || validator.ConsensusKey == (PublicKey{}) {
+			return fmt.Errorf("a validator of %s has a node key or a consensus key that is missing or zero", validator.Owner)
 		}
 		if nodeKeys[validator.NodeKey] {
 			return fmt.Errorf("node key %s is repeated", validator.NodeKey)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // Header commits to a block and to the state after executing it. Height 0 is derived from the genesis
@@ -68,19 +69,29 @@ func (h *CertifiedHeader) CheckVote() error {
 	return nil
 }
 
-// Verify checks that a quorum of the trusted document finalized the header within that document's epoch.
-func (h *CertifiedHeader) Verify(network NetworkID, document *StakeDocument) error {
+// AppendBatchItems performs every check of Verify but those of the signatures, which it appends to items.
+func (h *CertifiedHeader) AppendBatchItems(items []signature.Item, network NetworkID, document *StakeDocument) ([]signature.Item, error) {
 	if err := h.CheckVote(); err != nil {
-		return err
+		return nil, err
 	}
-	if err := h.Certificate.Verify(network, document); err != nil {
-		return err
+	items, err := h.Certificate.AppendBatchItems(items, network, document)
+	if err != nil {
+		return nil, err
 	}
 	if h.Header.IsClosing() != (h.Header.Time >= document.EndsAt) {
-		return fmt.Errorf("%w: header time %d contradicts the end of epoch %d at %d",
+		return nil, fmt.Errorf("%w: header time %d contradicts the end of epoch %d at %d",
 			ErrInvalidCertificate, h.Header.Time, document.Epoch, document.EndsAt)
 	}
-	return nil
+	return items, nil
+}
+
+// Verify checks that a quorum of the trusted document finalized the header within that document's epoch.
+func (h *CertifiedHeader) Verify(network NetworkID, document *StakeDocument) error {
+	items, err := h.AppendBatchItems(make([]signature.Item, 0, len(h.Certificate.Signatures)), network, document)
+	if err != nil {
+		return err
+	}
+	return h.Certificate.verifyItems(items)
 }
 
 // VerifySuccessor checks that next is the valid document that the verified header closes its epoch with.

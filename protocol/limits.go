@@ -18,6 +18,18 @@ const (
 	MaxBlockBatches     = 1024
 	MaxBlockNotices     = 2 * MaxCommitteeSize
 	MaxClockDrift       = time.Second // A validator votes for no block time further ahead of its clock.
+	MaxBlockTime        = 1 << 62     // Leaves room to add an epoch duration or a validity period without overflow.
 	maxProofHashes      = 1 << 20
 	maxReceiptsPerProof = 4 * MaxBlockTransfers
+)
+
+// Limits on the work of one block. A candidate beyond one is skipped, and can execute in a later block.
+const (
+	// MaxBlockStakingOperations bounds the signatures that execution verifies one at a time.
+	MaxBlockStakingOperations = 256
+	// MaxBlockVoidedRanges is the number of ranges in void receipts after which no transaction may add any.
+	MaxBlockVoidedRanges = 1 << 16
+	// MaxBlockSlicesPerSource and MaxBlockInvalidNotices bound the certificates that a faulty leader can have verified.
+	MaxBlockSlicesPerSource = 8
+	MaxBlockInvalidNotices  = 4
 )

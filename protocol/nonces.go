@@ -33,14 +33,15 @@ func (r *NonceRanges) Code(c *codec.Codec) {
 	})
 }
 
-func (r NonceRanges) findRange(nonce uint64) (index int, isFound bool) {
+// FindRange returns the index of the first range that does not end before nonce, and whether it holds nonce.
+func (r NonceRanges) FindRange(nonce uint64) (index int, isFound bool) {
 	index = sort.Search(len(r), func(index int) bool { return r[index].Last >= nonce })
 	return index, index < len(r) && r[index].First <= nonce
 }
 
 // Contains reports whether one of the ranges holds nonce.
 func (r NonceRanges) Contains(nonce uint64) bool {
-	_, isFound := r.findRange(nonce)
+	_, isFound := r.FindRange(nonce)
 	return isFound
 }
 
@@ -72,7 +73,7 @@ func (n *Nonces) CanUse(nonce uint64) bool {
 // unused nonces that left the window.
 func (n *Nonces) Use(nonce uint64) (voided NonceRanges) {
 	if nonce < n.Highest {
-		index, _ := n.Unused.findRange(nonce)
+		index, _ := n.Unused.FindRange(nonce)
 		parts := make([]NonceRange, 0, 2)
 		for _, part := range [...]NonceRange{{n.Unused[index].First, nonce - 1}, {nonce + 1, n.Unused[index].Last}} {
 			if part.First <= part.Last {

@@ -19,7 +19,8 @@ func newSampleState(count int) (*protocol.Header, []protocol.AccountProof) {
 	for index := 1; index <= count; index++ {
 		account := &protocol.Account{
 			Address: deriveSampleAddress(0, fmt.Sprint("account ", index)), RecoveryKey: deriveSampleKey("recovery").PublicKey(), Balance: 1000,
-			Nonces: protocol.Nonces{Highest: 9, Unused: protocol.NonceRanges{{First: 2, Last: 3}, {First: 7, Last: 7}}}, EntryCount: 6, EntryHash: protocol.Hash{6},
+			Nonces:     protocol.Nonces{Highest: 3000, Unused: protocol.NonceRanges{{First: 2, Last: 3}, {First: 7, Last: 7}, {First: 1000, Last: 2999}}},
+			EntryCount: 6, EntryHash: protocol.Hash{6},
 		}
 		proofs[index] = protocol.AccountProof{Index: uint64(index), Account: account, Link: protocol.AccountLink{AddressHash: protocol.HashValue(&account.Address)}}
 		sortedHashes = append(sortedHashes, proofs[index].Link.AddressHash)
@@ -40,7 +41,7 @@ func newSampleState(count int) (*protocol.Header, []protocol.AccountProof) {
 // hideAccount turns a proof of presence into a proof of absence for the addresses after it.
 func hideAccount(proof protocol.AccountProof) *protocol.AccountProof {
 	if proof.Account != nil {
-		proof.Account, proof.AccountHash = nil, protocol.HashValue(proof.Account)
+		proof.Account, proof.AccountHash = nil, proof.Account.ComputeHash()
 	}
 	return &proof
 }

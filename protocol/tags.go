@@ -17,6 +17,8 @@ var (
 	tagDocument    = codec.Tag{Domain: "SD", Version: 1}
 	tagGenesis     = codec.Tag{Domain: "GE", Version: 1}
 	tagHeader      = codec.Tag{Domain: "HE", Version: 1}
+	tagNonceGroup  = codec.Tag{Domain: "NG", Version: 1}
+	tagNonceGroups = codec.Tag{Domain: "NU", Version: 1}
 	tagOutboxEntry = codec.Tag{Domain: "OE", Version: 1}
 	tagReady       = codec.Tag{Domain: "RY", Version: 1}
 	tagReceipt     = codec.Tag{Domain: "RE", Version: 1}

@@ -31,6 +31,9 @@ var transactionKindNames = [...]string{
 
 func (k TransactionKind) String() string { return formatEnum(transactionKindNames[:], uint8(k)) }
 
+// IsStaking reports whether transactions of kind k operate on the Registry.
+func (k TransactionKind) IsStaking() bool { return k >= KindResolution }
+
 func (k TransactionKind) hasAmount() bool {
 	return k == KindTransfer || k == KindRegister || k == KindBond || k == KindUnbond
 }

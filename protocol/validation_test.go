@@ -94,16 +94,19 @@ func TestSignatureCoversEveryByteOfTransaction(t *testing.T) {
 func TestGenesisValidation(t *testing.T) {
 	require.NoError(t, newSampleGenesis(1, 1).Validate())
 	for expectedError, modify := range map[string]func(g *protocol.Genesis){
-		"shards":         func(g *protocol.Genesis) { g.Shards = nil },
-		"epoch duration": func(g *protocol.Genesis) { g.Parameters.EpochDurationMicros = 0 },
-		"fee":            func(g *protocol.Genesis) { g.Parameters.Fee = protocol.MaxAmount + 1 },
-		"threshold 2":    func(g *protocol.Genesis) { g.Union.Threshold = 2 },
-		"(1 distinct)":   func(g *protocol.Genesis) { g.Union.Keys = append(g.Union.Keys, g.Union.Keys[0]) },
-		"supply":         func(g *protocol.Genesis) { g.Shards[1].Supply = protocol.MaxAmount },
-		"union account":  func(g *protocol.Genesis) { g.Shards[1].UnionAccount.Shard = 0 },
-		"owner":          func(g *protocol.Genesis) { g.Shards[1].Validators[0].Owner.Shard = 0 },
-		"node key":       func(g *protocol.Genesis) { g.Shards[1].Validators[0].NodeKey = g.Shards[0].Validators[0].NodeKey },
-		"0 members":      func(g *protocol.Genesis) { g.Shards[1].Validators = nil },
+		"shards":          func(g *protocol.Genesis) { g.Shards = nil },
+		"epoch duration":  func(g *protocol.Genesis) { g.Parameters.EpochDurationMicros = 0 },
+		"fee":             func(g *protocol.Genesis) { g.Parameters.Fee = protocol.MaxAmount + 1 },
+		"threshold 2":     func(g *protocol.Genesis) { g.Union.Threshold = 2 },
+		"(1 distinct)":    func(g *protocol.Genesis) { g.Union.Keys = append(g.Union.Keys, g.Union.Keys[0]) },
+		"supply":          func(g *protocol.Genesis) { g.Shards[1].Supply = protocol.MaxAmount },
+		"union account":   func(g *protocol.Genesis) { g.Shards[1].UnionAccount.Shard = 0 },
+		"owner":           func(g *protocol.Genesis) { g.Shards[1].Validators[0].Owner.Shard = 0 },
+		"node key":        func(g *protocol.Genesis) { g.Shards[1].Validators[0].NodeKey = g.Shards[0].Validators[0].NodeKey },
+		"missing or zero": func(g *protocol.Genesis) { g.Shards[1].Validators[0].ConsensusKey = protocol.PublicKey{} },
+		"anyone can sign": func(g *protocol.Genesis) { g.Union.Keys[0] = protocol.PublicKey{} },
+		"time_us":         func(g *protocol.Genesis) { g.Time = protocol.MaxBlockTime },
+		"0 members":       func(g *protocol.Genesis) { g.Shards[1].Validators = nil },
 	} {
 		genesis := newSampleGenesis(1, 1)
 		modify(genesis)

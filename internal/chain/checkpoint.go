@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // checkpointSyncBytes is the size of each write of a checkpoint. Small writes keep the fsync that
@@ -81,7 +82,8 @@ func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {
 		chunkCount++
 		return restorer.AddChunk(chunkCount-1, record)
 	})
-	if err != nil && !errors.Is(err, ledger.ErrInvalidSnapshot) {
+	// A checkpoint that a newer release wrote is not damaged, and must not be discarded.
+	if err != nil && !errors.Is(err, ledger.ErrInvalidSnapshot) || errors.Is(err, codec.ErrUnsupportedVersion) {
 		return nil, err
 	}
 	if err != nil || restorer == nil || chunkCount < restorer.CountChunks() {

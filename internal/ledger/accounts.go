@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // undoEntry is the value of one account before a block first modified it.
@@ -74,7 +75,7 @@ func (t *accountTable) modifyExtension(index uint32) *extension {
 	}
 	copied := new(extension)
 	if current != nil {
-		*copied = extension{current.key, current.recoveryKey, slices.Clone(current.unusedNonces)}
+		*copied = extension{current.key, current.recoveryKey, current.unusedNonces.clone()}
 	}
 	t.setExtension(index, copied)
 	return copied
@@ -83,15 +84,18 @@ func (t *accountTable) modifyExtension(index uint32) *extension {
 // useNonce marks a usable nonce as used, and returns the nonces that this voids.
 func (t *accountTable) useNonce(index uint32, nonce uint64) (voided protocol.NonceRanges) {
 	target := t.modifyRecord(index)
-	if nonce == target.highestNonce+1 && t.getExtension(index) == nil {
-		target.highestNonce = nonce
+	if nonce < target.highestNonce {
+		t.modifyExtension(index).unusedNonces.removeNonce(nonce)
 		return nil
 	}
-	extended := t.modifyExtension(index)
-	nonces := protocol.Nonces{Highest: target.highestNonce, Unused: extended.unusedNonces}
-	voided = nonces.Use(nonce)
-	target.highestNonce, extended.unusedNonces = nonces.Highest, nonces.Unused
-	return voided
+	if nonce > target.highestNonce+1 {
+		t.modifyExtension(index).unusedNonces.insertRange(protocol.NonceRange{First: target.highestNonce + 1, Last: nonce - 1})
+	}
+	target.highestNonce = nonce
+	if t.readExtension(index).unusedNonces.isVoidedBy(nonce) {
+		return t.modifyExtension(index).unusedNonces.removeVoided(nonce)
+	}
+	return nil
 }
 
 // findOrCreateAccount returns the index of the account at address, which must be on this shard.
@@ -121,9 +125,13 @@ func (t *accountTable) finishBlock() undoLog {
 	undo := t.undo
 	t.undo = undoLog{}
 	for position := range undo.entries {
-		index := undo.entries[position].index
-		if extended := t.getExtension(index); extended != nil && extended.isEmpty() {
-			t.setExtension(index, nil)
+		entry := &undo.entries[position]
+		switch extended := t.getExtension(entry.index); {
+		case extended == entry.extension:
+		case extended.isEmpty():
+			t.setExtension(entry.index, nil)
+		default:
+			extended.unusedNonces.updateHash()
 		}
 	}
 	t.updateTree(&undo)
@@ -166,23 +174,18 @@ func (t *accountTable) updateTree(undo *undoLog) {
 	t.tree.Update(t.size, indexes, t.dirtyLeaves)
 }
 
-// copyAccount returns the account at index without aliasing the table.
-func (t *accountTable) copyAccount(index uint32) (account protocol.Account) {
-	t.readAccount(index, &account)
-	account.Nonces.Unused = append(protocol.NonceRanges(nil), account.Nonces.Unused...)
-	return account
-}
-
 func (t *accountTable) proveAccount(address *protocol.Address) protocol.AccountProof {
 	addressHash := protocol.HashValue(address)
 	link, index := t.order.findLink(addressHash)
 	proof := protocol.AccountProof{Index: uint64(index), Link: link, Proof: t.tree.ProveLeaves(uint64(index))}
-	switch account := t.copyAccount(index); {
+	switch {
 	case index == listHeadIndex:
 	case link.AddressHash == addressHash:
-		proof.Account = &account
+		proof.Account = new(t.copyAccount(index))
 	default:
-		proof.AccountHash = protocol.HashValue(&account)
+		hashes := make([]protocol.Hash, 1)
+		protocol.HashValues(hashes, func(_ int, c *codec.Codec) { t.encodeHashInput(index, c) })
+		proof.AccountHash = hashes[0]
 	}
 	return proof
 }

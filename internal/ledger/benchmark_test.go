@@ -102,10 +102,10 @@ func BenchmarkExecute(b *testing.B) {
 	}
 }
 
-func executeBody(b *testing.B, state *ledger.State, body *protocol.Body) {
+func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
 	result, err := state.Execute(state.Head().Header.Time+1, body)
-	require.NoError(b, err)
-	require.Zero(b, len(result.Skipped)+len(result.SkippedSlices))
+	require.NoError(t, err)
+	require.Zero(t, len(result.Skipped)+len(result.SkippedSlices))
 	state.Commit()
 }
 

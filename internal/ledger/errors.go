@@ -16,6 +16,9 @@ var (
 	ErrCannotPayFee    = errors.New("sender cannot pay the fee")
 )
 
+// ErrBlockLimit is the reason for skipping a candidate that would exceed a limit on the work of one block.
+var ErrBlockLimit = errors.New("block has reached its limit for this kind of work")
+
 // ErrStaleSlice is the reason for skipping a slice that would advance neither the cursor, the
 // acknowledgement nor the peer's epoch.
 var ErrStaleSlice = errors.New("slice advances nothing")

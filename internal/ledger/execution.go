@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/nalora/nalora/internal/ledger/staking"
@@ -16,7 +17,10 @@ type execution struct {
 	parent   *Version
 	version  *Version
 	result   *Result
-	fees     uint64
+
+	fees             uint64
+	stakingCount     int
+	voidedRangeCount int
 }
 
 func newExecution(state *State, parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body) *execution {
@@ -84,11 +88,19 @@ func (e *execution) creditAccount(address *protocol.Address, kind protocol.Recei
 }
 
 func (e *execution) executeNotices(candidates []protocol.Notice) {
+	invalidCount := 0
 	for index := range candidates {
-		if err := e.staking.ApplyNotice(&candidates[index]); err != nil {
-			e.result.SkippedNotices = append(e.result.SkippedNotices, err)
-		} else {
+		err := ErrBlockLimit
+		if invalidCount < protocol.MaxBlockInvalidNotices {
+			err = e.staking.ApplyNotice(&candidates[index])
+		}
+		if err == nil {
 			e.result.Block.Body.Notices = append(e.result.Block.Body.Notices, candidates[index])
+			continue
+		}
+		e.result.SkippedNotices = append(e.result.SkippedNotices, err)
+		if errors.Is(err, staking.ErrInvalidNotice) {
+			invalidCount++
 		}
 	}
 }

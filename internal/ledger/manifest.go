@@ -117,7 +117,7 @@ func (k *chunk) Code(c *codec.Codec) {
 	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
 		index := uint32(k.descriptor.firstIndex + offset)
 		linkHash := k.store.getRecord(index).linkHash
-		k.store.readAccount(index, &account)
+		account = k.store.copyAccount(index)
 		linkHash.Code(c)
 		if index != listHeadIndex {
 			account.Code(c)

@@ -129,7 +129,7 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates []*protoco
 func (m *model) computeTree() protocol.Tree {
 	addressHashes, accountHashes := []protocol.Hash{{}}, []protocol.Hash{{}}
 	for _, account := range m.accounts {
-		addressHashes, accountHashes = append(addressHashes, protocol.HashValue(&account.Address)), append(accountHashes, protocol.HashValue(&account))
+		addressHashes, accountHashes = append(addressHashes, protocol.HashValue(&account.Address)), append(accountHashes, account.ComputeHash())
 	}
 	sorted := append(slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int { return bytes.Compare(first[:], second[:]) }), protocol.Hash{})
 	var leaves []protocol.Hash

@@ -32,11 +32,14 @@ type record struct {
 type extension struct {
 	key          protocol.PublicKey
 	recoveryKey  protocol.PublicKey
-	unusedNonces protocol.NonceRanges
+	unusedNonces nonceSet
 }
 
+// emptyExtension stands for the extension of an account that has none. It is never modified.
+var emptyExtension extension
+
 func (e *extension) isEmpty() bool {
-	return len(e.unusedNonces) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
+	return len(e.unusedNonces.groups) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
 }
 
 type page struct {
@@ -79,6 +82,14 @@ func (s *recordStore) getExtension(index uint32) *extension {
 	return nil
 }
 
+// readExtension is getExtension for callers that only read, and never returns nil.
+func (s *recordStore) readExtension(index uint32) *extension {
+	if extended := s.getExtension(index); extended != nil {
+		return extended
+	}
+	return &emptyExtension
+}
+
 func (s *recordStore) getWritablePage(index uint32) *page {
 	target := &s.pages[index/recordsPerPage]
 	if target.isShared {
@@ -105,17 +116,28 @@ func (s *recordStore) setExtension(index uint32, value *extension) {
 	target.extensions[index%recordsPerPage] = value
 }
 
-// readAccount overwrites account. Its unused nonces alias the store.
+// readAccount overwrites account with everything but the unused nonces.
 func (s *recordStore) readAccount(index uint32, account *protocol.Account) {
-	stored := s.getRecord(index)
+	stored, extended := s.getRecord(index), s.readExtension(index)
 	*account = protocol.Account{
-		Address: protocol.Address{Shard: s.shard, KeyHash: stored.keyHash},
+		Address: protocol.Address{Shard: s.shard, KeyHash: stored.keyHash}, Key: extended.key, RecoveryKey: extended.recoveryKey,
 		Balance: stored.balance, Nonces: protocol.Nonces{Highest: stored.highestNonce},
 		EntryCount: stored.entryCount, EntryHash: stored.entryHash,
 	}
-	if extended := s.getExtension(index); extended != nil {
-		account.Key, account.RecoveryKey, account.Nonces.Unused = extended.key, extended.recoveryKey, extended.unusedNonces
-	}
+}
+
+// copyAccount returns the whole account at index without aliasing the store.
+func (s *recordStore) copyAccount(index uint32) (account protocol.Account) {
+	s.readAccount(index, &account)
+	account.Nonces.Unused = s.readExtension(index).unusedNonces.listRanges()
+	return account
+}
+
+// encodeHashInput writes the message of protocol.Account.ComputeHash for the record at index.
+func (s *recordStore) encodeHashInput(index uint32, c *codec.Codec) {
+	var account protocol.Account
+	s.readAccount(index, &account)
+	account.EncodeHashInput(c, &s.readExtension(index).unusedNonces.hash)
 }
 
 // writeAccount replaces the record at index, and takes ownership of the account's unused nonces.
@@ -124,7 +146,7 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
 		entryCount: account.EntryCount, entryHash: account.EntryHash, linkHash: linkHash,
 	}
-	if extended := (extension{account.Key, account.RecoveryKey, account.Nonces.Unused}); extended.isEmpty() {
+	if extended := (extension{account.Key, account.RecoveryKey, newNonceSet(account.Nonces.Unused)}); extended.isEmpty() {
 		s.setExtension(index, nil)
 	} else {
 		s.setExtension(index, new(extended))
@@ -135,14 +157,10 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 // The indexes must ascend.
 func (s *recordStore) hashLeaves(leaves []protocol.Hash, indexes []uint32) {
 	const batchSize = 64
-	var account protocol.Account
 	var children [2 * batchSize]protocol.Hash
 	for batch := range slices.Chunk(indexes, batchSize) {
 		s.prefetchRecords(batch)
-		protocol.HashValues(leaves[:len(batch)], func(position int, c *codec.Codec) {
-			s.readAccount(batch[position], &account)
-			account.Code(c)
-		})
+		protocol.HashValues(leaves[:len(batch)], func(position int, c *codec.Codec) { s.encodeHashInput(batch[position], c) })
 		if batch[0] == listHeadIndex {
 			leaves[0] = protocol.Hash{}
 		}

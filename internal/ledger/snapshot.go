@@ -78,9 +78,7 @@ func (s *Snapshot) selectChunkLevel(firstIndex int) uint8 {
 func (s *Snapshot) estimateBytes(firstIndex, end int) int {
 	byteCount := (end - firstIndex) * maxRecordBytes
 	for index := firstIndex; index < end; index++ {
-		if extended := s.store.getExtension(uint32(index)); extended != nil {
-			byteCount += len(extended.unusedNonces) * maxNonceRangeBytes
-		}
+		byteCount += s.store.readExtension(uint32(index)).unusedNonces.countRanges() * maxNonceRangeBytes
 	}
 	return byteCount
 }

@@ -59,8 +59,8 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 		return fmt.Errorf("%w: epoch %d needs version %d, this build supports %d; upgrade the node",
 			ErrUnsupportedVersion, document.Epoch, document.ProtocolVersion, protocol.Version)
 	}
-	if blockTime <= parent.Header.Time || blockTime > maxBlockTime {
-		return fmt.Errorf("%w: time %d is not between the parent's %d and %d", ErrInvalidBlock, blockTime, parent.Header.Time, maxBlockTime)
+	if blockTime <= parent.Header.Time || blockTime > protocol.MaxBlockTime {
+		return fmt.Errorf("%w: time %d is not between the parent's %d and %d", ErrInvalidBlock, blockTime, parent.Header.Time, int64(protocol.MaxBlockTime))
 	}
 	for _, limit := range [...]struct {
 		name           string
@@ -78,9 +78,6 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 	}
 	return nil
 }
-
-// maxBlockTime leaves room to add an epoch duration or a validity period without overflow.
-const maxBlockTime = 1 << 62
 
 func countCredits(body *protocol.Body) (count int) {
 	for index := range body.Slices {
@@ -152,6 +149,17 @@ func (s *State) GetAccount(address protocol.Address) (protocol.Account, bool) {
 		return protocol.Account{}, false
 	}
 	return s.accounts.copyAccount(index), true
+}
+
+// GetAccountKeys returns the account at Head with only its address and keys set. Unlike GetAccount it
+// takes constant time, and an absent account has the key that its address was made from.
+func (s *State) GetAccountKeys(address protocol.Address) protocol.Account {
+	account := protocol.Account{Address: address}
+	if index, isFound := s.accounts.findAccount(&address); isFound {
+		extended := s.accounts.readExtension(index)
+		account.Key, account.RecoveryKey = extended.key, extended.recoveryKey
+	}
+	return account
 }
 
 // ProveAccount returns the proof of an account of this shard, or of its absence, under Head's header.

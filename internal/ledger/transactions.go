@@ -9,8 +9,8 @@ import (
 // if it came first, or nil if it would execute. It does not verify the signature.
 //
 // After a block has consumed a batch without executing one of its transactions, the same call with that
-// block's time gives the reason that still holds. Nil then means that a later transaction of the block
-// removed the cause, for example by funding the sender, and that the transaction should be sent again.
+// block's time gives the reason that still holds. Nil then means that the block had reached a limit, or
+// that a later transaction removed the cause, and that the transaction should be sent again.
 func (s *State) CheckTransaction(transaction *protocol.Transaction, blockTime protocol.Timestamp) error {
 	_, err := s.accounts.authorizeTransaction(s.Head(), transaction, blockTime)
 	return err
@@ -26,13 +26,13 @@ func (t *accountTable) authorizeTransaction(parent *Version, transaction *protoc
 	if transaction.Sender.Shard != t.shard {
 		return 0, ErrWrongShard
 	}
-	var sender protocol.Account
 	index, isFound := t.findAccount(&transaction.Sender)
-	if isFound {
-		t.readAccount(index, &sender)
+	if !isFound {
+		index = listHeadIndex // Its record has no used nonce.
 	}
+	sender, extended, nonce := t.getRecord(index), t.readExtension(index), transaction.Nonce
 	switch {
-	case !sender.Nonces.IsUnused(transaction.Nonce):
+	case nonce <= sender.highestNonce && !extended.unusedNonces.contains(nonce):
 		return 0, ErrNonceUsed
 	case transaction.ValidUntil < blockTime:
 		return 0, ErrExpired
@@ -40,24 +40,30 @@ func (t *accountTable) authorizeTransaction(parent *Version, transaction *protoc
 		return 0, ErrValidityTooLong
 	case !isFound:
 		return 0, ErrUnknownSender
-	case !isAuthorized(&sender, transaction):
+	case !isAuthorized(extended, transaction):
 		return 0, ErrWrongKey
-	case !sender.Nonces.CanUse(transaction.Nonce):
+	case nonce > sender.highestNonce && nonce-sender.highestNonce > protocol.NonceWindow:
 		return 0, ErrNonceTooHigh
-	case sender.Balance < parent.Registry.Parameters.Fee:
+	case sender.balance < parent.Registry.Parameters.Fee:
 		return 0, ErrCannotPayFee
 	}
 	return index, nil
 }
 
-func isAuthorized(sender *protocol.Account, transaction *protocol.Transaction) bool {
-	if transaction.Kind == protocol.KindSetAccountKeys && sender.RecoveryKey != (protocol.PublicKey{}) {
-		return transaction.Key == sender.RecoveryKey
+func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
+	if transaction.Kind == protocol.KindSetAccountKeys && sender.recoveryKey != (protocol.PublicKey{}) {
+		return transaction.Key == sender.recoveryKey
 	}
-	if sender.Key == (protocol.PublicKey{}) {
+	if sender.key == (protocol.PublicKey{}) {
 		return transaction.HasFirstKey()
 	}
-	return transaction.Key == sender.Key
+	return transaction.Key == sender.key
+}
+
+// exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
+func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
+	return e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking() ||
+		e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce)
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
@@ -67,6 +73,9 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 			e.accounts.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
 		}
 		senderIndex, err := e.accounts.authorizeTransaction(e.parent, transaction, e.version.Header.Time)
+		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
+			err = ErrBlockLimit
+		}
 		if err != nil {
 			e.result.Skipped = append(e.result.Skipped, Skip{transaction.ID, err})
 			continue
@@ -82,6 +91,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol.Transaction) {
 	if voided := e.accounts.useNonce(senderIndex, transaction.Nonce); len(voided) > 0 {
 		e.receipts.appendReceipt(senderIndex, protocol.ReceiptVoid).Voided = voided
+		e.voidedRangeCount += len(voided)
 	}
 	fee, amount := e.parent.Registry.Parameters.Fee, transaction.GetDebitAmount()
 	sender := e.accounts.modifyRecord(senderIndex)
@@ -122,6 +132,7 @@ func (e *execution) applyOperation(senderIndex uint32, transaction *protocol.Tra
 		extended := e.accounts.modifyExtension(senderIndex)
 		extended.key, extended.recoveryKey = keys.Key, keys.RecoveryKey
 	default:
+		e.stakingCount++
 		return e.staking.ApplyTransaction(&transaction.TransactionContent, e.version.Header.Time)
 	}
 	return protocol.ReasonNone

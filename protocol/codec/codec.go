@@ -14,6 +14,9 @@ import (
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed encoding")
 
+// ErrUnsupportedVersion is also wrapped if a tag names a format version that this build cannot read.
+var ErrUnsupportedVersion = errors.New("unsupported version")
+
 // Value is a structure with a canonical encoding. Code must not modify the value while encoding.
 type Value interface {
 	Code(c *Codec)
@@ -94,7 +97,7 @@ func (c *Codec) Tag(tag Tag) {
 	case field[0] != 'N' || string(field[1:3]) != tag.Domain:
 		c.Failf("domain tag is %q, expected %q", field[:3], "N"+tag.Domain)
 	case field[3] != tag.Version:
-		c.Failf("format N%s has unsupported version %d, expected %d", tag.Domain, field[3], tag.Version)
+		c.Failf("format N%s has %w %d, expected %d", tag.Domain, ErrUnsupportedVersion, field[3], tag.Version)
 	}
 }
 

@@ -18,6 +18,7 @@ func TestDeferralRules(t *testing.T) {
 		"everyone is ready":           {[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}},
 		"the leavers are down":        {[]int{0, 3, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}},
 		"one candidate died":          {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}},
+		"all candidates died":         {[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}},
 		"nobody is ready":             {nil, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13}},
 		"the quorum needs one leaver": {[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}},
 		"joins apply without exits":   {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}},
@@ -38,6 +39,14 @@ func TestFullyDisjointCommittee(t *testing.T) {
 	f := newFixture(t, 20, 15, 13, 13, 13, 13, 13)
 	f.AppendTransactions(f.SignReplacement(0, 1, 2, 3, 4, 5, 6)...)
 	require.Equal(t, map[int]uint64{7: 20, 8: 15, 9: 13, 10: 13, 11: 13, 12: 13, 13: 13}, f.closeEpoch(7, 8, 9, 10, 11, 12, 13))
+}
+
+func TestExitWaitsForItsReplacementUntilTheCandidateIsRemoved(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10)
+	f.AppendTransactions(f.SignReplacement(3)...)
+	require.Equal(t, map[int]uint64{0: 10, 1: 10, 2: 10, 3: 10}, f.closeEpoch(0, 1, 2, 3))
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Removals: f.State.Head().Registry.ListCandidates()}))
+	require.Equal(t, map[int]uint64{0: 10, 1: 10, 2: 10}, f.closeEpoch(0, 1, 2, 3))
 }
 
 func TestLastMemberCannotLeave(t *testing.T) {

@@ -67,7 +67,8 @@ func (s *selection) applyIncreases() {
 }
 
 // applyDecreases applies exits and decreases while ready members keep a quorum. Those of unready
-// members only raise the ready share, so they go first and together.
+// members only raise the ready share, so they go first and together. While the shard has a candidate, a
+// ready member also stays if its exit would let one member stall the shard: it waits for its replacement.
 func (s *selection) applyDecreases() {
 	previousStakes := slices.Clone(s.stakes)
 	for index := range s.validators {
@@ -79,13 +80,23 @@ func (s *selection) applyDecreases() {
 		s.stakes = previousStakes
 		return
 	}
+	hasCandidate := slices.ContainsFunc(s.validators, func(validator protocol.Validator) bool { return validator.IsCandidate() })
 	for index := range s.validators {
 		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
-			if s.stakes[index] = target; !hasReadyQuorum(s.validators, s.stakes, 1) {
+			if s.stakes[index] = target; !hasReadyQuorum(s.validators, s.stakes, 1) || hasCandidate && s.isConcentrated() {
 				s.stakes[index] = stake
 			}
 		}
 	}
+}
+
+// isConcentrated reports whether the stake that some member intends to keep is 1/3 of the total or more.
+func (s *selection) isConcentrated() bool {
+	var heaviestStake uint64
+	for index, stake := range s.stakes {
+		heaviestStake = max(heaviestStake, min(stake, s.validators[index].ComputeTargetStake()))
+	}
+	return protocol.IntersectsQuorums(heaviestStake, sumStakes(s.stakes))
 }
 
 // hasReadyQuorum reports whether validators that announced at least version hold a quorum of stakes.

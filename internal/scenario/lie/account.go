@@ -90,7 +90,7 @@ func (p *Proxy) falsifyView(ctx context.Context, mode scenario.LieMode, view pro
 	case scenario.LieMinorityFork, scenario.LieRetiredFork:
 		header := view.Header.Header
 		view.Account.Index, view.Account.Proof = 0, nil
-		header.Accounts = buildTree(protocol.HashChildren(protocol.HashValue(&view.Account.Link), protocol.HashValue(&account)))
+		header.Accounts = buildTree(protocol.HashChildren(protocol.HashValue(&view.Account.Link), account.ComputeHash()))
 		certified := p.forger.certifyFalseHeader(ctx, mode, header, view.Header.Certificate.Vote)
 		if certified == nil {
 			return nil

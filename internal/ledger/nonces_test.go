@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// drawNonce prefers the ends of unused ranges, of groups and of the window.
+func drawNonce(t *rapid.T, nonces *protocol.Nonces) uint64 {
+	anchors := []uint64{nonces.Highest, nonces.Highest + 3, nonces.Highest | 1023, nonces.Highest + 5000, nonces.Highest + protocol.NonceWindow}
+	if len(nonces.Unused) > 0 {
+		unused := rapid.SampledFrom(nonces.Unused).Draw(t, "range")
+		anchors = append(anchors, unused.First, unused.Last, unused.First|1023, (unused.First+unused.Last)/2, unused.Last+protocol.NonceWindow)
+	}
+	return rapid.SampledFrom(anchors).Draw(t, "anchor") + uint64(rapid.IntRange(-2, 2).Draw(t, "offset"))
+}
+
+func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const index = 1
+		table, err := allocateAccounts(0, make(protocol.Allocations, 1))
+		require.NoError(t, err)
+		var expected protocol.Nonces
+		for range 12 {
+			fork, forkedAccount := table.forkStore(), table.copyAccount(index)
+			table.beginBlock(nil)
+			for range 8 {
+				nonce := drawNonce(t, &expected)
+				require.Equal(t, expected.Unused.Contains(nonce), table.readExtension(index).unusedNonces.contains(nonce))
+				if expected.CanUse(nonce) {
+					require.Equal(t, expected.Use(nonce), table.useNonce(index, nonce))
+				}
+			}
+			table.finishBlock()
+			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.copyAccount(index).Nonces.Unused)
+			require.Equal(t, expected.Unused.ComputeHash(), table.readExtension(index).unusedNonces.hash)
+			require.Equal(t, forkedAccount, fork.copyAccount(index))
+		}
+	})
+}
