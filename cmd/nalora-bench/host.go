@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -30,6 +31,9 @@ func newHostCommand() *cobra.Command {
 			if options.Scenario, options.Schedule, err = flags.readScenario(arguments[0]); err != nil {
 				return err
 			}
+			if options.Scenario.Network.HistoryEpochs > 0 && options.HistoryPath == "" {
+				return errors.New("network.history_epochs is above 0, so --history must name the output of the history command")
+			}
 			if options.Inventory, err = scenario.ReadInventory(inventoryPath, options.Scenario); err != nil {
 				return err
 			}
@@ -54,6 +58,7 @@ func newHostCommand() *cobra.Command {
 	addRequiredFlag(command, &options.HostName, "name", "the `HOST`'s name in the inventory")
 	addRequiredFlag(command, &startText, "start", "the common start `TIME`, in RFC 3339 or Unix seconds")
 	addRequiredFlag(command, &options.DataDirectory, "data", "`DIRECTORY` for the nodes' disks")
+	command.Flags().StringVar(&options.HistoryPath, "history", "", "the `FILE` from the history command, which a scenario with history_epochs requires")
 	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "`DIRECTORY` for commit logs and process events, if the data disk is under test (default: --data)")
 	return command
 }

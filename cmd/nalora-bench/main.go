@@ -17,7 +17,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
-	root.AddCommand(newRunCommand(), newSimulateCommand(), newInventoryCommand(), newHostCommand(), newMergeCommand())
+	root.AddCommand(newRunCommand(), newSimulateCommand(), newInventoryCommand(), newHistoryCommand(), newHostCommand(), newMergeCommand())
 	// A run starts its processes by executing this program again.
 	root.AddCommand(&cobra.Command{Use: host.WalletsCommand, Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
 		return host.ServeWallets(command.Context(), command.InOrStdin(), command.OutOrStdout())

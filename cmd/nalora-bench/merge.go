@@ -35,11 +35,6 @@ func newMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, expected := range inventory.Hosts {
-				if len(expected.Processes) > 0 && !slices.ContainsFunc(hosts, func(host *record.Host) bool { return host.Name == expected.Name }) {
-					newLogger(command).Warn("a host has no record; its nodes count as running, and their commits are not compared", "host", expected.Name)
-				}
-			}
 			if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
 				return err
 			}
@@ -81,6 +76,11 @@ func checkRecords(command *cobra.Command, s *scenario.Scenario, schedule *worklo
 	merged, err := history.Merge(s, schedule, hosts, inventory.CountProcesses(scenario.RoleLoad))
 	if err != nil {
 		return err
+	}
+	for _, expected := range inventory.Hosts {
+		if len(expected.Processes) > 0 && !slices.ContainsFunc(hosts, func(host *record.Host) bool { return host.Name == expected.Name }) {
+			merged.MissingHosts = append(merged.MissingHosts, expected.Name)
+		}
 	}
 	result := report.Build(merged)
 	if err := report.WriteFiles(outputDirectory, merged, result); err != nil {

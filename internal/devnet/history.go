@@ -2,6 +2,8 @@ package devnet
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -53,10 +55,28 @@ func (n *Network) installHistory(nodes []*Node) error {
 	if len(targets) == 0 {
 		return nil
 	}
-	return n.PlanHistory().Generate(func(shard protocol.ShardID) protocol.Allocations {
-		if allocations, isDerived := n.allocations[shard]; isDerived {
-			return allocations
-		}
-		return n.Spec.BuildAllocations(shard)
-	}, vfs.Default, targets)
+	if n.HistorySlicesPath == "" {
+		return n.PlanHistory().Generate(n.getAllocations, vfs.Default, targets)
+	}
+	file, err := os.Open(n.HistorySlicesPath)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // It is only read.
+	if err := n.PlanHistory().GenerateFromSlices(file, n.getAllocations, vfs.Default, targets); err != nil {
+		return fmt.Errorf("%s: %w", n.HistorySlicesPath, err)
+	}
+	return nil
+}
+
+// WriteHistorySlices generates the history of every shard, and writes the content of HistorySlicesPath.
+func (n *Network) WriteHistorySlices(output io.Writer) error {
+	return n.PlanHistory().WriteSlices(n.getAllocations, output)
+}
+
+func (n *Network) getAllocations(shard protocol.ShardID) protocol.Allocations {
+	if allocations, isDerived := n.allocations[shard]; isDerived {
+		return allocations
+	}
+	return n.Spec.BuildAllocations(shard)
 }

@@ -72,6 +72,9 @@ type Network struct {
 	Nodes []*Node
 	// FaucetURL, if set before Write, is named in the client configuration.
 	FaucetURL string
+	// HistorySlicesPath, if set before Write, names the output of WriteHistorySlices. Write then generates
+	// the history of only its nodes' shards.
+	HistorySlicesPath string
 
 	allocations map[protocol.ShardID]protocol.Allocations
 	ports       portAllocator

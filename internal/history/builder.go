@@ -36,34 +36,36 @@ type shardBuilder struct {
 	nonces     map[protocol.Address]uint64
 }
 
-func openBuilder(plan *Plan, shard protocol.ShardID, loadAllocations func() (protocol.Allocations, error)) (b *shardBuilder, err error) {
-	b = &shardBuilder{
-		plan: plan, network: plan.Genesis.ComputeNetworkID(), shard: shard, epochs: plan.ListEpochs(shard),
-		fileSystem: vfs.NewMem(), nonces: map[protocol.Address]uint64{},
-	}
+func (b *shardBuilder) openChain(loadAllocations AllocationsLoader) (err error) {
+	b.epochs, b.fileSystem, b.nonces = b.plan.ListEpochs(b.shard), vfs.NewMem(), map[protocol.Address]uint64{}
 	b.chain, err = chain.Open(chain.Config{
-		FS: b.fileSystem, Directory: chainDirectory, Genesis: plan.Genesis, Shard: shard, LoadAllocations: loadAllocations, Executor: &b.executor,
+		FS: b.fileSystem, Directory: chainDirectory, Genesis: b.plan.Genesis, Shard: b.shard, Executor: &b.executor,
+		LoadAllocations: func() (protocol.Allocations, error) { return loadAllocations(b.shard), nil },
 		// The only checkpoint becomes due with the last block.
 		Limits: chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: uint64(len(b.epochs)), CheckpointBytes: math.MaxUint64},
 	})
-	return b, err
+	return err
 }
 
-// appendBlock commits the block of epoch. It takes every peer out of the previous epoch, and closes
-// epoch unless that is the last.
-func (b *shardBuilder) appendBlock(epoch int, builders []*shardBuilder) error {
-	var body protocol.Body
+// listSlices returns the slices that take every peer of the shard out of the epoch before epoch.
+func (b *shardBuilder) listSlices(epoch int, builders shardBuilders) (closingSlices []protocol.Slice, err error) {
 	for _, source := range builders {
 		if source == b || epoch == 0 {
 			continue
 		}
 		slice, err := source.chain.BuildSlice(b.shard, uint64(epoch-1), 0, 0)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		slice.Source.Certificate = selectQuorum(&slice.Source.Certificate, &source.epochs[epoch-1].Committee.Document)
-		body.Slices = append(body.Slices, *slice)
+		closingSlices = append(closingSlices, *slice)
 	}
+	return closingSlices, nil
+}
+
+// appendBlock commits the block of epoch, which holds closingSlices. It closes epoch unless that is the last.
+func (b *shardBuilder) appendBlock(epoch int, closingSlices []protocol.Slice) error {
+	body := protocol.Body{Slices: closingSlices}
 	parent, nextEpoch := b.chain.GetCommitted(), min(epoch+1, len(b.epochs)-1)
 	blockTime := parent.Header.Time + 1
 	if nextEpoch > epoch {

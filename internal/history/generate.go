@@ -19,35 +19,76 @@ type Targets struct {
 	Gateways []string
 }
 
+// AllocationsLoader returns the genesis allocations of a shard. It is called concurrently, once per shard.
+type AllocationsLoader func(protocol.ShardID) protocol.Allocations
+
 // Generate builds the history of every shard, since each shard's blocks hold slices of all others, and
-// writes it to the targets in fileSystem. It calls loadAllocations concurrently, once per shard.
-func (p *Plan) Generate(loadAllocations func(protocol.ShardID) protocol.Allocations, fileSystem vfs.FS, targets map[protocol.ShardID]Targets) error {
-	if err := p.Schedule.Validate(); err != nil {
-		return err
-	}
-	builders := make([]*shardBuilder, len(p.Genesis.Shards))
-	err := p.runOnShards(func(shard protocol.ShardID) (err error) {
-		builders[shard], err = openBuilder(p, shard, func() (protocol.Allocations, error) { return loadAllocations(shard), nil })
-		return err
-	})
+// writes it to the targets in fileSystem.
+func (p *Plan) Generate(loadAllocations AllocationsLoader, fileSystem vfs.FS, targets map[protocol.ShardID]Targets) error {
+	builders, err := p.buildShards(p.listShards(), loadAllocations, shardBuilders.collectSlices)
 	if err != nil {
 		return err
 	}
-	for epoch := range p.Schedule.Epochs + 1 {
-		if err := p.runOnShards(func(shard protocol.ShardID) error { return builders[shard].appendBlock(epoch, builders) }); err != nil {
-			return fmt.Errorf("history epoch %d: %w", epoch, err)
-		}
-	}
-	return p.runOnShards(func(shard protocol.ShardID) error { return builders[shard].installChain(fileSystem, targets[shard]) })
+	return builders.installChains(fileSystem, targets)
 }
 
-func (p *Plan) runOnShards(run func(protocol.ShardID) error) error {
+func (p *Plan) listShards() (shards []protocol.ShardID) {
+	for shard := range protocol.ShardID(len(p.Genesis.Shards)) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// shardBuilders are the builders of some or all shards, which advance epoch by epoch together.
+type shardBuilders []*shardBuilder
+
+// sliceSource returns the slices of each builder's block in epoch, in the order of builders.
+type sliceSource func(builders shardBuilders, epoch int) ([][]protocol.Slice, error)
+
+func (p *Plan) buildShards(shards []protocol.ShardID, loadAllocations AllocationsLoader, getSlices sliceSource) (shardBuilders, error) {
+	if err := p.Schedule.Validate(); err != nil {
+		return nil, err
+	}
+	var builders shardBuilders
+	for _, shard := range shards {
+		builders = append(builders, &shardBuilder{plan: p, network: p.Genesis.ComputeNetworkID(), shard: shard})
+	}
+	if err := builders.runEach(func(_ int, b *shardBuilder) error { return b.openChain(loadAllocations) }); err != nil {
+		return nil, err
+	}
+	for epoch := range p.Schedule.Epochs + 1 {
+		epochSlices, err := getSlices(builders, epoch)
+		if err == nil {
+			err = builders.runEach(func(index int, b *shardBuilder) error { return b.appendBlock(epoch, epochSlices[index]) })
+		}
+		if err != nil {
+			return nil, fmt.Errorf("history epoch %d: %w", epoch, err)
+		}
+	}
+	return builders, nil
+}
+
+// collectSlices is the sliceSource of the builders of all shards.
+func (builders shardBuilders) collectSlices(epoch int) ([][]protocol.Slice, error) {
+	epochSlices := make([][]protocol.Slice, len(builders))
+	return epochSlices, builders.runEach(func(index int, b *shardBuilder) (err error) {
+		epochSlices[index], err = b.listSlices(epoch, builders)
+		return err
+	})
+}
+
+func (builders shardBuilders) installChains(fileSystem vfs.FS, targets map[protocol.ShardID]Targets) error {
+	return builders.runEach(func(_ int, b *shardBuilder) error { return b.installChain(fileSystem, targets[b.shard]) })
+}
+
+// runEach calls run for every builder in parallel, and returns the first error.
+func (builders shardBuilders) runEach(run func(index int, b *shardBuilder) error) error {
 	var tasks errgroup.Group
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	for shard := range protocol.ShardID(len(p.Genesis.Shards)) {
+	for index, b := range builders {
 		tasks.Go(func() error {
-			if err := run(shard); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
+			if err := run(index, b); err != nil {
+				return fmt.Errorf("shard %d: %w", b.shard, err)
 			}
 			return nil
 		})

@@ -1,10 +1,12 @@
 package history_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/chain"
@@ -112,6 +114,31 @@ func TestHistoryVerifiesFromTheGenesisAndContinues(t *testing.T) {
 	other, _ := openChain(t, network, fileSystem, "second")
 	require.Equal(t, head.Hash, other.GetCommitted().Hash)
 	require.False(t, other.HasPendingBlock(result.Version.Hash), "the copies share a file that one of them modified")
+}
+
+func TestOneShardIsGeneratedFromSlices(t *testing.T) {
+	plan, network := newPlan(history.Schedule{Epochs: 5, Turnover: 0.4, TurnoverInterval: 2}, 20, 15, 13, 13, 13)
+	var file bytes.Buffer
+	require.NoError(t, plan.WriteSlices(func(shard protocol.ShardID) protocol.Allocations { return network.Allocations[shard] }, &file))
+	fileSystem := vfs.NewMem()
+	generateFromSlices := func(content []byte, directory string) error {
+		loadAllocations := func(shard protocol.ShardID) protocol.Allocations {
+			assert.Equal(t, protocol.ShardID(1), shard)
+			return network.Allocations[shard]
+		}
+		targets := map[protocol.ShardID]history.Targets{1: {Validators: []string{directory}}}
+		return plan.GenerateFromSlices(bytes.NewReader(content), loadAllocations, fileSystem, targets)
+	}
+	require.NoError(t, generateHistory(plan, network, fileSystem, history.Targets{Validators: []string{"expected"}}))
+	require.NoError(t, generateFromSlices(file.Bytes(), "actual"))
+	expected, _ := openChain(t, network, fileSystem, "expected")
+	actual, _ := openChain(t, network, fileSystem, "actual")
+	require.Equal(t, expected.Tip(), actual.Tip())
+
+	require.ErrorContains(t, generateFromSlices(file.Bytes()[:file.Len()/2], "truncated"), "decode the")
+	require.ErrorContains(t, generateFromSlices([]byte("seed = 1"), "text"), "decode the history header")
+	plan.Schedule.Epochs--
+	require.ErrorContains(t, generateFromSlices(file.Bytes(), "other"), "another scenario")
 }
 
 func TestImpossibleHistoryIsAnError(t *testing.T) {

@@ -97,6 +97,11 @@ func (i *Inventory) validate(s *Scenario) error {
 	return errors.Join(v.errors...)
 }
 
+// GetSetupTime returns the genesis time of a run that begins at start, or the end of its history.
+func (i *Inventory) GetSetupTime(start time.Time) time.Time {
+	return start.Add(-i.SetupDuration.Duration)
+}
+
 // CountProcesses returns the number of processes with role.
 func (i *Inventory) CountProcesses(role Role) (count int) {
 	for _, host := range i.Hosts {

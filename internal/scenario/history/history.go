@@ -31,6 +31,7 @@ type History struct {
 	LieCounts     map[scenario.LieMode]int64
 	EndMicros     int64 // The end of the drain.
 	Errors        []string
+	MissingHosts  []string // Hosts of the inventory that have processes and no record. The caller of Merge sets it.
 
 	// Analyze sets the remaining fields.
 	Shards []*Shard
@@ -72,6 +73,8 @@ func (h *History) addHost(host *record.Host) {
 	for _, share := range host.Wakes {
 		wake := &h.Wakes[share.WakeIndex]
 		wake.Reads = append(wake.Reads, share.Reads...)
+		wake.Turns = append(wake.Turns, share.Turns...)
+		wake.CoreCount += share.CoreCount
 		wake.TransferBytes += share.TransferBytes
 		wake.CPUMicros += share.CPUMicros
 		if wake.FailureCounts == nil {

@@ -42,6 +42,8 @@ type Options struct {
 	// Start is the common start time. If it is zero, the inventory has one host, which takes free loopback
 	// ports, starts as soon as its nodes are ready, and ends as soon as it has drained.
 	Start time.Time
+	// HistoryPath names the output of WriteHistory. If it is empty, the host generates every shard's history.
+	HistoryPath string
 	// DataDirectory holds the nodes' disks. JournalDirectory holds the commit logs and process events,
 	// from which a host that was restarted completes its record. OutputDirectory receives logs and profiles.
 	DataDirectory, JournalDirectory, OutputDirectory string
@@ -77,7 +79,7 @@ func Run(ctx context.Context, options Options) (*record.Host, error) {
 		return nil, fmt.Errorf("the inventory has no host named %q", options.HostName)
 	}
 	if !r.isLocal() {
-		r.setupTime = r.Start.Add(-r.Inventory.SetupDuration.Duration)
+		r.setupTime = r.Inventory.GetSetupTime(r.Start)
 	}
 	r.record = &record.Host{Name: r.HostName, Fingerprint: r.Inventory.ComputeFingerprint(r.Scenario), SetupTime: protocol.NewTimestamp(r.setupTime)}
 	r.supervisor.OnCrash = func(_ *devnet.Process, err error) { r.recordError(err) }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -17,8 +18,6 @@ import (
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/protocol"
 )
-
-const setupGCPercent = 40
 
 // NewSpec returns the network of s with its genesis at setupTime.
 func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
@@ -42,6 +41,21 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 	return spec
 }
 
+func deriveNetwork(directory string, s *scenario.Scenario, inventory *scenario.Inventory, setupTime time.Time) (*devnet.Network, error) {
+	spec := NewSpec(s, setupTime)
+	spec.AllocationsHashes = inventory.AllocationsHashes
+	return devnet.New(directory, spec)
+}
+
+// WriteHistory writes the content of Options.HistoryPath for a run that begins at start.
+func WriteHistory(output io.Writer, s *scenario.Scenario, inventory *scenario.Inventory, start time.Time) error {
+	network, err := deriveNetwork("", s, inventory, inventory.GetSetupTime(start))
+	if err != nil {
+		return err
+	}
+	return network.WriteHistorySlices(output)
+}
+
 func getValidatorID(process scenario.Process) devnet.ValidatorID {
 	return devnet.ValidatorID{Shard: protocol.ShardID(process.Shard), Slot: process.Index, Generation: process.Generation}
 }
@@ -56,14 +70,11 @@ func (r *runner) findNode(process scenario.Process) *devnet.Node {
 
 // createNetwork derives the whole network, and writes the directories of this host's nodes.
 func (r *runner) createNetwork() (err error) {
-	// Generating a history holds the state of every shard, and the nodes need that memory afterwards.
-	defer debug.FreeOSMemory()
-	defer debug.SetGCPercent(debug.SetGCPercent(setupGCPercent))
-	spec := NewSpec(r.Scenario, r.setupTime)
-	spec.AllocationsHashes = r.Inventory.AllocationsHashes
-	if r.network, err = devnet.New(r.DataDirectory, spec); err != nil {
+	defer debug.FreeOSMemory() // Generating a history holds whole shard states, and the nodes need that memory afterwards.
+	if r.network, err = deriveNetwork(r.DataDirectory, r.Scenario, r.Inventory, r.setupTime); err != nil {
 		return err
 	}
+	r.network.HistorySlicesPath = r.HistoryPath
 	r.endpoints = r.Inventory.ListEndpoints()
 	err = r.network.Place(func(node *devnet.Node) (placement devnet.Placement, err error) {
 		endpoint := r.endpoints[getProcess(node)]
@@ -87,7 +98,7 @@ func (r *runner) createNetwork() (err error) {
 		if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
 			node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
 		}
-		if spec.AllowFaults {
+		if r.network.Spec.AllowFaults {
 			node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")
 		}
 		if r.isLocal() {

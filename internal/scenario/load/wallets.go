@@ -82,7 +82,10 @@ func (g *WalletGroup) Run(ctx context.Context, clock record.Clock) []*record.Wak
 
 func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex int) *record.Wake {
 	wallets := g.wakes[wakeIndex]
-	result := &record.Wake{WakeIndex: wakeIndex, Reads: make([]record.BalanceRead, len(wallets)), FailureCounts: map[string]int64{}}
+	result := &record.Wake{
+		WakeIndex: wakeIndex, Reads: make([]record.BalanceRead, len(wallets)), Turns: make([]record.WalletTurn, len(wallets)),
+		CoreCount: runtime.GOMAXPROCS(0), FailureCounts: map[string]int64{},
+	}
 	failures, mode := make([]error, len(wallets)), protocol.ChainHops
 	if g.Scenario.Wakes[wakeIndex].Strict {
 		mode = protocol.ChainStrict
@@ -90,13 +93,14 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 	network := g.selectGateways(g.Scenario.Wakes[wakeIndex].Gateways)
 	var byteCount atomic.Int64
 	var group errgroup.Group
-	group.SetLimit(maxAwakeWalletsPerCore * runtime.GOMAXPROCS(0))
+	group.SetLimit(maxAwakeWalletsPerCore * result.CoreCount)
 	clock.WaitUntil(ctx, g.Scenario.Wakes[wakeIndex].At.Microseconds())
 	startCPUMicros := measureProcessCPU()
 	for index := range wallets {
 		result.Reads[index] = newBalanceRead(wallets[index].Account, wallets[index].OffsetMicros)
 		clock.WaitUntil(ctx, wallets[index].OffsetMicros)
 		group.Go(func() error {
+			result.Turns[index].QueueMicros = clock.Now() - wallets[index].OffsetMicros
 			failures[index] = g.wakeWallet(ctx, clock, network, &wallets[index], mode, &byteCount, &result.Reads[index])
 			return nil
 		})

@@ -107,10 +107,15 @@ func (l *Load) GetIDs() []protocol.Hash { return l.ids }
 type Wake struct {
 	WakeIndex     int
 	Reads         Table[BalanceRead]
-	TransferBytes int64            // Sent and received by all its wallets.
-	CPUMicros     int64            // Of the wallet process.
-	FailureCounts map[string]int64 // By cause.
+	Turns         Table[WalletTurn] // In the order of Reads.
+	CoreCount     int               // That the wallet process could use.
+	TransferBytes int64             // Sent and received by all its wallets.
+	CPUMicros     int64             // Of the wallet process.
+	FailureCounts map[string]int64  // By cause.
 }
+
+// WalletTurn is the time that one wallet waited for a turn in its process, before it dialed any gateway.
+type WalletTurn struct{ QueueMicros int64 }
 
 // EventKind is a change in the state of a node's process.
 type EventKind string

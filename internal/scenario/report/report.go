@@ -21,11 +21,12 @@ type Report struct {
 	Passed           bool   `json:"passed"`
 	SettledPerSecond Number `json:"settled_per_second"`
 	Latencies
-	Submissions int                       `json:"submissions"`
-	Results     map[string]int            `json:"results"`
-	Causes      map[string]int64          `json:"unverified_causes"`
-	Promises    map[string]*check.Verdict `json:"promises"`
-	Errors      []string                  `json:"errors"`
+	Submissions  int                       `json:"submissions"`
+	Results      map[string]int            `json:"results"`
+	Causes       map[string]int64          `json:"unverified_causes"`
+	Promises     map[string]*check.Verdict `json:"promises"`
+	Errors       []string                  `json:"errors"`
+	MissingHosts []string                  `json:"missing_hosts"`
 	Resources
 	BalanceReads BalanceReads               `json:"balance_reads"`
 	Shards       []Shard                    `json:"shards"`
@@ -65,7 +66,8 @@ func Build(h *history.History) *Report {
 	r := &Report{
 		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{}, Causes: map[string]int64{},
 		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
-		Wakes: buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
+		MissingHosts: append([]string{}, h.MissingHosts...),
+		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
 		Lies: h.LieCounts, Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {

@@ -47,6 +47,11 @@ func measureCPU(node *record.Node, interval history.Interval) Number {
 	return interpolate(interval.EndMicros) - interpolate(interval.BeginMicros)
 }
 
+// measureCores returns the mean number of cores that node used within interval.
+func measureCores(node *record.Node, interval history.Interval) Number {
+	return divide(measureCPU(node, interval), Number(interval.ComputeLength()))
+}
+
 // measureValidatorCores returns the mean number of cores that one committee position used within interval.
 func measureValidatorCores(h *history.History, interval history.Interval) Number {
 	var cpuMicros Number
@@ -67,8 +72,7 @@ func buildNodes(h *history.History) (nodes []Node) {
 				lags = append(lags, toMillis(commit.ObservedMicros-h.Shards[node.Process.Shard].FindBlock(commit.Height).ObservedMicros))
 			}
 		}
-		cpuCores := measureCPU(node, loadPeriod) / Number(loadPeriod.ComputeLength())
-		nodes = append(nodes, Node{node.Process, cpuCores, node.MaxRSSBytes, node.Channels.Height, newDistribution(lags)})
+		nodes = append(nodes, Node{node.Process, measureCores(node, loadPeriod), node.MaxRSSBytes, node.Channels.Height, newDistribution(lags)})
 	}
 	return nodes
 }

@@ -104,6 +104,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, wake := range r.Wakes {
 		printLatency("wake-up", wake.Latency)
 		printLine("%-14s %d of %d verified, %s bytes each, same-shard p99 ratio %s", "", wake.Verified, wake.Wallets, wake.BytesPerWallet, wake.SameShardP99Ratio)
+		printLatency("  in queue", wake.QueueTime)
+		printLatency("  in service", wake.ServiceTime)
+		printLine("%-14s CPU per wallet: %s ms its own (%s ms per core), %s ms of gateways, which used at most %s cores",
+			"", wake.CPUPerWallet, wake.CPUPerCore, wake.GatewayCPUPerWallet, wake.GatewayMaxCPUCores)
 		if len(wake.Failures) > 0 {
 			printLine("%-14s failures: %v", "", wake.Failures)
 		}
@@ -130,6 +134,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		} else {
 			printLine("%-14s VIOLATED (%d of %d facts), first: %s", tag, verdict.Violations, verdict.Facts, verdict.Examples[0])
 		}
+	}
+	if len(r.MissingHosts) > 0 {
+		printLine("%-14s %v: their nodes count as running, and their commits are not compared", "no record", r.MissingHosts)
 	}
 	for _, message := range r.Errors {
 		printLine("%-14s %s", "error", message)
