@@ -171,7 +171,7 @@ func (h *host) addConflictingVote(message *consensus.Message) {
 	} else {
 		vote.Kind, vote.ParentView, vote.HeaderHash = protocol.VoteNullify, 0, protocol.Hash{}
 	}
-	message.Votes = append(message.Votes, consensus.SignedVote{Vote: vote, Signature: h.consensusKey.Sign(codec.Encode(&vote))})
+	message.Votes = append(message.Votes, consensus.SignedVote{Vote: vote, Signature: h.getConsensusKey(vote.Epoch).Sign(codec.Encode(&vote))})
 }
 
 func (s *shard) falsifyStatus(message *consensus.Message) {
@@ -192,9 +192,10 @@ func (h *host) addForgedCertificate(message *consensus.Message) {
 		return
 	}
 	forged := &protocol.Certificate{Vote: protocol.Vote{Network: s.networkID, Shard: s.id, Epoch: sender.Epoch, View: sender.View, Kind: protocol.VoteNullify}}
-	signed, isPadded := h.consensusKey.Sign(codec.Encode(&forged.Vote)), s.random.IntN(2) == 0
+	key := h.getConsensusKey(sender.Epoch)
+	signed, isPadded := key.Sign(codec.Encode(&forged.Vote)), s.random.IntN(2) == 0
 	for index, member := range s.committees[sender.Epoch].Document.Members {
-		if isPadded || member.ConsensusKey == h.consensusKey.PublicKey() {
+		if isPadded || member.ConsensusKey == key.PublicKey() {
 			forged.AddSignature(index, signed)
 		}
 	}

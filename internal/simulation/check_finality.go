@@ -74,6 +74,9 @@ func (s *shard) recordEpochChange(closing *ledger.Version, tip *protocol.Certifi
 	for _, id := range previous.Directory.NodeKeys {
 		if left := s.hostsByID[id][0]; slices.Contains(closing.Committee.Directory.NodeKeys, id) {
 			stayingCount++
+			if left.getConsensusKey(previous.Document.Epoch) != left.getConsensusKey(previous.Document.Epoch+1) {
+				s.countEvent("key step")
+			}
 		} else if left.isByzantine() {
 			s.countEvent("ejected " + string(left.behaviour))
 		}

@@ -29,7 +29,8 @@ type host struct {
 	name         string
 	id           peer.ID
 	nodeKey      *protocol.PrivateKey
-	consensusKey *protocol.PrivateKey // Nil for the follower.
+	consensusKey *protocol.PrivateKey   // Nil for the follower.
+	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
 	clockOffset  time.Duration
 	behaviour    behaviour
 	mayLoseDisk  bool
@@ -59,7 +60,9 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 	if consensusKey == nil {
 		h.name = fmt.Sprintf("s%df", s.id)
 	} else {
-		s.consensusKeys[consensusKey.PublicKey()] = consensusKey
+		for key := consensusKey; len(h.steppedKeys) < maxKeySteps; key = keys.DeriveNextKey(key) {
+			s.consensusKeys[key.PublicKey()], h.steppedKeys = key, append(h.steppedKeys, key)
+		}
 	}
 	s.hosts, s.hostsByID[h.id] = append(s.hosts, h), append(s.hostsByID[h.id], h)
 	return h
@@ -68,6 +71,16 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 func (h *host) String() string { return h.name }
 
 func (h *host) getTime() time.Time { return startTime.Add(h.shard.Now() + h.clockOffset) }
+
+// getConsensusKey returns the host's key in epoch, or its first key if it is not known to be a member then.
+func (h *host) getConsensusKey(epoch uint64) *protocol.PrivateKey {
+	for _, key := range h.steppedKeys {
+		if epoch < uint64(len(h.shard.committees)) && h.shard.committees[epoch].Document.FindMember(key.PublicKey()) >= 0 {
+			return key
+		}
+	}
+	return h.consensusKey
+}
 
 func (h *host) isByzantine() bool { return h.behaviour != "" }
 

@@ -8,6 +8,13 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// One seed in longRunInterval lasts for two steps of the consensus keys, and to the end of unbonding.
+const (
+	longRunInterval = 50
+	longFaultPeriod = 80 * time.Second
+	maxKeySteps     = 4
+)
+
 // profile selects which faults a shard may suffer. Each is one of the mixes that restart recovery tolerates.
 type profile string
 
@@ -78,6 +85,9 @@ func drawPlan(seed uint64) *plan {
 			p.epochDuration = min(p.epochDuration, 2*time.Second)
 		}
 		p.shards = append(p.shards, shard)
+	}
+	if seed%longRunInterval == 0 {
+		p.faultPeriod, p.epochDuration = longFaultPeriod, time.Second
 	}
 	return p
 }

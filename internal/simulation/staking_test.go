@@ -55,3 +55,12 @@ func TestStakingScenarios(t *testing.T) {
 		})
 	}
 }
+
+func TestLongRunStepsConsensusKeys(t *testing.T) {
+	t.Parallel()
+	p := drawPlan(longRunInterval)
+	p.shards = []shardPlan{drawShardPlan(rand.New(rand.NewPCG(1, 2)), profileEmptyDisks)}
+	result := runPlan(p, nil)
+	require.Nil(t, result.Violation)
+	require.GreaterOrEqual(t, result.Counts["key step"], len(p.shards[0].stakes))
+}
