@@ -74,7 +74,7 @@ type Replica struct {
 func Open(now time.Time, config Config) (_ *Replica, err error) {
 	r := &Replica{config: config, self: config.Signer.NodeKey().PublicKey(), blockLimit: newBlockLimit()}
 	r.application = application{Replica: r}
-	r.fetcher = fetcher{Replica: r, batches: map[protocol.Hash]*fetch{}, blocks: map[protocol.Hash]*fetch{}}
+	r.fetcher = newFetcher(r)
 	r.notices = noticePool{Replica: r}
 	if r.chain, err = chain.Open(config.Chain); err != nil {
 		return nil, fmt.Errorf("open the data directory: %w", err)

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// blockFetchDelay lets a late proposal execute from the pool, which is cheaper than fetching its block.
+	blockFetchDelay = 100 * time.Millisecond
+	// blockRetryInterval is short because the member that was asked may be dead.
+	blockRetryInterval = 250 * time.Millisecond
+	// blockFetchFanout is the number of members asked at once, since a dead one ends a walk over them.
+	blockFetchFanout = 3
+	// maxOrphans bounds the fetched blocks that wait for their parent. Blocks are fetched from the newest
+	// backwards, so the newest one is evicted, and is fetched again after the older ones are imported.
+	maxOrphans = 16
+)
+
+type blockFetch struct {
+	fetch
+	isVerifying bool
+	// memberOffset walks over the members; remainingMembers bounds the walk between two attempts.
+	memberOffset, remainingMembers int
+}
+
+// orphan is a fetched block with valid signatures.
+type orphan struct {
+	hash  protocol.Hash
+	block *protocol.Block
+}
+
+// requireBlock requests the block, or its oldest missing ancestor, when due. The first request goes to
+// source, and later ones to the other members in turn. It returns the time of the next attempt.
+func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID) (retryAt time.Time) {
+	delay := blockFetchDelay
+	for _, waiting := range f.orphans {
+		if waiting.hash == hash {
+			hash, delay = waiting.block.Header.ParentHash, 0
+		}
+	}
+	// A validator that falls behind requires a new block in every view, so the delay counts from the first.
+	for _, state := range f.blocks {
+		if state.attemptCount > 0 && !state.isVerifying {
+			delay = 0
+		}
+	}
+	state := f.blocks[hash]
+	if state == nil {
+		state = &blockFetch{fetch: fetch{dueAt: now.Add(delay)}}
+		f.blocks[hash] = state
+	}
+	if !state.markRequired(now, blockRetryInterval) || state.isVerifying {
+		return state.dueAt
+	}
+	state.remainingMembers = len(f.listSyncSources())
+	if state.attemptCount == 1 {
+		state.memberOffset = f.config.Random.IntN(protocol.MaxCommitteeSize)
+		if source != f.self && source != (peer.ID{}) {
+			f.send(source, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+			return state.dueAt
+		}
+	}
+	for range blockFetchFanout {
+		f.askNextMember(hash, state)
+	}
+	return state.dueAt
+}
+
+// askNextMember requests a block that, after disk losses, only one member may hold.
+func (f *fetcher) askNextMember(hash protocol.Hash, state *blockFetch) {
+	members := f.listSyncSources()
+	if state.remainingMembers == 0 || len(members) == 0 {
+		return
+	}
+	state.remainingMembers--
+	state.memberOffset++
+	member := members[state.memberOffset%len(members)]
+	f.send(member, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+}
+
+func (f *fetcher) handleBlock(now time.Time, from peer.ID, hash protocol.Hash, block *protocol.Block) error {
+	state := f.blocks[hash]
+	switch {
+	case state == nil || state.isVerifying:
+		return nil
+	case block == nil:
+		f.syncer.CatchUp(now, from)
+		if state.attemptCount > 1 {
+			f.askNextMember(hash, state)
+		}
+		return nil
+	case protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash:
+		return fmt.Errorf("fetched block does not have the hash %s", hash)
+	}
+	state.isVerifying = true
+	transactions := f.pool.ListUnverified(&block.Body)
+	var invalidIndexes []int
+	f.config.Compute.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(time.Time) {
+		if len(invalidIndexes) > 0 {
+			f.config.Logger.Error("a certified block holds an invalid signature", "height", block.Header.Height, "hash", hash)
+			return
+		}
+		delete(f.blocks, hash)
+		f.orphans = append(f.orphans, orphan{hash, block})
+		slices.SortStableFunc(f.orphans, func(first, second orphan) int {
+			return cmp.Compare(second.block.Header.Height, first.block.Header.Height)
+		})
+		f.orphans = f.orphans[max(0, len(f.orphans)-maxOrphans):]
+	})
+	return nil
+}
+
+// importOrphans imports the orphans whose parent is now stored.
+func (f *fetcher) importOrphans() {
+	for index := len(f.orphans) - 1; index >= 0; index-- {
+		committed, header := f.chain.State().Committed(), &f.orphans[index].block.Header
+		if header.Height > committed.Header.Height {
+			if header.ParentHash != committed.Hash && f.chain.GetPendingBlock(header.ParentHash) == nil {
+				continue
+			}
+			if err := f.chain.Import(f.orphans[index].block); err != nil {
+				f.config.Logger.Error("cannot import a certified block", "height", header.Height, "error", err)
+			}
+		}
+		f.orphans = slices.Delete(f.orphans, index, index+1)
+	}
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/mempool"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
+	mailbox := new(peertest.Mailbox)
+	return newFetcher(&Replica{config: Config{Network: mailbox.NewNetwork(peer.ID{9})}}), mailbox, time.Unix(1e9, 0)
+}
+
+func TestRequestsABatchOncePerLeader(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	for _, leader := range []peer.ID{{1}, {2}} {
+		for end := now.Add(testViewTimeout); now.Before(end); now = now.Add(10 * time.Millisecond) {
+			f.requireBatches(now, leader, []protocol.Hash{{7}})
+		}
+		requests := mailbox.TakeAll()
+		require.Len(t, requests, 1)
+		require.Equal(t, leader, requests[0].To)
+	}
+}
+
+func TestLimitsRepliesPerPeer(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	reply := &fetchMessage{Kind: fetchBatchReply, Batch: make([]byte, mempool.MaxBatchBytes)}
+	for range 100 {
+		f.sendReply(now, peer.ID{1}, reply)
+	}
+	require.Len(t, mailbox.TakeAll(), replyBytesPerSecond/mempool.MaxBatchBytes)
+	f.sendReply(now, peer.ID{2}, reply)
+	f.sendReply(now.Add(time.Second), peer.ID{1}, reply)
+	require.Len(t, mailbox.TakeAll(), 2)
+}
