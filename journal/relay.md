@@ -45,3 +45,5 @@ the stake) in all four shards at 2,000 transfers/s gave a cross-shard p99 of 2,6
 Now silence never drops the member. After 500 ms the carrier also subscribes to the next four, and keeps
 whichever answers first, so a slow handshake costs nothing but a spare stream for 2 s. Carriers start from
 distinct members, and leaders keep two connections per source open.
+The same run then gave a
+cross-shard p99 of 738 ms and a maximum of 1,161 ms (one run each, on a busy machine).
