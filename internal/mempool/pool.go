@@ -135,7 +135,7 @@ func (p *Pool) removeEntry(removed *entry) {
 	delete(p.entries, removed.id)
 }
 
-// Tick expires old batches and starts signature checks. Calling it once after a group of Add calls
+// Tick expires old batches and starts signature checks if enough are waiting. Calling it once after a group of Add calls
 // lets their signatures share one check.
 func (p *Pool) Tick(now time.Time) {
 	for _, queue := range p.sources {
@@ -144,7 +144,9 @@ func (p *Pool) Tick(now time.Time) {
 		}
 	}
 	p.sources = slices.DeleteFunc(p.sources, func(queue *source) bool { return len(queue.entries) == 0 })
-	p.startVerifiers()
+	if p.hasFullVerifierJob() {
+		p.StartVerifiers()
+	}
 }
 
 // GetPayload returns the encoding of the batch with id, or nil.

@@ -46,8 +46,8 @@ func (f *fixture) addBatch(t require.TestingT, gateway byte, salt uint64, transa
 }
 
 func (f *fixture) verifyAll() {
-	for range len(f.unverified) {
-		f.Tick(startTime)
+	for len(f.unverified) > 0 || f.activeVerifierJobs > 0 {
+		f.StartVerifiers()
 		f.executor.RunAll(startTime)
 	}
 }
@@ -73,6 +73,26 @@ func TestResolveDropsOnlyInvalidSignatures(t *testing.T) {
 	resolved, err := f.Resolve(ids)
 	require.NoError(t, err)
 	require.Equal(t, listIDs(valid), listIDs(resolved))
+}
+
+func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
+	f := newFixture()
+	id := f.addBatch(t, 1, 0, signTransfer(1))
+	f.Tick(startTime)
+	require.Zero(t, f.activeVerifierJobs)
+	_, err := f.Resolve([]protocol.Hash{id})
+	require.ErrorIs(t, err, ErrUnverified)
+	f.executor.RunAll(startTime)
+	_, err = f.Resolve([]protocol.Hash{id})
+	require.NoError(t, err, "a proposal starts the check")
+
+	for salt := range uint64(minVerifierJobTransactions) {
+		require.Zero(t, f.activeVerifierJobs)
+		f.addBatch(t, 2, salt, signTransfer(2))
+		f.Tick(startTime)
+	}
+	require.Equal(t, 1, f.activeVerifierJobs)
+	require.Empty(t, f.unverified)
 }
 
 func TestResolveNamesMissingBatches(t *testing.T) {
@@ -145,6 +165,7 @@ func TestPoolMatchesModel(t *testing.T) {
 			"advance": func(*rapid.T) { now = now.Add(batchLifetime / 2) },
 			"": func(t *rapid.T) {
 				f.Tick(now)
+				f.StartVerifiers()
 				f.executor.RunAll(now)
 				var expectedIDs []protocol.Hash
 				for id, instant := range receivedAt {

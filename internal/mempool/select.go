@@ -60,7 +60,7 @@ func (p *Pool) CountBatchTransactions(ids []protocol.Hash) (count int) {
 }
 
 // Resolve returns the validly signed transactions of the batches with ids, in order. It fails with
-// *MissingBatchesError or ErrUnverified if it can succeed later.
+// *MissingBatchesError or ErrUnverified if it can succeed later, and starts the missing signature checks.
 func (p *Pool) Resolve(ids []protocol.Hash) ([]*protocol.Transaction, error) {
 	var missingIDs []protocol.Hash
 	transactionCount, byteCount, isVerified := 0, 0, true
@@ -73,6 +73,9 @@ func (p *Pool) Resolve(ids []protocol.Hash) ([]*protocol.Transaction, error) {
 		transactionCount += named.transactionCount
 		byteCount += len(named.payload)
 		isVerified = isVerified && named.isVerified
+	}
+	if !isVerified {
+		p.StartVerifiers()
 	}
 	switch {
 	case transactionCount > protocol.MaxBlockTransfers || byteCount > maxProposalBytes:

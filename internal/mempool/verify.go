@@ -7,11 +7,27 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
-// cost less per signature, but delay their first batch.
-const verifierJobTransactions = 2048
+const (
+	// A signature check has a fixed cost of about 25 signatures, so fewer than minVerifierJobTransactions
+	// wait until a proposal needs them.
+	minVerifierJobTransactions = 128
+	// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
+	// cost less per signature, but delay their first batch.
+	verifierJobTransactions = 2048
+)
 
-func (p *Pool) startVerifiers() {
+func (p *Pool) hasFullVerifierJob() bool {
+	transactionCount := 0
+	for _, queued := range p.unverified {
+		if transactionCount += queued.transactionCount; transactionCount >= minVerifierJobTransactions {
+			return true
+		}
+	}
+	return false
+}
+
+// StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
+func (p *Pool) StartVerifiers() {
 	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
 	for p.activeVerifierJobs < p.config.VerifierCount && len(p.unverified) > 0 {
 		var job []*entry
