@@ -13,8 +13,11 @@ import (
 const (
 	// deliveryInterval spaces the slices of a stream that has no backlog. Every validator of the
 	// destination verifies one certificate per slice.
-	deliveryInterval  = 50 * time.Millisecond
-	keepAliveInterval = 200 * time.Millisecond
+	deliveryInterval = 50 * time.Millisecond
+	// smallDeliveryInterval replaces deliveryInterval while fewer than smallSliceEntries wait.
+	smallDeliveryInterval = 120 * time.Millisecond
+	smallSliceEntries     = 32
+	keepAliveInterval     = 200 * time.Millisecond
 	// acknowledgementInterval spaces slices without entries. It exceeds the time that the destination
 	// needs to report one as executed.
 	acknowledgementInterval = 600 * time.Millisecond
@@ -31,6 +34,17 @@ type stream struct {
 	slicedAt    time.Time // When the last slice was sent.
 	hasBacklog  bool
 	isBuilding  bool
+}
+
+// computeSliceInterval returns the time from the last slice to the next, given the size of the outbox.
+func (s *stream) computeSliceInterval(outboxSize uint64) time.Duration {
+	switch {
+	case s.hasBacklog:
+		return 0
+	case outboxSize < s.Position.Index+smallSliceEntries:
+		return smallDeliveryInterval
+	}
+	return deliveryInterval
 }
 
 // exporter serves this shard's outboxes.
@@ -62,10 +76,8 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 		hasProgress := open.Position.Index < open.IndexLimit &&
 			open.Position.isBefore(position{Epoch: committed.Committee.Document.Epoch, Index: channel.Outbox.Size})
 		dueAt := open.sentAt.Add(keepAliveInterval)
-		if hasProgress && open.hasBacklog {
-			dueAt = now
-		} else if hasProgress {
-			dueAt = open.slicedAt.Add(deliveryInterval)
+		if hasProgress {
+			dueAt = open.slicedAt.Add(open.computeSliceInterval(channel.Outbox.Size))
 		}
 		switch {
 		case dueAt.After(now):
