@@ -16,6 +16,10 @@ const (
 	// batchInterval is the least time between batches that are not full. A message costs every validator
 	// as much as hundreds of transactions' bytes.
 	batchInterval = 20 * time.Millisecond
+	// While blocks are far apart, small batches are spaced so that a block takes about batchesPerBlock of them.
+	batchesPerBlock        = 3
+	maxBatchInterval       = 80 * time.Millisecond
+	smallBatchTransactions = 256
 	// batchBytesLimit leaves room for the batch's header and for its last transaction.
 	batchBytesLimit = mempool.MaxBatchBytes - 2*protocol.MaxPayloadBytes
 	// stallTimeout is how long a batch may be outstanding without any commit before new batches are withheld.
@@ -92,13 +96,21 @@ func (p *Pool) sendNewBatch(now time.Time) {
 	}
 	const headerBytes = 16
 	created.id, created.payload = content.ComputeID(), codec.Append(make([]byte, 0, headerBytes+byteCount), &content)
-	p.batches, p.nextSalt, p.nextBatchAt = append(p.batches, created), p.nextSalt+1, now.Add(batchInterval)
+	p.batches, p.nextSalt, p.nextBatchAt = append(p.batches, created), p.nextSalt+1, now.Add(p.computeBatchInterval(len(created.entries)))
 	p.window.adjustUsage(created, 1)
 	if p.isForwarding() {
 		p.config.Network.Send(p.config.Upstreams[p.upstream], peer.TopicBatch, created.payload)
 	} else {
 		p.broadcastPayload(created.payload)
 	}
+}
+
+// computeBatchInterval returns the time from a batch of transactionCount to the next one.
+func (p *Pool) computeBatchInterval(transactionCount int) time.Duration {
+	if transactionCount >= smallBatchTransactions {
+		return batchInterval
+	}
+	return min(max(p.commitInterval/batchesPerBlock, batchInterval), maxBatchInterval)
 }
 
 func (p *Pool) broadcastPayload(payload []byte) {
@@ -109,6 +121,9 @@ func (p *Pool) broadcastPayload(payload []byte) {
 
 // FinishCommit releases the batches that finalized blocks consumed, after ResolveReceipt has seen their receipts.
 func (p *Pool) FinishCommit(now time.Time, consumedIDs []protocol.Hash, blockAge time.Duration) {
+	if len(p.batches) > 0 { // The wait of an idle shard does not count.
+		p.commitInterval = now.Sub(peer.PickLatest(p.committedAt, p.batches[0].sentAt))
+	}
 	p.committedAt = now
 	isConsumed := make(map[protocol.Hash]bool, len(consumedIDs))
 	for _, id := range consumedIDs {

@@ -93,6 +93,7 @@ type Pool struct {
 	nextBatchAt     time.Time
 	nextResendAt    time.Time
 	committedAt     time.Time
+	commitInterval  time.Duration // How long outstanding batches waited for the newest commit.
 	inventorySentAt time.Time
 	resentAt        map[peer.ID]time.Time // By member.
 	upstream        int                   // An index into Config.Upstreams.

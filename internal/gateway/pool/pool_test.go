@@ -178,6 +178,20 @@ func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
 	require.Len(t, f.received[1].Transactions, 3)
 }
 
+func TestSlowBlocksSpaceSmallBatches(t *testing.T) {
+	const commitInterval = 180 * time.Millisecond
+	f := newFixture(t)
+	f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	f.advanceTime(commitInterval)
+	f.commitBlock(1)
+	f.submit(newContent(1, 2).Sign(signingKey))
+	f.advanceTime(0)
+	f.submit(newContent(1, 3).Sign(signingKey))
+	f.advanceTime(0)
+	require.Equal(t, f.now.Add(commitInterval/batchesPerBlock), f.Tick(f.now))
+}
+
 func TestUnconsumedBatchGoesToNewMembers(t *testing.T) {
 	f := newFixture(t)
 	f.submit(newContent(1, 1).Sign(signingKey))
