@@ -11,9 +11,12 @@ import (
 const spareProcessors = 2
 
 // configureRuntime sets GOMAXPROCS and returns the number of cores. That number is the initial GOMAXPROCS, so
-// it follows the CPU affinity, the cgroup limit and the GOMAXPROCS variable.
+// it follows the CPU affinity, the cgroup limit and the GOMAXPROCS variable. A process that is limited to fewer
+// cores than it can run on gets no spare processors: they would exceed the limit, on cores that others share.
 var configureRuntime = sync.OnceValue(func() (coreCount int) {
 	coreCount = runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(coreCount + spareProcessors)
+	if coreCount == runtime.NumCPU() {
+		runtime.GOMAXPROCS(coreCount + spareProcessors)
+	}
 	return coreCount
 })
