@@ -42,7 +42,7 @@ type Application interface {
 	// leader may be this validator. Any error but ErrNotReady rejects the proposal.
 	ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error)
 	// Finalize commits the block of a verified finalization, or fetches missing blocks. The call is repeated
-	// with the newest finalization in every heartbeat interval until the tip has reached it.
+	// with the newest finalization every 125 ms until the tip has reached it.
 	Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID)
 	// CatchUp reports that source claims to be in a later epoch. The claim is not verified.
 	CatchUp(now time.Time, source peer.ID)

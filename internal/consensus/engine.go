@@ -124,6 +124,7 @@ func (e *Engine) Tick(now time.Time) time.Time {
 		e.runPeriodicWork(now)
 	}
 	e.nextTickAt = e.nextPeriodicAt
+	e.sendHeartbeat(now)
 	e.advanceRecovery(now)
 	// Execution can take long, so finalize votes go to disk before it starts.
 	e.log.flush(now, e.listRetainedCertificates)
@@ -141,14 +142,13 @@ func (e *Engine) Tick(now time.Time) time.Time {
 
 func (e *Engine) runPeriodicWork(now time.Time) {
 	e.timeouts.recordLateness(now, now.Sub(e.nextPeriodicAt))
-	e.nextPeriodicAt = now.Add(heartbeatInterval)
+	e.nextPeriodicAt = now.Add(periodicInterval)
 	if source := e.laterEpochSource; source != nil {
 		e.laterEpochSource = nil
 		e.config.Application.CatchUp(now, *source)
 	}
 	if e.epoch.isMember() {
 		e.epoch.requestedFinalizationView = 0
-		e.sendHeartbeat(now)
 		e.requestNewerCertificates(now)
 	}
 }
@@ -172,6 +172,10 @@ func (e *Engine) sendMessage(to peer.ID, message *Message) {
 }
 
 func (e *Engine) broadcastMessage(now time.Time, message *Message) {
+	if vote := e.epoch.ownProposalVote; vote != nil && len(message.Votes) == 0 {
+		// Nobody else sees a leader's own vote, so this is what exposes two processes with one key.
+		message.Votes, e.epoch.ownProposalVote = []SignedVote{*vote}, nil
+	}
 	payload := e.encodeMessage(message)
 	for _, id := range e.epoch.otherMemberIDs {
 		e.config.Network.Send(id, peer.TopicConsensus, payload)

@@ -45,7 +45,7 @@ func (e *Engine) requestNewerCertificates(now time.Time) {
 // them to propose, and then from everyone, since few members may hold them.
 func (e *Engine) requestCertificates(now time.Time, view uint64) {
 	epoch := e.epoch
-	if !e.isDue(now, epoch.requestedAt.Add(heartbeatInterval)) {
+	if !e.isDue(now, epoch.requestedAt.Add(periodicInterval)) {
 		return
 	}
 	leaderIndex := epoch.getLeaderIndex(epoch.view)

@@ -14,7 +14,8 @@ const (
 	baseDetectionInterval = 500 * time.Millisecond // After which a leader counts as silent.
 	baseResendInterval    = 300 * time.Millisecond // Of nullify votes and unanswered probes.
 
-	heartbeatInterval       = 125 * time.Millisecond // Of leaders; also paces every retry.
+	periodicInterval        = 125 * time.Millisecond // Paces every retry.
+	leaderHeartbeatInterval = 200 * time.Millisecond // Two fit into baseDetectionInterval, with a margin.
 	memberHeartbeatInterval = 2 * time.Second        // Of the other members.
 	onlineInterval          = 5 * time.Second        // For which one message makes a member count as online.
 	finalizationWait        = 250 * time.Millisecond // Replaces IdleInterval while the parent is not finalized.
@@ -23,7 +24,7 @@ const (
 	warmWait                = time.Second            // For active responders, before a probe ends cold.
 	probeInterval           = time.Second            // After which a probe asks its responders again.
 	logRetryInterval        = time.Second            // After a failed write.
-	minResponseInterval     = heartbeatInterval / 2  // Between certificate responses to one member.
+	minResponseInterval     = periodicInterval / 2   // Between certificate responses to one member.
 )
 
 // Bounds on memory and work.

@@ -73,21 +73,16 @@ func (e *Engine) isShortOfActiveStake(now time.Time) bool {
 	return false
 }
 
+// sendHeartbeat broadcasts the status unless another broadcast has carried it recently.
 func (e *Engine) sendHeartbeat(now time.Time) {
 	epoch := e.epoch
 	interval := memberHeartbeatInterval
 	if slices.Contains(epoch.leaderIndexes, epoch.selfIndex) {
-		interval = heartbeatInterval / 2
+		interval = leaderHeartbeatInterval
 	}
-	if now.Sub(epoch.broadcastAt) < interval {
-		return
+	if epoch.isMember() && e.isDue(now, epoch.broadcastAt.Add(interval)) {
+		e.broadcastMessage(now, &Message{})
 	}
-	var heartbeat Message
-	if vote := epoch.ownProposalVote; vote != nil {
-		// Nobody else sees a leader's own vote, so this is what exposes two processes with one key.
-		heartbeat.Votes, epoch.ownProposalVote = []SignedVote{*vote}, nil
-	}
-	e.broadcastMessage(now, &heartbeat)
 }
 
 // announceStatusChange tells the members at once when this one starts or stops voting or proposing.

@@ -25,6 +25,9 @@ type Status struct {
 	View          uint64
 	FinalizedView uint64
 	ViewTimeout   time.Duration // With the current back-off.
+	// WriteLatency is the moving average of the time that a vote takes to become durable. It includes waiting
+	// for the disk and for a core.
+	WriteLatency  time.Duration
 	IsMember      bool
 	IsLogComplete bool
 	// OnlineStake belongs to the members heard from recently, this validator included, and ActiveStake
@@ -42,7 +45,8 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
 		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
-		ViewTimeout: e.timeouts.getViewTimeout(), NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
+		ViewTimeout: e.timeouts.getViewTimeout(), WriteLatency: e.log.writeLatency,
+		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
 	}
 	if epoch.isMember() {
 		status.OwnStake, status.ActiveStake = epoch.members[epoch.selfIndex].stake, e.sumActiveStake(now.Add(-onlineInterval))

@@ -10,6 +10,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+const (
+	maxWriteLatencySample = 30 * time.Millisecond // So that one stalled fsync hardly moves the average.
+	writeLatencyWeight    = 16                    // The number of samples that the moving average spans.
+)
+
 // voteLog decides whether a vote may be signed, and holds it back until it is durable. One write runs at
 // a time, and covers everything recorded before it began.
 type voteLog struct {
@@ -24,6 +29,7 @@ type voteLog struct {
 	needsBlockSync bool
 
 	isWriting     bool
+	writeLatency  time.Duration // A moving average.
 	appendedBytes int
 	err           error // Of the last write. Nothing is signed while it is set.
 	retryAt       time.Time
@@ -145,7 +151,10 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 				l.config.Network.Send(recipient, peer.TopicConsensus, vote.payload)
 			}
 		}
-	}, func(now time.Time) { l.finishWrite(now, heldVotes, err) })
+	}, func(finishedAt time.Time) {
+		l.writeLatency += (min(finishedAt.Sub(now), maxWriteLatencySample) - l.writeLatency) / writeLatencyWeight
+		l.finishWrite(finishedAt, heldVotes, err)
+	})
 }
 
 func (l *voteLog) finishWrite(now time.Time, heldVotes []heldVote, err error) {

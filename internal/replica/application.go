@@ -16,6 +16,7 @@ type application struct {
 	executedAt      time.Time // When the last proposal was executed.
 	executedLeader  peer.ID   // Its leader, until the end of the Tick.
 	executedView    uint64
+	writeLatency    time.Duration
 	loadedHash      protocol.Hash // Of the last header that LoadHeader returned.
 	decodedPayload  []byte
 	decodedProposal *proposal

@@ -12,15 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	// The votes, certificates and fsyncs of a block cost as much as about 400 transfers at any size. So a
-	// block follows its parent after minBlockInterval, or after smallBlockInterval if it would hold fewer
-	// than smallBlockSize transfers and credits. Under heavy load execution itself spaces the blocks.
-	minBlockInterval   = 20 * time.Millisecond
-	smallBlockInterval = 60 * time.Millisecond
-	smallBlockSize     = 24
-	maxProposalBytes   = 12 << 20
-)
+const maxProposalBytes = 12 << 20
 
 var tagProposal = codec.Tag{Domain: "PP", Version: 1}
 
@@ -49,37 +41,6 @@ func (a *application) selectBatches() []protocol.Hash {
 		}
 	}
 	return a.pool.Select(excludedIDs, a.blockLimit.getTransactionLimit(), head.Header.Height)
-}
-
-// HasWork implements consensus.Application.
-func (a *application) HasWork(now time.Time) bool {
-	if dueAt := a.executedAt.Add(minBlockInterval); now.Before(dueAt) {
-		a.requestTick(dueAt)
-		return false
-	}
-	// The head may be a block of a nullified view, whose batches and slices must be proposed again.
-	if a.chain.MoveHead(a.loadedHash) != nil {
-		return true // BuildProposal reports the error.
-	}
-	dueAt := a.computeProposalTime()
-	if now.Before(dueAt) {
-		a.requestTick(dueAt)
-	}
-	return !now.Before(dueAt)
-}
-
-// computeProposalTime returns when the pending work justifies a block, at the latest the end of the epoch.
-func (a *application) computeProposalTime() time.Time {
-	batchIDs := a.selectBatches()
-	creditCount, hasSlices := a.relay.CountPending()
-	endsAt := a.chain.State().Committed().Committee.Document.EndsAt.Time()
-	switch {
-	case a.pool.CountBatchTransactions(batchIDs)+creditCount >= smallBlockSize:
-		return a.executedAt.Add(minBlockInterval)
-	case len(batchIDs) > 0 || hasSlices || len(a.notices.listPending()) > 0:
-		return peer.PickEarliest(endsAt, a.executedAt.Add(smallBlockInterval))
-	}
-	return endsAt
 }
 
 // BuildProposal implements consensus.Application.

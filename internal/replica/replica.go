@@ -189,6 +189,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	// A message may have ended the view, and the engine's Tick may propose in the next one.
 	status := r.engine.GetStatus(now)
 	r.blockLimit.observeView(now, &status)
+	r.application.writeLatency = status.WriteLatency
 	engineAt := r.engine.Tick(now)
 	status = r.engine.GetStatus(now)
 	r.syncer.SetFollowing(!status.IsMember)
