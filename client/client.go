@@ -63,6 +63,9 @@ func New(network *Network, options Options) (*Client, error) {
 		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
 		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout,
 	}
+	if options.DialGateway == nil {
+		options.DialGateway = dialTCP
+	}
 	for _, gateway := range network.Gateways {
 		opened := newConnection(c.ctx, gateway, options.DialGateway)
 		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)

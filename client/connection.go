@@ -1,10 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -19,34 +19,23 @@ import (
 )
 
 const (
-	maxResponseBytes = 32 << 20 // Of one message or chain page.
-	dialTimeout      = 10 * time.Second
-	// A connection that is silent for pingInterval is pinged, and closed after pingTimeout more.
-	pingInterval = 5 * time.Second
-	pingTimeout  = 5 * time.Second
-	idleTimeout  = 90 * time.Second
+	maxResponseBytes     = 32 << 20 // Of one message or chain page.
+	maxPreallocatedBytes = 1 << 20
 	// busyRetryDelay is the delay after a 429 or 503 response to a plain GET.
 	busyRetryDelay = 500 * time.Millisecond
 )
 
-type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
-
-// connection is the HTTP/2 client of one gateway. It implements lightclient.Provider, and verifies nothing.
+// connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
-	gateway   Gateway
-	source    lightclient.Gateway
-	dial      dialFunc
-	clientCtx context.Context // Ends with Client.Close.
-
-	// The clients are created on first use, because a wallet uses few of a network's gateways.
-	httpOnce, serviceOnce sync.Once
-	httpClient            *http.Client
-	service               api.GatewayServiceClient
+	transport
+	source      lightclient.Gateway
+	serviceOnce sync.Once
+	service     api.GatewayServiceClient
 }
 
 func newConnection(clientCtx context.Context, gateway Gateway, dial dialFunc) *connection {
 	gateway.URL = strings.TrimSuffix(gateway.URL, "/")
-	opened := &connection{gateway: gateway, dial: dial, clientCtx: clientCtx}
+	opened := &connection{transport: transport{clientCtx: clientCtx, gateway: gateway, dial: dial}}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
 }
@@ -57,57 +46,12 @@ func getService(source *lightclient.Gateway) api.GatewayServiceClient {
 	return opened.getService()
 }
 
-func (n *connection) getHTTPClient() *http.Client {
-	n.httpOnce.Do(func() {
-		transport := &http.Transport{
-			Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: idleTimeout, TLSHandshakeTimeout: dialTimeout,
-			// Requests that arrive during the first dial share it instead of each opening a connection.
-			MaxConnsPerHost: 1,
-			HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-			DialContext:     n.dialGateway,
-		}
-		transport.Protocols.SetHTTP2(true)
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		// An untrusted gateway must not send the client, or its read token, to another host.
-		n.httpClient = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	})
-	return n.httpClient
-}
-
 func (n *connection) getService() api.GatewayServiceClient {
 	n.serviceOnce.Do(func() {
-		n.service = api.NewGatewayServiceClient(n.getHTTPClient(), n.gateway.URL,
+		n.service = api.NewGatewayServiceClient(&n.transport, n.gateway.URL,
 			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	})
 	return n.service
-}
-
-// dialGateway returns a connection that closes with the client.
-func (n *connection) dialGateway(ctx context.Context, network, address string) (conn net.Conn, err error) {
-	if n.clientCtx.Err() != nil {
-		return nil, ErrClosed
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	if n.dial != nil {
-		conn, err = n.dial(ctx, n.gateway, address)
-	} else {
-		conn, err = new(net.Dialer).DialContext(ctx, network, address)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &ownedConn{conn, context.AfterFunc(n.clientCtx, func() { _ = conn.Close() })}, nil
-}
-
-type ownedConn struct {
-	net.Conn
-	unregister func() bool
-}
-
-func (c *ownedConn) Close() error {
-	c.unregister()
-	return c.Conn.Close()
 }
 
 // fetchPath returns the body of a plain GET. The status 404 means that the epoch in path has not closed.
@@ -116,14 +60,17 @@ func (n *connection) fetchPath(ctx context.Context, path string) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.getHTTPClient().Do(request)
+	response, err := n.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	switch response.StatusCode {
 	case http.StatusOK:
-		return io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+		// The announced length is untrusted, so it sizes the buffer only up to a limit.
+		body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), maxPreallocatedBytes)+bytes.MinRead))
+		_, err := body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+		return body.Bytes(), err
 	case http.StatusNotFound:
 		return nil, lightclient.ErrEpochOpen
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

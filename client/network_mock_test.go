@@ -126,6 +126,7 @@ func (n *mockNetwork) startGateway(shard *mockShard, name string) *mockGateway {
 	gateway := &mockGateway{shard: shard, name: name, listener: &pipeListener{make(chan net.Conn), make(chan struct{})}}
 	shard.gateways = append(shard.gateways, gateway)
 	gateway.server = &http.Server{Handler: gateway.newHandler(), Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000}}
+	gateway.server.Protocols.SetHTTP1(true)
 	gateway.server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = gateway.server.Serve(gateway.listener) }()
 	n.t.Cleanup(func() {

@@ -170,6 +170,7 @@ func (c *Client) openLanes(shard, home protocol.ShardID) (*shardLanes, error) {
 		_ = c.verifier.FollowShard(c.ctx, shard)
 	})
 	for _, opened := range c.connections[shard] {
+		opened.startMultiplexing()
 		c.workers.Go(func() { _, _ = opened.FetchHeader(c.ctx) })
 	}
 	return lanes, nil

@@ -91,7 +91,11 @@ func (h *Chain) Verify(network NetworkID, trusted *StakeDocument, lastEpoch uint
 	if len(h.Steps) == 0 || uint64(len(h.Steps)) > lastEpoch-trusted.Epoch {
 		return nil, nil, fmt.Errorf("%w: %d steps from epoch %d to epoch %d", ErrInvalidProof, len(h.Steps), trusted.Epoch, lastEpoch)
 	}
-	var items []signature.Item
+	var signatureCount int
+	for index := range h.Steps {
+		signatureCount += len(h.Steps[index].Closing.Certificate.Signatures)
+	}
+	items := make([]signature.Item, 0, signatureCount)
 	for index := range h.Steps {
 		step := &h.Steps[index]
 		if step.Hop != nil && mode != ChainHops {

@@ -12,7 +12,13 @@ import (
 type Hash [32]byte
 
 // HashValue returns the hash of the canonical encoding of value.
-func HashValue(value codec.Value) Hash { return sha256.Sum256(codec.Encode(value)) }
+func HashValue(value codec.Value) Hash {
+	buffers := hashBufferPool.Get().(*hashBuffers)
+	defer hashBufferPool.Put(buffers)
+	buffers.encoder.Reset(buffers.encoder.Buffer()[:0])
+	value.Code(&buffers.encoder)
+	return sha256.Sum256(buffers.encoder.Buffer())
+}
 
 // Code implements codec.Value.
 func (h *Hash) Code(c *codec.Codec) { c.Fixed(h[:]) }

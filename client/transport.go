@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// An HTTP/2 connection that is silent for pingInterval is pinged, and closed after pingTimeout more.
+	pingInterval           = 5 * time.Second
+	pingTimeout            = 5 * time.Second
+	multiplexedIdleTimeout = 90 * time.Second
+	// serialIdleTimeout is below a gateway's, so that a request does not race with the end of its connection.
+	serialIdleTimeout = 15 * time.Second
+	// streamContentType starts the content type of Connect's streaming requests.
+	streamContentType = "application/connect+"
+)
+
+// States of a transport.
+const (
+	stateIdle int32 = iota
+	stateBusy
+	stateMultiplexed
+)
+
+type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+
+// transport is the HTTP client of one gateway. It uses HTTP/1.1 while requests come one at a time, as
+// a waking wallet's do, because such a connection costs both sides a fraction of an HTTP/2 one. From the
+// first stream or concurrent request on it uses HTTP/2.
+type transport struct {
+	clientCtx context.Context // Ends with Client.Close.
+	gateway   Gateway
+	dial      dialFunc
+	state     atomic.Int32
+
+	// These are created on first use, because a wallet uses few of a network's gateways.
+	serialOnce, multiplexedOnce sync.Once
+	serial, multiplexed         *http.Transport
+}
+
+func (t *transport) newHTTPTransport(idleTimeout time.Duration) *http.Transport {
+	return &http.Transport{
+		Protocols: new(http.Protocols), DialContext: t.dialGateway, DisableCompression: true,
+		IdleConnTimeout: idleTimeout, TLSHandshakeTimeout: dialTimeout,
+		// Requests that arrive during the first dial share it instead of each opening a connection.
+		MaxConnsPerHost: 1,
+	}
+}
+
+func (t *transport) getSerial() *http.Transport {
+	t.serialOnce.Do(func() {
+		t.serial = t.newHTTPTransport(serialIdleTimeout)
+		t.serial.Protocols.SetHTTP1(true)
+	})
+	return t.serial
+}
+
+func (t *transport) getMultiplexed() *http.Transport {
+	t.multiplexedOnce.Do(func() {
+		t.multiplexed = t.newHTTPTransport(multiplexedIdleTimeout)
+		t.multiplexed.Protocols.SetHTTP2(true)
+		t.multiplexed.Protocols.SetUnencryptedHTTP2(true)
+		t.multiplexed.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout}
+	})
+	return t.multiplexed
+}
+
+func (t *transport) startMultiplexing() { t.state.Store(stateMultiplexed) }
+
+// Do implements connect.HTTPClient. It follows no redirect, so an untrusted gateway cannot send the client,
+// or its read token, to another host.
+func (t *transport) Do(request *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(request.Header.Get("Content-Type"), streamContentType) || !t.state.CompareAndSwap(stateIdle, stateBusy) {
+		t.startMultiplexing()
+		return t.getMultiplexed().RoundTrip(request)
+	}
+	release := sync.OnceFunc(func() { t.state.CompareAndSwap(stateBusy, stateIdle) })
+	response, err := t.getSerial().RoundTrip(request)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	response.Body = &releasingBody{response.Body, release}
+	return response, nil
+}
+
+type releasingBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (b *releasingBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
+}
+
+// dialGateway returns a connection that closes with the client.
+func (t *transport) dialGateway(ctx context.Context, _, address string) (net.Conn, error) {
+	if t.clientCtx.Err() != nil {
+		return nil, ErrClosed
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := t.dial(ctx, t.gateway, address)
+	if err != nil {
+		return nil, err
+	}
+	return &ownedConn{conn, context.AfterFunc(t.clientCtx, func() { _ = conn.Close() })}, nil
+}
+
+func dialTCP(ctx context.Context, _ Gateway, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+type ownedConn struct {
+	net.Conn
+	unregister func() bool
+}
+
+func (c *ownedConn) Close() error {
+	c.unregister()
+	return c.Conn.Close()
+}
