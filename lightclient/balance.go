@@ -43,10 +43,17 @@ func VerifyBalance(view *protocol.AccountView, address protocol.Address, checkpo
 	if account != nil {
 		balance.Account = *account
 	}
-	if age := now.Sub(header.Time.Time()); age > maxAge {
-		return nil, &StaleError{Balance: balance, Age: age}
+	if err := balance.checkAge(now, maxAge); err != nil {
+		return nil, err
 	}
 	return balance, nil
+}
+
+func (b *Balance) checkAge(now time.Time, maxAge time.Duration) error {
+	if age := now.Sub(b.Header.Time.Time()); age > maxAge {
+		return &StaleError{Balance: b, Age: age}
+	}
+	return nil
 }
 
 // GetBalance returns the current state of the account of token. It reflects every result that this
@@ -80,7 +87,21 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	return balance, err
 }
 
-func (s *shardState) readBalance(ctx context.Context, source *Gateway, token *protocol.ReadToken) (*Balance, error) {
+// readBalance reads a second time if the first balance became stale while the client caught up.
+func (s *shardState) readBalance(ctx context.Context, source *Gateway, token *protocol.ReadToken) (balance *Balance, err error) {
+	for range 2 {
+		if balance, err = s.fetchBalance(ctx, source, token); err != nil {
+			return nil, err
+		}
+		if err = balance.checkAge(s.config.Now(), s.config.MaxHeaderAge); err == nil {
+			return balance, nil
+		}
+	}
+	return nil, err
+}
+
+// fetchBalance returns a verified balance that was current when it arrived.
+func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *protocol.ReadToken) (*Balance, error) {
 	checkpoint, minHeight := s.getCheckpoint(), s.getHighestHeight()
 	view, err := source.Provider.FetchAccount(ctx, token, checkpoint.Height, minHeight)
 	if err != nil {

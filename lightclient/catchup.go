@@ -1,7 +1,6 @@
 package lightclient
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -99,7 +98,9 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 		defer close(pageDone)
 		if verified, pageErr = s.fetchPage(ctx, source, trusted, lastEpoch); pageErr != nil {
 			cancelWitnesses()
+			return
 		}
+		s.unconfirmedPageCount.Add(1)
 	}()
 	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, pageDone, func(witness *Gateway, closingHash *protocol.Hash) error {
 		switch <-pageDone; {
@@ -111,8 +112,12 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 		return nil
 	})
 	<-pageDone
-	if err := cmp.Or(pageErr, witnessErr); err != nil {
-		return err
+	if pageErr != nil {
+		return pageErr
+	}
+	defer s.unconfirmedPageCount.Add(-1)
+	if witnessErr != nil {
+		return witnessErr
 	}
 	return s.trustDocument(verified.document, new(verified.closing))
 }

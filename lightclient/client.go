@@ -115,7 +115,11 @@ func Query[T any](ctx context.Context, c *Client, shard protocol.ShardID, sendRe
 		if err := state.checkHalted(); err != nil {
 			return result, err
 		}
-		result, err = failover.RequestFirst(ctx, state.gateways, c.config.HedgeDelay, sendRequest)
+		result, err = failover.Plan[*Gateway, T]{
+			Endpoints: state.gateways, HedgeDelay: c.config.HedgeDelay, SendRequest: sendRequest,
+			// Another gateway would only repeat a verified chain, and ask the same witnesses again.
+			IsProgressing: func() bool { return state.unconfirmedPageCount.Load() > 0 },
+		}.RequestFirst(ctx)
 		return result, cmp.Or(state.checkHalted(), err)
 	})
 }

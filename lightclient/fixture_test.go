@@ -102,7 +102,7 @@ func (f *fixture) loadCheckpoint() *lightclient.Checkpoint {
 	return checkpoint
 }
 
-// mockProvider replaces some responses of another provider, delays all, and counts chain requests.
+// mockProvider replaces some responses of another provider, delays all, and counts them.
 type mockProvider struct {
 	lightclient.Provider
 	roundTrip    time.Duration
@@ -110,9 +110,11 @@ type mockProvider struct {
 	fetchChain   func(firstEpoch, lastEpoch uint64) (*protocol.Chain, error)
 	closingHash  *protocol.Hash
 	chainCount   atomic.Int64
+	requestCount atomic.Int64
 }
 
 func (p *mockProvider) awaitRoundTrip(ctx context.Context) error {
+	p.requestCount.Add(1)
 	select {
 	case <-ctx.Done():
 	case <-time.After(p.roundTrip):

@@ -49,9 +49,12 @@ func (c *Client) FollowShard(ctx context.Context, shard protocol.ShardID) error 
 		if isOverdue(document, c.config.Now()) {
 			_, _ = c.GetHeader(ctx, shard)
 		} else if failover.Sleep(ctx, document.EndsAt.Time().Sub(c.config.Now())-prefetchLead) {
-			_, _ = failover.RequestFirst(ctx, state.gateways, witnessHedgeDelay, func(ctx context.Context, source *Gateway) (struct{}, error) {
-				return struct{}{}, state.awaitEpoch(ctx, source, document.Epoch+1)
-			})
+			_, _ = failover.Plan[*Gateway, struct{}]{
+				Endpoints: state.gateways, HedgeDelay: witnessHedgeDelay,
+				SendRequest: func(ctx context.Context, source *Gateway) (struct{}, error) {
+					return struct{}{}, state.awaitEpoch(ctx, source, document.Epoch+1)
+				},
+			}.RequestFirst(ctx)
 		}
 		if state.getCheckpoint().Document.Epoch == document.Epoch {
 			failover.Sleep(ctx, followRetryDelay)

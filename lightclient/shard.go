@@ -18,6 +18,8 @@ type shardState struct {
 	config     *Config
 	gateways   []*Gateway
 	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
+	// unconfirmedPageCount is the number of verified pages that wait for witnesses.
+	unconfirmedPageCount atomic.Int64
 
 	mutex         sync.Mutex
 	epochChanged  chan struct{} // Closed and replaced when the trusted document changes, or the client halts.

@@ -70,6 +70,33 @@ func TestWakeTakesTwoRoundTrips(t *testing.T) {
 	})
 }
 
+func TestBalanceThatAgesDuringTheCatchUpIsReadAgain(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Until(f.getTip().Time.Time()))
+		slow := &mockProvider{Provider: f.shards[0], fetchChain: func(firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+			time.Sleep(lightclient.DefaultMaxHeaderAge + time.Second)
+			f.appendBlockAfter(lightclient.DefaultMaxHeaderAge)
+			return f.shards[0].FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
+		}}
+		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: newGateways(0, slow), Witnesses: lightclient.NoWitnesses})
+		require.NoError(t, err)
+		balance, err := client.GetBalance(t.Context(), f.newToken(f.owner))
+		require.NoError(t, err)
+		require.Equal(t, *f.getTip(), balance.Header)
+	})
+}
+
+func TestSlowWitnessesCauseNoFurtherRequests(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		source := &mockProvider{Provider: f.shards[0]}
+		queued := &mockProvider{Provider: f.shards[0], roundTrip: lightclient.DefaultHedgeDelay + time.Second}
+		_, err := f.readBalance(t, source, queued, queued, queued, queued)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, source.requestCount.Load(), "the account and the chain")
+		require.EqualValues(t, lightclient.DefaultWitnesses, queued.requestCount.Load())
+	})
+}
+
 func TestPeerCommitteeReplacesThePeersChain(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
 	for _, shard := range f.shards {

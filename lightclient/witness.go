@@ -48,9 +48,10 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 	foreign := slices.DeleteFunc(slices.Clone(s.config.Gateways), func(gateway *Gateway) bool { return gateway.Shard == s.id || isCounted(gateway) })
 	foreign = failover.OrderEndpoints(foreign)
 	err := failover.Plan[*Gateway, *protocol.Hash]{
-		Endpoints:     append(slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isCounted), foreign[:min(len(foreign), maxForeignWitnesses)]...),
-		RequiredCount: s.config.Witnesses,
-		HedgeDelay:    witnessHedgeDelay,
+		Endpoints:       append(slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isCounted), foreign[:min(len(foreign), maxForeignWitnesses)]...),
+		RequiredCount:   s.config.Witnesses,
+		HedgeDelay:      witnessHedgeDelay,
+		FirstHedgeDelay: s.getFirstWitnessDelay(),
 		SendRequest: func(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
 			hash, err := witness.Provider.FetchClosingHash(ctx, s.id, epoch)
 			if errors.Is(err, ErrEpochOpen) && witness.Shard == s.id && closingKnown == nil {
@@ -58,8 +59,9 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 			}
 			return &hash, err
 		},
-		AwaitRetry: func(retryCount int) bool {
-			return closingKnown != nil && awaitClosing(failover.AddJitter(time.Duration(retryCount)*witnessRetryDelay))
+		AwaitRetry: func(retryCount int, err error) bool {
+			delay := max(time.Duration(retryCount)*witnessRetryDelay, failover.FindRetryAfter(err))
+			return closingKnown != nil && awaitClosing(failover.AddJitter(delay))
 		},
 		AcceptResponse: func(witness *Gateway, hash *protocol.Hash) error {
 			if err := checkAnswer(witness, hash); err != nil {
@@ -76,6 +78,15 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 		return fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, epoch, s.id, err)
 	}
 	return nil
+}
+
+// getFirstWitnessDelay is longer for a client that slept, which may be one of a crowd that gateways admit
+// slowly, than for one that crosses a boundary with transfers in flight.
+func (s *shardState) getFirstWitnessDelay() time.Duration {
+	if isOverdue(&s.getCheckpoint().Document, s.config.Now()) {
+		return 2 * s.config.HedgeDelay
+	}
+	return witnessHedgeDelay
 }
 
 // examineDissent halts the client if witness can prove another chain than verified. It always returns an

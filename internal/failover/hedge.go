@@ -2,7 +2,6 @@ package failover
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 )
@@ -12,13 +11,18 @@ type Plan[E Endpoint, T any] struct {
 	Endpoints     []E           // In the order in which to ask them.
 	RequiredCount int           // Of accepted responses.
 	HedgeDelay    time.Duration // After this time without a response, one more endpoint is asked.
+	// FirstHedgeDelay, if not 0, replaces HedgeDelay until a response is accepted. When no endpoint answers
+	// they are probably all overloaded, and a hedge adds to that.
+	FirstHedgeDelay time.Duration
+	// IsProgressing, if not nil, suppresses a hedge while it returns true.
+	IsProgressing func() bool
 	// SendRequest runs in its own goroutine. Its errors count against the endpoint's health.
 	SendRequest func(context.Context, E) (T, error)
 	// AcceptResponse runs in the goroutine of Gather. After an error, one more endpoint is asked.
 	AcceptResponse func(E, T) error
 	// AwaitRetry, if not nil, is called after each error of SendRequest, which is repeated if it returns
 	// true. Meanwhile one more endpoint is asked.
-	AwaitRetry func(retryCount int) bool
+	AwaitRetry func(retryCount int, err error) bool
 }
 
 type response[T any] struct {
@@ -34,29 +38,31 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 	defer cancel()
 	responses, retries := make(chan response[T], len(p.Endpoints)), make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
-	var errs []error
+	failures := &endpointErrors{}
 	timer := time.NewTimer(p.HedgeDelay)
 	defer timer.Stop()
 	for acceptedCount, hedgeCount := 0, 0; acceptedCount < p.RequiredCount; {
-		if len(p.Endpoints)-len(errs) == acceptedCount {
-			return errors.Join(append(errs, fmt.Errorf("%d of the %d required responses", acceptedCount, p.RequiredCount))...)
+		if len(p.Endpoints)-len(failures.causes) == acceptedCount {
+			return failures.joinWith(p.describeShortfall(acceptedCount))
 		}
-		for index := len(hasResponded); index < min(len(p.Endpoints), p.RequiredCount+len(errs)+hedgeCount); index++ {
+		for index := len(hasResponded); index < min(len(p.Endpoints), p.RequiredCount+len(failures.causes)+hedgeCount); index++ {
 			hasResponded = append(hasResponded, false)
 			go func() { responses <- p.askEndpoint(ctx, index, retries) }()
 		}
-		timer.Reset(p.HedgeDelay)
+		timer.Reset(p.getHedgeDelay(acceptedCount))
 		select {
 		case <-ctx.Done():
-			return errors.Join(append(errs, context.Cause(ctx))...)
+			return failures.joinWith(context.Cause(ctx))
 		case <-timer.C:
-			hedgeCount++
+			if p.IsProgressing == nil || !p.IsProgressing() {
+				hedgeCount++
+			}
 		case <-retries:
 			hedgeCount++
 		case received := <-responses:
 			hasResponded[received.index] = true
 			if err := p.handleResponse(ctx, received); err != nil {
-				errs = append(errs, fmt.Errorf("%s: %w", p.Endpoints[received.index], err))
+				failures.addCause(p.Endpoints[received.index].String(), err)
 			} else if acceptedCount++; acceptedCount == p.RequiredCount && hedgeCount > 0 {
 				p.recordOvertaken(hasResponded[:received.index])
 			}
@@ -65,12 +71,27 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 	return nil
 }
 
+func (p Plan[E, T]) getHedgeDelay(acceptedCount int) time.Duration {
+	if acceptedCount == 0 && p.FirstHedgeDelay > 0 {
+		return p.FirstHedgeDelay
+	}
+	return p.HedgeDelay
+}
+
+// describeShortfall returns nil if the endpoints' own errors say everything.
+func (p Plan[E, T]) describeShortfall(acceptedCount int) error {
+	if p.RequiredCount == 1 && len(p.Endpoints) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d required responses", acceptedCount, p.RequiredCount)
+}
+
 // askEndpoint sends one element to retries if it starts to repeat the request.
 func (p Plan[E, T]) askEndpoint(ctx context.Context, index int, retries chan<- struct{}) response[T] {
 	value, err := p.SendRequest(ctx, p.Endpoints[index])
 	if err != nil && p.AwaitRetry != nil {
 		retries <- struct{}{}
-		for retryCount := 0; err != nil && p.AwaitRetry(retryCount); retryCount++ {
+		for retryCount := 0; err != nil && p.AwaitRetry(retryCount, err); retryCount++ {
 			value, err = p.SendRequest(ctx, p.Endpoints[index])
 		}
 	}
@@ -98,12 +119,15 @@ func (p Plan[E, T]) recordOvertaken(hasResponded []bool) {
 	}
 }
 
-// RequestFirst returns the first successful response of any endpoint.
-func RequestFirst[E Endpoint, T any](ctx context.Context, endpoints []E, hedgeDelay time.Duration, sendRequest func(context.Context, E) (T, error)) (first T, err error) {
-	err = Plan[E, T]{
-		Endpoints: OrderEndpoints(endpoints), RequiredCount: 1, HedgeDelay: hedgeDelay, SendRequest: sendRequest,
-		AcceptResponse: func(_ E, value T) error { first = value; return nil },
-	}.Gather(ctx)
+// RequestFirst returns the first successful response of any endpoint, asked in the order of
+// OrderEndpoints. It sets RequiredCount and AcceptResponse.
+func (p Plan[E, T]) RequestFirst(ctx context.Context) (first T, err error) {
+	p.Endpoints, p.RequiredCount = OrderEndpoints(p.Endpoints), 1
+	p.AcceptResponse = func(_ E, value T) error {
+		first = value
+		return nil
+	}
+	err = p.Gather(ctx)
 	return first, err
 }
 

@@ -45,9 +45,10 @@ func TestGatherAsksOneMoreEndpointPerFailureOrDelay(t *testing.T) {
 func TestSilentEndpointDelaysFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		endpoints := []*mockEndpoint{{latency: time.Hour}, {}}
+		plan := Plan[*mockEndpoint, *mockEndpoint]{Endpoints: endpoints, HedgeDelay: time.Second, SendRequest: sendMockRequest}
 		sendRequests := func(duration time.Duration) {
 			for range duration / (10 * time.Millisecond) {
-				go func() { _, _ = RequestFirst(t.Context(), endpoints, time.Second, sendMockRequest) }()
+				go func() { _, _ = plan.RequestFirst(t.Context()) }()
 				time.Sleep(10 * time.Millisecond)
 			}
 		}
@@ -57,6 +58,14 @@ func TestSilentEndpointDelaysFewRequests(t *testing.T) {
 		require.Positive(t, endpoints[0].requestCount.Load())
 		require.LessOrEqual(t, endpoints[0].requestCount.Load(), int64(40*time.Second/maxBackoff))
 	})
+}
+
+func TestEqualCausesAreReportedOnce(t *testing.T) {
+	refused := errors.New("refused")
+	endpoints := []*mockEndpoint{{err: refused}, {err: refused}}
+	_, err := Plan[*mockEndpoint, *mockEndpoint]{Endpoints: endpoints, HedgeDelay: time.Hour, SendRequest: sendMockRequest}.RequestFirst(t.Context())
+	require.ErrorIs(t, err, refused)
+	require.EqualError(t, err, "refused (endpoint, endpoint)")
 }
 
 type delayError time.Duration
