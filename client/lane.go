@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/protocol"
 )
@@ -15,6 +17,9 @@ const (
 	maxBatchTransfers = 2048
 	maxBatchBytes     = 1 << 20
 	maxLaneAttempts   = 384
+	// batchInterval is the least time between batches. After batchBurst of them, operation.batchRate applies too.
+	batchInterval = 5 * time.Millisecond
+	batchBurst    = 8
 	// pacingAttempts is the number of open streams that doubles the interval between batches.
 	pacingAttempts = 64
 	// probeSize bounds a batch to a failing gateway or to a stalled shard.
@@ -32,9 +37,10 @@ type delayedTransfers struct {
 // lane batches one kind of request to one shard, and spreads the batches over its gateways. It has one
 // goroutine, and one more for each open stream.
 type lane struct {
-	client    *Client
-	operation *operation
-	wakeUp    chan struct{}
+	client       *Client
+	operation    *operation
+	wakeUp       chan struct{}
+	batchLimiter *rate.Limiter
 
 	mutex        sync.Mutex
 	routes       []*route
@@ -48,7 +54,10 @@ type lane struct {
 }
 
 func newLane(client *Client, shard protocol.ShardID, operation *operation) *lane {
-	l := &lane{client: client, operation: operation, wakeUp: make(chan struct{}, 1), senders: senderWindows{}, laneProgress: laneProgress{latency: initialLatency}}
+	l := &lane{
+		client: client, operation: operation, wakeUp: make(chan struct{}, 1), batchLimiter: rate.NewLimiter(operation.batchRate, batchBurst),
+		senders: senderWindows{}, laneProgress: laneProgress{latency: initialLatency},
+	}
 	for index, opened := range client.connections[shard] {
 		l.routes = append(l.routes, &route{connection: opened, bit: 1 << index, window: maxRouteWindow})
 	}
@@ -162,7 +171,8 @@ func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool)
 	}
 	switch {
 	case l.attemptCount > initialCount:
-		return l.operation.batchInterval * time.Duration(pacingAttempts+l.attemptCount) / pacingAttempts, false
+		pause = batchInterval * time.Duration(pacingAttempts+l.attemptCount) / pacingAttempts
+		return max(pause, l.batchLimiter.ReserveN(now, 1).DelayFrom(now)), false
 	case len(l.ready) > 0:
 		return blockedPollInterval, false
 	case len(l.delayed) > 0:

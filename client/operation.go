@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"iter"
-	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/api"
 )
@@ -18,12 +18,12 @@ type answers interface {
 
 // operation is the kind of request that a lane sends.
 type operation struct {
-	batchInterval time.Duration
-	openStream    func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error]
+	batchRate  rate.Limit // The sustained number of batches per second.
+	openStream func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error]
 }
 
 var submitOperation = &operation{
-	batchInterval: 5 * time.Millisecond,
+	batchRate: rate.Inf,
 	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
 		request := &api.SubmitRequest{Transactions: make([][]byte, len(batch))}
 		for index, pending := range batch {
@@ -33,10 +33,10 @@ var submitOperation = &operation{
 	},
 }
 
-// A credit is certified a block or more after its request could arrive, so a longer interval costs no latency.
-// Every client has a lane to every shard, so this interval sets most of a gateway's request rate.
+// Every client has a lane to every shard, so credits set most of a gateway's request rate. A credit is
+// certified a block or more after its request could arrive, so a busy lane's wait adds little latency.
 var creditOperation = &operation{
-	batchInterval: 40 * time.Millisecond,
+	batchRate: 25,
 	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
 		request, queries := &api.WatchCreditsRequest{Credits: make([]*api.CreditQuery, len(batch))}, make([]api.CreditQuery, len(batch))
 		for index, pending := range batch {
