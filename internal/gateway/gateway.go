@@ -50,7 +50,7 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, loop 
 	if err := registerPage(process, mux); err != nil {
 		return err
 	}
-	server, err := listenAPI(ctx, process.Config, process.Logger, handlers, mux)
+	server, err := listenAPI(ctx, process, handlers, mux)
 	if err != nil {
 		return err
 	}

@@ -10,12 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/service"
+	"github.com/nalora/nalora/internal/node"
 )
 
 const (
@@ -32,12 +31,13 @@ const (
 // apiServer serves the public API on one listener.
 type apiServer struct {
 	server   *http.Server
-	listener net.Listener
+	listener *httplimit.Listener
 	// handlers is shared by the requests in progress, so that closing can wait for them.
 	handlers sync.RWMutex
 }
 
-func listenAPI(ctx context.Context, settings *config.Node, logger *slog.Logger, handlers *service.Service, mux *http.ServeMux) (*apiServer, error) {
+func listenAPI(ctx context.Context, process *node.Node, handlers *service.Service, mux *http.ServeMux) (*apiServer, error) {
+	settings, logger := process.Config, process.Logger
 	limiter := httplimit.New(httplimit.Config{
 		RequestsPerSecond: cmp.Or(settings.Gateway.ClientRequestsPerSecond, config.DefaultClientRequestsPerSecond),
 		ExemptNetworks:    settings.Gateway.ListUnlimitedNetworks(), WriteRefusal: handlers.WriteRefusal,
@@ -65,7 +65,8 @@ func listenAPI(ctx context.Context, settings *config.Node, logger *slog.Logger, 
 	if err != nil {
 		return nil, fmt.Errorf(`key "api_listen": %w`, err)
 	}
-	s.listener = netutil.LimitListener(listener, maxConnections)
+	s.listener = httplimit.NewListener(listener, process.ComputeWorkers, maxConnections)
+	s.server.ConnState = s.listener.TrackState
 	return s, nil
 }
 
