@@ -49,7 +49,7 @@ func payInvoice(invoice, recipient, amount string) (err error) {
 	if err != nil {
 		return err
 	}
-	stateDirectory := os.Getenv("NALORA_WALLET") + ".state"
+	stateDirectory := filepath.Join(filepath.Dir(os.Getenv("NALORA_WALLET")), wallet.Address.String()+".state")
 	connection, err := client.New(network, client.Options{Checkpoints: client.NewFileStore(stateDirectory)})
 	if err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"text/tabwriter"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/audit"
@@ -45,17 +44,13 @@ func runAudit(command *cobra.Command, paths []string) error {
 	var setTotal sync.Once
 	report, err := audit.VerifyChains(command.Context(), configs, func(blockCount, totalBlockCount uint64) {
 		setTotal.Do(func() { bar.ChangeMax64(int64(totalBlockCount)) })
-		_ = bar.Add64(int64(blockCount)) // A broken terminal must not end an audit.
+		_ = bar.Add64(int64(blockCount))
 	})
-	if _ = bar.Clear(); err != nil {
+	_ = bar.Clear()
+	if err != nil {
 		return err
 	}
 	return printResult(command, report, "%s", formatAuditReport(report))
-}
-
-func newProgressBar(command *cobra.Command, total int, description string) *progressbar.ProgressBar {
-	return progressbar.NewOptions(total, progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(!isJSON(command)),
-		progressbar.OptionThrottle(progressInterval), progressbar.OptionShowCount(), progressbar.OptionSetDescription(description))
 }
 
 func formatAuditReport(report *audit.Report) string {

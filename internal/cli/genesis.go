@@ -28,15 +28,16 @@ shard and an address instead, this command generates the keys.`,
 			if err != nil {
 				return err
 			}
-			for shard, entry := range created.Shards {
-				if len(entry.Validators) < 4 {
-					command.PrintErrf("warning: shard %d has %d validators; with fewer than 4, one failure can stall it\n", shard, len(entry.Validators))
+			warnings := provision.ListWarnings(inventory, created)
+			if !isJSON(command) {
+				for _, warning := range warnings {
+					command.PrintErrln("warning:", warning)
 				}
 			}
 			network := created.ComputeNetworkID()
-			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory},
-				"Wrote network %s with %d shards to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
-				network, len(created.Shards), outputDirectory)
+			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory, "warnings": warnings},
+				"Wrote network %s with %s to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
+				network, formatCount(len(created.Shards), "shard"), outputDirectory)
 		},
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "network", "the directory to create")

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
@@ -11,6 +13,9 @@ import (
 func NewNodeCommand() *cobra.Command {
 	var options validator.Options
 	command := withNodeConfig(&cobra.Command{Use: "node", Short: "Run a validator"}, func(command *cobra.Command, settings *config.Node) error {
+		if settings.Gateway.Network != "" || settings.Gateway.TLSCertificate != "" || len(settings.Upstreams) > 0 {
+			return errors.New("the configuration has gateway settings; run it with 'nalora gateway'")
+		}
 		return validator.Run(command.Context(), settings, options)
 	})
 	command.Flags().BoolVar(&options.Restored, "restored", false, "declare that the signer directory came from a backup, so its vote log may lack votes")

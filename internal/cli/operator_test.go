@@ -62,13 +62,19 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 		inventory += fmt.Sprintf("name = %q\nidentity = '%[1]s/identity.toml'\nadmin_listen = %q\n", name, reserveAddress(t))
 	}
 	user.writeFile("inventory.toml", inventory)
-	networkID := user.runJSON("genesis", "inventory.toml")["network"]
+	created := user.runJSON("genesis", "inventory.toml")
+	require.Equal(t, []any{
+		"a validator of shard 0 holds 10 of its stake of 20, so its failure stalls the shard",
+		"the number of gateway operators is 1, so wallets have fewer than 2 witnesses",
+	}, created["warnings"])
 	for name, commandName := range commandNames {
 		require.NoError(t, os.Rename(user.joinPath(name, "signer"), user.joinPath("network", name, "signer")))
 		configPath := user.joinPath("network", name, "config.toml")
-		require.Equal(t, networkID, user.runJSON("genesis", "verify", "--config", configPath)["network"])
+		require.Equal(t, created["network"], user.runJSON("genesis", "verify", "--config", configPath)["network"])
 		user.startCommand(nil, commandName, "--config", configPath)
 	}
+	user.requireFailure("run it with 'nalora gateway'", "node", "--config", "network/public/config.toml")
+	user.requireFailure("run it with 'nalora node'", "gateway", "--config", "network/first/config.toml")
 	user.environment = []string{"NALORA_NETWORK=network/network.toml"}
 	user.waitUntil("the gateway answers", func() bool {
 		_, _, err := user.tryCommand("wallet", "balance", "--wallet", "owner.key")
@@ -90,7 +96,7 @@ func TestValidatorLifecycle(t *testing.T) {
 	asOwner := func(arguments ...string) []string {
 		return append(append([]string{"validator"}, arguments...), "--wallet", "owner.key", "--config", configPath)
 	}
-	user.requireFailure("rejected (unknown_validator)", asOwner("join", "500000")...)
+	user.requireFailure("rejected (unknown_validator): the union has not admitted", asOwner("join", "500000")...)
 
 	user.runCommand("union", "propose", "first.json", "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1", "--admit", "joiner/identity.toml")
 	proposal, err := os.ReadFile(user.joinPath("first.json"))

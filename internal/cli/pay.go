@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,17 +12,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/gofrs/flock"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/payout"
 	"github.com/nalora/nalora/internal/spreadsheet"
-	"github.com/nalora/nalora/internal/store"
 )
-
-const progressInterval = 250 * time.Millisecond
 
 type payOptions struct {
 	wallet                walletFlags
@@ -31,6 +26,13 @@ type payOptions struct {
 	run                   payout.Options
 	outputPath, batchName string
 	isDryRun              bool
+}
+
+// payoutOutput is the JSON result of pay.
+type payoutOutput struct {
+	BatchName string `json:"batch"`
+	payout.Summary
+	ResultsPath string `json:"results,omitzero"`
 }
 
 func newPayCommand() *cobra.Command {
@@ -41,50 +43,56 @@ func newPayCommand() *cobra.Command {
 		Long: `Pay every row of a CSV file exactly once.
 
 The file has the columns recipient, amount and optionally reference. It is validated completely before
-anything is paid. After a crash or a timeout, run the same command again: no row is paid twice. The exit
-code is 0 only if every row is settled.`,
+anything is paid. After a crash, a timeout or a correction, run the same command again: no row is paid twice.
+A file that repeats recent payments is refused. The exit code is 0 only if every row is settled.`,
+		Example: `  nalora pay may.csv --decimals 2 --dry-run
+  nalora pay may.csv --decimals 2
+  nalora pay payroll.csv --batch june --allow-duplicates   # the same rows as last month`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
 	}
 	options.wallet.addFlags(command)
 	flags := command.Flags()
-	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default FILE.results.csv)")
+	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
 	flags.IntVar(&options.format.Decimals, "decimals", 0, "read amounts as major units with this many decimals (default: whole minor units)")
 	flags.StringVar(&options.format.DecimalSeparator, "decimal-separator", "", `"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
-	flags.StringVar(&options.batchName, "batch", "", "a `name` that makes this a new payout, even if the same rows were paid before")
+	flags.StringVar(&options.batchName, "batch", "", "the `name` of this payout; a batch pays each of its rows once (default: the absolute path of FILE)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the file and print its totals, without using the network")
+	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false, "pay this batch's unpaid rows even if they resemble recent payments")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
-	flags.DurationVar(&options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
+	addDurationFlag(command, &options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
 	return command
 }
 
-// lockWalletDirectory creates and locks a directory of the wallet's state for one network and account.
-func lockWalletDirectory(wallet *walletFlags, connected *client.Client, account *client.Account, purpose string) (string, io.Closer, error) {
-	directory := filepath.Join(wallet.getStateDirectory(), fmt.Sprintf("%s-%s.%s", connected.GetNetwork().ID, account.GetAddress(), purpose))
-	if err := errors.Join(os.MkdirAll(wallet.getStateDirectory(), 0o700), store.MakeDirectory(vfs.Default, directory)); err != nil {
-		return "", nil, err
+// applyDefaults names the batch and its results file after the input file at path.
+func (o *payOptions) applyDefaults(path string) error {
+	absolutePath, err := filepath.Abs(path)
+	o.batchName = cmp.Or(o.batchName, absolutePath)
+	stem := o.batchName
+	if filepath.IsAbs(stem) {
+		stem = strings.TrimSuffix(filepath.Base(stem), filepath.Ext(stem))
 	}
-	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
-	if isLocked, err := lock.TryLock(); !isLocked {
-		return "", nil, errors.Join(fmt.Errorf("another 'nalora %s' is running with the wallet %s", purpose, wallet.walletPath), err)
-	}
-	return directory, lock, nil
+	o.outputPath = cmp.Or(o.outputPath, filepath.Join(filepath.Dir(path), strings.ReplaceAll(stem, "/", "-")+".results.csv"))
+	return err
 }
 
 func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
-	connected, account, err := o.wallet.openAccount()
-	if err != nil {
-		return err
-	}
-	defer connected.Close()
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
-	file, err := payout.ReadFile(path, o.format, len(connected.GetNetwork().Genesis.Shards))
+	if err := o.applyDefaults(path); err != nil {
+		return err
+	}
+	wallet, err := o.wallet.openWallet()
 	if err != nil {
 		return err
 	}
-	directory, lock, err := lockWalletDirectory(&o.wallet, connected, account, "pay")
+	defer wallet.client.Close()
+	file, err := payout.ReadFile(path, o.format, len(wallet.client.GetNetwork().Genesis.Shards))
+	if err != nil {
+		return err
+	}
+	directory, lock, err := wallet.lockCommandDirectory("pay")
 	if err != nil {
 		return err
 	}
@@ -94,77 +102,104 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()
-	o.outputPath = cmp.Or(o.outputPath, strings.TrimSuffix(path, filepath.Ext(path))+".results.csv")
-	if err := o.checkOutputPath(journal); err != nil {
+	if err := o.checkOutputPath(journal, wallet.stateDirectory); err != nil {
 		return err
 	}
 	if o.isDryRun {
-		return printPayoutSummary(command, journal.Summarize(), "")
+		return o.printDryRun(command, journal)
 	}
-	return o.runPayout(command, journal, payout.NewPayer(connected, account))
+	return o.runPayout(command, journal, payout.NewPayer(wallet.client, wallet.account))
 }
 
-// checkOutputPath also detects a payout that was started with another copy of the wallet's state.
-func (o *payOptions) checkOutputPath(journal *payout.Journal) error {
+// checkOutputPath protects the input, unrelated files, and the results of a batch that journal does not record.
+func (o *payOptions) checkOutputPath(journal *payout.Journal, stateDirectory string) error {
+	if err := checkReplaceable(o.outputPath, payout.ResultsHeader); err != nil {
+		return err
+	}
 	outputInfo, err := os.Stat(o.outputPath)
-	if err != nil {
+	if err != nil || outputInfo.Size() == 0 {
 		return nil // Writing reports any problem with the path.
 	}
 	if inputInfo, err := os.Stat(journal.File.Path); err == nil && os.SameFile(inputInfo, outputInfo) {
 		return errors.New("--output names the input file")
 	}
 	if !journal.IsStarted() {
-		return fmt.Errorf("%s exists, but %s has no record of this payout; if these rows are certainly unpaid, move that file or pass another --output",
-			o.outputPath, o.wallet.getStateDirectory())
+		return fmt.Errorf("%s exists, but %s has no record of batch %q; pass the --batch and --state of the run that wrote it, "+
+			"or for a new payout another --output", o.outputPath, stateDirectory, o.batchName)
 	}
 	return nil
 }
 
+func (o *payOptions) printDryRun(command *cobra.Command, journal *payout.Journal) error {
+	if !o.run.AllowDuplicates {
+		if err := journal.CheckDuplicates(o.run.RetryRejected); err != nil {
+			return err
+		}
+	}
+	summary := journal.Summarize()
+	o.printNotices(command, summary)
+	return printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary}, "The file is valid: %s for %d minor units (%s). This run paid nothing.",
+		formatCount(summary.RowCount, "row"), summary.Total, formatStatusCounts(summary))
+}
+
+func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary) {
+	if isJSON(command) {
+		return
+	}
+	if summary.IdenticalRowCount > 0 {
+		command.PrintErrf("The file has %s identical to an earlier row. Each is a separate payment.\n", formatCount(summary.IdenticalRowCount, "row"))
+	}
+	if settledCount := summary.StatusCounts[client.StatusSettled]; settledCount > 0 {
+		command.PrintErrf("Skipping %s that batch %q had settled by %s. A new payout needs a new --batch name.\n",
+			formatCount(settledCount, "row"), o.batchName, summary.LastSettledTime.Format(time.RFC3339))
+	}
+}
+
 func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, payer payout.Payer) error {
-	initial := journal.Summarize()
 	var bar *progressbar.ProgressBar
 	o.run.OnStart = func() error {
-		if paidCount := initial.StatusCounts[client.StatusSettled]; paidCount > 0 && !isJSON(command) {
-			command.PrintErrf("An earlier run settled %d of these %d rows; they are not paid again.\n", paidCount, initial.RowCount)
+		initial := journal.Summarize()
+		o.printNotices(command, initial)
+		if _, err := os.Stat(o.outputPath); err != nil {
+			// This proves that the path is writable before anything is paid.
+			if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
+				return err
+			}
 		}
-		remainingCount := initial.RowCount - initial.StatusCounts[client.StatusSettled]
-		bar = progressbar.NewOptions(max(1, remainingCount), progressbar.OptionSetWriter(command.ErrOrStderr()), progressbar.OptionSetVisibility(!isJSON(command)),
-			progressbar.OptionThrottle(progressInterval), progressbar.OptionShowCount(), progressbar.OptionSetDescription("Paying"))
-		if _, err := os.Stat(o.outputPath); err == nil {
-			return nil
-		}
-		return journal.WriteResults(o.outputPath) // Proves that the path is writable, and marks the file as started.
+		bar = newProgressBar(command, initial.RowCount-initial.StatusCounts[client.StatusSettled], "Paying")
+		return nil
 	}
-	o.run.OnProgress = func() { _ = bar.Add(1) } // A broken terminal must not end a payout.
+	o.run.OnProgress = func() { _ = bar.Add(1) }
 	runErr := payout.Run(command.Context(), journal, payer, o.run)
 	if bar == nil {
 		return runErr
 	}
 	_ = bar.Clear()
-	summary := journal.Summarize()
-	if err := errors.Join(journal.WriteResults(o.outputPath), printPayoutSummary(command, summary, o.outputPath)); err != nil {
+	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
 		return errors.Join(runErr, err)
 	}
-	rejectedCount := summary.StatusCounts[client.StatusRejected]
-	if openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount; openCount > 0 {
-		return errors.Join(runErr, fmt.Errorf("%d rows are not settled yet; run the same command again, which pays no row twice", openCount))
-	} else if rejectedCount > 0 {
-		return fmt.Errorf("%d rows were rejected; see %s, and then run again with --retry-rejected", rejectedCount, o.outputPath)
-	}
-	return nil
+	return errors.Join(runErr, o.reportSummary(command, journal.Summarize()))
 }
 
-func printPayoutSummary(command *cobra.Command, summary payout.Summary, resultsPath string) error {
+// reportSummary prints summary, and returns an error unless every row is settled.
+func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summary) error {
+	err := printResult(command, payoutOutput{o.batchName, summary, o.outputPath}, "%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
+		formatCount(summary.RowCount, "row"), formatStatusCounts(summary), summary.SettledAmount, summary.Total, summary.Fees, o.outputPath)
+	rejectedCount := summary.StatusCounts[client.StatusRejected]
+	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount
+	switch {
+	case openCount > 0:
+		return fmt.Errorf("no final result for %s; run the same command again, which pays no row twice", formatCount(openCount, "row"))
+	case rejectedCount > 0:
+		return fmt.Errorf("the ledger rejected %s; see %s, and then run again with --retry-rejected", formatCount(rejectedCount, "row"), o.outputPath)
+	}
+	return err
+}
+
+func formatStatusCounts(summary payout.Summary) string {
 	var counts []string
 	for _, status := range slices.Sorted(maps.Keys(summary.StatusCounts)) {
 		counts = append(counts, fmt.Sprint(summary.StatusCounts[status], " ", status))
 	}
-	text := fmt.Sprintf("%d rows: %s. Settled %d of %d minor units, with %d in fees.", summary.RowCount, strings.Join(counts, ", "), summary.SettledAmount, summary.Total, summary.Fees)
-	if resultsPath != "" {
-		text += "\nResults: " + resultsPath
-	}
-	return printResult(command, struct {
-		payout.Summary
-		Results string `json:"results,omitzero"`
-	}{summary, resultsPath}, "%s", text)
+	return strings.Join(counts, ", ")
 }

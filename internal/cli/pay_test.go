@@ -4,10 +4,12 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -73,8 +75,53 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 	user.startCommand(&resumed, "statement", "--follow", "--after", "7", "--wallet", "payee1.key")
 	require.Equal(t, 8, resumed.Sequence)
 
-	user.writeFile("payout.csv", file+payees[0]+";1,00;appended\r\n")
-	user.requireFailure("already started with other payments", "pay", "payout.csv", "--decimals", "2")
-	require.NoError(t, os.RemoveAll(network.Wallet+".state"))
-	user.requireFailure("has no record of this payout", "pay", "payout.csv", "--decimals", "2")
+	// A statement of a past period has balances only on request.
+	before := time.Now().UTC().Format(time.RFC3339Nano)
+	user.runCommand("wallet", "send", payees[0], "5")
+	require.NotContains(t, user.runJSON("statement", "--before", before, "--output", "may.csv"), "closing_balance")
+	require.Subset(t, user.runJSON("statement", "--before", before, "--output", "may.csv", "--balances"),
+		map[string]any{"opening_balance": "1000000000000", "closing_balance": strconv.Itoa(1_000_000_000_000 - 13*rowCount)})
+}
+
+func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1")
+	payee := user.createWallet("payee.key", "0")
+	writePayout := func(name string, rows ...string) {
+		user.writeFile(name, "recipient,amount,reference\n"+payee+","+strings.Join(rows, "\n"+payee+",")+"\n")
+	}
+	writePayout("may.csv", "1,007", "10,rent")
+	require.Contains(t, user.runCommand("pay", "may.csv", "--dry-run"), "2 rows for 11 minor units (2 pending)")
+	batchName := user.runJSON("pay", "may.csv")["batch"].(string)
+
+	require.NoError(t, os.Remove(user.joinPath("may.results.csv")))
+	writePayout("may.csv", "10,rent", "100,late", "1,007")
+	user.runCommand("pay", "may.csv")
+	writePayout("copy.csv", "1,7", "10,rent", "100,late")
+	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--dry-run")
+	user.requireFailure("lacks or changes 1 of the rows", "pay", "copy.csv", "--batch", batchName)
+	user.requireFailure("has no record of batch", "pay", "may.csv", "--state", "empty")
+	user.requireFailure("on the ledger", "pay", "copy.csv", "--state", "empty")
+
+	// The journal belongs to the account, not to its key file.
+	address := user.runJSON("wallet", "address")["address"].(string)
+	nextWallet := filepath.Join(filepath.Dir(network.Wallet), "next.key")
+	user.runCommand("wallet", "new", "--address", address, "--wallet", nextWallet)
+	user.runCommand("wallet", "rotate-key", nextWallet)
+	user.runCommand("pay", "may.csv", "--wallet", nextWallet)
+	require.Equal(t, "111", user.readBalance("payee.key"))
+
+	user.requireFailure("--allow-duplicates", "pay", "may.csv", "--wallet", nextWallet, "--batch", "june")
+	for range 2 {
+		require.Equal(t, "june.results.csv", user.runJSON("pay", "may.csv", "--wallet", nextWallet, "--batch", "june", "--allow-duplicates")["results"])
+	}
+	require.Equal(t, "222", user.readBalance("payee.key"))
+
+	for _, arguments := range [][]string{{"statement"}, {"pay", "may.csv"}} {
+		for _, path := range []string{"payee.key", "may.csv", "net"} {
+			user.requireFailure("pass another --output", append(arguments, "--wallet", nextWallet, "--output", path)...)
+		}
+	}
+	require.Equal(t, "222", user.readBalance("payee.key"))
 }

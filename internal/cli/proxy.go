@@ -28,7 +28,14 @@ const (
 	proxyShutdownTimeout = 5 * time.Second
 )
 
+type proxyOptions struct {
+	wallet                   walletFlags
+	listenAddress, tokenPath string
+	timeout                  time.Duration
+}
+
 func newProxyCommand() *cobra.Command {
+	options := &proxyOptions{}
 	command := &cobra.Command{
 		Use:   "proxy",
 		Short: "Serve a wallet's verified payments and balances as plain JSON on loopback",
@@ -36,59 +43,67 @@ func newProxyCommand() *cobra.Command {
 
 Every request carries "Authorization: Bearer TOKEN". Whoever has the token can spend from the wallet.`,
 		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runProxy(command) },
 	}
-	wallet := &walletFlags{}
-	wallet.addFlags(command)
-	listenAddress := command.Flags().String("listen", defaultProxyListen, "the loopback `address` to listen on")
-	tokenPath := command.Flags().String("token-file", "", "the `file` with the bearer token, created if absent (default WALLET.state/proxy.token)")
-	timeout := command.Flags().Duration("timeout", defaultWalletTimeout, "how long a request waits for the network")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		address, err := net.ResolveTCPAddr("tcp", *listenAddress)
-		if err != nil || !address.IP.IsLoopback() {
-			return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, because the proxy has no TLS", *listenAddress)
-		}
-		connected, account, err := wallet.openAccount()
-		if err != nil {
-			return err
-		}
-		defer connected.Close()
-		directory, lock, err := lockWalletDirectory(wallet, connected, account, "proxy")
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-		config := proxy.Config{Client: connected, Account: account, Timeout: *timeout}
-		path := cmp.Or(*tokenPath, filepath.Join(wallet.getStateDirectory(), "proxy.token"))
-		if config.Token, err = loadOrCreateToken(path); err != nil {
-			return err
-		}
-		if wallet.delegation == "" {
-			if config.Keys, err = proxy.OpenKeyStore(vfs.Default, directory); err != nil {
-				return err
-			}
-			defer config.Keys.Close()
-		}
-		listener, err := net.ListenTCP("tcp", address)
-		if err != nil {
-			return err
-		}
-		defer listener.Close()
-		url := "http://" + listener.Addr().String()
-		if err := printResult(command, map[string]any{"url": url, "address": account.GetAddress(), "token_file": path},
-			"Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance", account.GetAddress(), url, path); err != nil {
-			return err
-		}
-		return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))
-	}
+	options.wallet.addFlags(command)
+	command.Flags().StringVar(&options.listenAddress, "listen", defaultProxyListen, "the loopback `address` to listen on")
+	command.Flags().StringVar(&options.tokenPath, "token-file", "", "the `file` with the bearer token, created if absent (default: proxy.token in the state directory)")
+	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
 	return command
 }
 
+func (o *proxyOptions) runProxy(command *cobra.Command) error {
+	address, err := net.ResolveTCPAddr("tcp", o.listenAddress)
+	if err != nil || !address.IP.IsLoopback() {
+		return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, because the proxy has no TLS", o.listenAddress)
+	}
+	wallet, err := o.wallet.openWallet()
+	if err != nil {
+		return err
+	}
+	defer wallet.client.Close()
+	directory, lock, err := wallet.lockCommandDirectory("proxy")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout}
+	tokenPath := cmp.Or(o.tokenPath, filepath.Join(wallet.stateDirectory, "proxy.token"))
+	if config.Token, err = loadOrCreateToken(tokenPath); err != nil {
+		return err
+	}
+	if o.wallet.delegation == "" {
+		if config.Keys, err = proxy.OpenKeyStore(vfs.Default, directory); err != nil {
+			return err
+		}
+		defer config.Keys.Close()
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	url := "http://" + listener.Addr().String()
+	if err := printResult(command, map[string]any{"url": url, "address": wallet.account.GetAddress(), "token_file": tokenPath},
+		"Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance", wallet.account.GetAddress(), url, tokenPath); err != nil {
+		return err
+	}
+	return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))
+}
+
+// loadOrCreateToken lets a group read the file, so that a service under another user can share it.
 func loadOrCreateToken(path string) (string, error) {
-	content, err := os.ReadFile(path)
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		token := rand.Text()
 		return token, renameio.WriteFile(path, []byte(token+"\n"), 0o600)
+	} else if err != nil {
+		return "", err
 	}
+	if mode := info.Mode().Perm(); mode&0o007 != 0 {
+		return "", fmt.Errorf("token file %s has mode %04o, expected 0600 or 0640", path, mode)
+	}
+	content, err := os.ReadFile(path)
 	token := strings.TrimSpace(string(content))
 	if err == nil && len(token) < minProxyTokenBytes {
 		err = fmt.Errorf("the token in %s has %d bytes, expected at least %d", path, len(token), minProxyTokenBytes)

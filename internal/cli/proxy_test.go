@@ -71,7 +71,7 @@ func TestProxy(t *testing.T) {
 	}
 	require.Equal(t, "25", user.readBalance("payee.key"))
 	require.Equal(t, "999999999975", proxy.sendRequest(t, "/v1/balance", "", "")["balance"])
-	require.Len(t, proxy.sendRequest(t, "/v1/statement?from=2020-01-01", "", "")["entries"], 1)
+	require.Len(t, proxy.sendRequest(t, "/v1/statement?from=2020-01-01T00:00:00+01:00&balances=true", "", "")["entries"], 1)
 	require.Equal(t, settled["id"], proxy.sendRequest(t, "/v1/feed?after=0", "", "")["id"])
 
 	loaded, err := client.LoadNetwork(network.Network)
@@ -94,6 +94,9 @@ func TestProxy(t *testing.T) {
 		{"/v1/transactions", "", `{"transaction":"AAAA"}`, "invalid_request"},
 		{"/v1/feed?after=2", "", "", "invalid_request"},
 		{"/v1/statement?before=yesterday", "", "", "invalid_request"},
+		{"/v1/statement?form=2020-01-01", "", "", "invalid_request"},
+		{"/v1/payments", "second", strings.Replace(payment, "invoice", "\xe9", 1), "invalid_request"},
+		{"/v1/payments", "", "", "unknown_endpoint"},
 		{"/v1/nonces/2", "", "", "not_found"},
 	} {
 		require.Equal(t, test.expectedCode, proxy.sendRequest(t, test.path, test.key, test.body)["code"], "%s %.100s", test.path, test.body)

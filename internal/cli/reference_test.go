@@ -37,6 +37,9 @@ func formatCommand(text *strings.Builder, command *cobra.Command) {
 		}
 		fmt.Fprintf(text, "\n%s `%s %s`\n\n%s\n", heading, command.Parent().CommandPath(), command.Use, description)
 	}
+	if command.HasParent() && command.HasExample() {
+		fmt.Fprintf(text, "\n```sh\n%s\n```\n", strings.ReplaceAll(strings.TrimSpace(command.Example), "\n  ", "\n"))
+	}
 	if flags.HasFlags() {
 		fmt.Fprintf(text, "\n```\n%s```\n", flags.FlagUsagesWrapped(120))
 	}

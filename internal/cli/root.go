@@ -6,38 +6,40 @@ package cli
 
 import (
 	"context"
-	"encoding"
-	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-const jsonFlag = "json"
+const (
+	jsonFlag = "json"
+	// maxSuggestionDistance is the edit distance within which a mistyped command gets a suggestion.
+	maxSuggestionDistance = 2
+)
 
 // NewRootCommand returns the nalora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
-	root := &cobra.Command{Use: "nalora", Short: "A sharded, stake-weighted payment ledger"}
+	root := newCommandGroup("nalora", "A sharded, stake-weighted payment ledger", newDevnetCommand(), newVersionCommand())
+	root.Version = getBuildVersion()
+	root.Example = "  nalora devnet    # starts a local network, and prints the commands to try next"
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
-	root.AddCommand(
-		newWalletCommand(),
-		newPayCommand(),
-		newStatementCommand(),
-		newProxyCommand(),
-		newGenesisCommand(),
-		newDevnetCommand(),
-		NewNodeCommand(),
-		NewGatewayCommand(),
-		newValidatorCommand(),
-		newUnionCommand(),
-		newAuditCommand(),
-		newVersionCommand(),
-	)
+	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(), newStatementCommand(), newProxyCommand(), newStatusCommand())
+	addHelpSection(root, "Commands for operators:",
+		newGenesisCommand(), NewNodeCommand(), NewGatewayCommand(), newValidatorCommand(), newUnionCommand(), newAuditCommand())
 	return root
+}
+
+func addHelpSection(parent *cobra.Command, title string, commands ...*cobra.Command) {
+	parent.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		parent.AddCommand(command)
+	}
 }
 
 // Execute runs root until it returns, and returns the exit code. SIGINT and SIGTERM cancel the
@@ -50,11 +52,13 @@ func Execute(root *cobra.Command) int {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
+	addUsageToArgumentErrors(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
-	if isJSON(command) {
+	// Parsing stops at an invalid flag, which can precede --json.
+	if isJSON(command) || slices.Contains(os.Args[1:], "--"+jsonFlag) {
 		_ = writeJSON(root.ErrOrStderr(), map[string]string{"error": err.Error()})
 	} else {
 		root.PrintErrf("%s: %v\n", root.Name(), err)
@@ -62,43 +66,35 @@ func Execute(root *cobra.Command) int {
 	return 1
 }
 
-// isJSON reports whether the user passed --json.
-func isJSON(command *cobra.Command) bool {
-	isSet, _ := command.Flags().GetBool(jsonFlag)
-	return isSet
-}
-
-// printResult writes result to standard output as one line of JSON under --json, and otherwise the
-// formatted text and a newline.
-func printResult(command *cobra.Command, result any, format string, arguments ...any) error {
-	if isJSON(command) {
-		return writeJSON(command.OutOrStdout(), result)
+// addUsageToArgumentErrors applies to command and all its descendants.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validateArguments := command.Args; validateArguments != nil && command.HasParent() && !command.HasSubCommands() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if validateArguments(command, arguments) != nil {
+				return fmt.Errorf("got %s, expected '%s'", formatCount(len(arguments), "argument"), command.UseLine())
+			}
+			return nil
+		}
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), format+"\n", arguments...)
-	return err
-}
-
-func writeJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
-}
-
-// requireFlags marks flags of command as required.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
 	}
-}
-
-// addTextFlag adds a flag without a default value that parses into target.
-func addTextFlag(command *cobra.Command, name string, target encoding.TextUnmarshaler, usage string) {
-	command.Flags().Func(name, usage, func(text string) error { return target.UnmarshalText([]byte(text)) })
 }
 
 // newCommandGroup returns a command that only holds subcommands, and refuses an unknown one.
 func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: maxSuggestionDistance,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return command.Help()
+			}
+			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+				return fmt.Errorf("unknown command %q; did you mean '%s %s'?", arguments[0], command.CommandPath(), strings.Join(suggestions, "' or '"))
+			}
+			return fmt.Errorf("unknown command %q; see '%s --help'", arguments[0], command.CommandPath())
+		},
+	}
 	group.AddCommand(subcommands...)
 	return group
 }

@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
@@ -15,7 +16,16 @@ import (
 	"github.com/nalora/nalora/internal/statement"
 )
 
+type statementOptions struct {
+	wallet                   walletFlags
+	request                  statement.Request
+	from, before, outputPath string
+	isFollowing              bool
+	afterSequence            uint64
+}
+
 func newStatementCommand() *cobra.Command {
+	options := &statementOptions{}
 	command := &cobra.Command{
 		Use:   "statement",
 		Short: "Write an account's verified entries as CSV or JSON",
@@ -23,74 +33,80 @@ func newStatementCommand() *cobra.Command {
 
 The exit code is 0 only if the entries are proved to be all those of the period, and only then does the
 --output file appear. With --follow the command is a feed that runs until it is interrupted.`,
+		Example: `  nalora statement --from 2027-05-01 --before 2027-06-01 --balances --output may-statement.csv
+  nalora statement --follow --after 1200 --json`,
 		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.runStatement(command) },
 	}
-	wallet, flags := &walletFlags{}, command.Flags()
-	wallet.addFlags(command)
-	from := flags.String("from", "", "the start of the period: a UTC `date` such as 2027-01-01, or an RFC 3339 time")
-	before := flags.String("before", "", "the first `date` or time after the period")
-	formatName := flags.String("format", "", `"csv" or "json" (default: json for a .json output, or for standard output with --json)`)
-	outputPath := flags.StringP("output", "o", "", "the `file` to write (default: standard output)")
-	isFollowing := flags.Bool("follow", false, "keep writing new entries; JSON then has one entry per line")
-	afterSequence := flags.Uint64("after", 0, "with --follow: resume after the entry with this `sequence` number")
-	for _, name := range []string{"from", "before", "output"} {
+	options.wallet.addFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&options.from, "from", "", "the start of the period: a UTC `date` such as 2027-01-01, or an RFC 3339 time")
+	flags.StringVar(&options.before, "before", "", "the first `date` or time after the period")
+	flags.BoolVar(&options.request.NeedsBalances, "balances", false, "also verify all later entries, to prove the opening and closing balances of a past period")
+	flags.StringVar((*string)(&options.request.Format), "format", "", `"csv" or "json" (default: json for a .json output, or for standard output with --json)`)
+	flags.StringVarP(&options.outputPath, "output", "o", "", "the `file` to write (default: standard output)")
+	flags.BoolVar(&options.isFollowing, "follow", false, "keep writing new entries; JSON then has one entry per line")
+	flags.Uint64Var(&options.afterSequence, "after", 0, "with --follow: resume after the entry with this `sequence` number")
+	for _, name := range []string{"from", "before", "balances", "output"} {
 		command.MarkFlagsMutuallyExclusive("follow", name)
-	}
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		if flags.Changed("after") && !*isFollowing {
-			return errors.New("--after requires --follow")
-		}
-		period, err := statement.ParsePeriod(*from, *before)
-		if err != nil {
-			return err
-		}
-		format := statement.FormatCSV
-		if *formatName != "" {
-			format = statement.Format(*formatName)
-		} else if *outputPath == "" && isJSON(command) || strings.EqualFold(filepath.Ext(*outputPath), ".json") {
-			format = statement.FormatJSON
-		}
-		connected, account, err := wallet.openAccount()
-		if err != nil {
-			return err
-		}
-		defer connected.Close()
-		if !*isFollowing {
-			return writeStatement(command, account, period, format, *outputPath)
-		}
-		if err := statement.Follow(command.Context(), command.OutOrStdout(), format, account, *afterSequence); command.Context().Err() == nil {
-			return err
-		}
-		return nil
 	}
 	return command
 }
 
-func writeStatement(command *cobra.Command, account *client.Account, period client.Period, format statement.Format, outputPath string) error {
-	if outputPath == "" {
-		summary, err := statement.Write(command.Context(), command.OutOrStdout(), format, account, period)
-		if err == nil && format == statement.FormatCSV {
-			command.PrintErrln(formatStatementSummary(summary))
+func (o *statementOptions) getDefaultFormat(command *cobra.Command) statement.Format {
+	if o.outputPath == "" && isJSON(command) || strings.EqualFold(filepath.Ext(o.outputPath), ".json") {
+		return statement.FormatJSON
+	}
+	return statement.FormatCSV
+}
+
+func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
+	if command.Flags().Changed("after") && !o.isFollowing {
+		return errors.New("--after requires --follow")
+	}
+	if o.request.Period, err = statement.ParsePeriod(o.from, o.before); err != nil {
+		return err
+	}
+	o.request.Format = cmp.Or(o.request.Format, o.getDefaultFormat(command))
+	wallet, err := o.wallet.openWallet()
+	if err != nil {
+		return err
+	}
+	defer wallet.client.Close()
+	switch {
+	case o.isFollowing:
+		err := statement.Follow(command.Context(), command.OutOrStdout(), o.request.Format, wallet.account, o.afterSequence)
+		if command.Context().Err() != nil {
+			return nil // A signal is the normal end of a feed.
 		}
 		return err
+	case o.outputPath != "":
+		return o.writeStatementFile(command, wallet.account)
 	}
-	output, err := renameio.NewPendingFile(outputPath, renameio.WithPermissions(0o600))
-	if err != nil {
-		return fmt.Errorf("write %s: %w", outputPath, err)
+	summary, err := statement.Write(command.Context(), command.OutOrStdout(), wallet.account, o.request)
+	if err == nil && o.request.Format == statement.FormatCSV {
+		command.PrintErrln(formatStatementSummary(summary))
 	}
-	defer func() { _ = output.Cleanup() }() // Does nothing after the rename.
-	summary, err := statement.Write(command.Context(), output, format, account, period)
-	if err != nil {
+	return err
+}
+
+func (o *statementOptions) writeStatementFile(command *cobra.Command, account *client.Account) error {
+	if err := checkReplaceable(o.outputPath, statement.CSVHeader, statement.JSONHeader); err != nil {
 		return err
 	}
-	if err := output.CloseAtomicallyReplace(); err != nil {
+	var summary *jsonview.Statement
+	err := replaceFile(o.outputPath, func(output io.Writer) (err error) {
+		summary, err = statement.Write(command.Context(), output, account, o.request)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return printResult(command, summary, "%s", formatStatementSummary(summary))
 }
 
 func formatStatementSummary(summary *jsonview.Statement) string {
-	text := fmt.Sprintf("%d entries, proved complete until %s. The balance changed by %+d",
+	text := fmt.Sprintf("Entries: %d, proved complete until %s. The balance changed by %+d",
 		summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), summary.BalanceChange)
 	if summary.ClosingBalance != nil {
 		text += fmt.Sprintf(", from %d to %d", *summary.OpeningBalance, *summary.ClosingBalance)

@@ -29,7 +29,8 @@ func newUnionProposeCommand() *cobra.Command {
 	genesisPath := flags.String("genesis", genesis.FileName, "the network's genesis `file`")
 	flags.Uint16Var((*uint16)(&resolution.Shard), "shard", 0, "the shard that the resolution changes")
 	flags.Uint64Var(&resolution.Nonce, "nonce", 0, "the resolution's number on this shard: 1 for the first, and each at most once")
-	validity := flags.Duration("valid-for", defaultResolutionValidity, "time after which it can no longer be submitted")
+	var validity time.Duration
+	addDurationFlag(command, &validity, "valid-for", defaultResolutionValidity, "time after which it can no longer be submitted")
 	identityPaths := flags.StringArray("admit", nil, "admit the validator of this identity `file` (repeatable)")
 	flags.Func("remove", "remove the validator with this node `key` (repeatable)", appendKey(&resolution.Removals))
 	fee := flags.Uint64("fee", 0, "the new fee per transaction, with --epoch-duration")
@@ -53,10 +54,7 @@ func newUnionProposeCommand() *cobra.Command {
 		if int(resolution.Shard) >= len(loaded.Shards) {
 			return fmt.Errorf("--shard: %w %d: the network has %d shards", protocol.ErrUnknownShard, resolution.Shard, len(loaded.Shards))
 		}
-		if *validity <= 0 {
-			return fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
-		}
-		resolution.Network, resolution.ValidUntil = loaded.ComputeNetworkID(), protocol.NewTimestamp(time.Now().Add(*validity))
+		resolution.Network, resolution.ValidUntil = loaded.ComputeNetworkID(), protocol.NewTimestamp(time.Now().Add(validity))
 		if flags.Changed("fee") {
 			resolution.Parameters = &protocol.Parameters{Fee: *fee, EpochDurationMicros: epochDuration.Microseconds()}
 		}

@@ -2,16 +2,13 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
@@ -136,23 +133,6 @@ func newStakingCommand(use, summary string, needsKeyProof bool, nextStep string,
 		}
 		return executeOperation(ctx, run, operation, nextStep)
 	})
-}
-
-// executeOperation prints the result of operation, and returns an error unless it is settled.
-func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
-	result, err := run.account.ExecuteOperation(ctx, operation)
-	output := jsonview.NewResult(result)
-	switch {
-	case result.Status == client.StatusSettled:
-		return printResult(run.command, output, "Transaction %s is final. %s", result.ID, nextStep)
-	case result.ID == protocol.Hash{}:
-		return err
-	case output.IsFinal:
-		err = fmt.Errorf("final result is %s (%s)", result.Status, output.Reason)
-	default:
-		err = fmt.Errorf("no final result, so it may still execute; check 'nalora wallet status %s' before you repeat it: %w", result.ID, err)
-	}
-	return errors.Join(printResult(run.command, output, "Transaction %s is %s.", result.ID, result.Status), err)
 }
 
 func newProveKeysCommand() *cobra.Command {

@@ -67,9 +67,12 @@ func formatStatus(status *replica.Status) string {
 	addLine("Node key", "%s", status.NodeKey)
 	addLine("Role", "%s of shard %d, %s", status.Role, status.Shard, status.Phase)
 	addLine("Epoch", "%d, ends at %s", status.Epoch, status.EpochEndsAt.Format(time.RFC3339))
-	addLine("Newest block", "height %d, %s ago", status.Height, time.Since(status.BlockTime).Round(100*time.Millisecond))
+	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
 		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked", record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
+	}
+	if status.Registration == nil {
+		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}
 	if status.Role == replica.RoleMember {
 		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, status.TotalStake-(status.TotalStake-1)/3)

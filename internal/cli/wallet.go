@@ -5,98 +5,162 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/provision"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
 const defaultWalletTimeout = 30 * time.Second
 
-// walletFlags are the flags of every command that uses a wallet file and a network.
-type walletFlags struct {
-	networkPath, walletPath string
-	delegation              string
-	isStrict                bool
+// networkFlags are the flags of every command that is a light client.
+type networkFlags struct {
+	networkPath string
+	isStrict    bool
 }
 
-func (f *walletFlags) addFlags(command *cobra.Command) {
+func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), "network.toml"), "`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
-	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"), "`file` with the address and its key ($NALORA_WALLET)")
-	flags.StringVar(&f.delegation, "delegation", "", "read the account that signed this `text` of 'nalora wallet delegate' for the wallet's key")
+	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName), "`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
 	flags.BoolVar(&f.isStrict, "strict", false, "verify every stake document instead of hops")
 }
 
-// getStateDirectory returns the directory of the wallet's checkpoints and nonce counter.
-func (f *walletFlags) getStateDirectory() string { return f.walletPath + ".state" }
-
-func (f *walletFlags) loadNetwork() (*client.Network, error) {
+func (f *networkFlags) loadNetwork() (*client.Network, error) {
 	network, err := client.LoadNetwork(f.networkPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; pass --network with the network.toml that 'nalora devnet' prints", err)
+		err = fmt.Errorf("%w; pass --network with the network.toml from the union or from 'nalora devnet'", err)
 	}
 	return network, err
 }
 
-// openAccount performs no network I/O. The caller closes the client.
-func (f *walletFlags) openAccount() (*client.Client, *client.Account, error) {
+func (f *networkFlags) newClient(network *client.Network, options client.Options) (*client.Client, error) {
+	if f.isStrict {
+		options.Mode = protocol.ChainStrict
+	}
+	return client.New(network, options)
+}
+
+// walletFlags are the flags of every command that uses a wallet file and a network.
+type walletFlags struct {
+	networkFlags
+	walletPath, stateDirectory string
+	delegation                 string
+}
+
+func (f *walletFlags) addFlags(command *cobra.Command) {
+	f.networkFlags.addFlags(command)
+	flags := command.PersistentFlags()
+	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"), "`file` with the address and its key ($NALORA_WALLET)")
+	flags.StringVar(&f.stateDirectory, "state", os.Getenv("NALORA_STATE"),
+		"`directory` of the account's checkpoints, nonces, payouts and idempotency keys ($NALORA_STATE, or ADDRESS.state beside the wallet file)")
+	flags.StringVar(&f.delegation, "delegation", "", "read the account that signed this `text` of 'nalora wallet delegate' for the wallet's key")
+}
+
+// getStateDirectory names the default after the address, so that it outlasts a key rotation and a renamed wallet file.
+func (f *walletFlags) getStateDirectory(walletPath string, address protocol.Address) string {
+	return cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(walletPath), address.String()+".state"))
+}
+
+func (f *walletFlags) loadWalletKey() (client.WalletKey, error) {
+	key, err := client.LoadWalletFile(f.walletPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w; pass --wallet, or run 'nalora wallet new'", err)
+	}
+	return key, err
+}
+
+// openedWallet is an account with its client.
+type openedWallet struct {
+	client         *client.Client
+	account        *client.Account
+	publicKey      protocol.PublicKey // Of the wallet file.
+	stateDirectory string
+}
+
+// openWallet performs no network I/O. The caller closes the client.
+func (f *walletFlags) openWallet() (*openedWallet, error) {
 	network, err := f.loadNetwork()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	wallet, err := client.LoadWalletFile(f.walletPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, fmt.Errorf("%w; pass --wallet, or run 'nalora wallet new'", err)
-	} else if err != nil {
-		return nil, nil, err
+	key, err := f.loadWalletKey()
+	if err != nil {
+		return nil, err
 	}
+	wallet := &openedWallet{publicKey: key.Key.PublicKey(), stateDirectory: f.getStateDirectory(f.walletPath, key.Address)}
 	config := client.AccountConfig{
-		Address: wallet.Address, Signer: client.NewKeySigner(wallet.Key),
-		Nonces: client.NewFileAllocator(f.getStateDirectory(), network.ID, wallet.Address),
+		Address: key.Address, Signer: client.NewKeySigner(key.Key), Nonces: client.NewFileAllocator(wallet.stateDirectory, network.ID, key.Address),
 	}
 	if f.delegation != "" {
 		config.Delegation = &protocol.Delegation{}
 		if err := config.Delegation.UnmarshalText([]byte(f.delegation)); err != nil {
-			return nil, nil, fmt.Errorf("--delegation: %w", err)
+			return nil, fmt.Errorf("--delegation: %w", err)
+		}
+		if delegate := config.Delegation.Delegate; delegate != wallet.publicKey {
+			return nil, fmt.Errorf("--delegation is for the key %s, but %s holds %s", delegate, f.walletPath, wallet.publicKey)
 		}
 		config.Address = config.Delegation.Address
 	}
-	options := client.Options{Checkpoints: client.NewFileStore(f.getStateDirectory())}
-	if f.isStrict {
-		options.Mode = protocol.ChainStrict
+	if wallet.client, err = f.newClient(network, client.Options{Checkpoints: client.NewFileStore(wallet.stateDirectory)}); err != nil {
+		return nil, err
 	}
-	connected, err := client.New(network, options)
-	if err != nil {
-		return nil, nil, err
+	wallet.account = wallet.client.OpenAccount(config)
+	return wallet, nil
+}
+
+// lockCommandDirectory creates and locks the state of one command for this network and account.
+func (w *openedWallet) lockCommandDirectory(commandName string) (directory string, lock io.Closer, err error) {
+	directory = filepath.Join(w.stateDirectory, fmt.Sprintf("%s-%s.%s", w.client.GetNetwork().ID, w.account.GetAddress(), commandName))
+	if err := store.MakeDirectory(vfs.Default, directory); err != nil {
+		return "", nil, err
 	}
-	return connected, connected.OpenAccount(config), nil
+	directoryLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	if isLocked, err := directoryLock.TryLock(); err != nil {
+		return "", nil, fmt.Errorf("lock %s: %w", directory, err)
+	} else if !isLocked {
+		return "", nil, fmt.Errorf("another 'nalora %s' is running for the account %s", commandName, w.account.GetAddress())
+	}
+	return directory, directoryLock, nil
 }
 
 // walletRun is the environment of one wallet command.
 type walletRun struct {
+	*openedWallet
 	command   *cobra.Command
 	arguments []string
-	client    *client.Client
-	account   *client.Account
+}
+
+// addTimeoutFlag adds --timeout, and returns the function that applies it to the context of command.
+func addTimeoutFlag(command *cobra.Command) func() (context.Context, context.CancelFunc) {
+	var timeout time.Duration
+	addDurationFlag(command, &timeout, "timeout", defaultWalletTimeout, "how long to wait for the network")
+	return func() (context.Context, context.CancelFunc) {
+		return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout of %s passed", timeout))
+	}
 }
 
 // setWalletAction makes command open the wallet and call runAction within --timeout.
 func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(context.Context, walletRun) error) *cobra.Command {
-	timeout := command.Flags().Duration("timeout", defaultWalletTimeout, "how long to wait for the network")
+	startTimeout := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		connected, account, err := f.openAccount()
+		wallet, err := f.openWallet()
 		if err != nil {
 			return err
 		}
-		defer connected.Close()
-		ctx, cancel := context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("--timeout of %s passed", *timeout))
+		defer wallet.client.Close()
+		ctx, cancel := startTimeout()
 		defer cancel()
-		return runAction(ctx, walletRun{command, arguments, connected, account})
+		return runAction(ctx, walletRun{wallet, command, arguments})
 	}
 	return command
 }
@@ -107,8 +171,7 @@ func newWalletCommand() *cobra.Command {
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletSignCommand(flags), newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
-	command.Long = "Every result is verified against the signatures of the shard's committee. Amounts are in minor units.\n" +
-		"The directory WALLET.state holds the wallet's checkpoints and its nonce counter."
+	command.Long = command.Short + ".\n\nEvery result is verified against the signatures of the shard's committee. Amounts are in minor units."
 	flags.addFlags(command)
 	return command
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,7 +43,7 @@ func newWalletAddressCommand(flags *walletFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "address", Short: "Print the wallet's address, and with --json its public key", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			wallet, err := client.LoadWalletFile(flags.walletPath)
+			wallet, err := flags.loadWalletKey()
 			if err != nil {
 				return err
 			}
@@ -68,75 +67,25 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 		if next.Address != run.account.GetAddress() {
 			return fmt.Errorf("%s is for %s, expected %s; create it with 'nalora wallet new --address'", run.arguments[0], next.Address, run.account.GetAddress())
 		}
-		keys := protocol.AccountKeys{Key: next.Key.PublicKey()}
-		switch *recoveryKey {
-		case "none":
-		case "":
-			balance, err := run.account.GetBalance(ctx)
-			if err != nil {
-				return err
-			}
-			keys.RecoveryKey = balance.Account.RecoveryKey
-		default:
+		current, err := run.account.GetBalance(ctx)
+		if err != nil {
+			return err
+		}
+		keys := protocol.AccountKeys{Key: next.Key.PublicKey(), RecoveryKey: current.Account.RecoveryKey}
+		if keys.RecoveryKey != (protocol.PublicKey{}) && keys.RecoveryKey != run.publicKey {
+			return fmt.Errorf("only the account's recovery key %s can rotate its keys; pass that key's file as --wallet", keys.RecoveryKey)
+		}
+		if *recoveryKey == "none" {
+			keys.RecoveryKey = protocol.PublicKey{}
+		} else if *recoveryKey != "" {
 			if err := keys.RecoveryKey.UnmarshalText([]byte(*recoveryKey)); err != nil {
 				return fmt.Errorf("--recovery-key: %w", err)
 			}
 		}
-		result, _ := run.account.ExecuteOperation(ctx, protocol.NewSetAccountKeysOperation(keys))
-		return reportSettlement(run.command, result)
-	})
-}
-
-// addGrantFlags adds --scope and --lifetime, and returns the function that validates them.
-func addGrantFlags(command *cobra.Command, defaultLifetime, maxLifetime time.Duration) func() (protocol.Scope, time.Time, error) {
-	scopeName := command.Flags().String("scope", "balance", "\"balance\", or \"history\" to include statements and the feed")
-	lifetime := command.Flags().Duration("lifetime", defaultLifetime, "time until it expires")
-	return func() (protocol.Scope, time.Time, error) {
-		scope := map[string]protocol.Scope{"balance": protocol.ScopeBalance, "history": protocol.ScopeHistory}[*scopeName]
-		if scope == 0 {
-			return 0, time.Time{}, fmt.Errorf("--scope is %q, expected \"balance\" or \"history\"", *scopeName)
+		nextStep := fmt.Sprintf("Pay with --wallet %s from now on.", run.arguments[0])
+		if flags.getStateDirectory(run.arguments[0], next.Address) != run.stateDirectory {
+			nextStep = fmt.Sprintf("Pay with --wallet %s --state %s from now on, so that no payout or idempotency key is forgotten.", run.arguments[0], run.stateDirectory)
 		}
-		if *lifetime <= 0 || *lifetime > maxLifetime {
-			return 0, time.Time{}, fmt.Errorf("--lifetime is %s, expected more than 0 and at most %s", *lifetime, maxLifetime)
-		}
-		return scope, time.Now().Add(*lifetime), nil
-	}
-}
-
-func newWalletTokenCommand(flags *walletFlags) *cobra.Command {
-	command := &cobra.Command{Use: "token", Short: "Print a read token for the gateway API", Args: cobra.NoArgs}
-	parseGrant := addGrantFlags(command, time.Hour, protocol.MaxTokenLifetime)
-	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
-		scope, expiresAt, err := parseGrant()
-		if err != nil {
-			return err
-		}
-		token, err := run.account.SignToken(ctx, scope, expiresAt)
-		if err != nil {
-			return err
-		}
-		text, _ := token.MarshalText()
-		return printResult(run.command, map[string]any{"token": token, "expires_at": token.ExpiresAt.Time()}, "%s", text)
-	})
-}
-
-func newWalletDelegateCommand(flags *walletFlags) *cobra.Command {
-	command := &cobra.Command{Use: "delegate PUBLIC_KEY", Short: "Let the holder of another key read this account", Args: cobra.ExactArgs(1)}
-	parseGrant := addGrantFlags(command, 30*24*time.Hour, protocol.MaxDelegationLifetime)
-	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
-		var delegate protocol.PublicKey
-		if err := delegate.UnmarshalText([]byte(run.arguments[0])); err != nil {
-			return fmt.Errorf("PUBLIC_KEY: %w", err)
-		}
-		scope, expiresAt, err := parseGrant()
-		if err != nil {
-			return err
-		}
-		delegation, err := run.account.SignDelegation(ctx, delegate, scope, expiresAt)
-		if err != nil {
-			return err
-		}
-		text, _ := delegation.MarshalText()
-		return printResult(run.command, map[string]any{"delegation": delegation, "expires_at": delegation.ExpiresAt.Time()}, "%s", text)
+		return executeOperation(ctx, run, protocol.NewSetAccountKeysOperation(keys), nextStep)
 	})
 }

@@ -50,13 +50,12 @@ func reportSettlement(command *cobra.Command, result client.Result) error {
 // addPaymentFlags returns the function that parses the arguments ADDRESS AMOUNT and the flags that it adds.
 func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Payment, error) {
 	reference := command.Flags().String("reference", "", fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
-	nonce := command.Flags().Uint64("nonce", 0, "repeat a payment under its earlier nonce; at most one of the two executes")
-	validity := command.Flags().Duration("valid-for", client.DefaultValidity, "time after which the payment can no longer execute")
+	var nonce uint64
+	var validity time.Duration
+	addNonceFlag(command, &nonce, "repeat a payment under its earlier `nonce`; at most one of the two executes")
+	addDurationFlag(command, &validity, "valid-for", client.DefaultValidity, "time after which the payment can no longer execute, at most 24h")
 	return func(arguments []string) (payment client.Payment, err error) {
-		if *validity <= 0 {
-			return payment, fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
-		}
-		payment = client.Payment{Reference: []byte(*reference), Nonce: *nonce, ValidUntil: time.Now().Add(*validity)}
+		payment = client.Payment{Reference: []byte(*reference), Nonce: nonce, ValidUntil: time.Now().Add(validity)}
 		if payment.Recipient, err = protocol.ParseAddress(arguments[0]); err == nil {
 			payment.Amount, err = parseMinorUnits(arguments[1])
 		}
@@ -102,14 +101,15 @@ func newWalletSignCommand(flags *walletFlags) *cobra.Command {
 
 func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{Use: "status [ID]", Short: "Print the verified result of a payment from or to this wallet", Args: cobra.MaximumNArgs(1)}
-	nonce := command.Flags().Uint64("nonce", 0, "look up this wallet's payment with this nonce instead of an ID")
+	var nonce uint64
+	addNonceFlag(command, &nonce, "look up this wallet's payment with this `nonce` instead of an ID")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
 		var result client.Result
 		switch {
-		case (len(run.arguments) == 0) == (*nonce == 0):
+		case (len(run.arguments) == 0) == (nonce == 0):
 			return errors.New("expected either an ID or --nonce")
-		case *nonce != 0:
-			result, err = run.account.LookUpNonce(ctx, *nonce)
+		case nonce != 0:
+			result, err = run.account.LookUpNonce(ctx, nonce)
 		default:
 			if err := result.ID.UnmarshalText([]byte(run.arguments[0])); err != nil {
 				return fmt.Errorf("ID: %w", err)

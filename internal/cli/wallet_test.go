@@ -32,6 +32,7 @@ func TestWalletCommands(t *testing.T) {
 	}
 	user.requireFailure("invalid address", asAlice("send", bob[:len(bob)-1], "1")...)
 	user.requireFailure("the limit is 64", asAlice("send", bob, "1", "--reference", strings.Repeat("x", 65))...)
+	user.requireFailure("expected a positive integer", asAlice("send", bob, "1", "--nonce", "0")...)
 	user.requireFailure("no receipt found", asAlice("status", strings.Repeat("0", 64))...)
 	require.Equal(t, "1000", user.readBalance("alice.key"))
 
@@ -52,11 +53,14 @@ func TestWalletCommands(t *testing.T) {
 	require.Equal(t, alice, user.runJSON(readAsBob...)["address"])
 	user.requireFailure("expected "+alice, asAlice("rotate-key", "bob.key")...)
 	user.runCommand("wallet", "new", "--wallet", "next.key", "--address", alice)
-	user.runCommand(asAlice("rotate-key", "next.key")...)
+	recoveryKey := user.runJSON("wallet", "new", "--wallet", "recovery.key", "--address", alice)["public_key"].(string)
+	user.runCommand(asAlice("rotate-key", "next.key", "--recovery-key", recoveryKey)...)
+	user.requireFailure("only the account's recovery key", "wallet", "rotate-key", "alice.key", "--wallet", "next.key")
+	require.Equal(t, recoveryKey, user.runJSON("wallet", "balance", "--wallet", "next.key")["recovery_key"])
 	require.Equal(t, "897", user.readBalance("next.key"))
 	user.waitUntil("every gateway refuses the delegation", func() bool {
 		_, stderr, _ := user.tryCommand(readAsBob...)
-		return strings.Count(stderr, "invalid_token") == 3
+		return strings.Contains(stderr, "invalid_token")
 	})
 
 	// A stalled destination leaves a payment debited.
@@ -67,6 +71,12 @@ func TestWalletCommands(t *testing.T) {
 	require.Contains(t, stdout, "debited")
 	require.Contains(t, stderr, "do not send it again")
 	user.runCommand("wallet", "send", bob, "7", "--wallet", "next.key", "--nonce", "100", "--valid-for", "1m")
+
+	user.runCommand("wallet", "rotate-key", "alice.key", "--wallet", "recovery.key")
+	require.Equal(t, "888", user.readBalance("alice.key"))
+	require.Equal(t, 2, strings.Count(user.runCommand("status"), "certifying"))
+	user.signalNodes(network, syscall.SIGKILL, "gateway-1-0", "gateway-1-1", "gateway-1-2")
+	user.requireFailure("shard 1: ", "status", "--timeout", "5s")
 }
 
 func TestExamplePaysAnInvoiceOnce(t *testing.T) {

@@ -76,20 +76,24 @@ func NewResult(result client.Result) Result {
 
 // Balance is a verified balance with the block that proves it.
 type Balance struct {
-	Address protocol.Address `json:"address"`
-	Balance uint64           `json:"balance,string"`
-	Exists  bool             `json:"exists"`
-	IsStale bool             `json:"stale"`
-	Shard   protocol.ShardID `json:"shard"`
-	Epoch   uint64           `json:"epoch"`
-	Height  uint64           `json:"height"`
-	Time    time.Time        `json:"time"`
+	Address     protocol.Address   `json:"address"`
+	Balance     uint64             `json:"balance,string"`
+	Exists      bool               `json:"exists"`
+	RecoveryKey protocol.PublicKey `json:"recovery_key,omitzero"`
+	IsStale     bool               `json:"stale"`
+	Shard       protocol.ShardID   `json:"shard"`
+	Epoch       uint64             `json:"epoch"`
+	Height      uint64             `json:"height"`
+	Time        time.Time          `json:"time"`
 }
 
 // NewBalance converts balance. isStale states that it came from a lightclient.StaleError.
 func NewBalance(balance *client.Balance, isStale bool) Balance {
-	header := &balance.Header
-	return Balance{balance.Account.Address, balance.Account.Balance, balance.Exists, isStale, header.Shard, header.Epoch, header.Height, header.Time.Time()}
+	account, header := &balance.Account, &balance.Header
+	return Balance{
+		Address: account.Address, Balance: account.Balance, Exists: balance.Exists, RecoveryKey: account.RecoveryKey, IsStale: isStale,
+		Shard: header.Shard, Epoch: header.Epoch, Height: header.Height, Time: header.Time.Time(),
+	}
 }
 
 // Entry is one line of an account's history.
@@ -127,7 +131,7 @@ type Statement struct {
 	LastSequence  uint64           `json:"last_sequence"`
 	CompleteUntil time.Time        `json:"complete_until"`
 	BalanceChange int64            `json:"balance_change,string"`
-	// OpeningBalance and ClosingBalance are known only if the account has no entry after the period.
+	// OpeningBalance and ClosingBalance are nil if entries after the period have not been read.
 	OpeningBalance *uint64 `json:"opening_balance,string,omitzero"`
 	ClosingBalance *uint64 `json:"closing_balance,string,omitzero"`
 }
@@ -140,7 +144,12 @@ func NewStatement(statement *client.Statement) Statement {
 		CompleteUntil: statement.CompleteUntil, BalanceChange: statement.BalanceChange,
 	}
 	if statement.LastSequence == account.EntryCount {
-		output.OpeningBalance, output.ClosingBalance = new(account.Balance-uint64(statement.BalanceChange)), &account.Balance
+		output.SetClosingBalance(account.Balance)
 	}
 	return output
+}
+
+// SetClosingBalance also derives the opening balance.
+func (s *Statement) SetClosingBalance(balance uint64) {
+	s.OpeningBalance, s.ClosingBalance = new(balance-uint64(s.BalanceChange)), &balance
 }

@@ -1,14 +1,12 @@
 package payout
 
 import (
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // MaxRows bounds one file.
@@ -20,12 +18,21 @@ var columns = []spreadsheet.Column{
 	{Names: []string{"reference", "paymentreference", "ref", "memo"}},
 }
 
-// Row is one payment of a file.
-type Row struct {
-	Line      int
+// Payment is the content of a row.
+type Payment struct {
 	Recipient protocol.Address
 	Amount    uint64
-	Reference []byte
+	Reference string
+}
+
+func (p Payment) String() string {
+	return fmt.Sprintf("%d to %s with reference %q", p.Amount, p.Recipient, p.Reference)
+}
+
+// Row is one payment of a file.
+type Row struct {
+	Line int
+	Payment
 }
 
 // File is a validated payout file.
@@ -50,7 +57,7 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 		if len(file.Rows) == MaxRows {
 			return fmt.Errorf("the file has more than %d rows", MaxRows)
 		}
-		row := Row{Line: cells.Line, Reference: []byte(cells.Cells[2])}
+		row := Row{Line: cells.Line, Payment: Payment{Reference: strings.Clone(cells.Cells[2])}}
 		if row.Recipient, err = protocol.ParseAddress(cells.Cells[0]); err != nil {
 			return err
 		}
@@ -68,26 +75,8 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 		file.Rows, file.Total = append(file.Rows, row), file.Total+row.Amount
 		return nil
 	})
-	if err == nil && len(file.Rows) == 0 {
-		err = errors.New("no rows follow the header")
-	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
 	}
 	return file, nil
-}
-
-// computeContentHash identifies the payments, however the file is named or formatted.
-func (f *File) computeContentHash() protocol.Hash {
-	hash := sha256.New()
-	var encoder codec.Codec
-	for index := range f.Rows {
-		row := &f.Rows[index]
-		encoder.Reset(encoder.Buffer()[:0])
-		row.Recipient.Code(&encoder)
-		encoder.Uint64(&row.Amount)
-		encoder.Bytes(&row.Reference, protocol.MaxReferenceBytes)
-		hash.Write(encoder.Buffer())
-	}
-	return protocol.Hash(hash.Sum(nil))
 }

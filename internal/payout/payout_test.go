@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -34,6 +35,7 @@ type fakeLedger struct {
 	results       map[string]client.Result // By nonce and expiry.
 	usedNonces    map[uint64]bool
 	paymentCounts map[string]int // By reference.
+	debits        []protocol.Receipt
 	// decide returns the result of a new transaction. If beforeReply fails, the reply is lost.
 	decide      func() client.Result
 	beforeReply func() error
@@ -47,11 +49,20 @@ func newFakeLedger() *fakeLedger {
 }
 
 func newResult(status client.Status, kind protocol.ReceiptKind) client.Result {
-	return client.Result{ID: protocol.Hash{1}, Status: status, Receipt: &protocol.Receipt{Kind: kind, Time: 1}}
+	return client.Result{ID: protocol.Hash{1}, Status: status, Receipt: &protocol.Receipt{Kind: kind, Time: 1, Fee: 3}}
 }
 
 func (l *fakeLedger) GetBalance(context.Context) (*client.Balance, error) {
-	return &client.Balance{Account: protocol.Account{Balance: l.balance}}, nil
+	return &client.Balance{Account: protocol.Account{Balance: l.balance, EntryCount: uint64(len(l.debits))}}, nil
+}
+
+func (l *fakeLedger) FollowEntries(_ context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {
+	for _, debit := range l.debits[afterSequence:] {
+		if err := visitEntry(&debit); err != nil {
+			return err
+		}
+	}
+	return errors.New("the feed would wait for another entry")
 }
 
 func (l *fakeLedger) ReserveNonces(_ context.Context, count uint64) (uint64, error) {
@@ -72,6 +83,10 @@ func (l *fakeLedger) SendPayment(_ context.Context, payment client.Payment, onRe
 		l.results[id], l.usedNonces[payment.Nonce] = result, result.Receipt != nil
 		if result.Status == client.StatusSettled {
 			l.paymentCounts[string(payment.Reference)]++
+			l.debits = append(l.debits, protocol.Receipt{
+				Kind: protocol.ReceiptDebit, Operation: protocol.KindTransfer, Sequence: uint64(len(l.debits) + 1), Time: protocol.NewTimestamp(time.Now()),
+				Counterparty: payment.Recipient, Nonce: payment.Nonce, Amount: payment.Amount, Reference: payment.Reference,
+			})
 		}
 	}
 	if result.Status == client.StatusSettled && payment.Nonce%2 == 0 {
@@ -84,22 +99,34 @@ func (l *fakeLedger) SendPayment(_ context.Context, payment client.Payment, onRe
 	return nil
 }
 
-func newFile(path string, rowCount int) *payout.File {
-	file := &payout.File{Path: path, Total: uint64(rowCount)}
-	for index := range rowCount {
-		file.Rows = append(file.Rows, payout.Row{Line: index + 2, Recipient: recipient, Amount: 1, Reference: fmt.Append(nil, index)})
+// buildFile parses rows of the form "AMOUNT REFERENCE", which all pay recipient.
+func buildFile(path string, rows ...string) *payout.File {
+	file := &payout.File{Path: path}
+	for index, row := range rows {
+		amountText, reference, _ := strings.Cut(row, " ")
+		amount, _ := strconv.ParseUint(amountText, 10, 64)
+		file.Rows = append(file.Rows, payout.Row{Line: index + 2, Payment: payout.Payment{Recipient: recipient, Amount: amount, Reference: reference}})
+		file.Total += amount
 	}
 	return file
 }
 
-func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, batchName string, ledger *fakeLedger, retryRejected bool) (payout.Summary, error) {
-	journal, err := payout.OpenJournal(fileSystem, "/state", file, batchName)
+func newFile(path string, rowCount int) *payout.File {
+	var rows []string
+	for index := range rowCount {
+		rows = append(rows, fmt.Sprint("1 ", index))
+	}
+	return buildFile(path, rows...)
+}
+
+// runPayout names the batch after the file.
+func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, ledger *fakeLedger, options payout.Options) (payout.Summary, error) {
+	journal, err := payout.OpenJournal(fileSystem, "/state", file, file.Path)
 	if err != nil {
 		return payout.Summary{}, err
 	}
-	err = payout.Run(t.Context(), journal, ledger, payout.Options{
-		RetryRejected: retryRejected, ProgressTimeout: time.Hour, OnStart: func() error { return nil }, OnProgress: func() {},
-	})
+	options.ProgressTimeout, options.OnStart, options.OnProgress = time.Hour, func() error { return nil }, func() {}
+	err = payout.Run(t.Context(), journal, ledger, options)
 	require.NoError(t, journal.Close())
 	return journal.Summarize(), err
 }
@@ -115,6 +142,7 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 		ledger.decide = func() client.Result { return outcomes[random.IntN(len(outcomes))] }
 		for runIndex, settledCount := 0, 0; settledCount < len(file.Rows); runIndex++ {
 			require.Less(t, runIndex, 30)
+			random.Shuffle(len(file.Rows), func(i, j int) { file.Rows[i], file.Rows[j] = file.Rows[j], file.Rows[i] })
 			diskAfterRun, remainingReplies := fileSystem, 1+random.IntN(1000*(runIndex+1))
 			ledger.beforeReply = func() error {
 				if remainingReplies--; remainingReplies == 0 {
@@ -125,7 +153,7 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 				}
 				return nil
 			}
-			summary, err := runPayout(t, fileSystem, file, "", ledger, true)
+			summary, err := runPayout(t, fileSystem, file, ledger, payout.Options{RetryRejected: true})
 			if fileSystem = diskAfterRun; !errors.Is(err, errCrash) {
 				require.NoError(t, err)
 				settledCount = summary.StatusCounts[client.StatusSettled]
@@ -138,39 +166,13 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 	}
 }
 
-func TestPayoutIdentity(t *testing.T) {
-	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
-	for _, test := range []struct {
-		name          string
-		file          *payout.File
-		batchName     string
-		expectedCount int
-		expectedError string
-	}{
-		{"first run", newFile("may.csv", 3), "", 1, ""},
-		{"second run", newFile("may.csv", 3), "", 1, ""},
-		{"copy", newFile("copy.csv", 3), "", 1, ""},
-		{"edited", newFile("may.csv", 4), "", 1, "may.csv was already started with other payments"},
-		{"new batch", newFile("may.csv", 3), "june", 2, ""},
-		{"repeated batch", newFile("june.csv", 3), "june", 2, ""},
-		{"edited batch", newFile("other.csv", 4), "june", 2, "june was already started"},
-	} {
-		if _, err := runPayout(t, fileSystem, test.file, test.batchName, ledger, false); test.expectedError == "" {
-			require.NoError(t, err, test.name)
-		} else {
-			require.ErrorContains(t, err, test.expectedError, test.name)
-		}
-		require.Equal(t, test.expectedCount, ledger.paymentCounts["0"], test.name)
-	}
-}
-
 func TestInsufficientBalanceStartsNothing(t *testing.T) {
 	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
 	ledger.balance = 2
-	_, err := runPayout(t, fileSystem, newFile("payout.csv", 3), "", ledger, false)
+	_, err := runPayout(t, fileSystem, newFile("payout.csv", 3), ledger, payout.Options{})
 	require.ErrorContains(t, err, "need 3 before fees, and the balance is 2")
 	require.Zero(t, ledger.highestNonce)
-	_, err = runPayout(t, fileSystem, newFile("payout.csv", 2), "", ledger, false)
+	_, err = runPayout(t, fileSystem, newFile("payout.csv", 2), ledger, payout.Options{})
 	require.NoError(t, err, "the file can still be edited")
 }
 
@@ -179,9 +181,10 @@ func TestRejectedRowsAreRetriedOnlyOnRequest(t *testing.T) {
 	settle := ledger.decide
 	ledger.decide = func() client.Result { return newResult(client.StatusRejected, protocol.ReceiptRejected) }
 	for runIndex, expected := range []client.Status{client.StatusRejected, client.StatusRejected, client.StatusSettled} {
-		summary, err := runPayout(t, fileSystem, file, "", ledger, runIndex == 2)
+		summary, err := runPayout(t, fileSystem, file, ledger, payout.Options{RetryRejected: runIndex == 2})
 		require.NoError(t, err)
 		require.Equal(t, map[client.Status]int{expected: 3}, summary.StatusCounts)
+		require.Equal(t, []uint64{9, 9, 18}[runIndex], summary.Fees, "a rejected attempt also paid its fee")
 		ledger.decide = settle
 	}
 }
@@ -190,7 +193,7 @@ func TestRefusedRowKeepsItsTransaction(t *testing.T) {
 	fileSystem, ledger, file := vfs.NewMem(), newFakeLedger(), newFile("payout.csv", 1)
 	ledger.decide = func() client.Result { return client.Result{Status: client.StatusRefused} }
 	for range 2 {
-		_, err := runPayout(t, fileSystem, file, "", ledger, true)
+		_, err := runPayout(t, fileSystem, file, ledger, payout.Options{RetryRejected: true})
 		require.NoError(t, err)
 	}
 	require.Len(t, ledger.results, 1, "a refusal is not final, so the transaction may still execute")
@@ -217,9 +220,7 @@ func TestVersion1JournalOpens(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/journal-v1")))
 	journal, err := payout.OpenJournal(vfs.Default, directory, newFile("payout.csv", 2), "sample")
 	require.NoError(t, err)
-	resultsPath := filepath.Join(directory, "results.csv")
-	require.NoError(t, errors.Join(journal.WriteResults(resultsPath), journal.Close()))
-	results, err := os.ReadFile(resultsPath)
-	require.NoError(t, err)
-	require.Contains(t, string(results), fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,0,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
+	var results strings.Builder
+	require.NoError(t, errors.Join(journal.WriteResults(&results), journal.Close()))
+	require.Contains(t, results.String(), fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,3,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
 }

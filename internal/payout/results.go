@@ -2,16 +2,18 @@ package payout
 
 import (
 	"encoding/csv"
-	"fmt"
+	"io"
 	"strconv"
+	"strings"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
+
+// ResultsHeader is the first line of a results file.
+const ResultsHeader = "line,recipient,amount,reference,status,iso20022,reason,id,nonce,fee,time"
 
 // Summary counts the rows of a payout, over all its runs.
 type Summary struct {
@@ -20,34 +22,39 @@ type Summary struct {
 	StatusCounts  map[client.Status]int `json:"statuses"`
 	SettledAmount uint64                `json:"settled_amount,string"`
 	Fees          uint64                `json:"fees,string"`
+	// IdenticalRowCount is the number of rows that equal an earlier row of the file. Each is a separate payment.
+	IdenticalRowCount int       `json:"identical_rows"`
+	LastSettledTime   time.Time `json:"last_settled,omitzero"`
 }
 
 // Summarize returns the current summary.
 func (j *Journal) Summarize() Summary {
 	summary := Summary{RowCount: len(j.States), Total: j.File.Total, StatusCounts: map[client.Status]int{}}
-	for index, state := range j.States {
+	var lastSettledTime protocol.Timestamp
+	for _, state := range j.States {
 		summary.StatusCounts[state.Status]++
 		summary.Fees += state.Fee
 		if state.Status == client.StatusSettled {
-			summary.SettledAmount += j.File.Rows[index].Amount
+			summary.SettledAmount += state.Amount
+			lastSettledTime = max(lastSettledTime, state.Time)
 		}
+		if state.occurrence > 0 {
+			summary.IdenticalRowCount++
+		}
+	}
+	if lastSettledTime != 0 {
+		summary.LastSettledTime = lastSettledTime.Time()
 	}
 	return summary
 }
 
-// WriteResults atomically replaces the CSV file at path with one result per row.
-func (j *Journal) WriteResults(path string) error {
-	output, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	defer func() { _ = output.Cleanup() }() // Does nothing after the rename.
+// WriteResults writes one CSV line per row of the file.
+func (j *Journal) WriteResults(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	// The writer keeps its first error for Error.
-	_ = writer.Write([]string{"line", "recipient", "amount", "reference", "status", "iso20022", "reason", "id", "nonce", "fee", "time"})
+	_ = writer.Write(strings.Split(ResultsHeader, ","))
 	for index, state := range j.States {
-		row := &j.File.Rows[index]
-		var id, nonce, fee, blockTime string
+		var id, nonce, blockTime string
 		if state.ID != (protocol.Hash{}) {
 			id = state.ID.String()
 		}
@@ -55,15 +62,13 @@ func (j *Journal) WriteResults(path string) error {
 			nonce = strconv.FormatUint(state.Nonce, 10)
 		}
 		if state.Time != 0 {
-			fee, blockTime = strconv.FormatUint(state.Fee, 10), state.Time.Time().Format(time.RFC3339Nano)
+			blockTime = state.Time.Time().Format(time.RFC3339Nano)
 		}
 		_ = writer.Write([]string{
-			strconv.Itoa(row.Line), row.Recipient.String(), strconv.FormatUint(row.Amount, 10), spreadsheet.EscapeText(string(row.Reference)),
-			string(state.Status), state.Status.GetISO20022Code(), state.Reason, id, nonce, fee, blockTime,
+			strconv.Itoa(j.File.Rows[index].Line), state.Recipient.String(), strconv.FormatUint(state.Amount, 10), spreadsheet.EscapeText(state.Reference),
+			string(state.Status), state.Status.GetISO20022Code(), state.Reason, id, nonce, strconv.FormatUint(state.Fee, 10), blockTime,
 		})
 	}
-	if writer.Flush(); writer.Error() != nil {
-		return fmt.Errorf("write %s: %w", path, writer.Error())
-	}
-	return output.CloseAtomicallyReplace()
+	writer.Flush()
+	return writer.Error()
 }

@@ -26,6 +26,7 @@ const (
 // Payer is the account from which a payout is paid. It must be safe for concurrent use.
 type Payer interface {
 	GetBalance(ctx context.Context) (*client.Balance, error)
+	FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error
 	ReserveNonces(ctx context.Context, count uint64) (first uint64, err error)
 	// SendPayment signs and queues payment. Unless it fails, it calls onResult at most once with
 	// isLast unset, for the debit, and exactly once with isLast set. StatusNotExecuted must mean
@@ -36,6 +37,7 @@ type Payer interface {
 // Options adjust a run.
 type Options struct {
 	RetryRejected   bool          // Pays the rows that earlier runs had rejected.
+	AllowDuplicates bool          // Pays rows that resemble recent payments.
 	ProgressTimeout time.Duration // The run ends after this long without a result.
 	// OnStart is called once the payout is bound to the journal, before anything is signed.
 	OnStart func() error
@@ -67,14 +69,14 @@ func Run(ctx context.Context, journal *Journal, payer Payer, options Options) er
 	r := &runner{Options: options, journal: journal, payer: payer}
 	r.watchdog = time.AfterFunc(options.ProgressTimeout, func() { cancel(fmt.Errorf("no result for %s", options.ProgressTimeout)) })
 	defer r.watchdog.Stop()
-	indexes := r.selectRows(func(status client.Status) bool {
-		return status != client.StatusSettled && (status != client.StatusRejected || options.RetryRejected)
-	})
-	if err := r.checkBalance(ctx, indexes); err != nil {
-		return err
-	}
-	if err := journal.syncRecords(); err != nil {
-		return err
+	indexes := journal.selectUnpaidRows(options.RetryRejected)
+	if len(indexes) > 0 {
+		if err := r.checkRows(ctx, indexes); err != nil {
+			return err
+		}
+		if err := journal.recordRun(); err != nil {
+			return err
+		}
 	}
 	if err := options.OnStart(); err != nil {
 		return err
@@ -84,39 +86,36 @@ func Run(ctx context.Context, journal *Journal, payer Payer, options Options) er
 		if err := r.payRows(ctx, indexes); err != nil {
 			return err
 		}
-		indexes = r.selectRows(func(status client.Status) bool { return status == client.StatusNotExecuted })
+		indexes = journal.selectRows(func(status client.Status) bool { return status == client.StatusNotExecuted })
 	}
 	return nil
 }
 
-func (r *runner) selectRows(isSelected func(client.Status) bool) (indexes []int) {
-	for index := range r.journal.States {
-		if isSelected(r.journal.States[index].Status) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-// needsAssignment reports whether no transaction of the row can still pay.
-func (s *RowState) needsAssignment() bool {
-	return s.Status == StatusPending || s.Status == client.StatusRejected || s.Status == client.StatusNotExecuted
-}
-
-// checkBalance refuses a run that would certainly end in rejections.
-func (r *runner) checkBalance(ctx context.Context, indexes []int) error {
-	var unpaidAmount uint64
-	for _, index := range indexes {
-		if r.journal.States[index].needsAssignment() {
-			unpaidAmount += r.journal.File.Rows[index].Amount
-		}
-	}
-	if unpaidAmount == 0 {
-		return nil
-	}
+// checkRows refuses a run that would pay a duplicate, or certainly end in rejections.
+func (r *runner) checkRows(ctx context.Context, indexes []int) error {
 	balance, err := r.payer.GetBalance(ctx)
 	if err != nil {
 		return fmt.Errorf("read the payer's balance: %w", err)
+	}
+	if !r.AllowDuplicates {
+		r.watchdog.Stop() // Reading the journals is not a wait for the network.
+		finder, err := r.journal.searchJournals(indexes)
+		if err != nil {
+			return err
+		}
+		r.watchdog.Reset(r.ProgressTimeout)
+		if err := finder.searchLedger(ctx, r.payer, balance.Account.EntryCount); err != nil {
+			return fmt.Errorf("search the account's entries for duplicates: %w", err)
+		}
+		if err := finder.describeDuplicates(); err != nil {
+			return err
+		}
+	}
+	var unpaidAmount uint64
+	for _, index := range indexes {
+		if state := &r.journal.States[index]; state.needsAssignment() {
+			unpaidAmount += state.Amount
+		}
 	}
 	if balance.Account.Balance < unpaidAmount {
 		return fmt.Errorf("the unpaid rows need %d before fees, and the balance is %d", unpaidAmount, balance.Account.Balance)
@@ -162,11 +161,11 @@ func (r *runner) assignRows(ctx context.Context, indexes []int) error {
 		if !previous.needsAssignment() {
 			continue
 		}
-		assigned := RowState{index: previous.index, Nonce: previous.Nonce, validUntil: validUntil, Status: client.StatusUnknown}
+		assigned := RowState{rowKey: previous.rowKey, Nonce: previous.Nonce, validUntil: validUntil, Status: client.StatusUnknown, Fee: previous.Fee}
 		if needsNonce(previous) {
 			assigned.Nonce, nextNonce = nextNonce, nextNonce+1
 		}
-		if err := r.journal.setState(assigned); err != nil {
+		if err := r.journal.setState(index, assigned); err != nil {
 			return err
 		}
 	}
@@ -179,10 +178,12 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 	for part := range slices.Chunk(indexes, 1+len(indexes)/runtime.GOMAXPROCS(0)) {
 		signers.Go(func() error {
 			for _, index := range part {
-				row, state := &r.journal.File.Rows[index], &r.journal.States[index]
-				payment := client.Payment{Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, Nonce: state.Nonce, ValidUntil: state.validUntil.Time()}
+				state := &r.journal.States[index]
+				payment := client.Payment{
+					Recipient: state.Recipient, Amount: state.Amount, Reference: []byte(state.Reference), Nonce: state.Nonce, ValidUntil: state.validUntil.Time(),
+				}
 				if err := r.payer.SendPayment(ctx, payment, func(result client.Result, isLast bool) { events <- &event{index, result, isLast} }); err != nil {
-					return fmt.Errorf("line %d: %w", row.Line, err)
+					return fmt.Errorf("line %d: %w", r.journal.File.Rows[index].Line, err)
 				}
 			}
 			return nil
@@ -190,7 +191,8 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 	}
 	err := signers.Wait()
 	for _, index := range indexes {
-		if r.awaitedCount++; r.journal.States[index].Status != client.StatusDebited {
+		r.awaitedCount++
+		if r.journal.States[index].Status != client.StatusDebited {
 			r.undebitedCount++
 		}
 	}
@@ -219,13 +221,14 @@ func (r *runner) recordEvent(received *event) error {
 	}
 	if state.Status != client.StatusDebited {
 		r.undebitedCount--
+		state.Fee += view.Fee
 	} else if view.Status != client.StatusSettled {
 		return nil // A proved debit is followed only by its credit.
 	}
-	state.Status, state.Reason, state.ID, state.Fee = view.Status, view.Reason, view.ID, view.Fee
+	state.Status, state.Reason, state.ID = view.Status, view.Reason, view.ID
 	if state.Status == client.StatusSettled || state.Status == client.StatusRejected {
 		state.Time = protocol.NewTimestamp(view.Time)
 		r.OnProgress()
 	}
-	return r.journal.setState(state)
+	return r.journal.setState(received.index, state)
 }

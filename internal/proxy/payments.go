@@ -34,9 +34,12 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 	if err := decodeRequest(request, &body); err != nil {
 		return payment, err
 	}
+	if body.Recipient == nil {
+		return payment, newInvalidRequestError(errors.New("recipient is missing"))
+	}
 	amount, err := strconv.ParseUint(body.Amount.String(), 10, 64)
-	if err != nil || body.Recipient == nil {
-		return payment, newInvalidRequestError(errors.New("expected a recipient, and an amount in whole minor units"))
+	if err != nil {
+		return payment, newInvalidRequestError(fmt.Errorf("amount is %.40q, expected a whole number of minor units", body.Amount))
 	}
 	payment = client.Payment{Recipient: *body.Recipient, Amount: amount, Reference: []byte(body.Reference)}
 	content := protocol.TransactionContent{

@@ -3,13 +3,16 @@
 package proxy
 
 import (
+	"bytes"
 	"context"
 	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
+	"unicode/utf8"
 
 	"github.com/nalora/nalora/client"
 )
@@ -58,6 +61,7 @@ func NewHandler(config Config) http.Handler {
 		"GET /v1/balance":        s.withTimeout(s.handleBalance),
 		"GET /v1/statement":      s.handleStatement,
 		"GET /v1/feed":           s.handleFeed,
+		"/":                      handleUnknownEndpoint,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/json")
@@ -67,6 +71,10 @@ func NewHandler(config Config) http.Handler {
 		})
 	}
 	return routes
+}
+
+func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
+	return &requestError{http.StatusNotFound, "unknown_endpoint", fmt.Errorf("the proxy has no endpoint %s %.100q", request.Method, request.URL.Path)}
 }
 
 // admitRequest requires the token even on loopback, which other users and web pages can reach.
@@ -99,7 +107,14 @@ func (s *server) withTimeout(handle func(context.Context, *http.Request) (status
 }
 
 func decodeRequest(request *http.Request, target any) error {
-	decoder := json.NewDecoder(request.Body)
+	body, err := io.ReadAll(request.Body)
+	if err != nil {
+		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
+	}
+	if !utf8.Valid(body) { // The decoder would silently alter the reference.
+		return newInvalidRequestError(errors.New("request body: expected UTF-8"))
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {
 		return newInvalidRequestError(fmt.Errorf("request body: %w", err))

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/statement"
@@ -45,25 +48,54 @@ func (w *streamWriter) finishStream(err error) error {
 	return err
 }
 
+// parseQuery refuses unknown parameters, because ignoring a mistyped bound would answer another question.
+func parseQuery(request *http.Request, names ...string) (url.Values, error) {
+	// A query decodes "+" as a space, but here it only occurs in a time zone offset.
+	query, err := url.ParseQuery(strings.ReplaceAll(request.URL.RawQuery, "+", "%2B"))
+	if err != nil {
+		return nil, newInvalidRequestError(err)
+	}
+	for name, values := range query {
+		if !slices.Contains(names, name) || len(values) > 1 {
+			return nil, newInvalidRequestError(fmt.Errorf("parameter %.40q is unknown or repeated, expected %s", name, strings.Join(names, ", ")))
+		}
+	}
+	return query, nil
+}
+
 func (s *server) handleStatement(writer http.ResponseWriter, request *http.Request) error {
-	period, err := statement.ParsePeriod(request.FormValue("from"), request.FormValue("before"))
+	query, err := parseQuery(request, "from", "before", "balances")
+	if err != nil {
+		return err
+	}
+	period, err := statement.ParsePeriod(query.Get("from"), query.Get("before"))
 	if err != nil {
 		return newInvalidRequestError(err)
 	}
+	needsBalances, err := strconv.ParseBool(cmp.Or(query.Get("balances"), "false"))
+	if err != nil {
+		return newInvalidRequestError(errors.New("balances: expected true or false"))
+	}
 	stream := &streamWriter{ResponseWriter: writer}
-	_, err = statement.Write(request.Context(), stream, statement.FormatJSON, s.Account, period)
+	_, err = statement.Write(request.Context(), stream, s.Account, statement.Request{Period: period, Format: statement.FormatJSON, NeedsBalances: needsBalances})
 	return stream.finishStream(err)
 }
 
 func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) error {
-	afterSequence, err := strconv.ParseUint(cmp.Or(request.FormValue("after"), "0"), 10, 64)
+	query, err := parseQuery(request, "after")
+	if err != nil {
+		return err
+	}
+	afterSequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
 	if err != nil {
 		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
 	defer cancel()
 	balance, err := s.Account.GetBalance(ctx)
-	if err != nil {
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
+		balance = stale.Balance // A feed outlasts a stall.
+	} else if err != nil {
 		return err
 	}
 	if afterSequence > balance.Account.EntryCount {

@@ -40,7 +40,7 @@ type Row struct {
 
 // Read calls visitRow for each data row of input. It skips a byte order mark, lines above the header,
 // blank rows and unknown columns; the delimiter is the one that yields a header with the required
-// columns. It continues after an invalid row, and its error lists such rows by line.
+// columns. It continues after an invalid row, and its error lists such rows by line. A file without rows is an error.
 func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), MaxFileBytes+1))
 	if err != nil {
@@ -61,6 +61,9 @@ func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
 	for len(failures) < maxReportedErrors {
 		record, err := table.reader.Read()
 		if errors.Is(err, io.EOF) {
+			if row.Line == 0 && len(failures) == 0 {
+				return errors.New("no rows follow the header")
+			}
 			return errors.Join(failures...)
 		}
 		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -125,7 +128,7 @@ func findHeader(data []byte, columns []Column) (*table, error) {
 			requiredNames = append(requiredNames, column.Names[0])
 		}
 	}
-	return nil, fmt.Errorf("no header with the columns %s in the first %d lines of CSV",
+	return nil, fmt.Errorf("no header with the columns %s in the first %d lines; expected CSV text, not a workbook",
 		strings.Join(requiredNames, " and "), maxTitleLines+1)
 }
 

@@ -48,6 +48,7 @@ func TestReadAcceptsSpreadsheetExports(t *testing.T) {
 func TestReadNamesInvalidLines(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                              "no header with the columns recipient and amount",
+		"recipient,amount\n,\n":         "no rows follow the header",
 		"a,1\n":                         "no header",
 		"recipient,payee,amount\n":      "two recipient columns",
 		"recipient,amount,\na,1,234\n":  "line 2: the row has more cells",

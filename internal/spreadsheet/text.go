@@ -27,8 +27,15 @@ func EscapeText(value string) string {
 	if strings.Contains(value, ";") {
 		value = embeddedFormulaPattern.ReplaceAllString(value, ";'$1")
 	}
-	if first, _ := utf8.DecodeRuneInString(value); value != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(value)) {
+	if IsConvertible(value) {
 		return "'" + value
 	}
 	return value
+}
+
+// IsConvertible reports whether a spreadsheet could read value as a formula, number, date or boolean,
+// and so save it as different text.
+func IsConvertible(value string) bool {
+	first, _ := utf8.DecodeRuneInString(value)
+	return value != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(value))
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/nalora/nalora/client"
@@ -28,6 +29,21 @@ const (
 	FormatCSV  Format = "csv"
 	FormatJSON Format = "json"
 )
+
+// CSVHeader and JSONHeader start a statement in each format.
+const (
+	CSVHeader  = "sequence,time,kind,counterparty,amount,fee,balance_change,reference,id,nonce,reason"
+	JSONHeader = `{"entries":[`
+)
+
+// Request describes a statement.
+type Request struct {
+	Period client.Period
+	Format Format
+	// NeedsBalances reads all entries after Period too. Without it, the opening and closing balances are
+	// known only if there are none.
+	NeedsBalances bool
+}
 
 // ParsePeriod parses two bounds, each empty, a date in UTC, or an RFC 3339 time.
 func ParsePeriod(from, before string) (period client.Period, err error) {
@@ -60,7 +76,7 @@ func newEntryWriter(output io.Writer, format Format) (*entryWriter, error) {
 		return writer, nil
 	case FormatCSV:
 		writer.csvWriter = csv.NewWriter(writer.buffer) // Adopts the buffer.
-		return writer, writer.csvWriter.Write([]string{"sequence", "time", "kind", "counterparty", "amount", "fee", "balance_change", "reference", "id", "nonce", "reason"})
+		return writer, writer.csvWriter.Write(strings.Split(CSVHeader, ","))
 	}
 	return nil, fmt.Errorf("format is %q, expected %q or %q", format, FormatCSV, FormatJSON)
 }
@@ -84,22 +100,22 @@ func (w *entryWriter) writeEntry(receipt *protocol.Receipt) error {
 	})
 }
 
-// Write writes the entries of period, and returns their summary if they are proved complete. JSON is
+// Write writes the entries of request.Period, and returns their summary if they are proved complete. JSON is
 // the object {"entries", "summary"}, and stays unterminated after an error.
-func Write(ctx context.Context, output io.Writer, format Format, account *client.Account, period client.Period) (*jsonview.Statement, error) {
-	writer, err := newEntryWriter(output, format)
+func Write(ctx context.Context, output io.Writer, account *client.Account, request Request) (*jsonview.Statement, error) {
+	writer, err := newEntryWriter(output, request.Format)
 	if err != nil {
 		return nil, err
 	}
 	// The buffer keeps its first error for Flush.
 	writeJSONSyntax := func(text string) {
-		if format == FormatJSON {
+		if request.Format == FormatJSON {
 			_, _ = writer.buffer.WriteString(text)
 		}
 	}
-	writeJSONSyntax(`{"entries":[`)
+	writeJSONSyntax(JSONHeader)
 	separator := "\n"
-	proved, err := account.ReadStatement(ctx, period, func(receipt *protocol.Receipt) error {
+	proved, err := account.ReadStatement(ctx, request.Period, func(receipt *protocol.Receipt) error {
 		writeJSONSyntax(separator)
 		separator = ","
 		return writer.writeEntry(receipt)
@@ -108,6 +124,13 @@ func Write(ctx context.Context, output io.Writer, format Format, account *client
 		return nil, fmt.Errorf("the statement is incomplete: %w", err)
 	}
 	summary := jsonview.NewStatement(proved)
+	if request.NeedsBalances && summary.ClosingBalance == nil {
+		later, err := account.ReadStatement(ctx, client.Period{Start: proved.CompleteUntil}, func(*protocol.Receipt) error { return nil })
+		if err != nil {
+			return nil, fmt.Errorf("read the entries after the period: %w", err)
+		}
+		summary.SetClosingBalance(later.Current.Account.Balance - uint64(later.BalanceChange))
+	}
 	encoded, err := json.Marshal(summary)
 	writeJSONSyntax(`],"summary":` + string(encoded) + "}\n")
 	return &summary, errors.Join(err, writer.buffer.Flush())

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// requireFlags marks flags of command as required.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// addTextFlag adds a flag without a default value that parses into target.
+func addTextFlag(command *cobra.Command, name string, target encoding.TextUnmarshaler, usage string) {
+	command.Flags().Func(name, usage, func(text string) error { return target.UnmarshalText([]byte(text)) })
+}
+
+// addNonceFlag adds --nonce. It refuses 0, which the SDK would replace with a new nonce.
+func addNonceFlag(command *cobra.Command, target *uint64, usage string) {
+	command.Flags().Func("nonce", usage, func(text string) (err error) {
+		if *target, err = strconv.ParseUint(text, 10, 64); err != nil || *target == 0 {
+			return errors.New("expected a positive integer")
+		}
+		return nil
+	})
+}
+
+// positiveDuration is a pflag.Value.
+type positiveDuration time.Duration
+
+func (d *positiveDuration) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration <= 0 {
+		return errors.New("expected a positive duration such as 30s, 10m or 24h")
+	}
+	*d = positiveDuration(duration)
+	return nil
+}
+
+func (d *positiveDuration) String() string { return time.Duration(*d).String() }
+
+func (*positiveDuration) Type() string { return "duration" }
+
+// addDurationFlag adds a flag that accepts only positive durations.
+func addDurationFlag(command *cobra.Command, target *time.Duration, name string, defaultValue time.Duration, usage string) {
+	*target = defaultValue
+	command.Flags().Var((*positiveDuration)(target), name, usage)
+}
+
+func parseMinorUnits(text string) (uint64, error) {
+	amount, err := strconv.ParseUint(text, 10, 63)
+	if err != nil || amount == 0 {
+		return 0, fmt.Errorf("%w %.40q: expected a whole number of minor units from 1 to %d", protocol.ErrInvalidAmount, text, uint64(protocol.MaxAmount))
+	}
+	return amount, nil
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/jsonview"
+	"github.com/nalora/nalora/protocol"
+)
+
+// rejectionCauses explains the reasons for which the ledger rejects an operation.
+var rejectionCauses = map[protocol.RejectionReason]string{
+	protocol.ReasonInsufficientFunds: "the wallet's balance is below the amount plus the fee",
+	protocol.ReasonUnknownValidator:  "the union has not admitted this node key on this shard",
+	protocol.ReasonNotOwner:          "--wallet is not the owner of this validator",
+	protocol.ReasonNotAdmitted:       "the validator has left, or was removed or ejected, and needs a new admission",
+	protocol.ReasonNotRegistered:     "run 'nalora validator join' first",
+	protocol.ReasonAlreadyMember:     "the validator has joined; 'nalora validator bond' raises its stake",
+	protocol.ReasonKeyInUse:          "another validator has this node key or consensus key",
+	protocol.ReasonInvalidKeyProof:   "the key proof is not signed for this owner and network",
+	protocol.ReasonStakeLimit:        "the validator would hold 1/3 of the shard's stake or more",
+	protocol.ReasonInsufficientBond:  "no bond would remain; 'nalora validator leave' unbonds everything",
+	protocol.ReasonRegistryFull:      "the shard has the maximum number of validator records",
+	protocol.ReasonNotApproved:       "fewer union keys than the threshold have approved it",
+	protocol.ReasonResolutionExpired: "propose it again",
+	protocol.ReasonResolutionNonce:   "a resolution with this --nonce has executed, or the number is out of range",
+	protocol.ReasonVersionDowngrade:  "a higher protocol version is in force",
+}
+
+// executeOperation prints the result of operation, and returns an error unless it is settled.
+func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
+	result, err := run.account.ExecuteOperation(ctx, operation)
+	output := jsonview.NewResult(result)
+	switch {
+	case result.Status == client.StatusSettled:
+		return printResult(run.command, output, "Transaction %s is final. %s", result.ID, nextStep)
+	case result.ID == protocol.Hash{}:
+		return err // Nothing was signed.
+	case result.Status == client.StatusRejected:
+		err = fmt.Errorf("final result is %s (%s): %s", result.Status, output.Reason, rejectionCauses[result.Receipt.Reason])
+	case output.IsFinal:
+		err = fmt.Errorf("final result is %s (%s)", result.Status, output.Reason)
+	default:
+		err = fmt.Errorf("no final result, so it may still execute; check 'nalora wallet status %s' before you repeat it: %w", result.ID, err)
+	}
+	return errors.Join(printResult(run.command, output, "Transaction %s is %s.", result.ID, result.Status), err)
+}

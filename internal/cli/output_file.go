@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+// maxHeaderBytes exceeds the first line of every output file.
+const maxHeaderBytes = 256
+
+// checkReplaceable fails unless path is absent, empty, or an earlier output of the same command, which
+// starts with one of headers. A mistyped --output therefore destroys no key and no input.
+func checkReplaceable(path string, headers ...string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; pass another --output", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	prefix, err := io.ReadAll(io.LimitReader(file, maxHeaderBytes))
+	if err != nil || len(prefix) == 0 || slices.ContainsFunc(headers, func(header string) bool { return strings.HasPrefix(string(prefix), header) }) {
+		return err
+	}
+	return fmt.Errorf("%s exists and is not an output of this command; move it, or pass another --output", path)
+}
+
+// replaceFile atomically creates or replaces the file at path, with mode 0600, unless writeContent fails.
+func replaceFile(path string, writeContent func(io.Writer) error) error {
+	output, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
+	if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr {
+		err = pathErr.Err // Its path is that of the temporary file.
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer func() { _ = output.Cleanup() }() // Does nothing after the rename.
+	if err := writeContent(output); err != nil {
+		return err
+	}
+	return output.CloseAtomicallyReplace()
+}

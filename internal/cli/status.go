@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// States of a shard.
+const (
+	shardCertifying  = "certifying"
+	shardStale       = "stale"
+	shardUnavailable = "unavailable"
+)
+
+// shardStatus is the newest verified header and committee of one shard.
+type shardStatus struct {
+	Shard       protocol.ShardID `json:"shard"`
+	State       string           `json:"state"`
+	Height      uint64           `json:"height,omitzero"`
+	BlockTime   time.Time        `json:"block_time,omitzero"`
+	Epoch       uint64           `json:"epoch"`
+	EpochEndsAt time.Time        `json:"epoch_ends_at,omitzero"`
+	MemberCount int              `json:"members,omitzero"`
+	TotalStake  uint64           `json:"total_stake,string,omitzero"`
+	Error       string           `json:"error,omitzero"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "status", Short: "Print each shard's newest verified block and committee", Args: cobra.NoArgs,
+		Long: "Print each shard's newest verified block and committee.\n\n" +
+			"It needs no wallet. The exit code is 0 only if every shard with a gateway in the network file has a recent block.",
+	}
+	flags := &networkFlags{}
+	flags.addFlags(command)
+	startTimeout := addTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		network, err := flags.loadNetwork()
+		if err != nil {
+			return err
+		}
+		connection, err := flags.newClient(network, client.Options{})
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		ctx, cancel := startTimeout()
+		defer cancel()
+		return reportShardStatuses(command, network.ID, fetchShardStatuses(ctx, connection))
+	}
+	return command
+}
+
+// fetchShardStatuses omits the shards without a gateway.
+func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuses []*shardStatus) {
+	network := connection.GetNetwork()
+	hasGateway := map[protocol.ShardID]bool{}
+	for _, gateway := range network.Gateways {
+		hasGateway[gateway.Shard] = true
+	}
+	var fetches sync.WaitGroup
+	for shard := range protocol.ShardID(len(network.Genesis.Shards)) {
+		if hasGateway[shard] {
+			status := &shardStatus{Shard: shard, State: shardUnavailable}
+			statuses = append(statuses, status)
+			fetches.Go(func() { status.fetchHeader(ctx, connection) })
+		}
+	}
+	fetches.Wait()
+	return statuses
+}
+
+func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client) {
+	header, err := connection.GetHeader(ctx, s.Shard)
+	if err != nil {
+		s.Error = err.Error()
+		return
+	}
+	checkpoint, err := connection.GetCheckpoint(s.Shard)
+	if err != nil {
+		s.Error = err.Error()
+		return
+	}
+	document := &checkpoint.Document
+	s.State, s.Height, s.BlockTime = shardCertifying, header.Height, header.Time.Time()
+	s.Epoch, s.EpochEndsAt, s.MemberCount, s.TotalStake = document.Epoch, document.EndsAt.Time(), len(document.Members), document.SumStake()
+	if time.Since(s.BlockTime) > lightclient.DefaultMaxHeaderAge {
+		s.State, s.Error = shardStale, fmt.Sprintf("the newest verified block is %s old", formatAge(s.BlockTime))
+	}
+}
+
+// reportShardStatuses prints statuses, and returns an error unless every shard is certifying.
+func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, statuses []*shardStatus) error {
+	var text strings.Builder
+	var failures []error
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "shard\tstate\theight\tblock age\tepoch\tends at\tmembers\tstake")
+	for _, status := range statuses {
+		if status.Error != "" {
+			failures = append(failures, fmt.Errorf("shard %d: %s", status.Shard, status.Error))
+		}
+		if status.State == shardUnavailable {
+			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\n", status.Shard, status.State)
+			continue
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
+			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake)
+	}
+	_ = table.Flush() // A strings.Builder cannot fail.
+	err := printResult(command, map[string]any{"network": network, "shards": statuses}, "Network %s\n%s", network, strings.TrimSpace(text.String()))
+	return errors.Join(append(failures, err)...)
+}
+
+func formatAge(blockTime time.Time) string {
+	return time.Since(blockTime).Round(100 * time.Millisecond).String()
+}
