@@ -42,8 +42,27 @@ All five were liveness bugs. The second was found by reading, the others by the 
 5. **Wasted round trips before a snapshot.** With 100 ms of delay, a needed validator with an empty disk missed the bound. A refusal that arrived after its request
    was hedged did not count, and even an empty node waited for a second one.
 
-The simulator also showed that after a disjoint turnover the whole new committee can have joined by snapshot, so backfill asks former sources too. If those have all stopped, the
-gap stays until a node with the blocks joins the committee: validators do not fetch from gateways.
+## Old blocks after a turnover
+
+The simulator showed that after a disjoint turnover the whole new committee can have joined by snapshot. Backfill therefore asked the previous committee too, but a
+leaver reported that it may stop as soon as its successors had finalized a block, and validators never asked gateways. Following the status command could lose history.
+
+| Option | Verdict |
+| --- | --- |
+| A candidate announces `ready` only with a complete history | At 20 MB/s a year of blocks takes a week, and nobody could ever join a shard that has lost one block. |
+| Validators dial gateways and leavers | They have no address for either. |
+| **Inventories and offers** | The node that has the blocks opens the connection. One mechanism serves gateways and leavers, and tells a leaver when two members store its blocks. |
+
+Two members, not a third of the stake: most members may have a retention.
+
+A leaver that was down for more than an epoch used to report for ever that it may not stop, because no peer served it a recent block. It now takes its exit from the
+public directory.
+
+## Later findings
+
+- A gateway that followed another took that one's height for the tip while the other was itself catching up, and served a state 4 s old. Messages now carry a lagging flag.
+- A member that was far behind waited 750 ms for each dead source that it guessed, and polled only once a second. It now polls every 200 ms until a source answers, and moves
+  there. On the virtual clock, with two dead sources first, it reaches the tip within 600 ms.
 
 ## Not needed
 

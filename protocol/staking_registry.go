@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -134,13 +133,12 @@ func (r *Registry) Code(c *codec.Codec) {
 
 // FindValidator returns the validator whose current or pending node key is nodeKey, or nil.
 func (r *Registry) FindValidator(nodeKey PublicKey) *Validator {
-	index := slices.IndexFunc(r.Validators, func(validator Validator) bool {
-		return validator.NodeKey == nodeKey || validator.PendingNodeKey == nodeKey
-	})
-	if index < 0 || nodeKey == (PublicKey{}) {
-		return nil
+	for index := 0; index < len(r.Validators) && nodeKey != (PublicKey{}); index++ {
+		if validator := &r.Validators[index]; validator.NodeKey == nodeKey || validator.PendingNodeKey == nodeKey {
+			return validator
+		}
 	}
-	return &r.Validators[index]
+	return nil
 }
 
 // ListCandidates returns the node keys that are outside the committee and may enter it at the next
@@ -153,6 +151,16 @@ func (r *Registry) ListCandidates() (nodeKeys []PublicKey) {
 		}
 		if validator.PendingNodeKey != (PublicKey{}) {
 			nodeKeys = append(nodeKeys, validator.PendingNodeKey)
+		}
+	}
+	return nodeKeys
+}
+
+// ListUnbonding returns the node keys of the former members whose bonds are still locked.
+func (r *Registry) ListUnbonding() (nodeKeys []PublicKey) {
+	for index := range r.Validators {
+		if validator := &r.Validators[index]; validator.Stake == 0 && len(validator.Withdrawals) > 0 {
+			nodeKeys = append(nodeKeys, validator.NodeKey)
 		}
 	}
 	return nodeKeys

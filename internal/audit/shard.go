@@ -93,7 +93,7 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 
 // verifyBlocks verifies every stored block, and starts the checks of their signatures in signatures.
 func (a *shardAuditor) verifyBlocks(ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64)) error {
-	for height := a.skipGaps(a.chain.GetFirstHeight()); height <= a.tip.Header.Height; height = a.skipGaps(height) {
+	for height := a.chain.FindStoredHeight(1); height <= a.tip.Header.Height; height = a.chain.FindStoredHeight(height) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -120,15 +120,6 @@ func (a *shardAuditor) verifyBlocks(ctx context.Context, documents []*protocol.S
 		reportProgress(uint64(len(blocks)))
 	}
 	return nil
-}
-
-func (a *shardAuditor) skipGaps(height uint64) uint64 {
-	for _, gap := range a.chain.ListGaps() {
-		if gap.NextBlock <= height && height < gap.End {
-			height = gap.End
-		}
-	}
-	return height
 }
 
 // readBlocks returns certified blocks from height on.

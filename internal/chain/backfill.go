@@ -17,6 +17,13 @@ type Gap struct {
 	NextHash, NextBlock, End uint64
 }
 
+// Code implements codec.Value.
+func (g *Gap) Code(c *codec.Codec) {
+	c.Varint(&g.NextHash)
+	c.Varint(&g.NextBlock)
+	c.Varint(&g.End)
+}
+
 // HashRun holds consecutive header hashes, and the proof of the rest of a history tree.
 type HashRun struct {
 	Hashes    []protocol.Hash

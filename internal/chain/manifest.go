@@ -79,16 +79,20 @@ func (m *manifest) Code(c *codec.Codec) {
 	} {
 		c.Varint(field)
 	}
-	codec.List(c, &m.gaps, maxGaps, func(gap *Gap, c *codec.Codec) {
-		c.Varint(&gap.NextHash)
-		c.Varint(&gap.NextBlock)
-		c.Varint(&gap.End)
-	})
+	codec.List(c, &m.gaps, maxGaps, (*Gap).Code)
 }
 
-func (m *manifest) hasBlock(height uint64) bool {
-	return height >= m.firstHeight && !slices.ContainsFunc(m.gaps, func(gap Gap) bool { return gap.NextBlock <= height && height < gap.End })
+func (m *manifest) findStoredHeight(minHeight uint64) uint64 {
+	height := max(minHeight, m.firstHeight)
+	for _, gap := range m.gaps {
+		if gap.NextBlock <= height && height < gap.End {
+			height = gap.End
+		}
+	}
+	return height
 }
+
+func (m *manifest) hasBlock(height uint64) bool { return m.findStoredHeight(height) == height }
 
 func (m *manifest) hasAllHeaderHashes() bool {
 	return !slices.ContainsFunc(m.gaps, func(gap Gap) bool { return gap.NextHash < gap.End })

@@ -28,12 +28,7 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 		return boundary, nil
 	}
 	sort.Search(int(newest.Height-min(stored.firstHeight, newest.Height)), func(offset int) bool {
-		height := stored.firstHeight + uint64(offset)
-		for _, gap := range stored.gaps {
-			if gap.NextBlock <= height && height < gap.End {
-				height = gap.End
-			}
-		}
+		height := stored.findStoredHeight(stored.firstHeight + uint64(offset))
 		if err != nil || height >= newest.Height {
 			return true
 		}

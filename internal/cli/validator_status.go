@@ -91,6 +91,8 @@ func formatStatus(status *replica.Status) string {
 	switch {
 	case status.CanStop:
 		addLine("Stop for good", "yes")
+	case status.IsRetired:
+		addLine("Stop for good", "no: fewer than two members have reported that they store its blocks")
 	case status.Role == replica.RoleFollower:
 		addLine("Stop for good", "no: it has not seen a recent block of the current committee")
 	case status.Registration != nil && status.Registration.ComputeTargetStake() == 0:

@@ -48,14 +48,15 @@ type Config struct {
 
 // Directory is the peer.Component for peer.TopicDirectory.
 type Directory struct {
-	config       Config
-	network      protocol.NetworkID
-	self         peer.ID
-	shards       []shardState
-	memberShards map[peer.ID]protocol.ShardID // Of the newest and previous committees.
-	records      map[peer.ID]*record          // Of members, candidates, referrals and this node.
-	candidates   []peer.ID
-	relayPeers   []peer.ID
+	config        Config
+	network       protocol.NetworkID
+	self          peer.ID
+	shards        []shardState
+	memberShards  map[peer.ID]protocol.ShardID // Of the newest and previous committees.
+	records       map[peer.ID]*record          // Of members, candidates, referrals and this node.
+	candidates    []peer.ID
+	formerMembers []peer.ID
+	relayPeers    []peer.ID
 
 	isStarted         bool
 	hasReplacedRecord bool
@@ -146,6 +147,14 @@ func (d *Directory) SetCandidates(ids []peer.ID) {
 	d.shouldAnnounce = d.shouldAnnounce || slices.Contains(ids, d.self) && !d.IsCandidate(d.self)
 	d.candidates, d.areRoutesStale = slices.Clone(ids), true
 	d.poller.resetInterval()
+}
+
+// SetFormerMembers accepts connections from validators that have left this node's shard, and may still
+// have blocks to hand over. It does not connect to them.
+func (d *Directory) SetFormerMembers(ids []peer.ID) {
+	if !slices.Equal(ids, d.formerMembers) {
+		d.formerMembers, d.areRoutesStale = slices.Clone(ids), true
+	}
 }
 
 // SetRelayPeers keeps bulk connections to ids open, so that a slice never waits for a handshake.

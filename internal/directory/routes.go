@@ -50,7 +50,7 @@ func (d *Directory) publishRoutes() {
 		updateRoutes(d.shards[index].previousMembers, admit)
 		updateRoutes(d.shards[index].referrals, keepAddresses)
 	}
-	updateRoutes(slices.Concat(d.candidates, d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams)), admit)
+	updateRoutes(slices.Concat(d.candidates, d.formerMembers, d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams)), admit)
 	updateRoutes(d.poller.recentTargets, keepAddresses)
 	updateRoutes(d.relayPeers, func(route *peer.Route) { route.KeepBulkOpen = true })
 	if len(d.config.Upstreams) == 0 {

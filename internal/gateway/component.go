@@ -38,7 +38,7 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	c.syncer = statesync.New(statesync.Config{
 		Chain: data.chain, Network: process.Network, Executor: process.Loop, Random: process.Random, Logger: process.Logger,
 		MaxCatchUpBytes: maxCatchUpBytes, ListSources: c.listSources, ListFormerSources: c.listFormerSources,
-		MayServe: func(id peer.ID) bool { return slices.Contains(process.Config.Followers, id) },
+		MayServe: c.mayReadChain,
 	})
 	c.syncer.SetFollowing(true)
 	c.follower = follower.New(now, follower.Config{
@@ -51,6 +51,12 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	c.updateDirectory()
 	data.chain.OnCommit(func(time.Time, []*ledger.Result, *protocol.CertifiedHeader) { c.updateDirectory() })
 	return c, nil
+}
+
+// mayReadChain admits the configured followers, and the shard's validators, which may need old blocks after a turnover.
+func (c *component) mayReadChain(id peer.ID) bool {
+	shard, isMember := c.directory.FindShard(id)
+	return isMember && shard == c.process.Config.Shard || slices.Contains(c.process.Config.Followers, id)
 }
 
 // listSources returns the upstream gateways, or else the validators from which the chain can catch up.

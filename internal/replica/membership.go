@@ -67,16 +67,36 @@ func (r *Replica) applyMembership(committed *ledger.Version) {
 	if committed.Registry != r.appliedRegistry {
 		r.appliedRegistry = committed.Registry
 		r.directory.SetCandidates(committed.Registry.ListCandidates())
+		r.directory.SetFormerMembers(committed.Registry.ListUnbonding())
 	}
 }
 
-// isRetired reports whether this validator has no further duty: it is neither a member nor a candidate
-// of a committee that has recently finalized a block.
+// isRetired reports whether this validator is neither a member nor a candidate, and the committee has
+// finalized a block without it.
 func (r *Replica) isRetired(now time.Time) bool {
 	committed := r.chain.State().Committed()
 	record := committed.Registry.FindValidator(r.self)
-	return (record == nil || record.Stake == 0 && !record.IsCandidate()) &&
-		!committed.Header.IsClosing() && now.Sub(committed.Header.Time.Time()) < maxTipAge
+	if record != nil && record.IsCandidate() {
+		return false
+	}
+	if now.Sub(committed.Header.Time.Time()) < maxTipAge {
+		return (record == nil || record.Stake == 0) && !committed.Header.IsClosing()
+	}
+	// Peers stop serving a validator one epoch after its exit. The directory is public, so it stays current.
+	newest := &r.directory.GetCommittee(committed.Header.Shard).Document
+	return (record != nil || committed.Header.Height > 0) && newest.Epoch > committed.Header.Epoch &&
+		now.Before(newest.EndsAt.Time()) && !r.isLocalValidator(r.self)
+}
+
+// applyRetirement starts or ends the handover of this validator's blocks to the newest committee.
+func (r *Replica) applyRetirement(now time.Time) {
+	var successors []peer.ID
+	if r.isRetired(now) {
+		successors = r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys
+	}
+	if hasStarted := r.syncer.SetSuccessors(successors); hasStarted {
+		r.eraseRetiredKeys(now) // A validator that peers no longer serve commits no block that would do it.
+	}
 }
 
 // eraseRetiredKeys erases the consensus keys that finalized state has superseded.
@@ -90,7 +110,7 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 	var err error
 	switch {
 	case key == nil: // The key file is newer than this state, or is already erased.
-	case !record.IsAdmitted && r.isRetired(now):
+	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now):
 		err = signer.EraseConsensusKeys()
 	case key != signer.StoredConsensusKey():
 		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)

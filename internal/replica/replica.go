@@ -193,6 +193,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	engineAt := r.engine.Tick(now)
 	status = r.engine.GetStatus(now)
 	r.syncer.SetFollowing(!status.IsMember)
+	r.applyRetirement(now)
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
 		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),

@@ -48,7 +48,9 @@ type Status struct {
 	Registration *protocol.Validator `json:"registration,omitempty"`
 	// CanPause means that the other active members are a quorum, or that this validator is no member.
 	CanPause bool `json:"can_pause"`
-	// CanStop means that it is neither a member nor a candidate, and that the committee has finalized a block.
+	// IsRetired means that it is neither a member nor a candidate, and that the committee has finalized a block.
+	IsRetired bool `json:"is_retired"`
+	// CanStop means that it has retired, and that two members have reported that they store all its blocks.
 	CanStop bool `json:"can_stop"`
 
 	PoolTransactions   int             `json:"pool_transactions"`
@@ -67,9 +69,10 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		Height: committed.Header.Height, BlockTime: committed.Header.Time.Time(),
 		IsLogComplete: engine.IsLogComplete, IsHistoryStored: r.chain.IsHistoryComplete(),
 		OwnStake: engine.OwnStake, OnlineStake: engine.OnlineStake, ActiveStake: engine.ActiveStake, TotalStake: engine.TotalStake,
-		Registration: committed.Registry.FindValidator(r.self), CanStop: r.isRetired(now),
+		Registration: committed.Registry.FindValidator(r.self), IsRetired: r.isRetired(now),
 		PoolTransactions: r.pool.CountTransactions(), NullifiedViewCount: engine.NullifiedViewCount,
 	}
+	status.CanStop = status.IsRetired && r.syncer.IsHistoryReplicated()
 	otherActiveStake := engine.ActiveStake
 	if engine.Phase >= consensus.PhaseActive {
 		otherActiveStake -= min(otherActiveStake, engine.OwnStake)

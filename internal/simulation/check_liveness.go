@@ -94,9 +94,9 @@ func (s *shard) findLaggard() (tag Tag, reason string) {
 	if len(s.turnover.joining) > 0 && !s.turnover.isRemoving {
 		return TagLiveness, fmt.Sprintf("shard %d has not registered %v", s.id, s.turnover.joining)
 	}
-	// Leaving validators may stop before any successor has backfilled, and take old blocks with them.
-	isHistoryServed := slices.ContainsFunc(s.validators, func(h *host) bool {
-		return s.isMember(h) && h.process != nil && h.process.replica.Chain().IsHistoryComplete()
+	// Leavers are stopped without regard to their status, so they can take old blocks with them.
+	isHistoryServed := slices.ContainsFunc(s.hosts, func(h *host) bool {
+		return h.shard == s && (s.isMember(h) || h == s.follower) && h.process != nil && h.process.replica.Chain().IsHistoryComplete()
 	})
 	for _, h := range s.hosts {
 		if h.shard != s || !s.needsToFollow(h) {

@@ -18,11 +18,14 @@ const (
 // backfill fetches what a snapshot skipped, one request at a time.
 type backfill struct {
 	exchange
-	gap          chain.Gap // Of the outstanding request.
-	nextAt       time.Time
-	failureCount int
+	gap                          chain.Gap // Of the outstanding request.
+	nextAt                       time.Time
+	failureCount, selectionCount int
 	// snapshotSource served the newest snapshot.
 	snapshotSource peer.ID
+	// offeringSource has reported that it stores blocks of a gap. Offers are unverified, so they get every other attempt.
+	offeringSource peer.ID
+	hasTriedOffer  bool
 }
 
 func (s *Syncer) tickBackfill(now time.Time) time.Time {
@@ -53,20 +56,25 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 	return b.deadline
 }
 
-// selectBackfillSource alternates between the current sources and earlier ones, because after a
+// selectBackfillSource takes turns between an offer, the current sources and earlier ones, because after a
 // turnover every current source may have joined by snapshot too. It returns zero if there is none.
-func (s *Syncer) selectBackfillSource(now time.Time) peer.ID {
-	var formerSources []peer.ID
-	if s.backfill.snapshotSource != (peer.ID{}) {
-		formerSources = append(formerSources, s.backfill.snapshotSource)
+func (s *Syncer) selectBackfillSource(now time.Time) (source peer.ID) {
+	b := &s.backfill
+	if b.hasTriedOffer = !b.hasTriedOffer && b.offeringSource != (peer.ID{}); b.hasTriedOffer {
+		source, b.offeringSource = b.offeringSource, peer.ID{}
+		return source
 	}
-	if s.backfill.failureCount > 0 && s.config.ListFormerSources != nil {
+	var formerSources []peer.ID
+	if b.snapshotSource != (peer.ID{}) {
+		formerSources = append(formerSources, b.snapshotSource)
+	}
+	if b.failureCount > 0 && s.config.ListFormerSources != nil {
 		formerSources = append(formerSources, s.config.ListFormerSources()...)
 	}
-	if s.backfill.failureCount%2 == 0 && len(formerSources) > 0 {
+	if b.selectionCount++; (b.failureCount == 0 || b.selectionCount%2 == 1) && len(formerSources) > 0 {
 		return formerSources[s.config.Random.IntN(len(formerSources))]
 	}
-	source, _ := s.sources.selectNext(now)
+	source, _ = s.sources.selectNext(now)
 	return source
 }
 

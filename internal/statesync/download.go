@@ -30,10 +30,12 @@ var (
 // download pulls blocks or a snapshot until a source has nothing newer.
 type download struct {
 	exchange
-	restore      *chain.Restore // Nil while pulling blocks.
-	firstHeight  uint64         // Of the outstanding request for blocks.
-	attemptCount int
-	refusalCount int
+	restore     *chain.Restore // Nil while pulling blocks.
+	firstHeight uint64         // Of the outstanding request for blocks.
+	// isSourceGuessed is set while nothing shows that the source of that request is alive.
+	isSourceGuessed bool
+	attemptCount    int
+	refusalCount    int
 	// snapshotCount counts the snapshots attempted since the node last reached the tip. Each doubles the
 	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
 	snapshotCount int
@@ -50,13 +52,12 @@ func (s *Syncer) CatchUp(now time.Time, hint peer.ID) {
 	if s.download.isBusy || now.Before(s.download.allowedAt) {
 		return
 	}
-	if hint == (peer.ID{}) || s.sources.hasPenalty(now, hint) {
-		var isFound bool
-		if hint, isFound = s.sources.selectNext(now); !isFound {
-			return
-		}
+	if hint != (peer.ID{}) && !s.sources.hasPenalty(now, hint) {
+		s.beginDownload(now, hint)
+	} else if source, isFound := s.sources.selectNext(now); isFound {
+		s.beginDownload(now, source)
+		s.download.isSourceGuessed = true
 	}
-	s.beginDownload(now, hint)
 }
 
 func (s *Syncer) beginDownload(now time.Time, source peer.ID) {
@@ -66,7 +67,7 @@ func (s *Syncer) beginDownload(now time.Time, source peer.ID) {
 
 func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
 	d := &s.download
-	d.source, d.firstHeight = source, s.getNextHeight()
+	d.source, d.firstHeight, d.isSourceGuessed = source, s.getNextHeight(), false
 	maxLagBytes := s.config.MaxCatchUpBytes << min(d.snapshotCount, bits.LeadingZeros64(s.config.MaxCatchUpBytes))
 	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, maxLagBytes})
 }
@@ -89,22 +90,20 @@ func (s *Syncer) failDownload(now time.Time, cause error) {
 	s.retryDownload(now)
 }
 
+// retryDownload prefers a source that has just answered a poll.
 func (s *Syncer) retryDownload(now time.Time) {
-	s.download.attemptCount++
-	if source, isFound := s.selectDownloadSource(now); isFound && s.download.attemptCount < maxDownloadAttempts {
+	d, open := &s.download, s.follower.claim
+	if d.attemptCount++; d.attemptCount >= maxDownloadAttempts {
+		s.endDownload(now.Add(failedDownloadInterval))
+	} else if open != nil && open.source != d.source {
+		s.follower.claim = nil
+		s.requestBlocks(now, open.source)
+	} else if source, isFound := s.sources.selectNext(now); isFound {
 		s.requestBlocks(now, source)
+		d.isSourceGuessed = true
 	} else {
 		s.endDownload(now.Add(failedDownloadInterval))
 	}
-}
-
-// selectDownloadSource prefers a source that has just answered a poll.
-func (s *Syncer) selectDownloadSource(now time.Time) (peer.ID, bool) {
-	if open := s.follower.claim; open != nil && open.source != s.download.source {
-		s.follower.claim = nil
-		return open.source, true
-	}
-	return s.sources.selectNext(now)
 }
 
 // abandonRequest stops waiting for the outstanding answer.
@@ -138,7 +137,7 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	case header.kind == kindData && d.restore != nil:
 		d.restore.AddPart(body, s.finishPart)
 	case header.kind == kindData:
-		return s.enqueueRun(now, &queuedRun{done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header.height, err) }}, body)
+		return s.enqueueRun(now, &queuedRun{done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) }}, body)
 	case d.restore != nil:
 		s.failDownload(now, errRefused)
 	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
@@ -152,7 +151,7 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	return nil
 }
 
-func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, sourceHeight uint64, err error) {
+func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer envelope, err error) {
 	d := &s.download
 	if err == nil && s.getNextHeight() <= d.firstHeight {
 		err = errNoProgress
@@ -166,8 +165,8 @@ func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, sourceHeight uint64
 		s.setFeedSource(d.source) // It has delivered what the feed had not.
 	}
 	switch open := s.follower.claim; {
-	case sourceHeight <= s.getHeight():
-		s.follower.hasReachedTip, d.snapshotCount = true, 0
+	case answer.height <= s.getHeight():
+		s.follower.hasReachedTip, d.snapshotCount = s.follower.hasReachedTip || !answer.isLagging, 0
 		s.endDownload(now.Add(minDownloadInterval))
 	case open != nil && open.height >= s.getNextHeight() && !s.sources.hasPenalty(now, open.source):
 		// Changing sources keeps one that sends valid blocks slowly from holding the node back.

@@ -63,6 +63,22 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 	}
 }
 
+func TestEmptyMemberPassesOverDeadSourcesQuickly(t *testing.T) {
+	for seed := range uint64(8) {
+		c := newCluster(t, 7, seed)
+		c.appendBlocks(2 * maxHedgedBlocks)
+		c.sources[0].isDown, c.sources[1].isDown = true, true
+		member := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+		if seed%2 == 0 {
+			member.sources.cursor = 6 // The next two sources are the dead ones.
+			member.CatchUp(c.now, peer.ID{})
+		} else {
+			member.sources.cursor = 5
+		}
+		c.waitForTip(member, 600*time.Millisecond)
+	}
+}
+
 func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(2)

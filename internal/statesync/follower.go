@@ -19,7 +19,7 @@ const (
 	memberQuietPeriod = 1500 * time.Millisecond
 	// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
 	claimGracePeriod = 50 * time.Millisecond
-	// Near the tip, a request that is unanswered after hedgeDelay is repeated to a source with a claim.
+	// A request near the tip or to a guessed source is repeated after hedgeDelay, to a source with a claim.
 	hedgeDelay      = 100 * time.Millisecond
 	maxHedgedBlocks = 64
 
@@ -83,8 +83,8 @@ func (s *Syncer) isHeightConfirmed(now time.Time) bool {
 func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 	f := &s.follower
 	f.progressAt, f.confirmations = now, f.confirmations[:0]
-	// Blocks from consensus or from the feed are the shard's newest.
-	f.hasReachedTip = f.hasReachedTip || hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isFromFeed)
+	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
+	f.hasReachedTip = f.hasReachedTip || hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isAtTip)
 }
 
 func (s *Syncer) setFeedSource(source peer.ID) {
@@ -122,6 +122,8 @@ func (s *Syncer) computePollTime() time.Time {
 		return f.polledAt.Add(pollTimeout)
 	case f.isEnabled:
 		return peer.PickEarliest(slowPollAt, pickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
+	case s.download.isWaitingForBlocks() && s.download.isSourceGuessed, f.polledSource != (peer.ID{}) && !f.hasReachedTip:
+		return f.polledAt.Add(fastPollInterval) // A member that is catching up has not found a live source yet.
 	case s.download.isBusy:
 		return slowPollAt
 	}
@@ -149,8 +151,8 @@ func (s *Syncer) tickPolling(now time.Time) time.Time {
 	return s.computePollTime()
 }
 
-func (s *Syncer) handleStatus(now time.Time, from peer.ID, height uint64) {
-	f := &s.follower
+func (s *Syncer) handleStatus(now time.Time, from peer.ID, header envelope) {
+	f, height := &s.follower, header.height
 	if from == f.polledSource {
 		f.polledSource = peer.ID{}
 	}
@@ -159,6 +161,9 @@ func (s *Syncer) handleStatus(now time.Time, from peer.ID, height uint64) {
 	}
 	if height > s.getHeight() {
 		s.recordClaim(now, from, height)
+		return
+	}
+	if header.isLagging {
 		return
 	}
 	f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
@@ -193,7 +198,8 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	case !s.download.isBusy && len(s.importer.queue) == 0:
 		s.follower.claim = nil
 		s.beginDownload(now, open.source)
-	case s.download.isWaitingForBlocks() && open.source != s.download.source && open.height-s.getHeight() <= maxHedgedBlocks:
+	case s.download.isWaitingForBlocks() && open.source != s.download.source &&
+		(s.download.isSourceGuessed || open.height-s.getHeight() <= maxHedgedBlocks):
 		if hedgeAt := s.download.deadline.Add(hedgeDelay - blocksTimeout); now.Before(hedgeAt) {
 			return hedgeAt
 		}
@@ -202,11 +208,11 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (s *Syncer) handleFeed(now time.Time, from peer.ID, body []byte) error {
+func (s *Syncer) handleFeed(now time.Time, from peer.ID, header envelope, body []byte) error {
 	if from != s.follower.source {
 		return nil // An earlier source has not seen the end of the subscription yet.
 	}
-	return s.enqueueRun(now, &queuedRun{isFromFeed: true, done: func(now time.Time, run *queuedRun, err error) {
+	return s.enqueueRun(now, &queuedRun{isAtTip: !header.isLagging, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
 			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
 			s.sources.addPenalty(now, from, err)

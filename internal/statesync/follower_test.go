@@ -103,3 +103,21 @@ func TestMemberReceivesNoFeedButNoticesThatItIsBehind(t *testing.T) {
 	c.appendEpochs(1)
 	c.waitForTip(member, 2*time.Second)
 }
+
+func TestFollowerOfALaggingSourceIsNotCaughtUp(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendBlocks(3)
+	upstream := c.addFollower(Config{})
+	upstream.AdvanceToTip()
+	upstream.follower.hasReachedTip = false // As after a restart.
+	c.appendBlocks(3)
+	c.sources[0].isDown = true
+	downstream := c.addFollower(Config{ListSources: func() []peer.ID { return listIDs(upstream) }})
+	c.runFor(2 * time.Second)
+	require.EqualValues(t, 3, downstream.GetHeight())
+	require.False(t, downstream.IsCaughtUp(c.now))
+
+	c.sources[0].isDown = false
+	c.runUntil(2*time.Second, func() bool { return downstream.IsCaughtUp(c.now) })
+	require.Equal(t, c.getTipHeight(), downstream.GetHeight())
+}

@@ -29,7 +29,7 @@ type queuedRun struct {
 	chain.Run
 	bytes      int
 	lastHeight uint64
-	isFromFeed bool
+	isAtTip    bool // Its source pushed it as the newest blocks of the shard.
 	isApplied  bool // It extended the chain.
 	// done receives an error only if the run is invalid or cannot be stored.
 	done func(now time.Time, run *queuedRun, err error)

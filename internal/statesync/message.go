@@ -14,28 +14,32 @@ type messageKind uint8
 
 // Message kinds. Those up to kindFeed use peer.TopicFeed, and the others peer.TopicSync.
 const (
-	kindPoll        messageKind = iota + 1 // Answered by kindStatus.
-	kindSubscribe                          // Starts or renews a subscription; answered by kindStatus.
-	kindUnsubscribe                        // Not answered.
-	kindStatus                             // No body.
-	kindFeed                               // A chain.Run.
-	kindGetBlocks                          // A rangeRequest for a chain.Run.
-	kindGetBackfill                        // The same, but starting at the source's first block if that is later.
-	kindGetHashes                          // A rangeRequest for a chain.HashRun.
-	kindGetPart                            // A chain.PartID.
-	kindData                               // The answer to a request.
-	kindRefusal                            // The source lacks the data, or the requester is too far behind.
-	kindBusy                               // The source is serving too many requests.
-	kindWorking                            // The source is still preparing the answer to a repeated request.
+	kindPoll         messageKind = iota + 1 // Answered by kindStatus.
+	kindSubscribe                           // Starts or renews a subscription; answered by kindStatus.
+	kindUnsubscribe                         // Not answered.
+	kindStatus                              // No body.
+	kindGetInventory                        // Answered by kindInventory.
+	kindInventory                           // A chain.Inventory. It also follows kindStatus while the sender's backfill is failing.
+	kindFeed                                // A chain.Run.
+	kindOffer                               // The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
+	kindGetBlocks                           // A rangeRequest for a chain.Run.
+	kindGetBackfill                         // The same, but starting at the source's first block if that is later.
+	kindGetHashes                           // A rangeRequest for a chain.HashRun.
+	kindGetPart                             // A chain.PartID.
+	kindData                                // The answer to a request.
+	kindRefusal                             // The source lacks the data, or the requester is too far behind.
+	kindBusy                                // The source is serving too many requests.
+	kindWorking                             // The source is still preparing the answer to a repeated request.
 )
 
 // envelopeBytes is the size of an encoded envelope.
-const envelopeBytes = 21
+const envelopeBytes = 22
 
 // envelope starts every message. The body follows without a length, so that it is never copied.
 type envelope struct {
 	kind      messageKind
 	requestID uint64
+	isLagging bool   // The sender is itself catching up, so its height says nothing about the shard's tip.
 	height    uint64 // The sender's claim about its finalized height.
 }
 
@@ -46,6 +50,7 @@ func (e *envelope) Code(c *codec.Codec) {
 		c.Failf("unknown sync message kind %d", e.kind)
 	}
 	c.Uint64(&e.requestID)
+	c.Bool(&e.isLagging)
 	c.Uint64(&e.height)
 }
 
@@ -67,8 +72,13 @@ func decodeMessage(topic peer.Topic, payload []byte) (header envelope, body []by
 	return header, payload[length:], nil
 }
 
-// encodeMessage is safe off the loop. The body may be nil.
-func (s *Syncer) encodeMessage(kind messageKind, requestID uint64, body codec.Value) []byte {
+func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
+	isLagging := s.download.isBusy || s.follower.isEnabled && !s.follower.hasReachedTip
+	return envelope{kind: kind, requestID: requestID, isLagging: isLagging, height: s.getHeight()}
+}
+
+// encodeMessage returns the message with this envelope and body, which may be nil.
+func (e envelope) encodeMessage(body codec.Value) []byte {
 	capacity := 64
 	if run, isRun := body.(*chain.Run); isRun {
 		capacity += 4096
@@ -76,7 +86,7 @@ func (s *Syncer) encodeMessage(kind messageKind, requestID uint64, body codec.Va
 			capacity += len(block) + 4
 		}
 	}
-	payload := codec.Append(make([]byte, 0, capacity), &envelope{kind, requestID, s.getHeight()})
+	payload := codec.Append(make([]byte, 0, capacity), &e)
 	if body != nil {
 		payload = codec.Append(payload, body)
 	}
@@ -84,7 +94,7 @@ func (s *Syncer) encodeMessage(kind messageKind, requestID uint64, body codec.Va
 }
 
 func (s *Syncer) sendMessage(to peer.ID, kind messageKind, requestID uint64, body codec.Value) {
-	s.config.Network.Send(to, kind.getTopic(), s.encodeMessage(kind, requestID, body))
+	s.config.Network.Send(to, kind.getTopic(), s.newEnvelope(kind, requestID).encodeMessage(body))
 }
 
 // rangeRequest asks for data from firstHeight on.

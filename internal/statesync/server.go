@@ -53,6 +53,9 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 		fallthrough
 	case kindPoll:
 		s.sendMessage(from, kindStatus, 0, nil)
+		if s.backfill.failureCount > 0 {
+			s.sendMessage(from, kindInventory, 0, s.chain.GetInventory())
+		}
 		return nil
 	case kindGetPart:
 		return s.servePart(now, from, header, body)
@@ -86,7 +89,7 @@ func (s *Syncer) finishRequest(to peer.ID, header envelope, answer []byte, err e
 	s.server.jobs = slices.DeleteFunc(s.server.jobs, func(job request) bool { return job == request{to, header.requestID} })
 	if err != nil {
 		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.kind, "reason", err)
-		answer = s.encodeMessage(kindRefusal, header.requestID, nil)
+		answer = s.newEnvelope(kindRefusal, header.requestID).encodeMessage(nil)
 	}
 	s.config.Network.Send(to, peer.TopicSync, answer)
 }
@@ -97,7 +100,7 @@ func (s *Syncer) servePart(now time.Time, from peer.ID, header envelope, body []
 		return err
 	}
 	s.chain.ServePart(now, id, func(part []byte, err error) {
-		s.finishRequest(from, header, append(s.encodeMessage(kindData, header.requestID, nil), part...), err)
+		s.finishRequest(from, header, append(s.newEnvelope(kindData, header.requestID).encodeMessage(nil), part...), err)
 	})
 	return nil
 }
@@ -109,10 +112,11 @@ func (s *Syncer) serveRange(from peer.ID, header envelope, body []byte) error {
 	}
 	var answer []byte
 	var err error
+	answerHeader := s.newEnvelope(kindData, header.requestID)
 	s.config.Executor.Go(func() {
 		var data codec.Value
 		if data, err = s.readRange(header.kind, query); err == nil {
-			answer = s.encodeMessage(kindData, header.requestID, data)
+			answer = answerHeader.encodeMessage(data)
 		}
 	}, func(time.Time) { s.finishRequest(from, header, answer, err) })
 	return nil
@@ -141,9 +145,9 @@ func (s *Syncer) publishBlocks(now time.Time, results []*ledger.Result, tip *pro
 	if len(s.server.subscribers) == 0 {
 		return
 	}
-	payload := s.encodeMessage(kindStatus, 0, nil)
+	payload := s.newEnvelope(kindStatus, 0).encodeMessage(nil)
 	if run := chain.NewRun(results, tip); run != nil {
-		payload = s.encodeMessage(kindFeed, 0, run)
+		payload = s.newEnvelope(kindFeed, 0).encodeMessage(run)
 	}
 	for _, entry := range s.server.subscribers {
 		s.config.Network.Send(entry.id, peer.TopicFeed, payload)

@@ -16,7 +16,7 @@ func TestServerRefusesUnknownPeer(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	source := c.sources[0]
 	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetPart} {
-		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.encodeMessage(kind, 1, nil)), ErrNotPermitted)
+		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.newEnvelope(kind, 1).encodeMessage(nil)), ErrNotPermitted)
 	}
 	c.appendBlocks(1)
 	require.Empty(t, c.mailbox.TakeAll())
@@ -30,7 +30,7 @@ func TestServerBoundsJobsPerPeerAndInTotal(t *testing.T) {
 		answerCounts := map[messageKind]int{}
 		for peerIndex := range 2 * maxJobs {
 			for requestID := range uint64(2 * maxJobsPerPeer) {
-				request := source.encodeMessage(kindGetBackfill, requestID, &rangeRequest{firstHeight: 1})
+				request := source.newEnvelope(kindGetBackfill, requestID).encodeMessage(&rangeRequest{firstHeight: 1})
 				require.NoError(t, source.Handle(c.now, peer.ID{byte(peerIndex + 2)}, peer.TopicSync, request))
 			}
 			require.LessOrEqual(t, len(source.server.jobs), (peerIndex+1)*maxJobsPerPeer)

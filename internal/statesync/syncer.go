@@ -57,6 +57,7 @@ type Syncer struct {
 	importer importer
 	download download
 	backfill backfill
+	handover handover
 
 	lastRequestID uint64
 }
@@ -84,7 +85,6 @@ func New(config Config) *Syncer {
 	return s
 }
 
-// getHeight is safe off the loop.
 func (s *Syncer) getHeight() uint64 { return s.chain.GetCommitted().Header.Height }
 
 // Handle implements peer.Component.
@@ -95,11 +95,17 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	}
 	switch header.kind {
 	case kindStatus:
-		s.handleStatus(now, from, header.height)
+		s.handleStatus(now, from, header)
+	case kindGetInventory: // It discloses no account data, so a peer that may no longer read the chain can ask too.
+		s.sendMessage(from, kindInventory, 0, s.chain.GetInventory())
+	case kindInventory:
+		return s.handleInventory(from, header.height, body)
+	case kindOffer:
+		s.backfill.offeringSource = from
 	case kindWorking:
 		s.handleWorking(now, request{from, header.requestID})
 	case kindFeed:
-		return s.handleFeed(now, from, body)
+		return s.handleFeed(now, from, header, body)
 	case kindData, kindRefusal, kindBusy:
 		switch answered := (request{from, header.requestID}); {
 		case s.download.acceptAnswer(answered):
@@ -121,6 +127,9 @@ func (s *Syncer) Tick(now time.Time) time.Time {
 	if s.download.checkTimeout(now) {
 		s.abandonRequest(now)
 	}
-	dueAt := peer.PickEarliest(now.Add(maxTickInterval), s.tickPartRequest(now), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now), s.tickBackfill(now))
+	dueAt := peer.PickEarliest(
+		now.Add(maxTickInterval), s.tickPartRequest(now), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now),
+		s.tickBackfill(now), s.tickHandover(now),
+	)
 	return peer.PickEarliest(dueAt, s.download.deadline)
 }

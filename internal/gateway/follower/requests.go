@@ -68,12 +68,8 @@ func (f *Follower) ProveAccount(ctx context.Context, address protocol.Address) (
 func (f *Follower) CheckKeys(ctx context.Context, transactions []*protocol.Transaction) ([]bool, error) {
 	isAuthorized := make([]bool, len(transactions))
 	_, err := f.readState(ctx, func() {
-		var account protocol.Account
 		for index, transaction := range transactions {
-			if index == 0 || account.Address != transaction.Sender {
-				account, _ = f.config.Chain.State().GetAccount(transaction.Sender)
-				account.Address = transaction.Sender
-			}
+			account := f.config.Chain.State().GetAccountKeys(transaction.Sender)
 			isAuthorized[index] = account.HasKey(transaction.Key) || account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
 		}
 	})

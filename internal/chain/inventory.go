@@ -1,0 +1,49 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Every method in this file is safe off the loop.
+
+// Inventory describes which finalized blocks up to its tip a node lacks.
+type Inventory struct {
+	FirstHeight uint64 // Retention has deleted the blocks below it.
+	Gaps        []Gap
+}
+
+// Code implements codec.Value.
+func (i *Inventory) Code(c *codec.Codec) {
+	c.Varint(&i.FirstHeight)
+	codec.List(c, &i.Gaps, maxGaps, (*Gap).Code)
+}
+
+// GetInventory returns this node's inventory. The caller must not modify it.
+func (c *Chain) GetInventory() *Inventory {
+	stored := c.manifest.Load()
+	return &Inventory{FirstHeight: stored.firstHeight, Gaps: stored.gaps}
+}
+
+// FindStoredHeight returns the lowest height from minHeight on that is neither deleted nor in a gap. It
+// may exceed the tip.
+func (c *Chain) FindStoredHeight(minHeight uint64) uint64 {
+	return c.manifest.Load().findStoredHeight(minHeight)
+}
+
+// hasBlockInRange reports whether this node stores a block with a height in [first, end).
+func (c *Chain) hasBlockInRange(first, end uint64) bool {
+	return c.FindStoredHeight(first) < min(end, c.GetCommitted().Header.Height+1)
+}
+
+// CanFillGap reports whether this node stores a block in one of the gaps of other.
+func (c *Chain) CanFillGap(other *Inventory) bool {
+	return slices.ContainsFunc(other.Gaps, func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) })
+}
+
+// IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block that this
+// node does. Blocks that its retention has deleted count as stored if this node has a retention too.
+func (c *Chain) IsCoveredBy(other *Inventory) bool {
+	return !c.CanFillGap(other) && (c.config.Retention > 0 || !c.hasBlockInRange(0, other.FirstHeight))
+}
