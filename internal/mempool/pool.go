@@ -57,12 +57,17 @@ type Pool struct {
 	consumed           [2]map[protocol.Hash]struct{} // The current and the previous generation.
 	unverified         []*entry
 	activeVerifierJobs int
+	isLagging          bool
 }
 
 // New returns an empty pool.
 func New(config Config) *Pool {
 	return &Pool{config: config, entries: map[protocol.Hash]*entry{}, consumed: [2]map[protocol.Hash]struct{}{{}, {}}}
 }
+
+// SetLagging declares whether the validator is downloading finalized blocks, which consume the older batches
+// without using them. The pool then keeps the newest batches, and verifies them only on demand.
+func (p *Pool) SetLagging(isLagging bool) { p.isLagging = isLagging }
 
 // Add admits an encoded Batch from a gateway. It ignores a batch that is present or consumed.
 func (p *Pool) Add(now time.Time, from peer.ID, payload []byte) error {
@@ -89,9 +94,12 @@ func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible f
 		return nil
 	}
 	queue := p.getSource(from)
-	if len(queue.entries) >= MaxGatewayBatches || queue.byteCount+len(payload) > MaxGatewayBytes ||
+	for len(queue.entries) >= MaxGatewayBatches || queue.byteCount+len(payload) > MaxGatewayBytes ||
 		queue.transactionCount+len(batch.Transactions) > MaxGatewayTransactions {
-		return fmt.Errorf("%w: %d batches, %d transactions, %d bytes", ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
+		if !p.isLagging {
+			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes", ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
+		}
+		p.removeEntry(queue.entries[0])
 	}
 	added := &entry{id: id, source: queue, payload: payload, transactionCount: len(batch.Transactions), transactions: batch.Transactions, receivedAt: now}
 	queue.entries = append(queue.entries, added)
@@ -144,7 +152,8 @@ func (p *Pool) Tick(now time.Time) {
 		}
 	}
 	p.sources = slices.DeleteFunc(p.sources, func(queue *source) bool { return len(queue.entries) == 0 })
-	if p.hasFullVerifierJob() {
+	p.dropRemovedFromQueue()
+	if !p.isLagging && p.hasFullVerifierJob() {
 		p.StartVerifiers()
 	}
 }

@@ -185,3 +185,18 @@ func TestPoolMatchesModel(t *testing.T) {
 func FuzzBatch(f *testing.F) {
 	codectest.Fuzz(f, &Batch{Salt: 1, Transactions: []*protocol.Transaction{signTransfer(1)}})
 }
+
+func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {
+	f := newFixture()
+	f.SetLagging(true)
+	var ids []protocol.Hash
+	for salt := range uint64(MaxGatewayBatches + 1) {
+		ids = append(ids, f.addBatch(t, 1, salt, signTransfer(1)))
+	}
+	f.Tick(startTime)
+	require.Zero(t, f.activeVerifierJobs)
+	require.Nil(t, f.GetPayload(ids[0]))
+	_, err := f.Resolve(ids[1:])
+	require.ErrorIs(t, err, ErrUnverified)
+	require.Equal(t, 1, f.activeVerifierJobs)
+}

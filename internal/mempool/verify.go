@@ -26,9 +26,13 @@ func (p *Pool) hasFullVerifierJob() bool {
 	return false
 }
 
+func (p *Pool) dropRemovedFromQueue() {
+	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
+}
+
 // StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
 func (p *Pool) StartVerifiers() {
-	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
+	p.dropRemovedFromQueue()
 	for p.activeVerifierJobs < p.config.VerifierCount && len(p.unverified) > 0 {
 		var job []*entry
 		var transactions []*protocol.Transaction

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/chain"
@@ -9,6 +10,9 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
+
+// maxWaitingFinalizations equals the number of views for which consensus keeps proposals.
+const maxWaitingFinalizations = 16
 
 // application is the consensus.Application of a Replica.
 type application struct {
@@ -20,8 +24,10 @@ type application struct {
 	loadedHash      protocol.Hash // Of the last header that LoadHeader returned.
 	decodedPayload  []byte
 	decodedProposal *proposal
-	// finalization waits for a missing block.
-	finalization       *protocol.Certificate
+	// isExecuting means that the engine's last Tick executed a proposal, or waited only for its signature checks.
+	isExecuting bool
+	// finalizations wait for missing blocks, oldest first.
+	finalizations      []*protocol.Certificate
 	finalizationSource peer.ID
 	tickAt             time.Time // The earliest time at which a pending answer to the engine can change.
 }
@@ -58,23 +64,30 @@ func (a *application) LoadHeader(now time.Time, hash protocol.Hash, source peer.
 
 // Finalize implements consensus.Application.
 func (a *application) Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID) {
-	a.finalization, a.finalizationSource = finalization, source
-	a.retryFinalization(now)
+	if !slices.Contains(a.finalizations, finalization) {
+		a.finalizations = append(a.finalizations[:min(len(a.finalizations), maxWaitingFinalizations-1)], finalization)
+	}
+	a.finalizationSource = source
+	a.retryFinalizations(now)
 }
 
-func (a *application) retryFinalization(now time.Time) {
-	if a.finalization == nil {
+// retryFinalizations commits as far as the stored blocks reach, so that a validator that trails the quorum
+// still frees its pool. It requires the first block that the newest finalization lacks.
+func (a *application) retryFinalizations(now time.Time) {
+	for index, finalization := range slices.Backward(a.finalizations) {
+		err := a.chain.Finalize(now, finalization)
+		if missing, isMissing := errors.AsType[*chain.MissingBlockError](err); isMissing {
+			if index == len(a.finalizations)-1 {
+				a.requestTick(a.fetcher.requireBlock(now, missing.Hash, a.finalizationSource))
+			}
+			continue
+		}
+		if err != nil {
+			a.config.Logger.Error("cannot commit a finalized block", "view", finalization.Vote.View, "error", err)
+		}
+		a.finalizations = slices.Delete(a.finalizations, 0, index+1)
 		return
 	}
-	err := a.chain.Finalize(now, a.finalization)
-	if missing, isMissing := errors.AsType[*chain.MissingBlockError](err); isMissing {
-		a.requestTick(a.fetcher.requireBlock(now, missing.Hash, a.finalizationSource))
-		return
-	}
-	if err != nil {
-		a.config.Logger.Error("cannot commit a finalized block", "view", a.finalization.Vote.View, "error", err)
-	}
-	a.finalization = nil
 }
 
 // CatchUp implements consensus.Application.

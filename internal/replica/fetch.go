@@ -43,7 +43,9 @@ type fetcher struct {
 	*Replica
 	batches map[protocol.Hash]*batchFetch
 	blocks  map[protocol.Hash]*blockFetch
-	orphans []orphan // Ordered from newest to oldest.
+	// blocksAllowedAt is the earliest time of the next request for a block.
+	blocksAllowedAt time.Time
+	orphans         []orphan // Ordered from newest to oldest.
 	// replyBudgets holds the peers that have been served recently.
 	replyBudgets map[peer.ID]*rate.Limiter
 }

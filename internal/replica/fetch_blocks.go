@@ -35,9 +35,16 @@ type orphan struct {
 	block *protocol.Block
 }
 
+// postponeBlocks is called while the validator works through proposals that it holds. If it trails the quorum
+// for lack of CPU, downloading and verifying the same blocks again would put it further behind.
+func (f *fetcher) postponeBlocks(now time.Time) { f.blocksAllowedAt = now.Add(blockFetchDelay) }
+
 // requireBlock requests the block, or its oldest missing ancestor, when due. The first request goes to
 // source, and later ones to the other members in turn. It returns the time of the next attempt.
 func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID) (retryAt time.Time) {
+	if f.syncer.IsStreaming() {
+		return now.Add(blockFetchDelay) // Sync delivers the finalized blocks first.
+	}
 	delay := blockFetchDelay
 	for _, waiting := range f.orphans {
 		if waiting.hash == hash {
@@ -55,6 +62,7 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 		state = &blockFetch{fetch: fetch{dueAt: now.Add(delay)}}
 		f.blocks[hash] = state
 	}
+	state.dueAt = peer.PickLatest(state.dueAt, f.blocksAllowedAt)
 	if !state.markRequired(now, blockRetryInterval) || state.isVerifying {
 		return state.dueAt
 	}
@@ -94,6 +102,8 @@ func (f *fetcher) handleBlock(now time.Time, from peer.ID, hash protocol.Hash, b
 		if state.attemptCount > 1 {
 			f.askNextMember(hash, state)
 		}
+		return nil
+	case block.Header.Height <= f.chain.GetCommitted().Header.Height || f.chain.HasPendingBlock(hash):
 		return nil
 	case protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash:
 		return fmt.Errorf("fetched block does not have the hash %s", hash)

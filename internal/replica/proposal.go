@@ -87,6 +87,7 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 		a.requestTick(a.fetcher.requireBatches(now, leader, missing.IDs))
 		return nil, consensus.ErrNotReady
 	} else if errors.Is(err, mempool.ErrUnverified) {
+		a.isExecuting = true
 		return nil, consensus.ErrNotReady
 	} else if err != nil {
 		return nil, err
@@ -95,7 +96,7 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 	if err != nil {
 		return nil, err
 	}
-	a.executedAt, a.executedLeader = now, leader
+	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
 	creditCount := 0
 	for index := range body.Slices {
 		creditCount += len(body.Slices[index].Entries)

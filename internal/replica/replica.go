@@ -183,9 +183,14 @@ func (r *Replica) handleGatewayMessage(now time.Time, gateway peer.ID, payload [
 // Tick implements peer.Component.
 func (r *Replica) Tick(now time.Time) time.Time {
 	r.application.tickAt = time.Time{}
+	if r.application.isExecuting {
+		r.fetcher.postponeBlocks(now)
+		r.application.isExecuting = false
+	}
+	r.pool.SetLagging(r.syncer.IsStreaming())
 	r.pool.Tick(now)
 	r.fetcher.tick(now)
-	r.application.retryFinalization(now)
+	r.application.retryFinalizations(now)
 	// A message may have ended the view, and the engine's Tick may propose in the next one.
 	status := r.engine.GetStatus(now)
 	r.blockLimit.observeView(now, &status)

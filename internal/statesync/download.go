@@ -36,6 +36,7 @@ type download struct {
 	isSourceGuessed bool
 	attemptCount    int
 	refusalCount    int
+	isStreaming     bool // The last answer had blocks, and its source has more.
 	// snapshotCount counts the snapshots attempted since the node last reached the tip. Each doubles the
 	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
 	snapshotCount int
@@ -46,6 +47,9 @@ type download struct {
 }
 
 func (d *download) isWaitingForBlocks() bool { return d.restore == nil && !d.deadline.IsZero() }
+
+// IsStreaming reports whether a download of several runs is making progress.
+func (s *Syncer) IsStreaming() bool { return s.download.isStreaming }
 
 // CatchUp starts a download unless one is running. The hint is a peer that seems to be ahead, or zero.
 func (s *Syncer) CatchUp(now time.Time, hint peer.ID) {
@@ -73,7 +77,7 @@ func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
 }
 
 func (s *Syncer) endDownload(nextAllowedAt time.Time) {
-	s.download.isBusy, s.download.allowedAt = false, nextAllowedAt
+	s.download.isBusy, s.download.isStreaming, s.download.allowedAt = false, false, nextAllowedAt
 }
 
 // failDownload gives up on the current source.
@@ -93,6 +97,7 @@ func (s *Syncer) failDownload(now time.Time, cause error) {
 // retryDownload prefers a source that has just answered a poll.
 func (s *Syncer) retryDownload(now time.Time) {
 	d, open := &s.download, s.follower.claim
+	d.isStreaming = false
 	if d.attemptCount++; d.attemptCount >= maxDownloadAttempts {
 		s.endDownload(now.Add(failedDownloadInterval))
 	} else if open != nil && open.source != d.source {
@@ -160,7 +165,7 @@ func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer envelope, er
 		s.failDownload(now, err)
 		return
 	}
-	d.refusalCount = 0
+	d.refusalCount, d.isStreaming = 0, true
 	if s.follower.isEnabled && run.isApplied && slices.Contains(s.sources.list(), d.source) {
 		s.setFeedSource(d.source) // It has delivered what the feed had not.
 	}
