@@ -6,17 +6,17 @@ import (
 	"strings"
 )
 
-// endpointErrors is the error of a request that several endpoints failed. Its text states each cause once.
-type endpointErrors struct {
+// endpointsError is the error of a request that several endpoints failed. Its text states each cause once.
+type endpointsError struct {
 	names  []string
 	causes []error
 }
 
-func (e *endpointErrors) addCause(name string, cause error) {
+func (e *endpointsError) addCause(name string, cause error) {
 	e.names, e.causes = append(e.names, name), append(e.causes, cause)
 }
 
-func (e *endpointErrors) Error() string {
+func (e *endpointsError) Error() string {
 	var messages []string
 	namesByMessage := map[string][]string{}
 	for index, cause := range e.causes {
@@ -32,10 +32,10 @@ func (e *endpointErrors) Error() string {
 	return strings.Join(messages, "\n")
 }
 
-func (e *endpointErrors) Unwrap() []error { return e.causes }
+func (e *endpointsError) Unwrap() []error { return e.causes }
 
 // joinWith returns the endpoints' errors, if any, followed by final, which may be nil.
-func (e *endpointErrors) joinWith(final error) error {
+func (e *endpointsError) joinWith(final error) error {
 	if len(e.causes) == 0 {
 		return final
 	}

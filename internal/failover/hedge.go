@@ -38,7 +38,7 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 	defer cancel()
 	responses, retries := make(chan response[T], len(p.Endpoints)), make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
-	failures := &endpointErrors{}
+	failures := &endpointsError{}
 	timer := time.NewTimer(p.HedgeDelay)
 	defer timer.Stop()
 	for acceptedCount, hedgeCount := 0, 0; acceptedCount < p.RequiredCount; {
