@@ -2,7 +2,11 @@ package signature
 
 import (
 	"crypto/rand"
+	"crypto/sha512"
+	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -34,11 +38,61 @@ func findInvalidPortably(items []Item) (invalidIndexes []int) {
 	return invalidIndexes
 }
 
+// coefficientBytes is the size of the secret factor of each equation in a batch.
+const coefficientBytes = 16
+
+// portableBatch is the sum of z*(R + h*A - s*B) over signatures, where each z is random. Unlike the
+// library's batch it has one term per distinct key A, which halves the work for a chain of certificates.
+type portableBatch struct {
+	scalars    []*scalar.Scalar // The first belongs to the base point B.
+	points     []*curve.EdwardsPoint
+	keyScalars map[[32]byte]*scalar.Scalar
+}
+
 func verifyBatchPortably(items []Item) bool {
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(items))
-	verifier.ForceNoPublicKeyExpansion()
-	for _, item := range items {
-		verifier.AddWithOptions(item.PublicKey[:], item.Message, item.Signature[:], zip215)
+	batch := portableBatch{
+		scalars: []*scalar.Scalar{scalar.New()}, points: []*curve.EdwardsPoint{curve.ED25519_BASEPOINT_POINT},
+		keyScalars: map[[32]byte]*scalar.Scalar{},
 	}
-	return verifier.VerifyBatchOnly(rand.Reader)
+	coefficients := make([]byte, coefficientBytes*len(items))
+	_, _ = rand.Read(coefficients) // It never fails.
+	for index, item := range items {
+		if !batch.addItem(item, coefficients[coefficientBytes*index:][:coefficientBytes]) {
+			return false
+		}
+	}
+	return new(curve.EdwardsPoint).MultiscalarMulVartime(batch.scalars, batch.points).IsSmallOrder()
+}
+
+// addItem reports whether item is well-formed.
+func (b *portableBatch) addItem(item Item, randomBytes []byte) bool {
+	var response, challenge, product scalar.Scalar
+	if _, err := response.SetCanonicalBytes(item.Signature[32:]); err != nil {
+		return false
+	}
+	keyScalar := b.keyScalars[*item.PublicKey]
+	if keyScalar == nil {
+		keyScalar = scalar.New()
+		b.keyScalars[*item.PublicKey] = keyScalar
+		if !b.addTerm(keyScalar, *item.PublicKey) {
+			return false
+		}
+	}
+	// These conversions fail only for an input of another length.
+	var padded [scalar.ScalarSize]byte
+	copy(padded[:], randomBytes)
+	coefficient, _ := scalar.NewFromBits(padded[:])
+	digest := sha512.Sum512(slices.Concat(item.Signature[:32], item.PublicKey[:], item.Message))
+	_, _ = challenge.SetBytesModOrderWide(digest[:])
+
+	keyScalar.Add(keyScalar, product.Mul(coefficient, &challenge))
+	b.scalars[0].Sub(b.scalars[0], product.Mul(coefficient, &response))
+	return b.addTerm(coefficient, [32]byte(item.Signature[:32]))
+}
+
+// addTerm reports whether encoded is a point.
+func (b *portableBatch) addTerm(factor *scalar.Scalar, encoded curve.CompressedEdwardsY) bool {
+	point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
+	b.scalars, b.points = append(b.scalars, factor), append(b.points, point)
+	return err == nil
 }
