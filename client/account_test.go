@@ -225,3 +225,23 @@ func TestInvalidPaymentReservesNoNonce(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestFeedResumesAtGatewaysThatLagBehindItsLastEntry(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payee := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
+		token, err := payee.IssueToken(t.Context(), protocol.ScopeBalance)
+		require.NoError(t, err)
+		time.Sleep(2 * idleBlockInterval)
+		view, err := n.shards[0].FetchAccount(t.Context(), token, 0, 0)
+		require.NoError(t, err)
+		for _, gateway := range n.shards[0].gateways {
+			gateway.fault.Store(&gatewayFault{laggingView: view})
+			time.AfterFunc(time.Second, func() { gateway.fault.Store(nil) })
+		}
+		payer := n.newClient(client.Options{})
+		executeTransaction(t, payer, n.signTransfer(0, 1))
+		executeTransaction(t, payer, n.signTransfer(0, 2))
+		errDone := errors.New("done")
+		require.ErrorIs(t, payee.FollowEntries(t.Context(), 1, func(*protocol.Receipt) error { return errDone }), errDone)
+	})
+}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/nalora/nalora/api"
 )
 
@@ -48,10 +50,14 @@ func (e *RefusalError) Error() string {
 	return fmt.Sprintf("gateway refused with %s: %q", e.GetCodeName(), e.Message)
 }
 
-// convertError returns the *RefusalError that an RPC error carries, or else err.
+// convertError returns the *RefusalError that an RPC error carries, or else err. It quotes and
+// shortens any other text from a gateway.
 func convertError(err error) error {
 	if refusal := api.FindRefusal(err); refusal != nil {
 		return newRefusalError(refusal)
+	}
+	if connect.IsWireError(err) {
+		return fmt.Errorf("gateway failed: %.*q", maxMessageBytes, err.Error())
 	}
 	return err
 }

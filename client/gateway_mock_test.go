@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -21,9 +22,10 @@ const mockPageEntries = 7
 
 // gatewayFault is the misbehaviour of a mockGateway. The zero value is none.
 type gatewayFault struct {
-	isPaused      bool         // Answers nothing.
-	isWithholding bool         // Sends only heartbeats on result streams, and no entries on a feed.
-	refusal       *api.Refusal // Answers each element of a result stream.
+	isPaused      bool                  // Answers nothing.
+	isWithholding bool                  // Sends only heartbeats on result streams, and no entries on a feed.
+	refusal       *api.Refusal          // Answers each element of a result stream.
+	laggingView   *protocol.AccountView // Answers GetAccount.
 	alterProof    func(*api.ProvenReceipts)
 	selectEntries func([]receiptLocation) []receiptLocation
 }
@@ -212,7 +214,7 @@ func (g *mockGateway) GetAccount(ctx context.Context, request *api.GetAccountReq
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetAccountResponse{AccountView: codec.Encode(view)}, nil
+	return &api.GetAccountResponse{AccountView: codec.Encode(cmp.Or(g.getFault().laggingView, view))}, nil
 }
 
 func (g *mockGateway) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {

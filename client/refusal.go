@@ -11,8 +11,13 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
-// refusalRetryDelay separates attempts after a refusal that the client does not act on yet.
-const refusalRetryDelay = 250 * time.Millisecond
+const (
+	// refusalRetryDelay separates attempts after a refusal that the client does not act on yet.
+	refusalRetryDelay = 250 * time.Millisecond
+	// The attempts to prove an expiry outlast the clock drift and an idle shard's block interval.
+	maxExpiryChecks  = 5
+	expiryCheckDelay = time.Second
+)
 
 // handleRefusal retries refused transfers or ends them. One gateway's refusal never ends a transfer,
 // unless the client can confirm the reason or knows no other gateway.
@@ -55,28 +60,34 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 	l.mutex.Unlock()
 	l.enqueueTransfers(retried, 0)
 	l.enqueueTransfers(delayed, max(delay, refusalRetryDelay))
-	l.releaseTransfers(ended)
-	l.client.reportRefused(ended)
+	l.reportRefused(ended)
 }
 
 // reportRefused ends transfers as StatusRefused, or as StatusNotExecuted where the sender's state proves
-// that they expired.
-func (c *Client) reportRefused(transfers []*transfer) {
+// that they expired. An expired transfer without that proof is sent again: either the state was too old,
+// or another transaction has used its nonce since, and then a gateway answers with that receipt.
+func (l *lane) reportRefused(transfers []*transfer) {
 	senders := map[protocol.Address]*Balance{}
+	var repeated []*transfer
 	for _, pending := range transfers {
 		transaction, result := pending.Transaction, Result{Status: StatusRefused, Err: pending.refusal}
 		if pending.Sender != nil && protocol.NewTimestamp(time.Now().Add(protocol.MaxClockDrift)) > transaction.ValidUntil {
 			sender, isRead := senders[transaction.Sender]
 			if !isRead {
-				sender = c.readSender(pending.Sender)
+				sender = l.client.readSender(pending.Sender)
 				senders[transaction.Sender] = sender
 			}
 			if sender != nil && lightclient.IsExpiryProved(transaction, sender) {
 				result = Result{Status: StatusNotExecuted}
+			} else if pending.expiryCheckCount++; pending.expiryCheckCount < maxExpiryChecks {
+				pending.refusedBy, repeated = 0, append(repeated, pending)
+				continue
 			}
 		}
-		c.finishTransfer(pending, result)
+		l.releaseTransfers([]*transfer{pending})
+		l.client.finishTransfer(pending, result)
 	}
+	l.enqueueTransfers(repeated, expiryCheckDelay)
 }
 
 // readSender returns a verified state of any age, or nil if there is none: the refusal then stands.

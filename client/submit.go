@@ -56,12 +56,13 @@ type Submission struct {
 // transfer is a pending Submission. One queue or one attempt owns it at a time.
 type transfer struct {
 	Submission
-	debit      *protocol.Receipt
-	refusal    *RefusalError // The newest one.
-	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
-	hasWaited  bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
-	deferredBy uint64        // A bit for each gateway that refused it with a retry delay in the current round.
-	isExposed  bool          // A gateway received it and did not refuse it, so it may be in a pool.
+	debit            *protocol.Receipt
+	refusal          *RefusalError // The newest one.
+	refusedBy        uint64        // A bit for each gateway that refused it without a retry delay.
+	hasWaited        bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
+	deferredBy       uint64        // A bit for each gateway that refused it with a retry delay in the current round.
+	isExposed        bool          // A gateway received it and did not refuse it, so it may be in a pool.
+	expiryCheckCount uint8         // Of the failed attempts to prove that it expired.
 }
 
 // Submit queues a transaction, and blocks only while Options.MaxPending others have no result. ctx

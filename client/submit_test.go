@@ -80,6 +80,32 @@ func TestInvalidTransactionsEndAsRefused(t *testing.T) {
 	})
 }
 
+type tokenSourceFunc func(context.Context, protocol.Scope) (*protocol.ReadToken, error)
+
+func (f tokenSourceFunc) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
+	return f(ctx, scope)
+}
+
+func TestExpiredTransferWhoseNonceIsThenUsedIsNotExecuted(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, sender, replacement := n.newClient(client.Options{}), n.GetAccount(0, 1), n.signTransfer(0, 1)
+		expired := n.SignTransfer(sender, replacement.Recipient, 1, 1, protocol.NewTimestamp(time.Now()))
+		time.Sleep(2 * idleBlockInterval)
+		result, err := connected.Execute(t.Context(), client.Submission{
+			Transaction: expired,
+			Sender: tokenSourceFunc(func(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
+				if _, err := connected.Execute(ctx, client.Submission{Transaction: replacement}); err != nil {
+					return nil, err
+				}
+				return openAccount(connected, sender).IssueToken(ctx, scope)
+			}),
+		})
+		require.NoError(t, err)
+		require.Equal(t, client.StatusNotExecuted, result.Status)
+		require.Equal(t, replacement.ID, result.Receipt.TransactionID)
+	})
+}
+
 func TestConcurrentRetriesAndConflictsEachGetAResult(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
