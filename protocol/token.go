@@ -32,6 +32,16 @@ const (
 	ScopeHistory                  // Also its statements, its feed and lookups by nonce.
 )
 
+func (s Scope) String() string {
+	switch s {
+	case ScopeBalance:
+		return "balance"
+	case ScopeHistory:
+		return "history"
+	}
+	return fmt.Sprintf("scope %d", uint8(s))
+}
+
 // ReadGrant is the access that a token or a delegation confers.
 type ReadGrant struct {
 	Network   NetworkID
@@ -56,7 +66,7 @@ func (g *ReadGrant) checkAccess(network NetworkID, now time.Time, scope Scope, m
 	case g.Network != network:
 		return fmt.Errorf("%w: it is for %s, expected %s", ErrWrongNetwork, g.Network, network)
 	case g.Scope < scope:
-		return fmt.Errorf("it has scope %d, the request needs %d", g.Scope, scope)
+		return fmt.Errorf("it has the scope %s, the request needs %s", g.Scope, scope)
 	case g.ExpiresAt <= NewTimestamp(now):
 		return fmt.Errorf("it expired at %s", g.ExpiresAt.Time().Format(time.RFC3339))
 	case g.ExpiresAt > NewTimestamp(now).Add(maxLifetime):

@@ -19,10 +19,11 @@ func (f *Follower) Submit(transactions []*protocol.Transaction) *subscription.Su
 // WatchCredits waits for credits, whose source shards must exist. The caller must call stop.
 func (f *Follower) WatchCredits(credits []subscription.Credit) (target *subscription.Subscription, stop func()) {
 	target = subscription.New()
-	f.config.Loop.Post(func(time.Time) { f.credits.Watch(target, credits, f.config.Chain.State().Committed().Channels) })
+	watch := subscription.NewCreditWatch(target, credits)
+	f.config.Loop.Post(func(time.Time) { f.credits.AddWatch(watch, f.config.Chain.State().Committed().Channels) })
 	return target, func() {
 		target.Close()
-		f.config.Loop.Post(func(time.Time) { f.credits.Forget(credits) })
+		f.config.Loop.Post(func(time.Time) { f.credits.RemoveWatch(watch) })
 	}
 }
 

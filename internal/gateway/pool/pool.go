@@ -19,9 +19,7 @@ const (
 	// maxNonceVariants bounds the distinct transactions with one sender and nonce.
 	maxNonceVariants = 4
 	// maxAttempts bounds how often the shard may skip a transaction that the gateway's state accepts.
-	maxAttempts = 3
-	// waiterPruneInterval is the number of added waiters of one transaction after which closed ones are removed.
-	waiterPruneInterval   = 16
+	maxAttempts           = 3
 	latencySampleInterval = 8
 )
 
@@ -29,6 +27,7 @@ const (
 var (
 	ErrFull        = errors.New("the transaction pool is full")
 	ErrSenderLimit = errors.New("the sender has reached its share of the transaction pool")
+	ErrNonceLimit  = errors.New("too many transactions with this sender and nonce are pending")
 	ErrSkipped     = errors.New("the validators repeatedly skipped the transaction")
 )
 
@@ -72,6 +71,15 @@ func (e *poolEntry) getKey() nonceKey {
 }
 
 func (e *poolEntry) countSlots() int { return 1 + len(e.transaction.Bytes())/slotBytes }
+
+// addWaiter removes closed waiters whenever their number has doubled, so that it takes amortized constant time.
+func (e *poolEntry) addWaiter(waiter subscription.Waiter) {
+	if len(e.waiters) == cap(e.waiters) {
+		open := slices.DeleteFunc(e.waiters, subscription.Waiter.IsClosed)
+		e.waiters = slices.Grow(open, len(open))
+	}
+	e.waiters = append(e.waiters, waiter)
+}
 
 // Pool is the set of a gateway's unanswered transactions.
 type Pool struct {
@@ -139,16 +147,16 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	firstVariant, variantCount := p.entries[key], 0
 	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
 		if entry.transaction.ID == transaction.ID {
-			if len(entry.waiters)%waiterPruneInterval == 0 {
-				entry.waiters = slices.DeleteFunc(entry.waiters, subscription.Waiter.IsClosed)
-			}
-			entry.waiters = append(entry.waiters, waiter)
+			entry.addWaiter(waiter)
 			return nil, nil
 		}
 		variantCount++
 	}
 	if err := p.config.CheckTransaction(transaction); err != nil {
 		return nil, err
+	}
+	if variantCount >= maxNonceVariants {
+		return nil, ErrNonceLimit
 	}
 	freeSlots := capacity - p.slotCount
 	if freeSlots <= 0 {
@@ -157,7 +165,7 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	// A sender may hold no more than what is free. So n busy senders get equal shares, and leave
 	// 1/(n+1) of the pool to all others.
 	sender := p.queue.getSender(key.sender)
-	if sender.slotCount >= freeSlots || variantCount >= maxNonceVariants {
+	if sender.slotCount >= freeSlots {
 		return nil, ErrSenderLimit
 	}
 	entry := &poolEntry{transaction: transaction, sender: sender, nextVariant: firstVariant, firstWaiter: [1]subscription.Waiter{waiter}}

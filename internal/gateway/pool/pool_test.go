@@ -351,7 +351,7 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 			require.Len(t, outcomes, 1)
 			if outcome := outcomes[0]; outcome.Err == nil {
 				require.Equal(t, f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}], outcome.Block.Receipts[outcome.ReceiptIndex].TransactionID)
-			} else if !errors.Is(outcome.Err, ErrSenderLimit) {
+			} else if !errors.Is(outcome.Err, ErrNonceLimit) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}
 		}

@@ -33,6 +33,7 @@ var refusalCauses = []struct {
 }{
 	{pool.ErrFull, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{pool.ErrSenderLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
+	{pool.ErrNonceLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{errLaneBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},

@@ -98,6 +98,17 @@ func TestRefusalsDiscloseNothingWithoutTheSendersKey(t *testing.T) {
 	}
 }
 
+func TestForgedVariantsDoNotDiscloseThatANonceIsUnused(t *testing.T) {
+	f := newFixture(t)
+	var probes []*protocol.Transaction
+	for amount := range uint64(10) {
+		probes = append(probes, forgeSignature(f.signTransfer(1, 1, func(c *content) { c.Amount += amount })))
+	}
+	for index, answer := range f.submit(probes...)() {
+		require.Equal(t, "INVALID_SIGNATURE", answer.refusal, "probe %d", index)
+	}
+}
+
 func TestPendingTransfersThatCannotExecuteGetTheirProofs(t *testing.T) {
 	f := newFixture(t)
 	deadline := f.source.State.Head().Header.Time.Add(time.Second)

@@ -26,6 +26,14 @@ function formatCount(value = 0) {
   return Math.round(Number(value)).toLocaleString("en-US");
 }
 
+/**
+ * Keeps a decimal of a low rate, so that the rows add up to the total.
+ * @param {number} [rate]
+ */
+function formatRate(rate = 0) {
+  return rate.toLocaleString("en-US", { maximumFractionDigits: rate < 10 ? 1 : 0 });
+}
+
 /** @param {number} seconds */
 function formatDuration(seconds) {
   if (seconds < 100) return `${seconds.toFixed(1)} s`;
@@ -60,7 +68,7 @@ function listFigures(status) {
     formatCount(status.header.height),
     formatCount(status.header.epoch),
     remainingSeconds > 0 ? formatDuration(remainingSeconds) : "due",
-    formatCount(status.transactionsPerSecond),
+    formatRate(status.transactionsPerSecond),
     status.latencyP50Ms ? `${formatCount(status.latencyP50Ms)} / ${formatCount(status.latencyP99Ms)}` : NO_VALUE,
   ];
 }
@@ -81,12 +89,13 @@ function createRow([shard, status]) {
 /**
  * @param {keyof typeof samples} name
  * @param {number} value
+ * @param {(value: number) => string} formatValue
  */
-function renderTile(name, value) {
+function renderTile(name, value, formatValue) {
   const series = (samples[name] = [...samples[name].slice(-CHART_WIDTH), value]);
   const scale = CHART_HEIGHT / Math.max(1, ...series);
   const points = series.map((sample, index) => `${CHART_WIDTH + 1 - series.length + index},${CHART_HEIGHT - sample * scale}`);
-  getElement(`${name}-value`).textContent = formatCount(value);
+  getElement(`${name}-value`).textContent = formatValue(value);
   getElement(`${name}-chart`).setAttribute("points", points.join(" "));
 }
 
@@ -105,9 +114,9 @@ function renderSummary() {
 function renderPage() {
   const reachable = [...statuses.values()].filter((status) => status !== undefined);
   renderSummary();
-  renderTile("throughput", reachable.reduce((sum, status) => sum + (status.transactionsPerSecond ?? 0), 0));
-  renderTile("latency", Math.max(0, ...reachable.map((status) => status.latencyP99Ms ?? 0)));
-  renderTile("backlog", [...statuses.keys()].reduce((sum, shard) => sum + countBacklog(shard, statuses), 0));
+  renderTile("throughput", reachable.reduce((sum, status) => sum + (status.transactionsPerSecond ?? 0), 0), formatRate);
+  renderTile("latency", Math.max(0, ...reachable.map((status) => status.latencyP99Ms ?? 0)), (value) => (value > 0 ? formatCount(value) : NO_VALUE));
+  renderTile("backlog", [...statuses.keys()].reduce((sum, shard) => sum + countBacklog(shard, statuses), 0), formatCount);
   getElement("shards").replaceChildren(...[...statuses].map(createRow));
 }
 
