@@ -17,7 +17,7 @@ const fullPollInterval = 10 * time.Millisecond
 type Listener struct {
 	net.Listener
 	maxConnections int
-	pacer          acceptPacer
+	pacer          *acceptPacer
 	isClosed       atomic.Bool
 
 	mutex       sync.Mutex
@@ -27,8 +27,10 @@ type Listener struct {
 
 // NewListener wraps inner, for a process with coreCount cores. The server's ConnState must be TrackState.
 func NewListener(inner net.Listener, coreCount, maxConnections int) *Listener {
+	now := time.Now()
+	meter := &cpuMeter{coreCount: coreCount, previous: takeCPUSample(now)}
 	return &Listener{
-		Listener: inner, maxConnections: maxConnections, pacer: newAcceptPacer(coreCount),
+		Listener: inner, maxConnections: maxConnections, pacer: newAcceptPacer(now, coreCount, meter.measureUtilization),
 		connections: map[net.Conn]*list.Element{},
 	}
 }
@@ -39,7 +41,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	time.Sleep(l.pacer.reserveAccept(time.Now(), measureProcessCPU()))
+	time.Sleep(l.pacer.reserveAccept(time.Now()))
 	for !l.makeRoom() && !l.isClosed.Load() {
 		time.Sleep(fullPollInterval)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func TestPacerBoundsTheCPUShareWhateverAConnectionCosts(t *testing.T) {
-	const coreCount, connectionCount = 4, 10_000
+	const coreCount, connectionCount = 4, 100_000
 	for _, test := range []struct {
 		name           string
 		connectionCost time.Duration
@@ -20,17 +20,25 @@ func TestPacerBoundsTheCPUShareWhateverAConnectionCosts(t *testing.T) {
 		expectedRate   float64
 	}{
 		{"cheap", 100 * time.Microsecond, 0, maxAcceptRate * coreCount},
-		{"expensive", 2 * time.Millisecond, 0, 1000},
-		{"beside transfers", time.Millisecond, 1, 1000},
+		{"expensive", 2 * time.Millisecond, 0, 1400},
+		{"beside transfers", time.Millisecond, 1, 1800},
 		{"saturated by transfers", time.Millisecond, 3, minAcceptRate * coreCount},
 	} {
-		pacer, startedAt := newAcceptPacer(coreCount), time.Unix(1000, 0)
-		var elapsed time.Duration
-		for index := range connectionCount {
-			cpuTime := time.Duration(index)*test.connectionCost + time.Duration(test.otherCores*float64(elapsed))
-			elapsed += pacer.reserveAccept(startedAt.Add(elapsed), cpuTime)
+		startedAt := time.Unix(1000, 0)
+		now, sampledAt, cpuTime := startedAt, startedAt, time.Duration(0)
+		pacer := newAcceptPacer(now, coreCount, func(now time.Time) float64 {
+			busyCores := test.otherCores + cpuTime.Seconds()/now.Sub(sampledAt).Seconds()
+			sampledAt, cpuTime = now, 0
+			if now.Sub(startedAt) > time.Second {
+				require.Less(t, busyCores, 0.9*coreCount, test.name)
+			}
+			return busyCores / coreCount
+		})
+		for range connectionCount {
+			now = now.Add(pacer.reserveAccept(now))
+			cpuTime += test.connectionCost
 		}
-		require.InEpsilon(t, test.expectedRate, connectionCount/elapsed.Seconds(), 0.02, test.name)
+		require.InEpsilon(t, test.expectedRate, connectionCount/now.Sub(startedAt).Seconds(), 0.1, test.name)
 	}
 }
 

@@ -1,57 +1,64 @@
 package httplimit
 
 import (
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
+// Rates of new connections, per second and core. What a connection costs depends on the certificate, the
+// processor and the network stack, so no fixed rate could bound their share of the CPU.
 const (
-	// Connections are accepted at maxAcceptRate per second and core while the process uses less than
-	// acceptCPUShare of its cores, and otherwise at minAcceptRate. What a connection costs depends on the
-	// certificate and the processor, so no fixed rate could bound it.
-	maxAcceptRate  = 1000
-	minAcceptRate  = 100
-	acceptCPUShare = 0.5
-	acceptBurst    = 4 // Per core.
-	// creditWindow is the time over which the use of CPU is averaged.
-	creditWindow = 20 * time.Millisecond
+	minAcceptRate     = 100
+	initialAcceptRate = 250
+	maxAcceptRate     = 4000
+)
+
+const (
+	targetUtilization = 0.7
+	sampleInterval    = 50 * time.Millisecond
+	// controllerGain is the fraction of the relative error in utilization that one sample corrects.
+	controllerGain = 0.5
+	// acceptBurstDuration covers the resolution of timers.
+	acceptBurstDuration = 4 * time.Millisecond
 )
 
 // acceptPacer spaces new connections so that they use only the CPU time that other work leaves.
 type acceptPacer struct {
-	coreCount int
-	limiter   *rate.Limiter
-	sampledAt time.Time
-	cpuTime   time.Duration // Of the process, at sampledAt.
-	credit    time.Duration // The CPU time by which the process is below its share.
+	coreCount float64
+	// measureUtilization returns the busy fraction of the cores since its last call.
+	measureUtilization func(now time.Time) float64
+	limiter            *rate.Limiter
+	sampledAt          time.Time
+	acceptCount        int // Since sampledAt.
 }
 
-func newAcceptPacer(coreCount int) acceptPacer {
-	return acceptPacer{coreCount: coreCount, limiter: rate.NewLimiter(rate.Limit(maxAcceptRate*coreCount), acceptBurst*coreCount)}
+func newAcceptPacer(now time.Time, coreCount int, measureUtilization func(time.Time) float64) *acceptPacer {
+	pacer := &acceptPacer{coreCount: float64(coreCount), measureUtilization: measureUtilization, limiter: rate.NewLimiter(0, 1), sampledAt: now}
+	pacer.setRate(now, initialAcceptRate)
+	return pacer
 }
 
-// reserveAccept returns how long the next connection must wait, given the process's total cpuTime at now.
-func (p *acceptPacer) reserveAccept(now time.Time, cpuTime time.Duration) time.Duration {
-	computeShare := func(elapsed time.Duration) time.Duration {
-		return time.Duration(float64(elapsed) * acceptCPUShare * float64(p.coreCount))
+// reserveAccept returns how long the next connection must wait.
+func (p *acceptPacer) reserveAccept(now time.Time) time.Duration {
+	if now.Sub(p.sampledAt) >= sampleInterval {
+		p.adjustRate(now)
 	}
-	if !p.sampledAt.IsZero() {
-		p.credit += computeShare(now.Sub(p.sampledAt)) - (cpuTime - p.cpuTime)
-	}
-	maxCredit := computeShare(creditWindow)
-	p.credit, p.sampledAt, p.cpuTime = min(max(p.credit, -maxCredit), maxCredit), now, cpuTime
-	acceptRate := maxAcceptRate
-	if p.credit < 0 {
-		acceptRate = minAcceptRate
-	}
-	p.limiter.SetLimitAt(now, rate.Limit(acceptRate*p.coreCount))
+	p.acceptCount++
 	return p.limiter.ReserveN(now, 1).DelayFrom(now)
 }
 
-func measureProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// adjustRate scales the rate that was reached, not the permitted one, so a quiet period does not raise the limit.
+func (p *acceptPacer) adjustRate(now time.Time) {
+	reachedRate := float64(p.acceptCount) / now.Sub(p.sampledAt).Seconds() / p.coreCount
+	headroom := 1 - p.measureUtilization(now)/targetUtilization
+	nextRate := reachedRate * (1 + controllerGain*headroom)
+	p.setRate(now, min(max(nextRate, minAcceptRate+headroom*(initialAcceptRate-minAcceptRate), minAcceptRate), maxAcceptRate))
+	p.sampledAt, p.acceptCount = now, 0
+}
+
+func (p *acceptPacer) setRate(now time.Time, ratePerCore float64) {
+	limit := ratePerCore * p.coreCount
+	p.limiter.SetLimitAt(now, rate.Limit(limit))
+	p.limiter.SetBurstAt(now, 1+int(limit*acceptBurstDuration.Seconds()))
 }
