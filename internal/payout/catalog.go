@@ -32,7 +32,7 @@ func (r *runRecord) Code(c *codec.Codec) {
 	r.time.Code(c)
 }
 
-// catalog is the directory of one account's batches: a log of their runs, and a journal for each.
+// catalog is the directory of one account's batches: a log of their runs, and a journal and an index for each.
 type catalog struct {
 	fileSystem vfs.FS
 	directory  string
@@ -71,11 +71,14 @@ func (c *catalog) listBatchesSince(start protocol.Timestamp) (batchNames []strin
 	return batchNames
 }
 
+func (c *catalog) buildPath(prefix, batchName string) string {
+	digest := sha256.Sum256([]byte(batchName))
+	return c.fileSystem.PathJoin(c.directory, fmt.Sprintf("%s-%x", prefix, digest[:16]))
+}
+
 // openJournalLog calls visitState for each state in the journal of batchName, oldest first.
 func (c *catalog) openJournalLog(batchName string, visitState func(*RowState)) (*store.Segments, error) {
-	digest := sha256.Sum256([]byte(batchName))
-	path := c.fileSystem.PathJoin(c.directory, fmt.Sprintf("journal-%x", digest[:16]))
-	log, err := store.OpenSegments(c.fileSystem, path, segmentBytes, 0, func(_ store.Position, record []byte) error {
+	log, err := store.OpenSegments(c.fileSystem, c.buildPath("journal", batchName), segmentBytes, 0, func(_ store.Position, record []byte) error {
 		var states stateRecord
 		if err := codec.Decode(record, &states); err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -23,19 +22,6 @@ const (
 
 var errSearchComplete = errors.New("every entry was searched")
 
-// listMatchKeys returns partial copies of payment. Two payments resemble each other if they share one: they
-// have the same recipient and reference, or the same recipient and amount, with references that are empty or
-// that a spreadsheet may have rewritten, such as 00123 as 123.
-func listMatchKeys(payment Payment) (keys []Payment) {
-	if payment.Reference != "" {
-		keys = append(keys, Payment{Recipient: payment.Recipient, Reference: payment.Reference})
-	}
-	if payment.Reference == "" || spreadsheet.IsConvertible(payment.Reference) {
-		keys = append(keys, Payment{Recipient: payment.Recipient, Amount: payment.Amount})
-	}
-	return keys
-}
-
 // earlierPayment is a payment that has executed or can still execute.
 type earlierPayment struct {
 	Payment
@@ -49,7 +35,8 @@ type duplicateFinder struct {
 	indexes []int // Of the unpaid rows.
 	start   protocol.Timestamp
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
-	matches map[Payment]*earlierPayment
+	matches             map[Payment]*earlierPayment
+	isUnpaidFingerprint map[uint64]bool // Of the keys of matches.
 	// ownMatches has the paying rows of this batch by match key, if the file has gained rows.
 	ownMatches map[Payment]*RowState
 }
@@ -64,7 +51,10 @@ func (j *Journal) CheckDuplicates(retriesRejected bool) error {
 }
 
 func (j *Journal) searchJournals(unpaidIndexes []int) (*duplicateFinder, error) {
-	finder := &duplicateFinder{journal: j, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)), matches: map[Payment]*earlierPayment{}}
+	finder := &duplicateFinder{
+		journal: j, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)),
+		matches: map[Payment]*earlierPayment{}, isUnpaidFingerprint: map[uint64]bool{},
+	}
 	hasNewRows := false
 	for _, index := range unpaidIndexes {
 		if j.States[index].Status == client.StatusDebited {
@@ -73,7 +63,7 @@ func (j *Journal) searchJournals(unpaidIndexes []int) (*duplicateFinder, error) 
 		finder.indexes = append(finder.indexes, index)
 		hasNewRows = hasNewRows || !j.isRecorded[index]
 		for _, key := range listMatchKeys(j.States[index].Payment) {
-			finder.matches[key] = nil
+			finder.matches[key], finder.isUnpaidFingerprint[computeFingerprint(key)] = nil, true
 		}
 	}
 	if len(finder.indexes) == 0 {
@@ -122,6 +112,9 @@ func (f *duplicateFinder) addEarlierPayment(earlier earlierPayment) {
 }
 
 func (f *duplicateFinder) searchBatch(batchName string) error {
+	if mayMatch, err := f.journal.catalog.hasAnyFingerprint(batchName, f.isUnpaidFingerprint); !mayMatch || err != nil {
+		return err
+	}
 	states := map[rowKey]RowState{}
 	log, err := f.journal.catalog.openJournalLog(batchName, func(state *RowState) {
 		if state.Status != StatusPending && f.resemblesUnpaidRow(state.Payment) {

@@ -110,15 +110,22 @@ func (j *Journal) selectUnpaidRows(retriesRejected bool) []int {
 	})
 }
 
-// recordRun durably lists the batch in the catalog, and adds the file's new rows to the journal.
+// recordRun durably lists the batch in the catalog, and adds the file's new rows to the index and then to the journal.
 func (j *Journal) recordRun() error {
-	if err := j.catalog.appendRun(j.batchName); err != nil {
+	var newIndexes []int
+	var fingerprints fingerprintRecord
+	for index, isRecorded := range j.isRecorded {
+		if !isRecorded {
+			newIndexes = append(newIndexes, index)
+			for _, key := range listMatchKeys(j.States[index].Payment) {
+				fingerprints = append(fingerprints, computeFingerprint(key))
+			}
+		}
+	}
+	if err := errors.Join(j.catalog.appendRun(j.batchName), j.catalog.appendFingerprints(j.batchName, fingerprints)); err != nil {
 		return err
 	}
-	for index, isRecorded := range j.isRecorded {
-		if isRecorded {
-			continue
-		}
+	for _, index := range newIndexes {
 		if err := j.setState(index, j.States[index]); err != nil {
 			return err
 		}

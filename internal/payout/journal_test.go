@@ -1,8 +1,13 @@
 package payout
 
 import (
+	"os"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
@@ -11,3 +16,18 @@ func FuzzStateRecord(f *testing.F) {
 }
 
 func FuzzRunRecord(f *testing.F) { codectest.Fuzz(f, &runRecord{"may", 1}) }
+
+func FuzzFingerprintRecord(f *testing.F) { codectest.Fuzz(f, &fingerprintRecord{1, 2}) }
+
+func TestVersion1CatalogOpens(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/journal-v1")))
+	catalog, err := openCatalog(vfs.Default, directory)
+	require.NoError(t, err)
+	defer catalog.log.Close()
+	require.Equal(t, []string{"sample"}, catalog.listBatchesSince(0))
+	matchKey := Payment{Recipient: protocol.NewAddress(1, protocol.PublicKey{1}), Reference: "1"}
+	isFound, err := catalog.hasAnyFingerprint("sample", map[uint64]bool{computeFingerprint(matchKey): true})
+	require.NoError(t, err)
+	require.True(t, isFound)
+}

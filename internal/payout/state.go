@@ -40,9 +40,7 @@ func (s *RowState) needsAssignment() bool {
 }
 
 func (s *RowState) codeState(c *codec.Codec) {
-	s.Recipient.Code(c)
-	c.Varint(&s.Amount)
-	c.String(&s.Reference, protocol.MaxReferenceBytes)
+	s.codePayment(c)
 	c.Varint(&s.occurrence)
 	c.Varint(&s.Nonce)
 	s.validUntil.Code(c)
