@@ -47,19 +47,37 @@ func BuildChain(source ChainSource, first *StakeDocument, lastEpoch uint64, mode
 
 // findLongestStep returns the latest change up to lastEpoch whose signers are a quorum of trusted, and
 // the document of the epoch that it closes.
-func findLongestStep(source ChainSource, trusted *StakeDocument, lastEpoch uint64) (bestSigning *StakeDocument, bestChange *EpochChange, err error) {
-	totalStake := trusted.SumStake()
-	for signing := trusted; signing.Epoch < lastEpoch && IsQuorum(sumTrustedStake(trusted, signing, func(int) bool { return true }), totalStake); {
+func findLongestStep(source ChainSource, trusted *StakeDocument, lastEpoch uint64) (*StakeDocument, *EpochChange, error) {
+	changes, err := listReachableChanges(source, trusted, lastEpoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index := len(changes) - 1; index > 0; index-- {
+		signing, change := &changes[index-1].Next.Document, changes[index]
+		if IsQuorum(sumTrustedStake(trusted, signing, change.Closing.Certificate.HasSigner), trusted.SumStake()) {
+			return signing, change, nil
+		}
+	}
+	return trusted, changes[0], nil
+}
+
+// listReachableChanges returns the changes from trusted up to lastEpoch, for as long as the committee that
+// signs them contains a quorum of trusted. There is at least one.
+func listReachableChanges(source ChainSource, trusted *StakeDocument, lastEpoch uint64) (changes []*EpochChange, err error) {
+	isMember := func(int) bool { return true }
+	for signing := trusted; signing.Epoch < lastEpoch; {
 		change, err := source.ReadEpochChange(signing.Epoch)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if signing == trusted || IsQuorum(sumTrustedStake(trusted, signing, change.Closing.Certificate.HasSigner), totalStake) {
-			bestSigning, bestChange = signing, change
+		changes = append(changes, change)
+		next := &change.Next.Document
+		if !slices.Equal(next.Members, signing.Members) && !IsQuorum(sumTrustedStake(trusted, next, isMember), trusted.SumStake()) {
+			break
 		}
-		signing = &change.Next.Document
+		signing = next
 	}
-	return bestSigning, bestChange, nil
+	return changes, nil
 }
 
 // trimCertificate drops signatures, lightest member first, while the rest is a quorum of both documents.

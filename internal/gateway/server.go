@@ -61,7 +61,8 @@ func listenAPI(ctx context.Context, process *node.Node, handlers *service.Servic
 			return nil, err
 		}
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.APIListen)
+	// The server's own timeouts find dead connections, so TCP keep-alives would only cost system calls.
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", settings.APIListen)
 	if err != nil {
 		return nil, fmt.Errorf(`key "api_listen": %w`, err)
 	}
