@@ -16,8 +16,8 @@ const (
 
 	// Votes take long to become durable when the machine is short of CPU or disk. Every other step of a transfer
 	// then waits too, so fewer blocks shorten its latency. A block below largeBlockSize waits for a multiple of the excess.
-	normalWriteLatency       = 4 * time.Millisecond
-	intervalPerExcessLatency = 30
+	normalWriteLatency       = 8 * time.Millisecond
+	intervalPerExcessLatency = 40
 	maxBlockInterval         = 300 * time.Millisecond
 )
 

@@ -15,7 +15,7 @@ func TestBlockIntervalFollowsSizeAndWriteLatency(t *testing.T) {
 	}{
 		{1, millisecond, smallBlockInterval},
 		{smallBlockSize, normalWriteLatency, minBlockInterval},
-		{smallBlockSize, normalWriteLatency + 2*millisecond, 80 * millisecond},
+		{smallBlockSize, normalWriteLatency + 2*millisecond, 100 * millisecond},
 		{1, time.Second, maxBlockInterval},
 		{largeBlockSize, time.Second, minBlockInterval},
 	} {
