@@ -38,7 +38,7 @@ func (c *Chain) startReplay(now time.Time) {
 		if err := c.replayBlocks(stored); err != nil || r.unsavedCost < replayCheckpointCost {
 			return err
 		}
-		base, err = c.writeCheckpoint(id, r.state.Snapshot())
+		base, err = (&checkpointJob{chain: c, id: id, snapshot: r.state.Snapshot()}).writeAll()
 		return err
 	}, func(err error) {
 		switch c.releaseID(id); {

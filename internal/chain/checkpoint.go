@@ -4,15 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// checkpointSyncBytes is the size of each write of a checkpoint. Small writes keep the fsync that
-// precedes a vote from waiting behind a large one.
-const checkpointSyncBytes = 1 << 20
+const (
+	// checkpointSyncBytes is the size of each write of a checkpoint. Small writes keep the fsync that
+	// precedes a vote from waiting behind a large one.
+	checkpointSyncBytes = 1 << 20
+	// checkpointStepInterval spaces those writes, so that a checkpoint takes a small share of a busy core.
+	checkpointStepInterval = 100 * time.Millisecond
+)
 
 // checkpointWriter stores a ledger snapshot as records: its manifest, and then its chunks in order.
 type checkpointWriter struct {
@@ -31,26 +36,65 @@ func (w checkpointWriter) writeRecord(record []byte) error {
 	return w.segments.Sync()
 }
 
-// writeCheckpoint durably stores snapshot under id. It runs off the loop.
-func (c *Chain) writeCheckpoint(id uint64, snapshot *ledger.Snapshot) (checkpoint, error) {
-	writer, err := c.createCheckpoint(id)
-	if err != nil {
-		return checkpoint{}, err
+// checkpointJob writes a snapshot in steps. Its methods run off the loop, one at a time.
+type checkpointJob struct {
+	chain    *Chain
+	id       uint64
+	snapshot *ledger.Snapshot
+
+	writer    checkpointWriter
+	nextChunk int
+	// result is set by the last step.
+	result *checkpoint
+}
+
+// writeStep durably stores the next checkpointSyncBytes. The last step, and one that fails, release the snapshot.
+func (j *checkpointJob) writeStep() error {
+	err := j.writeRecords()
+	if segments := j.writer.segments; segments != nil {
+		err = errors.Join(err, segments.Close()) // The next write reopens it.
 	}
-	err = writer.writeRecord(snapshot.EncodeManifest())
-	for index := 0; err == nil && index < snapshot.CountChunks(); index++ {
-		if err = writer.writeRecord(snapshot.EncodeChunk(index)); c.isClosed.Load() {
-			err = ErrClosed
+	if err != nil {
+		j.snapshot.Release()
+		// A partial checkpoint must not occupy a disk that is already full.
+		return errors.Join(err, j.chain.config.FS.RemoveAll(j.chain.files.getCheckpointPath(j.id)))
+	}
+	if j.nextChunk == j.snapshot.CountChunks() {
+		j.snapshot.Release()
+		j.result = &checkpoint{id: j.id, header: j.snapshot.Version().Header, bytes: j.writer.segments.GetEnd()}
+	}
+	return nil
+}
+
+func (j *checkpointJob) writeRecords() (err error) {
+	if j.writer.segments == nil {
+		if j.writer, err = j.chain.createCheckpoint(j.id); err != nil {
+			return err
+		}
+		if err := j.writer.writeRecord(j.snapshot.EncodeManifest()); err != nil {
+			return err
 		}
 	}
-	if err == nil {
-		err = writer.segments.Sync()
+	for end := j.writer.segments.GetEnd() + checkpointSyncBytes; j.nextChunk < j.snapshot.CountChunks() && j.writer.segments.GetEnd() < end; j.nextChunk++ {
+		j.snapshot.ReleaseChunksBefore(j.nextChunk)
+		if err := j.writer.writeRecord(j.snapshot.EncodeChunk(j.nextChunk)); err != nil {
+			return err
+		}
 	}
-	if err = errors.Join(err, writer.segments.Close()); err != nil {
-		// A partial checkpoint must not occupy a disk that is already full.
-		return checkpoint{}, errors.Join(err, c.config.FS.RemoveAll(c.files.getCheckpointPath(id)))
+	return j.writer.segments.Sync()
+}
+
+// writeAll performs the remaining steps without a pause.
+func (j *checkpointJob) writeAll() (checkpoint, error) {
+	for j.result == nil {
+		if j.chain.isClosed.Load() {
+			return checkpoint{}, ErrClosed
+		}
+		if err := j.writeStep(); err != nil {
+			return checkpoint{}, err
+		}
 	}
-	return checkpoint{id: id, header: snapshot.Version().Header, bytes: writer.segments.GetEnd()}, nil
+	return *j.result, nil
 }
 
 // LoadOldestState returns a new copy of the oldest state from which the stored blocks lead to the tip:

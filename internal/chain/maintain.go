@@ -18,17 +18,19 @@ const (
 // task allows one job of a kind at a time.
 type task struct {
 	isRunning bool
-	retryAt   time.Time
+	nextAt    time.Time
 }
 
-func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t.retryAt) }
+func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t.nextAt) }
 
 // maintenance is the state of the background jobs.
 type maintenance struct {
 	flush, checkpoint, save task
 	flushAt                 time.Time
-	dueRevision             uint64 // The manifest revision that must be saved.
-	nextID                  uint64
+	// unfinished is the checkpoint that is being written, or nil.
+	unfinished  *unfinishedCheckpoint
+	dueRevision uint64 // The manifest revision that must be saved.
+	nextID      uint64
 	// reservations protects, for each ID, its checkpoint directory and the outbox log from a position on.
 	reservations map[uint64]store.Position
 }
@@ -50,7 +52,7 @@ func (c *Chain) Maintain(now time.Time) {
 		return
 	}
 	c.startFlush(now)
-	c.startCheckpoint(now)
+	c.advanceCheckpoint(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {})
 	}
@@ -63,7 +65,7 @@ func (c *Chain) runTask(running *task, description string, work func() error, do
 	running.isRunning = true
 	c.startJob(work, func(now time.Time, err error) {
 		if running.isRunning = false; err != nil {
-			running.retryAt = now.Add(retryInterval)
+			running.nextAt = now.Add(retryInterval)
 			c.config.Logger.Error("cannot "+description, "error", err)
 		}
 		done(err)
@@ -95,36 +97,67 @@ func (c *Chain) startFlush(now time.Time) {
 	}, func(error) {})
 }
 
-func (c *Chain) startCheckpoint(now time.Time) {
-	current, previous := c.view.Load(), &c.manifest.Load().restart
-	blockCount := current.version.Header.Height - previous.header.Height
+// unfinishedCheckpoint is a checkpoint with what the manifest needs once it is written.
+type unfinishedCheckpoint struct {
+	checkpointJob
+	point    restartPoint
+	retained retentionBoundary
+}
+
+func (c *Chain) isCheckpointDue() bool {
+	previous := &c.manifest.Load().restart
+	blockCount := c.GetCommitted().Header.Height - previous.header.Height
 	// A checkpoint starts only once the previous one is in effect, so at most two exist at a time.
-	if blockCount == 0 || !c.maintenance.checkpoint.isIdle(now) || c.savedRevision.Load() < c.maintenance.dueRevision {
-		return
+	if blockCount == 0 || c.savedRevision.Load() < c.maintenance.dueRevision {
+		return false
 	}
 	limits, logBytes := &c.config.Limits, c.files.blocks.GetEnd()-previous.replayPosition
 	elapsedShare := max(float64(blockCount)/float64(limits.CheckpointBlocks), float64(logBytes)/float64(max(limits.CheckpointBytes, previous.bytes)))
-	if elapsedShare < 1-c.config.CheckpointStagger/4 {
+	return elapsedShare >= 1-c.config.CheckpointStagger/4
+}
+
+func (c *Chain) beginCheckpoint() *unfinishedCheckpoint {
+	current, id := c.view.Load(), c.reserveID()
+	return &unfinishedCheckpoint{
+		checkpointJob: checkpointJob{chain: c, id: id, snapshot: c.state.Snapshot()},
+		point: restartPoint{
+			certificate: &current.tip.Certificate, outboxes: current.outboxes,
+			replayPosition: c.findReplayPosition(), outboxFloor: c.maintenance.reservations[id],
+		},
+	}
+}
+
+// advanceCheckpoint starts the next step of the unfinished checkpoint, or the first step of one that is due.
+func (c *Chain) advanceCheckpoint(now time.Time) {
+	m := &c.maintenance
+	if !m.checkpoint.isIdle(now) || m.unfinished == nil && !c.isCheckpointDue() {
 		return
 	}
-	id, snapshot := c.reserveID(), c.state.Snapshot()
-	point := restartPoint{
-		certificate: &current.tip.Certificate, outboxes: current.outboxes,
-		replayPosition: c.findReplayPosition(), outboxFloor: c.maintenance.reservations[id],
+	if m.unfinished == nil {
+		m.unfinished = c.beginCheckpoint()
 	}
-	var retained retentionBoundary
-	c.runTask(&c.maintenance.checkpoint, "write a checkpoint", func() (err error) {
-		if retained, err = c.findRetentionBoundary(&current.version.Header); err == nil {
-			point.checkpoint, err = c.writeCheckpoint(id, snapshot)
+	job := m.unfinished
+	c.runTask(&m.checkpoint, "write a checkpoint", func() (err error) {
+		if err = job.writeStep(); job.result != nil {
+			job.retained, err = c.findRetentionBoundary(&job.result.header)
 		}
 		return err
 	}, func(err error) {
-		c.releaseID(id)
-		if err == nil && point.header.Height > c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
+		if err == nil && job.result == nil {
+			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
+			return
+		}
+		m.unfinished = nil
+		c.releaseID(job.id)
+		if err == nil && job.result.header.Height > c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
+			job.point.checkpoint = *job.result
 			c.updateManifest(true, func(next *manifest) {
-				next.restart = point
-				c.applyRetention(next, retained)
+				next.restart = job.point
+				c.applyRetention(next, job.retained)
 			})
 		}
 	})
 }
+
+// IsWritingCheckpoint reports whether later calls of Maintain must continue a checkpoint.
+func (c *Chain) IsWritingCheckpoint() bool { return c.maintenance.unfinished != nil }

@@ -1,9 +1,13 @@
 package chain_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
+	"maps"
+	"math"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,8 +19,10 @@ import (
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/chain/chaintest"
 	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 var shouldUpdateSample = flag.Bool("update-sample", false, "rewrite testdata/chain after a deliberate format change")
@@ -90,6 +96,71 @@ func TestRestartReplaysOnlyBlocksAfterCheckpoint(t *testing.T) {
 	node.LosePower().RequireHistory()
 	require.Equal(t, []uint64{21, 22}, replayed)
 	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+}
+
+func TestLargeCheckpointIsWrittenInStepsWhileBlocksCommit(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 30_000, Balance: 1 << 40}).NewChain(t, 0)
+	replayedCount := 0
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4}, OnReplay: func(*ledger.Result) { replayedCount++ }})
+	commitBlock := func() {
+		chaintest.AppendTransfers(reference, 1, 3)
+		node.AdvanceToTip()
+		require.NoError(t, node.Sync())
+	}
+	for range 4 {
+		commitBlock()
+	}
+	for node.IsWritingCheckpoint() {
+		replayedCount = 0
+		node.LosePower().RequireHistory()
+		require.EqualValues(t, node.GetHeight(), replayedCount, "an unfinished checkpoint must not be used")
+		node.Now = node.Now.Add(100 * time.Millisecond)
+		commitBlock()
+	}
+	require.EqualValues(t, 6, node.GetHeight(), "3 MB take three steps")
+	replayedCount = 0
+	node.LosePower().RequireHistory()
+	require.Equal(t, 2, replayedCount)
+}
+
+func TestNewerFormatVersionIsRefusedAndNotDiscarded(t *testing.T) {
+	original := chaintest.NewNode(t, buildReference(t, 1, 2), chain.Config{Limits: smallLimits})
+	original.AdvanceToTip()
+	require.NoError(t, original.Close())
+	for directory, tag := range map[string]string{"checkpoints/1": "NLK", "manifest": "NMF", "blocks": "NFC"} {
+		config := original.Config
+		config.FS = original.Disk.Crash(100, 0)
+		raiseVersions(t, config.FS, chaintest.Directory+"/current/"+directory, tag)
+		_, err := chain.Open(config)
+		require.ErrorContains(t, err, "format "+tag+" has unsupported version 2")
+		require.Empty(t, storetest.ListFiles(t, config.FS, chaintest.Directory+"/damaged"))
+	}
+}
+
+// rawRecord is an encoded record.
+type rawRecord []byte
+
+func (r rawRecord) Code(c *codec.Codec) { c.Fixed(r) }
+
+// raiseVersions rewrites the segments in directory, at the same positions, with version 2 of tag.
+func raiseVersions(t *testing.T, fileSystem vfs.FS, directory, tag string) {
+	records := map[store.Position][]byte{}
+	_, err := store.OpenSegments(fileSystem, directory, math.MaxUint64, 0, func(position store.Position, record []byte) error {
+		records[position] = bytes.ReplaceAll(record, []byte(tag+"\x01"), []byte(tag+"\x02"))
+		return nil
+	})
+	require.NoError(t, err)
+	require.NoError(t, fileSystem.RemoveAll(directory))
+	segments, err := store.OpenSegments(fileSystem, directory, math.MaxUint64, 0, nil)
+	require.NoError(t, err)
+	for _, position := range slices.Sorted(maps.Keys(records)) {
+		if segments.GetEnd() < position {
+			require.NoError(t, segments.Sync()) // Writes the sync marker that preceded the record.
+		}
+		_, err := segments.Append(rawRecord(records[position]))
+		require.NoError(t, err)
+	}
+	require.NoError(t, errors.Join(segments.Sync(), segments.Close()))
 }
 
 // readEverything returns the first error of all reads that stored data serves.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxServedSnapshots bounds the copies of the state that downloads keep in memory.
+	// maxServedSnapshots bounds the snapshots for which each block saves the records that it modifies.
 	maxServedSnapshots = 2
 	// A download joins a snapshot younger than snapshotReuseAge instead of taking a new one.
 	snapshotReuseAge = 3 * time.Second
@@ -27,6 +27,7 @@ type servedSnapshot struct {
 	id                uint64
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
+	jobCount          int // The jobs that are reading state.
 }
 
 // ServePart encodes a part off the loop and passes it to done. A request for PartHeader takes a
@@ -42,11 +43,15 @@ func (c *Chain) ServePart(now time.Time, id PartID, done func(part []byte, err e
 	}
 	snapshot := c.served[index]
 	snapshot.usedAt = now
+	snapshot.jobCount++
 	var part []byte
 	c.startJob(func() (err error) {
 		part, err = c.encodePart(snapshot, id)
 		return err
-	}, func(_ time.Time, err error) { done(part, err) })
+	}, func(_ time.Time, err error) {
+		snapshot.jobCount--
+		done(part, err)
+	})
 }
 
 // selectSnapshot returns the height of a served snapshot at or above minHeight, or zero.
@@ -73,9 +78,10 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) uint64 {
 
 func (c *Chain) expireSnapshots(now time.Time, idleTimeout time.Duration) {
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
-		isExpired := now.Sub(snapshot.usedAt) > idleTimeout || now.Sub(snapshot.createdAt) > maxSnapshotAge
+		isExpired := snapshot.jobCount == 0 && (now.Sub(snapshot.usedAt) > idleTimeout || now.Sub(snapshot.createdAt) > maxSnapshotAge)
 		if isExpired {
 			c.releaseID(snapshot.id)
+			snapshot.state.Release()
 		}
 		return isExpired
 	})

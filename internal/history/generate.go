@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -103,7 +104,10 @@ func (b *shardBuilder) installChain(fileSystem vfs.FS, targets Targets) error {
 	if err := chain.CopyDirectory(b.fileSystem, chainDirectory, fileSystem, targets.Gateways); err != nil || len(targets.Validators) == 0 {
 		return err
 	}
-	b.executor.RunAll(b.getTime()) // Writes the checkpoint.
+	for now := b.getTime(); b.chain.IsWritingCheckpoint(); now = now.Add(time.Second) {
+		b.chain.Maintain(now)
+		b.executor.RunAll(now)
+	}
 	if err := b.chain.Close(); err != nil {
 		return err
 	}

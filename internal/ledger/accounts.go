@@ -24,13 +24,10 @@ type undoLog struct {
 	entries   []undoEntry
 }
 
-func (l *undoLog) revertStore(store *recordStore) {
-	for index := range l.entries {
-		entry := &l.entries[index]
-		*store.getWritableRecord(entry.index) = entry.record
-		store.setExtension(entry.index, entry.extension)
-	}
-	store.size = l.storeSize
+// restoreRecord writes the saved value to the record at index in store.
+func (e *undoEntry) restoreRecord(store *recordStore, index uint32) {
+	*store.getRecord(index) = e.record
+	store.setExtension(index, e.extension)
 }
 
 // accountTable is the accounts of a shard with their indexes and their Merkle tree.
@@ -46,7 +43,7 @@ type accountTable struct {
 	dirtyLeaves  []protocol.Hash
 }
 
-// newAccountTable indexes store, given the result of sortRecords and the leaves of the state tree.
+// newAccountTable indexes store, given the result of sortAddresses and the leaves of the state tree.
 func newAccountTable(store recordStore, sorted []orderEntry, leaves []protocol.Hash) *accountTable {
 	return &accountTable{recordStore: store, index: newAccountIndex(&store), order: newAddressOrder(sorted), tree: merkle.NewTree(leaves)}
 }
@@ -58,7 +55,7 @@ func (t *accountTable) findAccount(address *protocol.Address) (index uint32, isF
 
 // modifyRecord returns the record at index for writing. The first call in a block saves it for undo.
 func (t *accountTable) modifyRecord(index uint32) *record {
-	target := t.getWritableRecord(index)
+	target := t.getRecord(index)
 	if int(target.undoIndex) >= len(t.undo.entries) || t.undo.entries[target.undoIndex].index != index {
 		target.undoIndex = uint32(len(t.undo.entries))
 		t.undo.entries = append(t.undo.entries, undoEntry{t.getExtension(index), index, noReceipt, *target})
@@ -105,13 +102,13 @@ func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
 	}
 	// Hashing a copy keeps the caller's address, and the entry that holds it, off the heap.
 	index, addressHash := uint32(t.size), protocol.HashValue(new(*address))
-	link, previousIndex := t.order.findLink(addressHash)
+	link, previousIndex := t.order.findLink(addressHash, t.hashAddress)
 	t.modifyRecord(previousIndex).linkHash = protocol.HashValue(&protocol.AccountLink{AddressHash: link.AddressHash, NextHash: addressHash})
 	t.growStore(t.size + 1)
 	t.writeAccount(index, &protocol.Account{Address: *address}, protocol.HashValue(&protocol.AccountLink{AddressHash: addressHash, NextHash: link.NextHash}))
 	t.modifyRecord(index)
 	t.index.insertRecord(&t.recordStore, index)
-	t.order.entries.Set(orderEntry{addressHash, index})
+	t.order.entries.Set(newOrderEntry(&addressHash, index))
 	return index
 }
 
@@ -141,12 +138,22 @@ func (t *accountTable) finishBlock() undoLog {
 // revertBlock undoes the newest block. It recomputes the tree's nodes, so that a block need not save them.
 func (t *accountTable) revertBlock(undo *undoLog) {
 	for index := t.size - 1; index >= undo.storeSize; index-- {
-		address := protocol.Address{Shard: t.shard, KeyHash: t.getRecord(uint32(index)).keyHash}
 		t.index.removeRecord(&t.recordStore, uint32(index))
-		t.order.entries.Delete(orderEntry{addressHash: protocol.HashValue(&address)})
+		t.order.entries.Delete(newOrderEntry(new(t.hashAddress(uint32(index))), uint32(index)))
 	}
-	undo.revertStore(&t.recordStore)
+	t.swapRecords(undo)
 	t.updateTree(undo)
+}
+
+// swapRecords exchanges the records and the size in undo with those of the table. It is its own inverse.
+func (t *accountTable) swapRecords(undo *undoLog) {
+	for position := range undo.entries {
+		entry := &undo.entries[position]
+		current, currentExtension := *t.getRecord(entry.index), t.getExtension(entry.index)
+		entry.restoreRecord(&t.recordStore, entry.index)
+		entry.record, entry.extension = current, currentExtension
+	}
+	t.size, undo.storeSize = undo.storeSize, t.size
 }
 
 // listDirtyIndexes returns the ascending indexes of the existing records in undo. Scanning a bitmap of
@@ -176,7 +183,7 @@ func (t *accountTable) updateTree(undo *undoLog) {
 
 func (t *accountTable) proveAccount(address *protocol.Address) protocol.AccountProof {
 	addressHash := protocol.HashValue(address)
-	link, index := t.order.findLink(addressHash)
+	link, index := t.order.findLink(addressHash, t.hashAddress)
 	proof := protocol.AccountProof{Index: uint64(index), Link: link, Proof: t.tree.ProveLeaves(uint64(index))}
 	switch {
 	case index == listHeadIndex:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -109,26 +110,41 @@ func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
 	state.Commit()
 }
 
-// BenchmarkSnapshot reports the time that a snapshot takes on the event loop, off it, and to restore.
-func BenchmarkSnapshot(b *testing.B) {
-	network := newWorkload(b, 187_500, 4000).network
-	state := network.NewState(b, 0)
-	b.Run("fork", func(b *testing.B) {
-		for b.Loop() {
-			state.Snapshot()
-		}
-	})
-	b.Run("encode", func(b *testing.B) {
-		for b.Loop() {
-			snapshot := state.Snapshot()
-			for index := range snapshot.CountChunks() {
-				snapshot.EncodeChunk(index)
-			}
-		}
-	})
-	b.Run("encode and restore", func(b *testing.B) {
-		for b.Loop() {
-			restoreSnapshot(b, network.Genesis, state.Snapshot())
-		}
-	})
+// BenchmarkState reports the memory of a state, and the time to build it, to encode it and to restore it.
+func BenchmarkState(b *testing.B) {
+	for _, accountCount := range []int{187_500, 1_875_000} {
+		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
+			network := newWorkload(b, accountCount, 4000).network
+			baseBytes := measureLiveHeap()
+			state := network.NewState(b, 0)
+			stateBytes := measureLiveHeap() - baseBytes
+			b.Run("genesis", func(b *testing.B) {
+				for b.Loop() {
+					network.NewState(b, 0)
+				}
+				b.ReportMetric(float64(stateBytes)/float64(accountCount), "live-B/account")
+			})
+			b.Run("encode", func(b *testing.B) {
+				for b.Loop() {
+					snapshot := state.Snapshot()
+					for index := range snapshot.CountChunks() {
+						snapshot.EncodeChunk(index)
+					}
+					snapshot.Release()
+				}
+			})
+			b.Run("encode and restore", func(b *testing.B) {
+				for b.Loop() {
+					restoreSnapshot(b, network.Genesis, state.Snapshot())
+				}
+			})
+		})
+	}
+}
+
+func measureLiveHeap() uint64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return statistics.HeapAlloc
 }

@@ -71,16 +71,17 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 	store := recordStore{shard: shard}
 	store.growStore(1 + len(allocations))
 	for position, allocation := range allocations {
-		*store.getWritableRecord(uint32(1 + position)) = record{keyHash: allocation.Address.KeyHash, balance: allocation.Balance}
+		*store.getRecord(uint32(1 + position)) = record{keyHash: allocation.Address.KeyHash, balance: allocation.Balance}
 	}
-	sorted := sortRecords(&store)
+	addressHashes := hashAddresses(&store)
+	sorted := sortAddresses(addressHashes)
 	for position := 1; position < len(sorted); position++ {
-		if sorted[position].addressHash == sorted[position-1].addressHash {
-			return nil, fmt.Errorf("address %s has more than one allocation", allocations[sorted[position].index-1].Address)
+		if previous, next := sorted[position-1], sorted[position]; previous.getPrefix() == next.getPrefix() && addressHashes[previous.index] == addressHashes[next.index] {
+			return nil, fmt.Errorf("address %s has more than one allocation", store.getAddress(next.index))
 		}
 	}
-	linkRecords(&store, sorted)
-	leaves := make([]protocol.Hash, store.size)
+	linkRecords(&store, addressHashes, sorted)
+	leaves := store.newLeaves()
 	store.hashRange(leaves, 0)
 	return newAccountTable(store, sorted, leaves), nil
 }

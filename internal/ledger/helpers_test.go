@@ -28,6 +28,7 @@ func restoreSnapshot(t require.TestingT, genesis *protocol.Genesis, snapshot *le
 	for index := snapshot.CountChunks() - 1; index >= 0; index-- {
 		require.NoError(t, restorer.AddChunk(index, snapshot.EncodeChunk(index)))
 	}
+	snapshot.Release()
 	state, err := restorer.Finish()
 	require.NoError(t, err)
 	return state

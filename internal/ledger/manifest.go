@@ -115,11 +115,11 @@ func (k *chunk) Code(c *codec.Codec) {
 	c.Tag(tagChunk)
 	var account protocol.Account
 	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
-		index := uint32(k.descriptor.firstIndex + offset)
+		index := uint32(k.descriptor.firstIndex - k.store.firstLeaf + offset)
 		linkHash := k.store.getRecord(index).linkHash
 		account = k.store.copyAccount(index)
 		linkHash.Code(c)
-		if index != listHeadIndex {
+		if !k.store.isListHead(index) {
 			account.Code(c)
 		}
 		if account.Address.Shard != k.store.shard {

@@ -26,7 +26,8 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 		require.NoError(t, err)
 		var expected protocol.Nonces
 		for range 12 {
-			fork, forkedAccount := table.forkStore(), table.copyAccount(index)
+			previous := table.readExtension(index)
+			previousRanges := previous.unusedNonces.listRanges()
 			table.beginBlock(nil)
 			for range 8 {
 				nonce := drawNonce(t, &expected)
@@ -38,7 +39,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 			table.finishBlock()
 			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.copyAccount(index).Nonces.Unused)
 			require.Equal(t, expected.Unused.ComputeHash(), table.readExtension(index).unusedNonces.hash)
-			require.Equal(t, forkedAccount, fork.copyAccount(index))
+			require.Equal(t, previousRanges, previous.unusedNonces.listRanges())
 		}
 	})
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -10,14 +12,65 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// orderEntry is the position of one leaf in the list that is sorted by address hash.
+// orderEntry is the position of one leaf in the list that is sorted by address hash. It holds only the first
+// 64 bits of that hash, in two halves so that it has no padding. Finding many addresses with one prefix is infeasible.
 type orderEntry struct {
-	addressHash protocol.Hash
-	index       uint32
+	prefixHigh, prefixLow uint32
+	index                 uint32
 }
 
-func compareOrderEntries(first, second orderEntry) int {
-	return bytes.Compare(first.addressHash[:], second.addressHash[:])
+func newOrderEntry(addressHash *protocol.Hash, index uint32) orderEntry {
+	return orderEntry{binary.BigEndian.Uint32(addressHash[:]), binary.BigEndian.Uint32(addressHash[4:]), index}
+}
+
+func (e orderEntry) getPrefix() uint64 { return uint64(e.prefixHigh)<<32 | uint64(e.prefixLow) }
+
+func (e orderEntry) isBefore(other orderEntry) bool {
+	return e.getPrefix() < other.getPrefix() || e.getPrefix() == other.getPrefix() && e.index < other.index
+}
+
+// hashAddresses returns the address hash of every record of store, which is zero for the list head.
+func hashAddresses(store *recordStore) []protocol.Hash {
+	addressHashes := make([]protocol.Hash, store.size)
+	protocol.HashValues(addressHashes, func(index int, c *codec.Codec) {
+		address := store.getAddress(uint32(index))
+		address.Code(c)
+	})
+	addressHashes[listHeadIndex] = protocol.Hash{}
+	return addressHashes
+}
+
+// sortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
+func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
+	entries := make([]orderEntry, len(addressHashes))
+	for index := range addressHashes {
+		entries[index] = newOrderEntry(&addressHashes[index], uint32(index))
+	}
+	slices.SortFunc(entries, func(first, second orderEntry) int {
+		if order := cmp.Compare(first.getPrefix(), second.getPrefix()); order != 0 {
+			return order
+		}
+		return bytes.Compare(addressHashes[first.index][:], addressHashes[second.index][:])
+	})
+	return entries
+}
+
+// linkRecords sets the link hash of every record from the results of hashAddresses and sortAddresses.
+func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []orderEntry) {
+	var linkHashes [1024]protocol.Hash
+	for ; len(sorted) > 0; sorted = sorted[min(len(linkHashes), len(sorted)):] {
+		batch := linkHashes[:min(len(linkHashes), len(sorted))]
+		protocol.HashValues(batch, func(position int, c *codec.Codec) {
+			link := protocol.AccountLink{AddressHash: addressHashes[sorted[position].index]}
+			if position+1 < len(sorted) {
+				link.NextHash = addressHashes[sorted[position+1].index]
+			}
+			link.Code(c)
+		})
+		for position := range batch {
+			store.getRecord(sorted[position].index).linkHash = batch[position]
+		}
+	}
 }
 
 // addressOrder finds the links of protocol.AccountLink. Only account creation and proofs use it.
@@ -25,59 +78,44 @@ type addressOrder struct {
 	entries *btree.BTreeG[orderEntry]
 }
 
-// sortRecords returns the entries of all records of store in ascending order, the list head first.
-func sortRecords(store *recordStore) []orderEntry {
-	addressHashes := make([]protocol.Hash, store.size)
-	protocol.HashValues(addressHashes, func(index int, c *codec.Codec) {
-		address := protocol.Address{Shard: store.shard, KeyHash: store.getRecord(uint32(index)).keyHash}
-		address.Code(c)
-	})
-	addressHashes[listHeadIndex] = protocol.Hash{}
-	entries := make([]orderEntry, store.size)
-	for index, addressHash := range addressHashes {
-		entries[index] = orderEntry{addressHash, uint32(index)}
-	}
-	slices.SortFunc(entries, compareOrderEntries)
-	return entries
-}
-
-// linkRecords sets the link hash of every record from the result of sortRecords.
-func linkRecords(store *recordStore, sorted []orderEntry) {
-	linkHashes := make([]protocol.Hash, len(sorted))
-	protocol.HashValues(linkHashes, func(position int, c *codec.Codec) {
-		link := protocol.AccountLink{AddressHash: sorted[position].addressHash}
-		if position+1 < len(sorted) {
-			link.NextHash = sorted[position+1].addressHash
-		}
-		link.Code(c)
-	})
-	for position, entry := range sorted {
-		store.getWritableRecord(entry.index).linkHash = linkHashes[position]
-	}
-}
-
 func newAddressOrder(sorted []orderEntry) addressOrder {
-	isLess := func(first, second orderEntry) bool { return compareOrderEntries(first, second) < 0 }
-	order := addressOrder{btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})}
+	order := addressOrder{btree.NewBTreeGOptions(orderEntry.isBefore, btree.Options{NoLocks: true})}
 	for _, entry := range sorted {
 		order.entries.Load(entry)
 	}
 	return order
 }
 
-// findLink returns the link that starts at addressHash or whose interval contains it, and its leaf index.
-func (o addressOrder) findLink(addressHash protocol.Hash) (link protocol.AccountLink, index uint32) {
-	pivot := orderEntry{addressHash: addressHash}
-	o.entries.Descend(pivot, func(entry orderEntry) bool {
-		link.AddressHash, index = entry.addressHash, entry.index
-		return false
-	})
-	o.entries.Ascend(pivot, func(entry orderEntry) bool {
-		if entry.addressHash == addressHash {
-			return true
+// listNeighbors returns the indexes of the entries with the prefix of addressHash, and with the nearest
+// prefix on either side.
+func (o addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
+	pivot, indexes := newOrderEntry(addressHash, 0), make([]uint32, 0, 4)
+	var nearestPrefix uint64
+	collectEntry := func(entry orderEntry) bool {
+		if nearestPrefix != pivot.getPrefix() && entry.getPrefix() != nearestPrefix {
+			return false
 		}
-		link.NextHash = entry.addressHash
-		return false
-	})
+		nearestPrefix, indexes = entry.getPrefix(), append(indexes, entry.index)
+		return true
+	}
+	nearestPrefix = pivot.getPrefix()
+	o.entries.Descend(pivot, collectEntry)
+	nearestPrefix = pivot.getPrefix()
+	o.entries.Ascend(pivot, collectEntry)
+	return indexes
+}
+
+// findLink returns the link that starts at addressHash or whose interval contains it, and its leaf index.
+func (o addressOrder) findLink(addressHash protocol.Hash, hashAddress func(index uint32) protocol.Hash) (link protocol.AccountLink, index uint32) {
+	for _, neighborIndex := range o.listNeighbors(&addressHash) {
+		switch hash := hashAddress(neighborIndex); {
+		case bytes.Compare(hash[:], addressHash[:]) > 0:
+			if link.NextHash == (protocol.Hash{}) || bytes.Compare(hash[:], link.NextHash[:]) < 0 {
+				link.NextHash = hash
+			}
+		case bytes.Compare(hash[:], link.AddressHash[:]) >= 0:
+			link.AddressHash, index = hash, neighborIndex
+		}
+	}
 	return link, index
 }

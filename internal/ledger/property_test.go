@@ -31,7 +31,7 @@ type modelMachine struct {
 }
 
 func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertest.Account {
-	// The genesis ends just before a page boundary, so that created accounts cross it.
+	// The genesis ends just before a power of two, so that created accounts add a level to the tree.
 	return m.network.GetAccount(shard, 59+rapid.IntRange(0, modelAddressCount-1).Draw(t, "account"))
 }
 

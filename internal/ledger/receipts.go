@@ -68,7 +68,7 @@ func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 		for position, chain := range chains {
 			leaves[chain.receiptIndex] = digests[position]
 			if chain.receiptIndex = l.next[chain.receiptIndex]; chain.receiptIndex == noReceipt {
-				l.accounts.getWritableRecord(chain.accountIndex).entryHash = digests[position]
+				l.accounts.getRecord(chain.accountIndex).entryHash = digests[position]
 			} else {
 				receipts[chain.receiptIndex].PreviousHash, l.chains = digests[position], append(l.chains, chain)
 			}

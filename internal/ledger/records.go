@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	recordsPerPage = 64
+	recordsPerPage = 512
 	// listHeadIndex is the leaf that starts the sorted list of protocol.AccountLink. It is not an account.
 	listHeadIndex = 0
 )
@@ -24,7 +24,7 @@ type record struct {
 	entryCount   uint64
 	entryHash    protocol.Hash
 	linkHash     protocol.Hash
-	_            [16]byte // Makes a record exactly two cache lines, and a page one size class of the allocator.
+	_            [16]byte // Makes a record exactly two cache lines.
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -46,22 +46,15 @@ type page struct {
 	// records is not an array pointer, whose nil check would load the page's first cache line on every access.
 	records    []record
 	extensions *[recordsPerPage]*extension // Nil until an account of the page has one.
-	isShared   bool                        // Another recordStore refers to both arrays: copy them before a write.
 }
 
-// recordStore is an array of accounts in leaf order, with copy-on-write pages.
+// recordStore is an array of accounts in leaf order. Its pages never move, so it grows without a copy.
 type recordStore struct {
 	shard protocol.ShardID
-	size  int
-	pages []page
-}
-
-// forkStore returns an independent copy in time proportional to the number of pages.
-func (s *recordStore) forkStore() recordStore {
-	for index := range s.pages {
-		s.pages[index].isShared = true
-	}
-	return recordStore{shard: s.shard, size: s.size, pages: slices.Clone(s.pages)}
+	// firstLeaf is the leaf index of record 0. It is 0 except in a snapshot's copy of some records.
+	firstLeaf int
+	size      int
+	pages     []page
 }
 
 // growStore extends the store to size records. The caller must then set every added record.
@@ -90,30 +83,29 @@ func (s *recordStore) readExtension(index uint32) *extension {
 	return &emptyExtension
 }
 
-func (s *recordStore) getWritablePage(index uint32) *page {
-	target := &s.pages[index/recordsPerPage]
-	if target.isShared {
-		target.records, target.isShared = slices.Clone(target.records), false
-		if target.extensions != nil {
-			target.extensions = new(*target.extensions)
-		}
-	}
-	return target
-}
-
-func (s *recordStore) getWritableRecord(index uint32) *record {
-	return &s.getWritablePage(index).records[index%recordsPerPage]
-}
-
 func (s *recordStore) setExtension(index uint32, value *extension) {
 	if s.getExtension(index) == value {
 		return
 	}
-	target := s.getWritablePage(index)
+	target := &s.pages[index/recordsPerPage]
 	if target.extensions == nil {
 		target.extensions = new([recordsPerPage]*extension)
 	}
 	target.extensions[index%recordsPerPage] = value
+}
+
+func (s *recordStore) isListHead(index uint32) bool { return s.firstLeaf+int(index) == listHeadIndex }
+
+func (s *recordStore) getAddress(index uint32) protocol.Address {
+	return protocol.Address{Shard: s.shard, KeyHash: s.getRecord(index).keyHash}
+}
+
+// hashAddress returns the protocol.AccountLink.AddressHash of the record at index.
+func (s *recordStore) hashAddress(index uint32) protocol.Hash {
+	if s.isListHead(index) {
+		return protocol.Hash{}
+	}
+	return protocol.HashValue(new(s.getAddress(index)))
 }
 
 // readAccount overwrites account with everything but the unused nonces.
@@ -142,7 +134,7 @@ func (s *recordStore) encodeHashInput(index uint32, c *codec.Codec) {
 
 // writeAccount replaces the record at index, and takes ownership of the account's unused nonces.
 func (s *recordStore) writeAccount(index uint32, account *protocol.Account, linkHash protocol.Hash) {
-	*s.getWritableRecord(index) = record{
+	*s.getRecord(index) = record{
 		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
 		entryCount: account.EntryCount, entryHash: account.EntryHash, linkHash: linkHash,
 	}
@@ -161,7 +153,7 @@ func (s *recordStore) hashLeaves(leaves []protocol.Hash, indexes []uint32) {
 	for batch := range slices.Chunk(indexes, batchSize) {
 		s.prefetchRecords(batch)
 		protocol.HashValues(leaves[:len(batch)], func(position int, c *codec.Codec) { s.encodeHashInput(batch[position], c) })
-		if batch[0] == listHeadIndex {
+		if s.isListHead(batch[0]) {
 			leaves[0] = protocol.Hash{}
 		}
 		for position, index := range batch {
@@ -172,7 +164,13 @@ func (s *recordStore) hashLeaves(leaves []protocol.Hash, indexes []uint32) {
 	}
 }
 
-// hashRange sets leaves to the state tree's leaves from firstIndex on.
+// newLeaves returns the array for the leaves of the state tree. Its spare capacity, which occupies no physical
+// memory until it is used, keeps the first new accounts from copying the tree.
+func (s *recordStore) newLeaves() []protocol.Hash {
+	return make([]protocol.Hash, s.size, s.size+s.size/4)
+}
+
+// hashRange sets leaves to the state tree's leaves for the records from firstIndex on.
 func (s *recordStore) hashRange(leaves []protocol.Hash, firstIndex int) {
 	indexes := make([]uint32, len(leaves))
 	for position := range indexes {

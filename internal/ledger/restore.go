@@ -32,7 +32,7 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 		return nil, fmt.Errorf("%w: manifest for height %d: %w", ErrInvalidSnapshot, trustedHeader.Height, err)
 	}
 	r.store.growStore(int(trustedHeader.Accounts.Size))
-	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, len(r.manifest.chunks))
+	r.leaves, r.hasChunk = r.store.newLeaves(), make([]bool, len(r.manifest.chunks))
 	return r, nil
 }
 
@@ -89,6 +89,6 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	accounts := newAccountTable(r.store, sortRecords(&r.store), r.leaves)
+	accounts := newAccountTable(r.store, sortAddresses(hashAddresses(&r.store)), r.leaves)
 	return &State{genesis: r.genesis, accounts: accounts, committed: new(r.manifest.version)}, nil
 }

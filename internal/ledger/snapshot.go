@@ -5,85 +5,130 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Upper bounds on the encoding of one record in a chunk, and of one range of unused nonces.
-const (
-	maxRecordBytes     = 200
-	maxNonceRangeBytes = 6
-)
+// spanSize is the number of consecutive records that a snapshot copies from its State at once.
+const spanSize = 1 << maxChunkLevel
 
-// Snapshot is an immutable copy of a committed state. It is safe for concurrent use. Equal states give
-// equal manifests and chunks, so a Restorer can combine chunks from several nodes.
+// Snapshot is a committed state that stays readable while its State executes further blocks. It holds only
+// the records that those blocks have modified, and reads the others from the State, so it must be released.
+//
+// It is safe for concurrent use. Equal states give equal manifests and chunks.
 type Snapshot struct {
-	version *Version
-	store   recordStore
+	state     *State
+	version   *Version
+	size      int
+	spanRoots []protocol.Hash // Of the full spans.
+
+	// The state's snapshotMutex guards the next group.
+	savedBits    []uint64      // By record index: the record is in savedRecords.
+	savedRecords [][]undoEntry // By span.
+	// firstSpan is the oldest span that can still be read.
+	firstSpan int
 
 	describeOnce sync.Once
 	chunks       []chunkDescriptor
 }
 
-// Snapshot returns a copy of the state at Committed. It copies only page pointers and the pages that
-// speculative blocks modified; all hashing and encoding happen in the methods of the result.
+// Snapshot returns the state at Committed. It costs about as much as executing the speculative blocks again;
+// all encoding happens in the methods of the result.
 func (s *State) Snapshot() *Snapshot {
-	snapshot := &Snapshot{version: s.committed, store: s.accounts.forkStore()}
-	for _, block := range slices.Backward(s.speculative) {
-		block.undo.revertStore(&snapshot.store)
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	size := int(s.committed.Header.Accounts.Size)
+	snapshot := &Snapshot{
+		state: s, version: s.committed, size: size, spanRoots: s.readCommittedSpanRoots(),
+		savedBits: make([]uint64, size/64+1), savedRecords: make([][]undoEntry, size/spanSize+1),
 	}
+	for index := range s.speculative {
+		snapshot.saveRecords(&s.speculative[index].undo)
+	}
+	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
+}
+
+// readCommittedSpanRoots takes the speculative blocks out of the state tree, reads it, and puts them back.
+func (s *State) readCommittedSpanRoots() []protocol.Hash {
+	roots := make([]protocol.Hash, s.committed.Header.Accounts.Size/spanSize)
+	if len(roots) == 0 {
+		return nil
+	}
+	swapBlock := func(index int) {
+		s.accounts.swapRecords(&s.speculative[index].undo)
+		s.accounts.updateTree(&s.speculative[index].undo)
+	}
+	for index := range slices.Backward(s.speculative) {
+		swapBlock(index)
+	}
+	for span := range roots {
+		roots[span] = s.accounts.tree.ReadNode(maxChunkLevel, uint64(span))
+	}
+	for index := range s.speculative {
+		swapBlock(index)
+	}
+	return roots
+}
+
+// saveRecords keeps the earlier values of the records that a block is the first to modify.
+func (s *Snapshot) saveRecords(undo *undoLog) {
+	for position := range undo.entries {
+		entry := &undo.entries[position]
+		index, span := int(entry.index), int(entry.index/spanSize)
+		if index < s.size && span >= s.firstSpan && s.savedBits[index/64]>>(index%64)&1 == 0 {
+			s.savedBits[index/64] |= 1 << (index % 64)
+			s.savedRecords[span] = append(s.savedRecords[span], *entry)
+		}
+	}
+}
+
+// spanPool holds the stores that copySpan fills.
+var spanPool = sync.Pool{New: func() any { return new(recordStore) }}
+
+// copySpan returns the snapshot's records in span, in a store from spanPool.
+func (s *Snapshot) copySpan(span int) *recordStore {
+	copied := spanPool.Get().(*recordStore)
+	copied.shard, copied.firstLeaf = s.version.Header.Shard, span*spanSize
+	copied.growStore(min(spanSize, s.size-copied.firstLeaf))
+
+	s.state.snapshotMutex.Lock()
+	defer s.state.snapshotMutex.Unlock()
+	if span < s.firstSpan {
+		panic("ledger: read of a released part of a snapshot")
+	}
+	live := &s.state.accounts.recordStore
+	for index := range uint32(copied.size) {
+		leafIndex := uint32(copied.firstLeaf) + index
+		*copied.getRecord(index) = *live.getRecord(leafIndex)
+		copied.setExtension(index, live.getExtension(leafIndex))
+	}
+	for position := range s.savedRecords[span] {
+		saved := &s.savedRecords[span][position]
+		saved.restoreRecord(copied, saved.index%spanSize)
+	}
+	return copied
 }
 
 // Version returns the version that the snapshot holds.
 func (s *Snapshot) Version() *Version { return s.version }
 
-// EncodeManifest returns the input of NewRestorer.
-func (s *Snapshot) EncodeManifest() []byte {
-	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks()})
+// ReleaseChunksBefore frees what only the chunks below index need. They must not be encoded afterwards.
+func (s *Snapshot) ReleaseChunksBefore(index int) {
+	endSpan := s.listChunks()[index].firstIndex / spanSize
+	s.state.snapshotMutex.Lock()
+	defer s.state.snapshotMutex.Unlock()
+	s.releaseSpans(endSpan)
 }
 
-// CountChunks returns the number of chunks.
-func (s *Snapshot) CountChunks() int { return len(s.listChunks()) }
-
-// EncodeChunk returns the chunk at index, which must be less than CountChunks. It has at most MaxChunkBytes.
-func (s *Snapshot) EncodeChunk(index int) []byte {
-	descriptor := &s.listChunks()[index]
-	return codec.Append(make([]byte, 0, 112<<descriptor.level), &chunk{&s.store, descriptor})
+// Release ends the work that each block does for the snapshot. Only Version may be called afterwards.
+func (s *Snapshot) Release() {
+	s.state.snapshotMutex.Lock()
+	defer s.state.snapshotMutex.Unlock()
+	s.releaseSpans(len(s.savedRecords))
+	s.state.snapshots = slices.DeleteFunc(s.state.snapshots, func(other *Snapshot) bool { return other == s })
 }
 
-func (s *Snapshot) listChunks() []chunkDescriptor {
-	s.describeOnce.Do(func() {
-		leaves := make([]protocol.Hash, min(s.store.size, 1<<maxChunkLevel))
-		for firstIndex := 0; firstIndex < s.store.size; {
-			level := s.selectChunkLevel(firstIndex)
-			s.store.hashRange(leaves[:1<<level], firstIndex)
-			s.chunks = append(s.chunks, chunkDescriptor{level, hashSubtree(leaves[:1<<level]), firstIndex})
-			firstIndex += 1 << level
-		}
-	})
-	return s.chunks
-}
-
-// selectChunkLevel returns the level of the largest subtree at firstIndex that fits MaxChunkBytes. One
-// account always fits: its window holds at most NonceWindow/2 ranges.
-func (s *Snapshot) selectChunkLevel(firstIndex int) uint8 {
-	for level := uint8(maxChunkLevel); level > 0; level-- {
-		if end := firstIndex + 1<<level; firstIndex%(1<<level) == 0 && end <= s.store.size && s.estimateBytes(firstIndex, end) < MaxChunkBytes {
-			return level
-		}
+func (s *Snapshot) releaseSpans(endSpan int) {
+	for ; s.firstSpan < endSpan; s.firstSpan++ {
+		s.savedRecords[s.firstSpan] = nil
 	}
-	return 0
-}
-
-func (s *Snapshot) estimateBytes(firstIndex, end int) int {
-	byteCount := (end - firstIndex) * maxRecordBytes
-	for index := firstIndex; index < end; index++ {
-		byteCount += s.store.readExtension(uint32(index)).unusedNonces.countRanges() * maxNonceRangeBytes
-	}
-	return byteCount
-}
-
-// hashSubtree returns the root over a power of two of leaves.
-func hashSubtree(leaves []protocol.Hash) protocol.Hash {
-	return new(protocol.Frontier).Extend(leaves...).Roots[0]
 }

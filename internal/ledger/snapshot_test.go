@@ -132,14 +132,43 @@ func TestChunksStayBoundedWithFragmentedNonces(t *testing.T) {
 	restoreSnapshot(t, chain.Network.Genesis, snapshot)
 }
 
-func TestSnapshotIsReadableWhileBlocksExecute(t *testing.T) {
-	chain, _ := newChains(t, ledgertest.Options{AccountCount: 300})
-	snapshot, manifests := chain.State.Snapshot(), make(chan []byte)
-	go func() { manifests <- snapshot.EncodeManifest() }()
-	for index := range 100 {
-		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(3*index), chain.GetAccount(1000+index).Address, 1))
+func TestSnapshotOfSeveralSpansIsReadableWhileBlocksExecute(t *testing.T) {
+	const accountCount = 2*4096 - 3 // New accounts complete the second span.
+	chain, _ := newChains(t, ledgertest.Options{AccountCount: accountCount})
+	createdCount := 0
+	executeBlock := func() {
+		var body protocol.Body
+		for range 4 {
+			sender, recipient := chain.GetAccount(createdCount*37%accountCount), chain.GetAccount(accountCount+createdCount)
+			body.Transactions = append(body.Transactions, chain.Network.SignTransfer(sender, recipient.Address, 1, 5, chain.Network.Genesis.Time.Add(time.Hour)))
+			createdCount++
+		}
+		result, err := chain.State.Execute(chain.State.Head().Header.Time+1, &body)
+		require.NoError(t, err)
+		require.Empty(t, result.Skipped)
 	}
-	require.Equal(t, chain.Network.NewState(t, 0).Snapshot().EncodeManifest(), <-manifests)
+	executeBlock()
+	executeBlock()
+	snapshot, chunks := chain.State.Snapshot(), make(chan []byte)
+	go func() {
+		defer close(chunks)
+		for index := range snapshot.CountChunks() {
+			snapshot.ReleaseChunksBefore(index)
+			chunks <- snapshot.EncodeChunk(index)
+		}
+	}()
+	expected := chain.Network.NewState(t, 0).Snapshot()
+	for index := range expected.CountChunks() {
+		chain.State.Rollback()
+		executeBlock()
+		executeBlock()
+		chain.State.Commit()
+		require.Equal(t, expected.EncodeChunk(index), <-chunks)
+	}
+	require.Equal(t, expected.EncodeManifest(), snapshot.EncodeManifest())
+	chain.State.Commit()
+	chain.State.Commit()
+	restoreSnapshot(t, chain.Network.Genesis, chain.State.Snapshot())
 }
 
 func FuzzRestore(f *testing.F) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/protocol"
 )
@@ -23,6 +24,10 @@ type State struct {
 
 	spareUndoEntries []undoEntry
 	receipts         receiptLog
+
+	// snapshotMutex is held while records change, and by a Snapshot while it copies one span of them.
+	snapshotMutex sync.Mutex
+	snapshots     []*Snapshot // Those that are not released.
 }
 
 // Head returns the version after the newest executed block.
@@ -44,10 +49,15 @@ func (s *State) Execute(blockTime protocol.Timestamp, candidates *protocol.Body)
 	if err := s.checkBlock(parent, blockTime, candidates); err != nil {
 		return nil, err
 	}
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
 	s.accounts.beginBlock(s.spareUndoEntries)
 	s.spareUndoEntries = nil
 	result, undo := newExecution(s, parent, blockTime, candidates).executeBlock(candidates)
 	s.speculative = append(s.speculative, speculativeBlock{result.Version, undo})
+	for _, snapshot := range s.snapshots {
+		snapshot.saveRecords(&undo)
+	}
 	return result, nil
 }
 
@@ -124,6 +134,8 @@ func checkReplay(block *protocol.Block, result *Result) error {
 // Rollback undoes the newest speculative block. It does nothing if there is none.
 func (s *State) Rollback() {
 	if last := len(s.speculative) - 1; last >= 0 {
+		s.snapshotMutex.Lock()
+		defer s.snapshotMutex.Unlock()
 		s.accounts.revertBlock(&s.speculative[last].undo)
 		s.dropSpeculative(last)
 	}

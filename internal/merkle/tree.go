@@ -17,11 +17,12 @@ type Tree struct {
 	levels [][]protocol.Hash
 }
 
-// NewTree builds the tree over leaves, and takes ownership of that slice.
+// NewTree builds the tree over leaves, and takes ownership of that slice. The tree can grow to the capacity
+// of leaves without a copy.
 func NewTree(leaves []protocol.Hash) *Tree {
 	levels := append(make([][]protocol.Hash, 0, 1+bits.Len(uint(len(leaves)))), leaves)
 	for children := leaves; len(children) > 1; {
-		parents := make([]protocol.Hash, len(children)/2)
+		parents := make([]protocol.Hash, len(children)/2, cap(children)/2)
 		digest.SumPairs(parents, children)
 		levels, children = append(levels, parents), parents
 	}

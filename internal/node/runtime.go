@@ -10,13 +10,14 @@ import (
 // with spare ones the kernel interleaves a vote with background work instead.
 const spareProcessors = 2
 
-// configureRuntime sets GOMAXPROCS and returns the number of cores. That number is the initial GOMAXPROCS, so
-// it follows the CPU affinity, the cgroup limit and the GOMAXPROCS variable. A process that is limited to fewer
+// configureRuntime sets GOMAXPROCS and GOGC, and returns the number of cores. That number is the initial
+// GOMAXPROCS, so it follows the CPU affinity, the cgroup limit and the GOMAXPROCS variable. A process that is limited to fewer
 // cores than it can run on gets no spare processors: they would exceed the limit, on cores that others share.
 var configureRuntime = sync.OnceValue(func() (coreCount int) {
 	coreCount = runtime.GOMAXPROCS(0)
 	if coreCount == runtime.NumCPU() {
 		runtime.GOMAXPROCS(coreCount + spareProcessors)
 	}
+	limitHeapGrowth()
 	return coreCount
 })

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Upper bounds on the encoding of one record in a chunk, and of one range of unused nonces.
+const (
+	maxRecordBytes     = 200
+	maxNonceRangeBytes = 6
+)
+
+// EncodeManifest returns the input of NewRestorer.
+func (s *Snapshot) EncodeManifest() []byte {
+	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks()})
+}
+
+// CountChunks returns the number of chunks.
+func (s *Snapshot) CountChunks() int { return len(s.listChunks()) }
+
+// EncodeChunk returns the chunk at index, which must be less than CountChunks. It has at most MaxChunkBytes.
+func (s *Snapshot) EncodeChunk(index int) []byte {
+	descriptor := &s.listChunks()[index]
+	records := s.copySpan(descriptor.firstIndex / spanSize)
+	defer spanPool.Put(records)
+	return codec.Append(make([]byte, 0, 112<<descriptor.level), &chunk{records, descriptor})
+}
+
+func (s *Snapshot) listChunks() []chunkDescriptor {
+	s.describeOnce.Do(func() {
+		for span := 0; span*spanSize < s.size; span++ {
+			s.describeSpan(span)
+		}
+	})
+	return s.chunks
+}
+
+// describeSpan appends the chunks of span. It hashes records only if the span is not one chunk.
+func (s *Snapshot) describeSpan(span int) {
+	records := s.copySpan(span)
+	defer spanPool.Put(records)
+	for index := 0; index < records.size; {
+		descriptor := chunkDescriptor{level: selectChunkLevel(records, index), firstIndex: records.firstLeaf + index}
+		if descriptor.level == maxChunkLevel {
+			descriptor.root = s.spanRoots[span]
+		} else {
+			leaves := make([]protocol.Hash, 1<<descriptor.level)
+			records.hashRange(leaves, index)
+			descriptor.root = hashSubtree(leaves)
+		}
+		s.chunks = append(s.chunks, descriptor)
+		index += 1 << descriptor.level
+	}
+}
+
+// selectChunkLevel returns the level of the largest subtree at firstIndex that fits MaxChunkBytes. One
+// account always fits: its window holds at most NonceWindow/2 ranges.
+func selectChunkLevel(records *recordStore, firstIndex int) uint8 {
+	for level := uint8(maxChunkLevel); level > 0; level-- {
+		end := firstIndex + 1<<level
+		if firstIndex%(1<<level) == 0 && end <= records.size && estimateChunkBytes(records, firstIndex, end) < MaxChunkBytes {
+			return level
+		}
+	}
+	return 0
+}
+
+func estimateChunkBytes(records *recordStore, firstIndex, end int) int {
+	byteCount := (end - firstIndex) * maxRecordBytes
+	for index := firstIndex; index < end; index++ {
+		byteCount += records.readExtension(uint32(index)).unusedNonces.countRanges() * maxNonceRangeBytes
+	}
+	return byteCount
+}
+
+// hashSubtree returns the root over a power of two of leaves.
+func hashSubtree(leaves []protocol.Hash) protocol.Hash {
+	return new(protocol.Frontier).Extend(leaves...).Roots[0]
+}
