@@ -21,10 +21,25 @@ A row is assigned again only after a verified `not_executed`. Two traps showed u
 - Giving an expired row a new nonce burns window: 16 runs against a dead network would strand the counter more than a window above
   the account. An expired row keeps its nonce.
 
-**Identity.** Keying the journal by path pays a renamed copy twice. Keying it by content pays an edited file twice. Keying each row by
-its content pays a corrected amount on top of the wrong one, and skips part of next month's payroll. The journal is keyed by the hash of
-the parsed payments, and a second record binds the path to that hash, so copies resume and edits are refused. An edited file under
-a new name cannot be recognized; the docs say so.
+**Identity, first attempt.** The journal was keyed by the hash of the parsed payments, and a second record bound the path to that hash. Copies
+resumed and edits were refused, but a sorted or corrected file under a new name paid every row again, and the documentation only said so. Trying it as a
+user found two more holes: an identical `june.csv` was reported as settled without paying anything, and a key rotation gave the new wallet file an
+empty state directory.
+
+| Option | Outcome |
+| --- | --- |
+| One journal per account, keyed by row content | Pays a corrected amount on top of the wrong one, and silently skips the unchanged part of next month's payroll. |
+| Continue an earlier batch automatically if the file contains all its rows | June's payroll with one new employee would pay only that employee, and exit with 0. |
+| A new `--batch` name means "pay again" | A mistyped name pays everything twice. |
+| Refuse any repeat of recipient and amount | Refuses most recurring payouts, so users would always pass the override. |
+| A named batch keyed by row content, a duplicate search across batches, and a separate `--allow-duplicates` | Chosen. Every ambiguous case stops before anything is signed. |
+
+The search compares recipient and reference, or recipient and amount where a spreadsheet may have rewritten the reference. It reads the other
+journals, which alone know rows in flight, and the ledger, which alone knows a lost journal or another machine. The state directory is named after
+the address.
+
+Reading every journal of 45 days made a payout of one row take 1.8 s after 300,000 rows. With an index of 8-byte fingerprints per batch, the local search takes under
+40 ms, and the whole payout 0.27 to 0.38 s (three runs), most of it for the newest 100,000 entries of the ledger.
 
 **Amounts.** The ledger defines no decimals, so `100.00` could be 100 or 10,000. It is refused without `--decimals`. A number is parsed under both
 decimal conventions, and refused if they disagree. Of 61 generated variants of a sample, none was misread; the one ordinary
@@ -32,7 +47,7 @@ rejection that we fixed was CR line ends. Exponents stay refused, because a spre
 
 ## Measurements
 
-Default devnet, three quarters of the rows cross-shard, on 32 cores that other work kept busy (load average 40 to 130). Single runs.
+These predate the duplicate search. Default devnet, three quarters of the rows cross-shard, on 32 cores that other work kept busy (load average 40 to 130). Single runs.
 
 | Case | Time |
 | --- | --- |

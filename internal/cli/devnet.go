@@ -87,7 +87,8 @@ func (o *devnetOptions) runDevnet(command *cobra.Command) (err error) {
 		return err
 	}
 	if !isJSON(command) {
-		command.Printf("Starting %d shards, each with %d validators and %d gateways, in %s\n", spec.ShardCount, len(spec.Stakes), spec.GatewaysPerShard, directory)
+		command.Printf("Starting %s, each with %s and %s, in %s\n",
+			formatCount(spec.ShardCount, "shard"), formatCount(len(spec.Stakes), "validator"), formatCount(spec.GatewaysPerShard, "gateway"), directory)
 	}
 	startContext, failStart := context.WithCancelCause(command.Context())
 	defer failStart(nil)
@@ -95,7 +96,8 @@ func (o *devnetOptions) runDevnet(command *cobra.Command) (err error) {
 	defer cancel()
 	var isStarted atomic.Bool
 	local, err := devnet.StartLocal(startContext, directory, spec, &devnet.Supervisor{OnCrash: func(process *devnet.Process, err error) {
-		if failStart(err); isStarted.Load() {
+		failStart(err)
+		if isStarted.Load() {
 			command.PrintErrf("%s ended with %s; see %s\n", process.Node.Name, process.Wait(), process.Node.LogPath)
 		}
 	}})
@@ -152,6 +154,7 @@ func formatNextSteps(local *devnet.Local) string {
   export NALORA_WALLET=%[3]s
   %[1]s wallet balance
   %[1]s wallet send %[4]s 2500 --reference invoice-1
+  %[1]s status
   %[1]s validator status --config %[5]s
 
 Live network page: %[6]s/

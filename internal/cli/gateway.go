@@ -14,7 +14,7 @@ import (
 
 // NewGatewayCommand returns the command that runs a gateway.
 func NewGatewayCommand() *cobra.Command {
-	command := withNodeConfig(&cobra.Command{Use: "gateway", Short: "Run a gateway"}, func(command *cobra.Command, settings *config.Node) error {
+	command := setNodeAction(&cobra.Command{Use: "gateway", Short: "Run a gateway"}, func(command *cobra.Command, settings *config.Node) error {
 		if _, err := os.Stat(filepath.Join(settings.SignerDirectory, keys.ConsensusKeyFile)); err == nil {
 			return fmt.Errorf("%s holds a validator's consensus key; run it with 'nalora node'", settings.SignerDirectory)
 		}

@@ -28,14 +28,13 @@ shard and an address instead, this command generates the keys.`,
 			if err != nil {
 				return err
 			}
-			warnings := provision.ListWarnings(inventory, created)
 			if !isJSON(command) {
-				for _, warning := range warnings {
+				for _, warning := range created.Warnings {
 					command.PrintErrln("warning:", warning)
 				}
 			}
 			network := created.ComputeNetworkID()
-			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory, "warnings": warnings},
+			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory, "warnings": created.Warnings},
 				"Wrote network %s with %s to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
 				network, formatCount(len(created.Shards), "shard"), outputDirectory)
 		},
@@ -46,7 +45,7 @@ shard and an address instead, this command generates the keys.`,
 }
 
 func newGenesisVerifyCommand() *cobra.Command {
-	return withNodeConfig(&cobra.Command{
+	return setNodeAction(&cobra.Command{
 		Use: "verify", Short: "Check a node's keys and allocations against its genesis, and print the network id",
 	}, func(command *cobra.Command, settings *config.Node) error {
 		result, err := provision.VerifyNode(settings)

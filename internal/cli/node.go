@@ -12,7 +12,7 @@ import (
 // NewNodeCommand returns the command that runs a validator.
 func NewNodeCommand() *cobra.Command {
 	var options validator.Options
-	command := withNodeConfig(&cobra.Command{Use: "node", Short: "Run a validator"}, func(command *cobra.Command, settings *config.Node) error {
+	command := setNodeAction(&cobra.Command{Use: "node", Short: "Run a validator"}, func(command *cobra.Command, settings *config.Node) error {
 		if settings.Gateway.Network != "" || settings.Gateway.TLSCertificate != "" || len(settings.Upstreams) > 0 {
 			return errors.New("the configuration has gateway settings; run it with 'nalora gateway'")
 		}

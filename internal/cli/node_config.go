@@ -11,8 +11,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// withNodeConfig gives command the flag --config and no arguments, and makes it call run with that configuration.
-func withNodeConfig(command *cobra.Command, run func(*cobra.Command, *config.Node) error) *cobra.Command {
+// setNodeAction gives command the flag --config and no arguments, and makes it call runAction with that configuration.
+func setNodeAction(command *cobra.Command, runAction func(*cobra.Command, *config.Node) error) *cobra.Command {
 	path := command.Flags().StringP("config", "c", provision.ConfigFileName, "the node's configuration file")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -20,7 +20,7 @@ func withNodeConfig(command *cobra.Command, run func(*cobra.Command, *config.Nod
 		if err != nil {
 			return err
 		}
-		return run(command, settings)
+		return runAction(command, settings)
 	}
 	return command
 }

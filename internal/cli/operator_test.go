@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	created := user.runJSON("genesis", "inventory.toml")
 	require.Equal(t, []any{
 		"a validator of shard 0 holds 10 of its stake of 20, so its failure stalls the shard",
-		"the number of gateway operators is 1, so wallets have fewer than 2 witnesses",
+		"a shard has fewer than 3 gateway operators, so network.toml sets witnesses = 0",
 	}, created["warnings"])
 	for name, commandName := range commandNames {
 		require.NoError(t, os.Rename(user.joinPath(name, "signer"), user.joinPath("network", name, "signer")))
@@ -146,10 +147,14 @@ func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
 		return status.Role == replica.RoleMember && status.Phase == "recovered" && status.ActiveStake == status.TotalStake
 	}
 	user.waitForStatus(newConfig, "the new node votes", isVoting)
+	newNodeKey := user.runJSON("validator", "status", "--config", newConfig)["node_key"].(string)
 	user.waitForStatus(oldConfig, "the old node may stop", func(status replica.Status) bool { return status.CanStop })
 
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait())
+	user.waitUntil("another member names it as offline", func() bool {
+		return strings.Contains(user.runCommand("validator", "status", "--config", "net/validator-0-1/config.toml"), newNodeKey+", stake 1000000")
+	})
 	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "data")))
 	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "signer", "votes.log")))
 	require.NoError(t, os.Rename(user.joinPath("backup"), user.joinPath("joiner", "signer", "votes.log")))

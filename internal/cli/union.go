@@ -131,24 +131,34 @@ func newUnionSubmitCommand() *cobra.Command {
 	wallet := &walletFlags{}
 	wallet.addFlags(command)
 	return wallet.setWalletAction(command, func(ctx context.Context, run walletRun) error {
-		var merged protocol.Resolution
-		hasApproved := map[protocol.PublicKey]bool{}
-		for index, path := range run.arguments {
-			resolution, err := loadResolution(path)
-			if err != nil {
-				return err
-			}
-			if index > 0 && !bytes.Equal(codec.Encode(&resolution.ResolutionContent), codec.Encode(&merged.ResolutionContent)) {
-				return fmt.Errorf("%s and %s are different resolutions", run.arguments[0], path)
-			}
-			merged.ResolutionContent = resolution.ResolutionContent
-			for _, approval := range resolution.Approvals {
-				if !hasApproved[approval.Key] {
-					hasApproved[approval.Key], merged.Approvals = true, append(merged.Approvals, approval)
-				}
-			}
+		merged, err := mergeResolutions(run.arguments)
+		if err != nil {
+			return err
 		}
-		return executeOperation(ctx, run, protocol.NewResolutionOperation(&merged),
+		return executeOperation(ctx, run, protocol.NewResolutionOperation(merged),
 			"Admitted validators can join now; everything else takes effect at an epoch boundary.")
 	})
+}
+
+// mergeResolutions returns the one resolution of which paths are copies, with the approvals of all.
+func mergeResolutions(paths []string) (*protocol.Resolution, error) {
+	merged := &protocol.Resolution{}
+	hasApproved := map[protocol.PublicKey]bool{}
+	for index, path := range paths {
+		resolution, err := loadResolution(path)
+		if err != nil {
+			return nil, err
+		}
+		if index > 0 && !bytes.Equal(codec.Encode(&resolution.ResolutionContent), codec.Encode(&merged.ResolutionContent)) {
+			return nil, fmt.Errorf("%s and %s are different resolutions", paths[0], path)
+		}
+		merged.ResolutionContent = resolution.ResolutionContent
+		for _, approval := range resolution.Approvals {
+			if !hasApproved[approval.Key] {
+				hasApproved[approval.Key] = true
+				merged.Approvals = append(merged.Approvals, approval)
+			}
+		}
+	}
+	return merged, nil
 }

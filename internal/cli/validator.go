@@ -22,37 +22,56 @@ type keyProofFile struct {
 }
 
 func newValidatorCommand() *cobra.Command {
-	return newCommandGroup("validator", "Create a validator, check it, and change its stake or keys",
-		newInitCommand(true), newValidatorStatusCommand(), newProveKeysCommand(),
-		newStakingCommand("join AMOUNT", "Register an admitted validator and bond AMOUNT", true,
-			"It joins at the first epoch boundary before which it is running and has caught up.",
-			func(request *stakingRequest) (protocol.Operation, error) {
-				proof, err := request.getKeyProof(false)
-				return protocol.NewRegisterOperation(proof, request.amount), err
-			}),
-		newStakingCommand("leave", "Leave the committee and unbond the whole stake", false,
-			"Keep the validator running until 'nalora validator status' says that it may stop for good.",
-			func(request *stakingRequest) (protocol.Operation, error) {
-				return protocol.NewLeaveOperation(request.nodeKey), nil
-			}),
-		newStakingCommand("bond AMOUNT", "Add AMOUNT to a validator's stake", false,
-			"The stake rises at the next epoch boundary.",
-			func(request *stakingRequest) (protocol.Operation, error) {
-				return protocol.NewBondOperation(request.nodeKey, request.amount), nil
-			}),
-		newStakingCommand("unbond AMOUNT", "Withdraw AMOUNT from a validator's stake", false,
-			fmt.Sprintf("The stake falls at the next epoch boundary, and the money returns %d epochs later.", protocol.UnbondingEpochs),
-			func(request *stakingRequest) (protocol.Operation, error) {
-				return protocol.NewUnbondOperation(request.nodeKey, request.amount), nil
-			}),
-		newStakingCommand("rotate-keys", "Replace the consensus key, or with --node-key move that validator to the node of --config", true,
-			"The keys change at the next epoch boundary. Replace the backups of the signer directory then.",
-			func(request *stakingRequest) (protocol.Operation, error) {
-				proof, err := request.getKeyProof(request.nodeKey == request.localNodeKey)
-				return protocol.NewChangeValidatorKeysOperation(request.nodeKey, proof), err
-			}),
-	)
+	command := newCommandGroup("validator", "Create a validator, check it, and change its stake or keys",
+		newInitCommand(true), newValidatorStatusCommand(), newProveKeysCommand())
+	for _, action := range stakingActions {
+		command.AddCommand(newStakingCommand(action))
+	}
+	return command
 }
+
+// stakingAction describes a command that sends one operation from the wallet of a validator's owner.
+type stakingAction struct {
+	name, summary, nextStep string
+	takesAmount             bool
+	takesNodeKey            bool // Whether --node-key can name the validator.
+	needsKeyProof           bool
+	buildOperation          func(*stakingRequest) (protocol.Operation, error)
+}
+
+var stakingActions = []stakingAction{{
+	name: "join", summary: "Register an admitted validator and bond AMOUNT", takesAmount: true, needsKeyProof: true,
+	nextStep: "It joins at the first epoch boundary before which it is running and has caught up.",
+	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
+		proof, err := request.getKeyProof(false)
+		return protocol.NewRegisterOperation(proof, request.amount), err
+	},
+}, {
+	name: "leave", summary: "Leave the committee and unbond the whole stake", takesNodeKey: true,
+	nextStep: "Keep the validator running until 'nalora validator status' says that it may stop for good.",
+	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
+		return protocol.NewLeaveOperation(request.nodeKey), nil
+	},
+}, {
+	name: "bond", summary: "Add AMOUNT to a validator's stake", takesAmount: true, takesNodeKey: true,
+	nextStep: "The stake rises at the next epoch boundary.",
+	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
+		return protocol.NewBondOperation(request.nodeKey, request.amount), nil
+	},
+}, {
+	name: "unbond", summary: "Withdraw AMOUNT from a validator's stake", takesAmount: true, takesNodeKey: true,
+	nextStep: fmt.Sprintf("The stake falls at the next epoch boundary, and the money returns %d epochs later.", protocol.UnbondingEpochs),
+	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
+		return protocol.NewUnbondOperation(request.nodeKey, request.amount), nil
+	},
+}, {
+	name: "rotate-keys", summary: "Replace the consensus key, or with --node-key move that validator to the node of --config", takesNodeKey: true, needsKeyProof: true,
+	nextStep: "The keys change at the next epoch boundary. Replace the backups of the signer directory then.",
+	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
+		proof, err := request.getKeyProof(request.nodeKey == request.localNodeKey)
+		return protocol.NewChangeValidatorKeysOperation(request.nodeKey, proof), err
+	},
+}}
 
 // stakingRequest is the input of one staking command.
 type stakingRequest struct {
@@ -103,42 +122,45 @@ func (r *stakingRequest) getKeyProof(needsNewKey bool) (protocol.KeyProof, error
 	return provision.ProveKeys(r.settings, r.owner, needsNewKey)
 }
 
-// newStakingCommand returns a command that sends one operation from the wallet of a validator's owner.
-func newStakingCommand(use, summary string, needsKeyProof bool, nextStep string, buildOperation func(*stakingRequest) (protocol.Operation, error)) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: summary, Long: summary + ".\n\nThe wallet is that of the validator's owner. " + nextStep, Args: cobra.NoArgs}
-	if use != command.Name() {
-		command.Args = cobra.ExactArgs(1)
+func newStakingCommand(action stakingAction) *cobra.Command {
+	command := &cobra.Command{
+		Use: action.name, Short: action.summary, Args: cobra.NoArgs,
+		Long: action.summary + ".\n\nThe wallet is that of the validator's owner. " + action.nextStep,
+	}
+	if action.takesAmount {
+		command.Use, command.Args = action.name+" AMOUNT", cobra.ExactArgs(1)
 	}
 	request, wallet := &stakingRequest{}, &walletFlags{}
 	wallet.addFlags(command)
 	command.Flags().StringVarP(&request.configPath, "config", "c", provision.ConfigFileName, "the validator's configuration `file`")
-	if command.Name() != "join" {
+	if action.takesNodeKey {
 		addTextFlag(command, "node-key", &request.nodeKey, "the validator's node `key` (default: that of --config)")
 	}
-	if needsKeyProof {
+	if action.needsKeyProof {
 		command.Flags().StringVar(&request.proofPath, "proof", "", "a `file` from 'nalora validator prove-keys', instead of --config")
 	}
 	return wallet.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
-		if request.owner = run.account.GetAddress(); len(run.arguments) > 0 {
+		request.owner = run.account.GetAddress()
+		if action.takesAmount {
 			if request.amount, err = parseMinorUnits(run.arguments[0]); err != nil {
 				return err
 			}
 		}
-		if err := request.loadFiles(run.client.GetNetwork().ID, needsKeyProof); err != nil {
+		if err := request.loadFiles(run.client.GetNetwork().ID, action.needsKeyProof); err != nil {
 			return err
 		}
-		operation, err := buildOperation(request)
+		operation, err := action.buildOperation(request)
 		if err != nil {
 			return err
 		}
-		return executeOperation(ctx, run, operation, nextStep)
+		return executeOperation(ctx, run, operation, action.nextStep)
 	})
 }
 
 func newProveKeysCommand() *cobra.Command {
 	var owner protocol.Address
 	var needsNewKey bool
-	command := withNodeConfig(&cobra.Command{
+	command := setNodeAction(&cobra.Command{
 		Use: "prove-keys", Short: "Print the proof with which an owner on another machine runs join or rotate-keys",
 	}, func(command *cobra.Command, settings *config.Node) error {
 		proof, err := provision.ProveKeys(settings, owner, needsNewKey)

@@ -19,7 +19,7 @@ const statusTimeout = 5 * time.Second
 
 func newValidatorStatusCommand() *cobra.Command {
 	var requiresPause, requiresStop bool
-	command := withNodeConfig(&cobra.Command{
+	command := setNodeAction(&cobra.Command{
 		Use: "status", Short: "Print a running validator's state, and whether it can be stopped",
 	}, func(command *cobra.Command, settings *config.Node) error {
 		status, err := fetchStatus(command.Context(), settings.AdminListen)
@@ -77,28 +77,39 @@ func formatStatus(status *replica.Status) string {
 	if status.Role == replica.RoleMember {
 		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, status.TotalStake-(status.TotalStake-1)/3)
 	}
+	for _, member := range status.OfflineMembers {
+		addLine("Offline", "%s, stake %d", member.NodeKey, member.Stake)
+	}
 	if status.Error != "" {
 		addLine("Error", "%s", status.Error)
 	}
+	addLine("Stop for a patch", "%s", explainCanPause(status))
+	addLine("Stop for good", "%s", explainCanStop(status))
+	return strings.Join(lines, "\n")
+}
+
+func explainCanPause(status *replica.Status) string {
 	switch {
 	case !status.CanPause:
-		addLine("Stop for a patch", "NO: the other voting members do not hold more than 2/3 of the stake")
+		return "NO: the other voting members do not hold more than 2/3 of the stake"
 	case status.Role == replica.RoleCandidate:
-		addLine("Stop for a patch", "yes, but not across the end of the epoch, when it can become a member")
+		return "yes, but not across the end of the epoch, when it can become a member"
 	default:
-		addLine("Stop for a patch", "yes, if no other member stops at the same time")
+		return "yes, if no other member stops at the same time"
 	}
+}
+
+func explainCanStop(status *replica.Status) string {
 	switch {
 	case status.CanStop:
-		addLine("Stop for good", "yes")
+		return "yes"
 	case status.IsRetired:
-		addLine("Stop for good", "no: fewer than two members have reported that they store its blocks")
+		return "no: fewer than two members have reported that they store its blocks"
 	case status.Role == replica.RoleFollower:
-		addLine("Stop for good", "no: it has not seen a recent block of the current committee")
+		return "no: it has not seen a recent block of the current committee"
 	case status.Registration != nil && status.Registration.ComputeTargetStake() == 0:
-		addLine("Stop for good", "no: it leaves at the first epoch boundary at which the remaining members are ready")
+		return "no: it leaves at the first epoch boundary at which the remaining members are ready"
 	default:
-		addLine("Stop for good", "no: run 'nalora validator leave' first")
+		return "no: run 'nalora validator leave' first"
 	}
-	return strings.Join(lines, "\n")
 }

@@ -54,3 +54,13 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	}
 	return status
 }
+
+// ListOfflineMembers returns the indexes of the members that Status.OnlineStake omits. Only a member knows any.
+func (e *Engine) ListOfflineMembers(now time.Time) (indexes []int) {
+	for index := range e.epoch.members {
+		if e.epoch.isMember() && index != e.epoch.selfIndex && !e.epoch.members[index].isOnline(now) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -108,7 +109,7 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(path))
+	return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
 // eraseFile calls unlinkFile, which must durably replace or remove the existing file at path, and
@@ -135,18 +136,10 @@ func removeKeyFile(fileSystem vfs.FS, path string) error {
 		if err := fileSystem.Remove(path); err != nil {
 			return err
 		}
-		return syncDirectory(fileSystem, fileSystem.PathDir(path))
+		return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -83,7 +84,7 @@ func CreateSigner(fileSystem vfs.FS, directory string, nodeKey, consensusKey *pr
 			return err
 		}
 	}
-	return syncDirectory(fileSystem, fileSystem.PathDir(directory))
+	return store.SyncDirectory(fileSystem, fileSystem.PathDir(directory))
 }
 
 // LoadSigner reads a signer directory. Only the node key must exist.

@@ -2,7 +2,6 @@ package provision
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,12 +19,19 @@ type generator struct {
 	directory string
 	names     []string
 	endpoints []Endpoint // In the order of names.
+	gateways  []client.Gateway
+}
+
+// Result is a generated network.
+type Result struct {
+	*protocol.Genesis
+	Warnings []string // The ways in which it tolerates fewer faults than a production network should.
 }
 
 // Generate creates outputDirectory, completely or not at all, with the genesis, the client
 // configuration, and one directory per node that holds what its host needs. It creates keys only for
 // nodes without an identity, so if every node has one, the output is the same on any machine.
-func Generate(inventory *Inventory, outputDirectory string) (*protocol.Genesis, error) {
+func Generate(inventory *Inventory, outputDirectory string) (*Result, error) {
 	if _, err := os.Lstat(outputDirectory); err == nil {
 		return nil, fmt.Errorf("output directory %s already exists", outputDirectory)
 	}
@@ -49,7 +55,7 @@ func Generate(inventory *Inventory, outputDirectory string) (*protocol.Genesis, 
 	if err := g.writeFiles(result, allocations); err != nil {
 		return nil, err
 	}
-	return result, os.Rename(directory, outputDirectory)
+	return &Result{Genesis: result, Warnings: listWarnings(result, g.gateways)}, os.Rename(directory, outputDirectory)
 }
 
 // addNode loads or generates the identity of node, and returns it with the node's configuration.
@@ -123,22 +129,22 @@ func (g *generator) buildGenesis(allocations []protocol.Allocations) (*protocol.
 
 // addGateways also writes the client configuration.
 func (g *generator) addGateways() error {
-	var gateways []client.Gateway
 	hasGateway := map[protocol.ShardID]bool{}
 	for _, gateway := range g.inventory.Gateways {
 		identity, settings, err := g.addNode(&gateway.InventoryNode, nil, true)
 		if err != nil {
 			return fmt.Errorf("gateway %s: %w", gateway.Name, err)
 		}
-		settings.APIListen, settings.Gateway.Network, hasGateway[identity.Shard] = gateway.APIListen, ClientConfigFileName, true
-		gateways = append(gateways, client.Gateway{Shard: identity.Shard, URL: gateway.URL, Operator: gateway.Operator})
+		settings.APIListen, settings.Gateway.Network = gateway.APIListen, ClientConfigFileName
+		hasGateway[identity.Shard] = true
+		g.gateways = append(g.gateways, client.Gateway{Shard: identity.Shard, URL: gateway.URL, Operator: gateway.Operator})
 	}
 	for shard := range protocol.ShardID(len(g.inventory.Union.Accounts)) {
 		if !hasGateway[shard] {
 			return fmt.Errorf("shard %d has no gateway", shard)
 		}
 	}
-	return config.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(gateways))
+	return config.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
 }
 
 func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.Allocations) error {
@@ -152,17 +158,27 @@ func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.
 	}
 	LinkEndpoints(g.endpoints)
 	for index, name := range g.names {
-		settings, directory := g.endpoints[index].Config, filepath.Join(g.directory, name)
-		linkFile := func(name string) error {
-			return os.Link(filepath.Join(g.directory, name), filepath.Join(directory, name))
-		}
-		configPath := filepath.Join(directory, ConfigFileName)
-		if err := errors.Join(os.MkdirAll(directory, 0o750), linkFile(settings.Genesis), linkFile(settings.Allocations), linkFile(ClientConfigFileName), config.EncodeFile(configPath, settings)); err != nil {
-			return err
-		}
-		if _, err := config.Load(configPath); err != nil {
+		if err := g.writeNode(filepath.Join(g.directory, name), g.endpoints[index].Config); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeNode also validates the configuration as its node will.
+func (g *generator) writeNode(directory string, settings *config.Node) error {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	for _, name := range []string{settings.Genesis, settings.Allocations, ClientConfigFileName} {
+		if err := os.Link(filepath.Join(g.directory, name), filepath.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	configPath := filepath.Join(directory, ConfigFileName)
+	if err := config.EncodeFile(configPath, settings); err != nil {
+		return err
+	}
+	_, err := config.Load(configPath)
+	return err
 }

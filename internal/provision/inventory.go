@@ -76,7 +76,8 @@ func LoadInventory(path string) (*Inventory, error) {
 		} else if isGenerated := node.Identity == ""; isGenerated != (node.Shard != nil) || isGenerated != (node.Address != "") {
 			detailErr = errors.New(`expected either "identity", or "shard" and "address"`)
 		}
-		if seenNames[node.Name] = true; detailErr != nil {
+		seenNames[node.Name] = true
+		if detailErr != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", key, detailErr))
 		}
 	}

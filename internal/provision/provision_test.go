@@ -44,7 +44,7 @@ func newCeremony(t *testing.T) *ceremony {
 	return c
 }
 
-func (c *ceremony) generate(t *testing.T, outputName string) (*protocol.Genesis, error) {
+func (c *ceremony) generate(t *testing.T, outputName string) (*provision.Result, error) {
 	require.NoError(t, os.WriteFile(filepath.Join(c.directory, "inventory.toml"), []byte(c.inventory), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(c.directory, "accounts.csv"), []byte(c.allocations), 0o600))
 	inventory, err := provision.LoadInventory(filepath.Join(c.directory, "inventory.toml"))

@@ -32,7 +32,8 @@ func LinkEndpoints(endpoints []Endpoint) {
 	var lastShard protocol.ShardID
 	for index, endpoint := range endpoints {
 		shard := endpoint.Config.Shard
-		if isDirect[index] = endpoint.IsGateway && len(directGateways[shard]) < directGatewayCount; isDirect[index] {
+		isDirect[index] = endpoint.IsGateway && len(directGateways[shard]) < directGatewayCount
+		if isDirect[index] {
 			directGateways[shard] = append(directGateways[shard], endpoint.getPeer())
 		}
 		lastShard = max(lastShard, shard)
@@ -64,9 +65,8 @@ func LinkEndpoints(endpoints []Endpoint) {
 // ClientConfigFileName is the conventional name of the file for client.LoadNetwork.
 const ClientConfigFileName = "network.toml"
 
-// NewClientConfig returns the client configuration for gateways. It lowers the number of witnesses
-// if a shard has too few operators for the default.
-func NewClientConfig(gateways []client.Gateway) *client.NetworkFile {
+// countWitnesses returns the default number of witnesses, or fewer if a shard has too few operators for it.
+func countWitnesses(gateways []client.Gateway) int {
 	operators := map[protocol.ShardID]map[string]bool{}
 	for _, gateway := range gateways {
 		if operators[gateway.Shard] == nil {
@@ -74,12 +74,18 @@ func NewClientConfig(gateways []client.Gateway) *client.NetworkFile {
 		}
 		operators[gateway.Shard][gateway.Operator] = true
 	}
-	file := &client.NetworkFile{Genesis: genesis.FileName, Gateways: gateways}
 	witnessCount := lightclient.DefaultWitnesses
 	for _, names := range operators {
-		if len(names) <= witnessCount {
-			witnessCount, file.Witnesses = len(names)-1, &witnessCount
-		}
+		witnessCount = min(witnessCount, len(names)-1)
+	}
+	return witnessCount
+}
+
+// NewClientConfig returns the client configuration for gateways.
+func NewClientConfig(gateways []client.Gateway) *client.NetworkFile {
+	file := &client.NetworkFile{Genesis: genesis.FileName, Gateways: gateways}
+	if witnessCount := countWitnesses(gateways); witnessCount < lightclient.DefaultWitnesses {
+		file.Witnesses = &witnessCount
 	}
 	return file
 }

@@ -3,13 +3,12 @@ package provision
 import (
 	"fmt"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
-// ListWarnings describes the ways in which a valid genesis and its inventory tolerate fewer faults than a
-// production network should.
-func ListWarnings(inventory *Inventory, created *protocol.Genesis) []string {
+func listWarnings(created *protocol.Genesis, gateways []client.Gateway) []string {
 	warnings := []string{}
 	for shard := range protocol.ShardID(len(created.Shards)) {
 		document := &created.BuildCommittee(shard).Document
@@ -21,12 +20,8 @@ func ListWarnings(inventory *Inventory, created *protocol.Genesis) []string {
 			warnings = append(warnings, fmt.Sprintf("a validator of shard %d holds %d of its stake of %d, so its failure stalls the shard", shard, largestStake, totalStake))
 		}
 	}
-	operators := map[string]bool{}
-	for _, gateway := range inventory.Gateways {
-		operators[gateway.Operator] = true
-	}
-	if len(operators) <= lightclient.DefaultWitnesses {
-		warnings = append(warnings, fmt.Sprintf("the number of gateway operators is %d, so wallets have fewer than %d witnesses", len(operators), lightclient.DefaultWitnesses))
+	if witnessCount := countWitnesses(gateways); witnessCount < lightclient.DefaultWitnesses {
+		warnings = append(warnings, fmt.Sprintf("a shard has fewer than %d gateway operators, so %s sets witnesses = %d", lightclient.DefaultWitnesses+1, ClientConfigFileName, witnessCount))
 	}
 	return warnings
 }

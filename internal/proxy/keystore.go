@@ -25,7 +25,8 @@ func (p *storedPayment) Code(c *codec.Codec) {
 	c.Bytes(&p.Reference, protocol.MaxReferenceBytes)
 	c.Varint(&p.Nonce)
 	validUntil := protocol.NewTimestamp(p.ValidUntil)
-	if validUntil.Code(c); c.IsDecoding() {
+	validUntil.Code(c)
+	if c.IsDecoding() {
 		p.ValidUntil = validUntil.Time()
 	}
 }

@@ -54,11 +54,11 @@ func NewHandler(config Config) http.Handler {
 	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces}}
 	routes := http.NewServeMux()
 	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
-		"POST /v1/payments":      s.withTimeout(s.handlePayment),
-		"POST /v1/transactions":  s.withTimeout(s.handleTransaction),
-		"GET /v1/payments/{id}":  s.withTimeout(s.handleIDLookup),
-		"GET /v1/nonces/{nonce}": s.withTimeout(s.handleNonceLookup),
-		"GET /v1/balance":        s.withTimeout(s.handleBalance),
+		"POST /v1/payments":      s.wrapJSONHandler(s.handlePayment),
+		"POST /v1/transactions":  s.wrapJSONHandler(s.handleTransaction),
+		"GET /v1/payments/{id}":  s.wrapJSONHandler(s.handleIDLookup),
+		"GET /v1/nonces/{nonce}": s.wrapJSONHandler(s.handleNonceLookup),
+		"GET /v1/balance":        s.wrapJSONHandler(s.handleBalance),
 		"GET /v1/statement":      s.handleStatement,
 		"GET /v1/feed":           s.handleFeed,
 		"/":                      handleUnknownEndpoint,
@@ -93,7 +93,8 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 	}
 }
 
-func (s *server) withTimeout(handle func(context.Context, *http.Request) (status int, body any, err error)) func(http.ResponseWriter, *http.Request) error {
+// wrapJSONHandler bounds the size and duration of a request, and writes the one JSON value that handle returns.
+func (s *server) wrapJSONHandler(handle func(context.Context, *http.Request) (status int, body any, err error)) func(http.ResponseWriter, *http.Request) error {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 		ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)

@@ -25,6 +25,12 @@ type ChannelStatus struct {
 	Backlog     uint64           `json:"backlog"` // Entries that the destination has not acknowledged.
 }
 
+// OfflineMember is a member of the committee that a validator has not heard from recently.
+type OfflineMember struct {
+	NodeKey peer.ID `json:"node_key"`
+	Stake   uint64  `json:"stake,string"`
+}
+
 // Status is what a validator reports to its operator.
 type Status struct {
 	NodeKey         peer.ID          `json:"node_key"`
@@ -40,10 +46,11 @@ type Status struct {
 	IsHistoryStored bool             `json:"is_history_stored"` // False while a backfill runs.
 
 	// Only a member measures OnlineStake, and ActiveStake, which is the part of it that can vote.
-	OwnStake    uint64 `json:"own_stake,string"`
-	OnlineStake uint64 `json:"online_stake,string"`
-	ActiveStake uint64 `json:"active_stake,string"`
-	TotalStake  uint64 `json:"total_stake,string"`
+	OwnStake       uint64          `json:"own_stake,string"`
+	OnlineStake    uint64          `json:"online_stake,string"`
+	ActiveStake    uint64          `json:"active_stake,string"`
+	TotalStake     uint64          `json:"total_stake,string"`
+	OfflineMembers []OfflineMember `json:"offline_members,omitempty"`
 	// Registration is this validator's record in the ledger, or nil.
 	Registration *protocol.Validator `json:"registration,omitempty"`
 	// CanPause means that the other active members are a quorum, or that this validator is no member.
@@ -82,6 +89,11 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		status.Role = RoleMember
 	} else if r.directory.IsCandidate(r.self) || status.Registration != nil && status.Registration.IsCandidate() {
 		status.Role = RoleCandidate
+	}
+	if committee := committed.Committee; committee.Document.Epoch == engine.Epoch {
+		for _, index := range r.engine.ListOfflineMembers(now) {
+			status.OfflineMembers = append(status.OfflineMembers, OfflineMember{committee.Directory.NodeKeys[index], committee.Document.Members[index].Stake})
+		}
 	}
 	for index, channel := range committed.Channels {
 		if destination := protocol.ShardID(index); destination != status.Shard {
