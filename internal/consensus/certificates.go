@@ -29,7 +29,9 @@ type roundState struct {
 	isRejected   bool         // The proposal is invalid, or this leader failed to build one.
 	sentVotes    []SignedVote // Durable votes, to be sent again.
 	hasNullified bool         // The nullify vote is signed, but possibly not yet durable.
-	nullifiedAt  time.Time    // When the nullify vote was last sent.
+	// nullifyCollector is the only first recipient of the nullify vote. If it is nil, all members are.
+	nullifyCollector *memberState
+	resendAt         time.Time // Zero until the nullify vote is sent.
 }
 
 func (s *epochState) ensureView(view uint64) *viewState {

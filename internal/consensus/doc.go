@@ -9,7 +9,8 @@
 // certificates that justify it and, for notarize, the block are on disk.
 //
 // Departures from Simplex as published:
-//   - Notarize and finalize votes go to the view's leader, which broadcasts the certificate.
+//   - Notarize and finalize votes go to the view's leader, which broadcasts the certificate. Nullify votes
+//     for a skipped leader go to the next usable one first.
 //   - Proposals are unsigned and carry no header. Safety does not depend on who proposes.
 //   - A validator nullifies without waiting for the timeout if the leader is silent, unable or demoted,
 //     or if a third of the stake has already nullified.

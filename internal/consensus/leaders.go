@@ -56,23 +56,40 @@ func (e *Engine) canLead(now time.Time, memberIndex int, view uint64) bool {
 	return status.CanPropose && status.isActiveIn(view) && now.Before(e.getSilenceDeadline(memberIndex))
 }
 
-// shouldSkipLeader reports whether a later view has a better leader than the current one. If none has,
+// findBetterLeader returns the first later leader that is better than that of view, or nil. Without one,
 // skipping would only spin through views.
-func (e *Engine) shouldSkipLeader(now time.Time) bool {
+func (e *Engine) findBetterLeader(now time.Time, view uint64) *memberState {
 	epoch := e.epoch
-	leaderIndex := epoch.getLeaderIndex(epoch.view)
-	canLead := e.canLead(now, leaderIndex, epoch.view)
+	leaderIndex := epoch.getLeaderIndex(view)
+	canLead := e.canLead(now, leaderIndex, view)
 	if canLead && epoch.members[leaderIndex].remainingTurns == 0 {
-		e.isDue(now, e.getSilenceDeadline(leaderIndex))
-		return false
+		return nil
 	}
-	for view := epoch.view + 1; view <= epoch.view+uint64(len(epoch.leaderIndexes)); view++ {
-		index := epoch.getLeaderIndex(view)
-		if e.canLead(now, index, view) && (!canLead || epoch.members[index].remainingTurns == 0) {
-			return true
+	for laterView := view + 1; laterView <= view+uint64(len(epoch.leaderIndexes)); laterView++ {
+		index := epoch.getLeaderIndex(laterView)
+		if e.canLead(now, index, laterView) && (!canLead || epoch.members[index].remainingTurns == 0) {
+			return &epoch.members[index]
 		}
 	}
-	return false
+	return nil
+}
+
+// findNullifyCollector returns the leader that forms the nullification of a skipped view, which saves an
+// all-to-all round. It returns nil if other members need to see the votes in order to cast their own.
+func (e *Engine) findNullifyCollector(now time.Time, view uint64) *memberState {
+	if e.epoch.getLeaderIndex(view) == e.epoch.selfIndex || !e.isActiveIn(view) || e.epoch.hasFencedMember(now) {
+		return nil
+	}
+	return e.findBetterLeader(now, view)
+}
+
+// isCollector reports whether the members send vote to this validator alone.
+func (e *Engine) isCollector(now time.Time, vote *protocol.Vote) bool {
+	if vote.Kind != protocol.VoteNullify {
+		return e.epoch.getLeaderIndex(vote.View) == e.epoch.selfIndex
+	}
+	collector := e.findNullifyCollector(now, vote.View)
+	return collector != nil && collector.id == e.config.Self
 }
 
 // ListUpcomingLeaders returns at most count distinct leaders in the order of their turns, starting with the

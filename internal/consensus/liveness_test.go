@@ -44,6 +44,31 @@ func TestDeadLeadersShareOneDetectionInterval(t *testing.T) {
 	assert.Equal(t, c.nodes[8].id, c.nodes[20].engine.ListUpcomingLeaders(c.getTime(), 2)[0])
 }
 
+func TestSkippedViewsCostLinearMessages(t *testing.T) {
+	for _, deadCount := range []int{1, 8} {
+		c := startTestCluster(t, equalStakes)
+		c.killNodes(c.nodes[:deadCount]...)
+		c.requireBlocks(20, 5*time.Second)
+		observer := c.nodes[24]
+		firstView := observer.getStatus().View
+		c.messageCount = 0
+		c.requireBlocks(40, 5*time.Second)
+		viewCount := int(observer.getStatus().View - firstView)
+		t.Logf("%d dead leaders: %d messages per block", deadCount, c.messageCount/40)
+		assert.Less(t, c.messageCount/viewCount, 8*24, "an all-to-all round among 17 members has 408")
+	}
+}
+
+func TestNullifyVotesBypassACollectorThatDoesNotReceiveThem(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.killNodes(c.nodes[0])
+	c.requireBlocks(20, 5*time.Second)
+	c.dropMessages(func(_, to *testNode, message *Message) bool {
+		return to == c.nodes[1] && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteNullify
+	})
+	assert.Less(t, c.requireBlocks(30, 5*time.Second), 300*time.Millisecond)
+}
+
 func TestDistantValidatorsNeedNoTimeout(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.getDelay = fixDelay(100 * time.Millisecond)
@@ -52,7 +77,9 @@ func TestDistantValidatorsNeedNoTimeout(t *testing.T) {
 	assert.Less(t, c.requireBlocks(20, 10*time.Second), 500*time.Millisecond)
 	assert.Equal(t, nullifiedViewCount, c.nodes[0].getStatus().NullifiedViewCount)
 	c.killNodes(c.nodes[:8]...)
-	assert.Less(t, c.requireBlocks(3, 10*time.Second), 3*time.Second)
+	gap := c.requireBlocks(3, 10*time.Second)
+	t.Logf("longest gap: %s", gap)
+	assert.Less(t, gap, 3*time.Second)
 }
 
 func TestFaultyLeaderIsSkippedOrDemoted(t *testing.T) {

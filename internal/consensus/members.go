@@ -61,13 +61,20 @@ func (e *Engine) sumActiveStake(heardSince time.Time) uint64 {
 // They need nullify votes in order to pass their fence.
 func (e *Engine) isShortOfActiveStake(now time.Time) bool {
 	epoch := e.epoch
-	for index := range epoch.members {
-		if epoch.members[index].status.FirstActiveView > epoch.view && epoch.members[index].isOnline(now) {
-			heardSince := now.Add(-onlineInterval)
-			if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every online member has just broadcast a vote.
-				heardSince = epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
-			}
-			return !protocol.IsQuorum(e.sumActiveStake(heardSince), epoch.totalStake)
+	if !epoch.hasFencedMember(now) {
+		return false
+	}
+	heardSince := now.Add(-onlineInterval)
+	if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every online member has just broadcast a vote.
+		heardSince = epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
+	}
+	return !protocol.IsQuorum(e.sumActiveStake(heardSince), epoch.totalStake)
+}
+
+func (s *epochState) hasFencedMember(now time.Time) bool {
+	for index := range s.members {
+		if member := &s.members[index]; member.status.FirstActiveView > s.view && member.isOnline(now) {
+			return true
 		}
 	}
 	return false

@@ -120,8 +120,9 @@ func (e *Engine) formCertificate(now time.Time, vote *protocol.Vote) {
 			certificate.AddSignature(index, entry.vote.Signature)
 		}
 	}
+	isCollector := e.isCollector(now, vote)
 	e.addCertificate(now, certificate, e.config.Self)
-	if vote.Kind != protocol.VoteNullify && epoch.getLeaderIndex(vote.View) == epoch.selfIndex {
+	if isCollector {
 		e.broadcastMessage(now, &Message{Certificates: []*protocol.Certificate{certificate}})
 	}
 }

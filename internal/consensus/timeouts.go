@@ -47,3 +47,7 @@ func (p *timeoutPolicy) getDetectionInterval() time.Duration {
 func (p *timeoutPolicy) getResendInterval() time.Duration {
 	return baseResendInterval + delaysPerView/2*p.lateness
 }
+
+func (p *timeoutPolicy) getCollectorWait() time.Duration {
+	return baseCollectorWait + delaysPerView/2*p.lateness
+}

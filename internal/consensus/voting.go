@@ -28,43 +28,64 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 	}}
 	signed.Signature = epoch.key.Sign(codec.Encode(&signed.Vote))
 	message := &Message{Votes: []SignedVote{*signed}}
-	var recipients []peer.ID
-	leaderIndex := epoch.getLeaderIndex(view)
 	if kind == protocol.VoteNullify {
 		// With the notarize votes, the members can form the notarization that the leader failed to publish.
-		recipients, message.Votes = epoch.otherMemberIDs, append(message.Votes, epoch.round.sentVotes...)
-	} else if leaderIndex != epoch.selfIndex {
-		recipients = []peer.ID{epoch.members[leaderIndex].id}
+		message.Votes = append(message.Votes, epoch.round.sentVotes...)
 	}
-	e.log.sendAfterSync(recipients, e.encodeMessage(message), func(now time.Time) {
+	e.log.sendAfterSync(e.listVoteRecipients(view, kind), e.encodeMessage(message), func(now time.Time) {
 		if e.epoch != epoch {
 			return
 		}
 		if view == epoch.view {
-			epoch.round.sentVotes = append(epoch.round.sentVotes, *signed)
-			if kind == protocol.VoteNullify {
-				epoch.round.nullifiedAt = now
-			} else {
-				epoch.round.votedAt = now
-			}
+			e.recordSentVote(now, signed)
 		}
-		if kind == protocol.VoteNotarize && leaderIndex == epoch.selfIndex {
+		if kind == protocol.VoteNotarize && epoch.getLeaderIndex(view) == epoch.selfIndex {
 			epoch.ownProposalVote = signed
 		}
 		e.addVote(now, epoch.selfIndex, signed)
 	})
 }
 
+// listVoteRecipients returns the member that forms the certificate, or for most nullify votes all members.
+func (e *Engine) listVoteRecipients(view uint64, kind protocol.VoteKind) []peer.ID {
+	epoch := e.epoch
+	collector := &epoch.members[epoch.getLeaderIndex(view)]
+	if kind == protocol.VoteNullify {
+		collector = epoch.round.nullifyCollector
+	}
+	switch {
+	case collector == nil:
+		return epoch.otherMemberIDs
+	case collector.id == e.config.Self:
+		return nil
+	}
+	return []peer.ID{collector.id}
+}
+
+// recordSentVote runs when a vote of the current view has become durable.
+func (e *Engine) recordSentVote(now time.Time, signed *SignedVote) {
+	round := &e.epoch.round
+	round.sentVotes = append(round.sentVotes, *signed)
+	switch {
+	case signed.Vote.Kind != protocol.VoteNullify:
+		round.votedAt = now
+	case round.nullifyCollector != nil:
+		round.resendAt = now.Add(e.timeouts.getCollectorWait())
+	default:
+		round.resendAt = now.Add(e.timeouts.getResendInterval())
+	}
+}
+
 func (e *Engine) nullifyIfDue(now time.Time) {
 	epoch, round := e.epoch, &e.epoch.round
 	switch {
-	case !round.nullifiedAt.IsZero():
-		if e.isDue(now, round.nullifiedAt.Add(e.timeouts.getResendInterval())) {
-			round.nullifiedAt = now
+	case !round.resendAt.IsZero():
+		if e.isDue(now, round.resendAt) {
+			round.resendAt = now.Add(e.timeouts.getResendInterval())
 			e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1), Votes: round.sentVotes})
 		}
 	case !round.hasNullified && e.shouldNullify(now):
-		round.hasNullified = true
+		round.hasNullified, round.nullifyCollector = true, e.findNullifyCollector(now, epoch.view)
 		e.castVote(epoch.view, protocol.VoteNullify, 0, protocol.Hash{})
 	}
 }
@@ -76,11 +97,14 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 		return true
 	case !e.isActiveIn(epoch.view):
 		return e.recovery.isCold && e.log.signer.IsComplete
-	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
+	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.findBetterLeader(now, epoch.view) != nil:
 		return true
 	case e.isDue(now, e.getViewDeadline()):
 		epoch.round.timedOutAt = now
 		return true
+	}
+	if leaderIndex := epoch.getLeaderIndex(epoch.view); leaderIndex != epoch.selfIndex {
+		e.isDue(now, e.getSilenceDeadline(leaderIndex))
 	}
 	return false
 }
