@@ -7,7 +7,7 @@ import (
 	"math/bits"
 )
 
-// constantTable is the read-only input of lanes_amd64.s, which takes the field offsets from go_asm.h.
+// constantTable is the read-only input of the assembly, which takes the field offsets from go_asm.h.
 type constantTable struct {
 	// transposeIndexes holds two VPERMT2D index vectors for each of the four stages of a transposition.
 	transposeIndexes [4][2][laneCount]uint32

@@ -1,7 +1,8 @@
 // Package digest computes SHA-256 digests of many independent messages at once.
 //
-// On processors with AVX-512 it hashes 16 messages in parallel, one in each 32-bit lane. Elsewhere, for
-// the last few messages of a call, and under the build tag purego, it uses crypto/sha256.
+// On processors with AVX-512 it hashes 16 messages in parallel, one in each 32-bit lane. On those with
+// only the SHA extensions it interleaves two. Elsewhere, for the last few messages of a call, and under the
+// build tag purego, it uses crypto/sha256.
 package digest
 
 import "crypto/sha256"

@@ -34,7 +34,7 @@ func sumMessageGroup(digests unsafe.Pointer, messages *[laneCount][]byte, length
 // sumPairsInLanes computes a prefix of SumPairs and returns its length.
 func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {
 	if !hasAVX512 {
-		return 0
+		return sumPairsInStreams(digests, children)
 	}
 	// Assembly cannot be preempted, so one call is limited to about 20 us.
 	const maxGroupCount = 64
@@ -55,7 +55,7 @@ func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {
 // sumMessagesInLanes computes a prefix of SumMessages and returns its length.
 func sumMessagesInLanes[Digest ~[32]byte](digests []Digest, messages [][]byte) (count int) {
 	if !hasAVX512 {
-		return 0
+		return sumMessagesInStreams(digests, messages)
 	}
 	for ; len(messages)-count >= laneCount; count += laneCount {
 		sumGroup((*[laneCount]Digest)(digests[count:]), (*[laneCount][]byte)(messages[count:]))
@@ -84,7 +84,7 @@ func sumGroup[Digest ~[32]byte](digests *[laneCount]Digest, messages *[laneCount
 			hasLongMessage = true
 		}
 	}
-	sumMessageGroup(unsafe.Pointer(digests), messages, &lengths, (maxLength+8)/sha256.BlockSize+1, &constants)
+	sumMessageGroup(unsafe.Pointer(digests), messages, &lengths, countPaddedBlocks(maxLength), &constants)
 	for lane := 0; hasLongMessage && lane < laneCount; lane++ {
 		if len(messages[lane]) > maxLaneBytes {
 			digests[lane] = sha256.Sum256(messages[lane])
