@@ -59,12 +59,13 @@ func TestSkippedViewsCostLinearMessages(t *testing.T) {
 	}
 }
 
-func TestNullifyVotesBypassACollectorThatDoesNotReceiveThem(t *testing.T) {
+func TestNullifyVotesGoToEveryoneIfTheCollectorMissesThem(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.killNodes(c.nodes[0])
 	c.requireBlocks(20, 5*time.Second)
 	c.dropMessages(func(_, to *testNode, message *Message) bool {
-		return to == c.nodes[1] && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteNullify
+		isFirstSend := len(message.Votes) > 0 && len(message.Certificates) == 0
+		return to == c.nodes[1] && isFirstSend && message.Votes[0].Vote.Kind == protocol.VoteNullify
 	})
 	assert.Less(t, c.requireBlocks(30, 5*time.Second), 300*time.Millisecond)
 }
