@@ -70,65 +70,85 @@ func (k avx2) multiplyAdd(sum, a, b *value, isHigh bool) *value {
 	return k.add(sum, k.add(k.add(k.multiply(aHigh, bHigh), k.shiftRight(middle, halfBits)), k.shiftRight(low, factorBits)))
 }
 
-// halfLimbs is an element in ten limbs that alternate between 26 and 25 bits. Nil is zero.
-type halfLimbs [2 * limbCount]*value
-
-func (k avx2) splitElement(a element) (halves halfLimbs) {
-	for index, limb := range a {
-		halves[2*index], halves[2*index+1] = k.splitLimb(limb)
+// splitElement returns the polynomials in 2^51 for which a is low + 2^26 high.
+func (k avx2) splitElement(a element) (low, high element) {
+	for _, limb := range a {
+		lowLimb, highLimb := k.splitLimb(limb)
+		low, high = append(low, lowLimb), append(high, highLimb)
 	}
-	return halves
+	return low, high
 }
 
-// joinColumns returns the uncarried element with the value of columns.
-func (k avx2) joinColumns(columns *halfLimbs) element {
-	const highBits = fieldLimbBits - halfBits
-	return mapLimbs(func(index int) *value {
-		carry := k.shiftRight(columns[(2*index+len(columns)-1)%len(columns)], highBits)
-		if index == 0 {
-			carry = k.multiply(carry, k.loadConstant(19))
+// accumulateProduct adds a times b to the limb of sum at position, where 2^255 is 19.
+func (k avx2) accumulateProduct(sum element, a, b *value, position int) {
+	if position >= limbCount {
+		b = k.multiply(b, k.loadConstant(19))
+	}
+	sum[position%limbCount] = k.add(sum[position%limbCount], k.multiply(a, b))
+}
+
+// multiplyHalves returns the product of two polynomials with limbs below 2^27.
+func (k avx2) multiplyHalves(a, b element) element {
+	sum := make(element, limbCount)
+	for i := range a {
+		for j := range b {
+			k.accumulateProduct(sum, a[i], b[j], i+j)
 		}
-		return k.add(k.add(columns[2*index], k.shiftLeft(k.keepLowBits(columns[2*index+1], highBits), halfBits)), carry)
+	}
+	return sum
+}
+
+func (k avx2) multiplyByNineteen(a *value) *value {
+	if a.bound <= math.MaxUint32 {
+		return k.multiply(a, k.loadConstant(19))
+	}
+	return k.add(k.add(k.shiftLeft(a, 4), a), k.add(a, a))
+}
+
+// joinHalves returns low + 2^26 middle + 2^51 upper. upper may have nil limbs.
+func (k avx2) joinHalves(low, middle, upper element) element {
+	const remainingBits = fieldLimbBits - halfBits
+	return mapLimbs(func(index int) *value {
+		previous := (index + limbCount - 1) % limbCount
+		carry := k.add(k.shiftRight(middle[previous], remainingBits), upper[previous])
+		if index == 0 {
+			carry = k.multiplyByNineteen(carry)
+		}
+		return k.add(k.add(low[index], k.shiftLeft(k.keepLowBits(middle[index], remainingBits), halfBits)), carry)
 	})
 }
 
-// accumulateProduct adds a times b, the half limbs at the positions i and j, to its column. Two odd positions
-// add up to one bit more than that column's, and 2^255 is 19.
-func (k avx2) accumulateProduct(columns *halfLimbs, a, b *value, i, j int) {
-	if i%2 == 1 && j%2 == 1 {
-		a = k.add(a, a)
-	}
-	if i+j >= len(columns) {
-		b = k.multiply(b, k.loadConstant(19))
-	}
-	// Ten columns and one row's factors fill the registers.
-	b.prefersMemory = true
-	column := &columns[(i+j)%len(columns)]
-	*column = k.add(*column, k.multiply(a, b))
-}
-
+// multiplyElements uses one level of Karatsuba's method: three products of halves instead of four.
 func (k avx2) multiplyElements(a, b element) element {
-	var columns halfLimbs
-	second := k.splitElement(b)
-	for index, limb := range a {
-		low, high := k.splitLimb(limb)
-		for offset, row := range []*value{low, high} {
-			for j, factor := range second {
-				k.accumulateProduct(&columns, row, factor, 2*index+offset, j)
-			}
-		}
-	}
-	return k.joinColumns(&columns)
+	aLow, aHigh := k.splitElement(a)
+	bLow, bHigh := k.splitElement(b)
+	aSum, bSum := k.addElements(aLow, aHigh), k.addElements(bLow, bHigh)
+	total := k.multiplyHalves(aSum, bSum)
+	low := k.multiplyHalves(aLow, bLow)
+	high := k.multiplyHalves(aHigh, bHigh)
+	middle := mapLimbs(func(index int) *value {
+		// Each limb of total contains the terms of low and high, so the difference is not negative.
+		return k.apply("VPSUBQ", noImmediate, total[index].bound, total[index], k.add(low[index], high[index]))
+	})
+	return k.joinHalves(low, middle, k.addElements(high, high))
 }
 
+// squareElement multiplies each pair of distinct halves once. The product of two high halves has the weight 2^52.
 func (k avx2) squareElement(a element) element {
-	var columns halfLimbs
-	halves := k.splitElement(a)
-	for i, row := range halves {
-		k.accumulateProduct(&columns, row, row, i, i)
-		for j := i + 1; j < len(halves); j++ {
-			k.accumulateProduct(&columns, k.add(row, row), halves[j], i, j)
+	low, high := k.splitElement(a)
+	outer, twiceHigh := make(element, limbCount), k.addElements(high, high)
+	for i := range limbCount {
+		k.accumulateProduct(outer, twiceHigh[i], high[i], 2*i+1)
+		for j := i + 1; j < limbCount; j++ {
+			k.accumulateProduct(outer, k.add(twiceHigh[i], twiceHigh[i]), high[j], i+j+1)
 		}
 	}
-	return k.joinColumns(&columns)
+	for i := range limbCount {
+		k.accumulateProduct(outer, low[i], low[i], 2*i)
+		for j := i + 1; j < limbCount; j++ {
+			k.accumulateProduct(outer, k.add(low[i], low[i]), low[j], i+j)
+		}
+	}
+	middle := k.multiplyHalves(k.addElements(low, low), high)
+	return k.joinHalves(outer, middle, make(element, limbCount))
 }

@@ -161,7 +161,7 @@ func (a *allocator) freeRegister(reserved []int, mayReuseDead bool) int {
 		if len(a.uses[held]) == 0 && (mayReuseDead || !isReserved) {
 			return register
 		}
-		if !isReserved && (evicted < 0 || a.computeEvictionRank(held) > a.computeEvictionRank(a.registers[evicted])) {
+		if !isReserved && (evicted < 0 || a.uses[held][0] > a.uses[a.registers[evicted]][0]) {
 			evicted = register
 		}
 	}
@@ -176,14 +176,4 @@ func (a *allocator) freeRegister(reserved []int, mayReuseDead bool) int {
 		a.emitLine("VMOVDQU64", evicted, held.home)
 	}
 	return evicted
-}
-
-// computeEvictionRank is highest for the value that is evicted first.
-func (a *allocator) computeEvictionRank(held *value) int {
-	// Counted in instructions: a little more than one row of a multiplication.
-	const memoryPreference = 30
-	if held.prefersMemory {
-		return a.uses[held][0] + memoryPreference
-	}
-	return a.uses[held][0]
 }

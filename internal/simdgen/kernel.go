@@ -27,11 +27,10 @@ const (
 
 // value is one vector in static single assignment form.
 type value struct {
-	bound         uint64 // No lane exceeds it.
-	isConstant    bool   // Every lane equals bound.
-	home          string // A memory operand that holds the value, or empty.
-	isBroadcast   bool   // home is one lane.
-	prefersMemory bool   // It is evicted from its register before other values.
+	bound       uint64 // No lane exceeds it.
+	isConstant  bool   // Every lane equals bound.
+	home        string // A memory operand that holds the value, or empty.
+	isBroadcast bool   // home is one lane.
 }
 
 // operation is a vector instruction without its output.
