@@ -27,23 +27,27 @@ const (
 // cluster is two shards of four validators and three gateways, on loopback and in this process.
 type cluster struct {
 	*devnet.Network
-	t               *testing.T
+	t               testing.TB
 	ctx             context.Context
 	gateways        []*devnet.Node // Of shard 0.
 	maxCatchUpBytes uint64
 	stoppers        map[*devnet.Node]func()
 }
 
-// newCluster starts the validators, after configure has edited the nodes' settings.
 func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 	t.Parallel()
+	return startCluster(t, testTimeout, configure)
+}
+
+// startCluster starts the validators of shard 0, after configure has edited the nodes' settings.
+func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster)) *cluster {
 	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 3, EpochDuration: time.Hour})
 	require.NoError(t, err)
 	network, err := devnet.New(t.TempDir(), spec)
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	require.NoError(t, network.PlaceLocally())
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	c := &cluster{Network: network, t: t, ctx: ctx, gateways: network.ListNodes(devnet.RoleGateway)[:3], stoppers: map[*devnet.Node]func(){}}
 	for _, node := range network.Nodes {
