@@ -199,23 +199,37 @@ first_port = %[2]d
 processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "validator-%[1]d-3", "gateway-%[1]d-0", "gateway-%[1]d-1", "load-%[1]d"]
 `, shard, firstPort)
 	}
+	// The scenario does not start this host's node, so its record can be missing without any other effect.
+	inventory += "[[host]]\nname = \"lost\"\nfirst_port = 1\nprocesses = [\"gateway-0-2\"]\n"
 	inventoryPath := filepath.Join(directory, "inventory.toml")
 	require.NoError(t, os.WriteFile(inventoryPath, []byte(inventory), 0o600))
-	common := []string{"testdata/small.toml", "--inventory", inventoryPath, "--output", directory, "--set", "duration=2s", "--set", "drain_timeout=4s"}
-	start := time.Now().Add(6 * time.Second).Format(time.RFC3339)
+	execute := func(command string, arguments ...string) error {
+		common := []string{
+			command, "testdata/small.toml", "--inventory", inventoryPath, "--output", directory,
+			"--set", "duration=2s", "--set", "drain_timeout=4s", "--set", "network.history_epochs=3",
+		}
+		return executeCommand(t, append(common, arguments...)...)
+	}
+	start, historyPath := time.Now().Add(6*time.Second).Format(time.RFC3339), filepath.Join(directory, "history.bin")
+	require.NoError(t, execute("history", "--start", start, "--output", historyPath))
 	var hosts errgroup.Group
 	for _, name := range []string{"host0", "host1"} {
 		hosts.Go(func() error {
-			return executeCommand(t, append([]string{"host", "--name", name, "--start", start, "--pin=false", "--data", filepath.Join(directory, name)}, common...)...)
+			return execute("host", "--name", name, "--start", start, "--history", historyPath, "--pin=false", "--data", filepath.Join(directory, name))
 		})
 	}
 	require.NoError(t, hosts.Wait())
-	require.NoError(t, executeCommand(t, append(append([]string{"merge"}, common...), directory)...))
+	require.NoError(t, execute("merge", directory))
 	result := requireConsistentOutput(t, directory)
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+	assert.Equal(t, []string{"lost"}, result.MissingHosts)
+	assert.Positive(t, result.Nodes[0].DiskBytes)
 
-	assert.ErrorContains(t, executeCommand(t, append(append([]string{"merge"}, common...), directory, "--set", "seed=2")...), "another scenario")
-	assert.ErrorContains(t, executeCommand(t, append(append([]string{"merge"}, common...), filepath.Join(directory, "host0.record"))...), "load-1")
+	assert.ErrorContains(t, execute("merge", directory, "--set", "seed=2"), "another scenario")
+	assert.ErrorContains(t, execute("merge", filepath.Join(directory, "host0.record")), "load-1")
+	lateHost := []string{"--name", "host0", "--start", "1900000000", "--data", t.TempDir()}
+	assert.ErrorContains(t, execute("host", lateHost...), "--history")
+	assert.ErrorContains(t, execute("host", append(lateHost, "--history", historyPath)...), "another scenario, inventory or start time")
 }
 
 func TestInvalidInputStartsNothing(t *testing.T) {

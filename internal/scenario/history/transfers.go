@@ -68,7 +68,7 @@ func (h *History) IsWellFormed(index int) bool {
 // and neither lacks funds nor lost its nonce to a conflict.
 func (h *History) IsValid(index int) bool {
 	outcome := &h.Outcomes[index]
-	lacksFunds := outcome.Result == record.ResultRejected && outcome.Reason == int64(protocol.ReasonInsufficientFunds) ||
+	lacksFunds := outcome.Reason == int64(protocol.ReasonInsufficientFunds) ||
 		outcome.Result != record.ResultSettled && h.Rows[index].Kind == workload.KindOverdraft
 	return h.roles[index] == roleDistinct && h.IsWellFormed(index) && !lacksFunds
 }

@@ -33,9 +33,13 @@ func (r *runner) collectNodes() ([]*record.Node, error) {
 		group.Go(func() error {
 			addJournalEntries(records[index], entries, r.clock)
 			commits, err := commitlog.ReadFile(n.node.Config.Testing.CommitLog)
+			if err != nil {
+				return err
+			}
 			for position := range commits {
 				addCommit(records[index], &commits[position], r.clock, processesByKey)
 			}
+			records[index].DiskBytes, err = measureDirectory(n.node.Config.DataDirectory)
 			return err
 		})
 	}

@@ -96,6 +96,20 @@ func copyDirectory(target, source string) error {
 	})
 }
 
+// measureDirectory returns the total size of the files under directory, or 0 if it is absent.
+func measureDirectory(directory string) (byteCount int64, err error) {
+	err = filepath.Walk(directory, func(_ string, information fs.FileInfo, err error) error {
+		if err == nil && !information.IsDir() {
+			byteCount += information.Size()
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return byteCount, err
+}
+
 // replaceDisk prepares the disk of the stopped node for the kill faults that begin at offset. The node is
 // not told: an old vote log is undeclared, which is the harder case for recovery.
 func (n *nodeRunner) replaceDisk(offset time.Duration) (err error) {

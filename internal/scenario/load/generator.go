@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/internal/scenario/workload"
@@ -211,6 +212,9 @@ func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result)
 		outcome.Result = record.ResultNotExecuted
 	case client.StatusRefused:
 		outcome.Result = record.ResultRefused
+		if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
+			outcome.Reason = int64(protocol.ReasonInsufficientFunds)
+		}
 	case client.StatusDebited, client.StatusUnknown:
 	}
 	if outcome.Result.IsVerified() {

@@ -49,7 +49,7 @@ func (r Result) IsVerified() bool { return r >= ResultSettled }
 // Outcome is what happened to one submission.
 type Outcome struct {
 	Result Result
-	Reason int64 // The protocol.RejectionReason.
+	Reason int64 // The protocol.RejectionReason. A refusal for the fee counts as insufficient funds.
 	// SourceBlockMicros is the time of the block that debited or rejected the transfer.
 	SourceBlockMicros int64 `base:"previous"`
 	CreditBlockMicros int64 `base:"SourceBlockMicros"`
@@ -186,6 +186,7 @@ type Node struct {
 	Events      []Event
 	Samples     Table[Sample]
 	MaxRSSBytes int64
+	DiskBytes   int64 // The size of its data directory after its last stop.
 	Commits     Table[Commit]
 	Credits     Table[Credit] // Only of gateways, to keep validators' records small.
 	Committees  []Committee

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 	ideal "github.com/nalora/nalora/internal/scenario/history/historytest"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/internal/scenario/report"
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestFiguresOfTheIdealRun(t *testing.T) {
@@ -47,6 +49,40 @@ func TestHandoffsUnderTheOldCommitteeAreCounted(t *testing.T) {
 	r := report.Build(h)
 	assert.Equal(t, report.Turnover{OldCommitteeHandoffs: 2}, r.Turnover)
 	assert.Equal(t, 1, r.Shards[0].EpochChanges)
+}
+
+func TestStartUpCPUIsNotCounted(t *testing.T) {
+	h := ideal.New(t)
+	for _, node := range h.Nodes {
+		node.Samples = []record.Sample{{Micros: 100, CPUMicros: 5 * ideal.Second}, {Micros: ideal.End, CPUMicros: 5*ideal.Second + ideal.End/10}}
+	}
+	assert.InDelta(t, 0.1, float64(report.Build(h).ValidatorMaxCPUCores), 1e-3)
+}
+
+func TestRefusalForTheFeeHasNoLatency(t *testing.T) {
+	h := ideal.New(t)
+	h.Outcomes[ideal.RowDuringStall] = record.NewOutcome()
+	h.Outcomes[ideal.RowDuringStall].Result = record.ResultRefused
+	assert.Equal(t, 3, report.Build(h).SameShard.Count)
+	h.Outcomes[ideal.RowDuringStall].Reason = int64(protocol.ReasonInsufficientFunds)
+	assert.Equal(t, 2, report.Build(h).SameShard.Count)
+}
+
+func TestWakeSeparatesWalletsFromGateways(t *testing.T) {
+	const begin = 30 * ideal.Second
+	h := ideal.New(t)
+	h.Scenario.Wakes = []scenario.Wake{{At: scenario.Duration{Duration: 30 * time.Second}, Wallets: 2}}
+	h.Wakes = []record.Wake{{
+		Reads: []record.BalanceRead{{ScheduledMicros: begin, VerifiedMicros: begin + 2*ideal.Second}, {ScheduledMicros: begin, VerifiedMicros: record.Never}},
+		Turns: []record.WalletTurn{{QueueMicros: 1_500_000}, {QueueMicros: 1_800_000}}, CPUMicros: 8000, CoreCount: 4,
+	}}
+	// One gateway uses 0.1 cores before the wake-up, and 0.6 during it.
+	h.Shards[0].Nodes[3].Samples = []record.Sample{{}, {Micros: begin, CPUMicros: begin / 10}, {Micros: begin + 2*ideal.Second, CPUMicros: begin/10 + 1_200_000}}
+	wake := report.Build(h).Wakes[0]
+	assert.Equal(t, report.Distribution{P50: 1500, P99: 1800, Max: 1800, Count: 2}, wake.QueueTime)
+	assert.Equal(t, report.Distribution{P50: 500, P99: 500, Max: 500, Count: 1}, wake.ServiceTime)
+	assert.InDeltaSlice(t, []float64{4, 2, 500, 0.6},
+		[]float64{float64(wake.CPUPerWallet), float64(wake.CPUPerCore), float64(wake.GatewayCPUPerWallet), float64(wake.GatewayMaxCPUCores)}, 1e-6)
 }
 
 func TestOutputFiles(t *testing.T) {

@@ -28,7 +28,8 @@ type Node struct {
 	Name        scenario.Process `json:"name"`
 	CPUCores    Number           `json:"cpu_cores"`
 	MaxRSSBytes int64            `json:"max_rss_bytes"`
-	Height      int64            `json:"height"` // Its highest committed block.
+	DiskBytes   int64            `json:"disk_bytes"` // The size of its data directory at the end.
+	Height      int64            `json:"height"`     // Its highest committed block.
 	// CommitLag is how long after the first node of its shard it committed the blocks of the load period.
 	CommitLag Distribution `json:"commit_lag_ms"`
 }
@@ -36,10 +37,13 @@ type Node struct {
 // measureCPU returns node's CPU time within interval, interpolated between samples.
 func measureCPU(node *record.Node, interval history.Interval) Number {
 	samples := node.Samples
+	if len(samples) == 0 {
+		return 0
+	}
 	interpolate := func(micros int64) Number {
 		position := sort.Search(len(samples), func(position int) bool { return samples[position].Micros > micros })
 		if position == 0 {
-			return 0
+			return Number(samples[0].CPUMicros) // The first sample includes the node's start-up, which precedes the load.
 		}
 		before, after := samples[position-1], samples[min(position, len(samples)-1)]
 		return Number(before.CPUMicros) + Number(after.CPUMicros-before.CPUMicros)*divide(micros-before.Micros, after.Micros-before.Micros)
@@ -72,7 +76,10 @@ func buildNodes(h *history.History) (nodes []Node) {
 				lags = append(lags, toMillis(commit.ObservedMicros-h.Shards[node.Process.Shard].FindBlock(commit.Height).ObservedMicros))
 			}
 		}
-		nodes = append(nodes, Node{node.Process, measureCores(node, loadPeriod), node.MaxRSSBytes, node.Channels.Height, newDistribution(lags)})
+		nodes = append(nodes, Node{
+			Name: node.Process, CPUCores: measureCores(node, loadPeriod), MaxRSSBytes: node.MaxRSSBytes, DiskBytes: node.DiskBytes,
+			Height: node.Channels.Height, CommitLag: newDistribution(lags),
+		})
 	}
 	return nodes
 }
