@@ -44,18 +44,19 @@ type Config struct {
 
 // Follower is the peer.Component for peer.TopicBatch. Its other exported methods are safe for concurrent use.
 type Follower struct {
-	config    Config
-	publisher subscription.Publisher
-	pool      *pool.Pool
-	credits   *subscription.CreditWatcher
-	history   viewHistory
-	poolStats atomic.Pointer[pool.Stats]
-	latencies latencySamples
+	config      Config
+	publisher   subscription.Publisher
+	pool        *pool.Pool
+	credits     *subscription.CreditWatcher
+	history     viewHistory
+	poolStats   atomic.Pointer[pool.Stats]
+	latencies   latencySamples
+	largeProofs map[protocol.Address]protocol.AccountProof // Under the newest view.
 }
 
 // New returns a follower that observes the commits of config.Chain.
 func New(now time.Time, config Config) *Follower {
-	f := &Follower{config: config}
+	f := &Follower{config: config, largeProofs: map[protocol.Address]protocol.AccountProof{}}
 	config.Pool.Publisher, config.Pool.CheckTransaction, config.Pool.ObserveLatency = &f.publisher, f.checkTransaction, f.recordLatency
 	f.pool, f.credits = pool.New(now, config.Pool), subscription.NewCreditWatcher(&f.publisher)
 	f.pool.SetCommittee(config.Chain.State().Committed().Committee.Directory.NodeKeys)
@@ -78,6 +79,7 @@ func (f *Follower) checkTransaction(transaction *protocol.Transaction) error {
 
 func (f *Follower) handleCommit(now time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
 	view := &View{Tip: tip, Version: f.config.Chain.State().Committed(), ArrivedAt: now}
+	clear(f.largeProofs)
 	var consumedIDs []protocol.Hash
 	for _, result := range results {
 		if err := ArchiveResult(f.config.Archive, result); err != nil {

@@ -54,15 +54,39 @@ func (f *Follower) readState(ctx context.Context, read func()) (*View, error) {
 // ErrUnavailable means that the request or the gateway ended before the state could be read.
 var ErrUnavailable = errors.New("the ledger's state is not available")
 
-// ProveAccount returns the state of an address of this shard under the newest view.
-func (f *Follower) ProveAccount(ctx context.Context, address protocol.Address) (*AccountState, error) {
+// ProveAccount returns the state under the newest view of the account of token, which is on this shard, if
+// the token derives from its current key. The caller must not modify the result.
+func (f *Follower) ProveAccount(ctx context.Context, token *protocol.ReadToken) (*AccountState, error) {
 	state := &AccountState{}
-	view, err := f.readState(ctx, func() { state.Proof = f.config.Chain.State().ProveAccount(address) })
+	var keyErr error
+	view, err := f.readState(ctx, func() {
+		if keyErr = token.CheckKey(new(f.config.Chain.State().GetAccountKeys(token.Address))); keyErr == nil {
+			state.Proof = f.proveAccount(token.Address)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
+	if keyErr != nil {
+		return nil, keyErr
+	}
 	state.View = view
 	return state, nil
+}
+
+// largeAccountRanges is the number of nonce ranges from which the proof of an account is kept until the next
+// commit. Copying the largest account takes the loop milliseconds, which requests must not multiply.
+const largeAccountRanges = 256
+
+func (f *Follower) proveAccount(address protocol.Address) protocol.AccountProof {
+	proof, isCached := f.largeProofs[address]
+	if !isCached {
+		proof = f.config.Chain.State().ProveAccount(address)
+		if proof.Account != nil && len(proof.Account.Nonces.Unused) >= largeAccountRanges {
+			f.largeProofs[address] = proof
+		}
+	}
+	return proof
 }
 
 // CheckKeys reports for each transaction whether its key is the current or the recovery key of its sender.

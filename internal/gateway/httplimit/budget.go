@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"context"
 	"io"
 	"sync"
 
@@ -32,6 +33,7 @@ var budgetBytes = [classCount]int64{classRead: 128 << 20, classSubmit: 256 << 20
 const (
 	requestOverheadBytes = 16 << 10
 	bodyExpansion        = 4
+	responseExpansion    = 2                       // A message and its encoding.
 	maxBodyBytes         = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
 )
 
@@ -42,10 +44,25 @@ type budget struct {
 
 // reservation is the memory that one request is charged for.
 type reservation struct {
-	class     class
-	budget    *budget
-	client    *Client
-	byteCount int64
+	class         class
+	budget        *budget
+	client        *Client
+	byteCount     int64
+	responseBytes int64 // The part of byteCount that ChargeResponse has added.
+}
+
+type reservationKey struct{}
+
+// ChargeResponse charges the request of ctx for a response message of byteCount bytes, which stays in memory
+// until the client reads it. It replaces the charge for the previous message. Its error is a Connect error.
+func ChargeResponse(ctx context.Context, byteCount int) error {
+	r := ctx.Value(reservationKey{}).(*reservation)
+	chargedBytes := responseExpansion * int64(byteCount)
+	if refusal := r.reserveBytes(chargedBytes - r.responseBytes); refusal != nil {
+		return refusal.BuildError()
+	}
+	r.responseBytes = chargedBytes
+	return nil
 }
 
 // reserveBytes fails if the client would hold more than what remains free, so that busy clients get
@@ -53,7 +70,7 @@ type reservation struct {
 func (r *reservation) reserveBytes(byteCount int64) *api.Refusal {
 	r.budget.mutex.Lock()
 	defer r.budget.mutex.Unlock()
-	if r.client.usedBytes[r.class]+byteCount > budgetBytes[r.class]-r.budget.usedBytes {
+	if byteCount > 0 && r.client.usedBytes[r.class]+byteCount > budgetBytes[r.class]-r.budget.usedBytes {
 		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "too many requests of this kind are in progress")
 	}
 	r.adjustUsage(byteCount)

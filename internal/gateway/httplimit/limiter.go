@@ -1,6 +1,7 @@
 package httplimit
 
 import (
+	"context"
 	"net/http"
 	"net/netip"
 	"time"
@@ -48,7 +49,7 @@ func (l *Limiter) WrapHandler(next http.Handler) http.Handler {
 		if request.ContentLength < 0 {
 			request.Body = &chargedBody{ReadCloser: request.Body, reservation: reserved}
 		}
-		next.ServeHTTP(timed, request)
+		next.ServeHTTP(timed, request.WithContext(context.WithValue(request.Context(), reservationKey{}, reserved)))
 	})
 }
 

@@ -127,3 +127,16 @@ func TestOccasionalInvalidTransactionsDoNotMakeAClientSuspect(t *testing.T) {
 	client.RecordTransactions(maxPenalty, 0)
 	require.False(t, client.IsSuspect())
 }
+
+func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
+	limiter := New(Config{RequestsPerSecond: 1})
+	client, largestBytes := limiter.findClient(netip.MustParseAddr("10.0.0.1")), int(budgetBytes[classRead]/responseExpansion)
+	limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		require.NoError(t, ChargeResponse(request.Context(), largestBytes/4))
+		refusal := api.FindRefusal(ChargeResponse(request.Context(), largestBytes))
+		require.Equal(t, api.RefusalCode_REFUSAL_CODE_OVERLOADED, refusal.GetCode())
+		require.NoError(t, ChargeResponse(request.Context(), 0))
+		require.EqualValues(t, requestOverheadBytes, client.usedBytes[classRead])
+	})).ServeHTTP(httptest.NewRecorder(), newRequest(client, "/", 0, nil))
+	require.Zero(t, limiter.budgets[classRead].usedBytes)
+}

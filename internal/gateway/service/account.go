@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,11 +9,12 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// verifyToken performs the checks of a token that need no state. proveAccount performs the rest.
+// verifyToken performs the checks of a token that need no state. Follower.ProveAccount performs the rest.
 func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protocol.Scope) (*protocol.ReadToken, error) {
 	token := &protocol.ReadToken{}
 	if err := codec.Decode(encoded, token); err != nil {
@@ -24,16 +26,13 @@ func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protoco
 	return token, s.readLane.runWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
 }
 
-// proveAccount returns the newest state of the account of a verified token, if the token derives from its current key.
-func (s *Service) proveAccount(ctx context.Context, token *protocol.ReadToken) (*follower.AccountState, error) {
-	state, err := s.config.Follower.ProveAccount(ctx, token.Address)
-	if err == nil {
-		err = token.CheckKey(state.Proof.Account)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return state, nil
+// encodeView encodes an account of any size within the request's budgets of CPU time and memory.
+func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (encoded []byte, err error) {
+	err = s.readLane.runWork(ctx, func() error {
+		encoded = codec.Encode(view)
+		return httplimit.ChargeResponse(ctx, len(encoded))
+	})
+	return encoded, err
 }
 
 // GetAccount implements api.GatewayServiceHandler.
@@ -47,7 +46,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
 		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d", errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
 	}
-	state, err := s.proveAccount(ctx, token)
+	state, err := s.config.Follower.ProveAccount(ctx, token)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +57,11 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 			return nil, err
 		}
 	}
-	response := &api.GetAccountResponse{AccountView: codec.Encode(&accountView), Header: summarizeHeader(&tip.Header)}
+	encoded, err := s.encodeView(ctx, &accountView)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.GetAccountResponse{AccountView: encoded, Header: summarizeHeader(&tip.Header)}
 	if account := state.Proof.Account; account != nil {
 		response.Exists, response.Balance, response.HighestNonce, response.EntryCount = true, account.Balance, account.Nonces.Highest, account.EntryCount
 	}
@@ -75,7 +78,7 @@ func (s *Service) findReceipt(ctx context.Context, view *follower.View, find fun
 			summary = summarizeReceipt(match.Receipt)
 			proof, err = s.proveMatch(view, reader, match)
 		}
-		return err
+		return cmp.Or(err, httplimit.ChargeResponse(ctx, len(proof)))
 	})
 	return proof, summary, err
 }
@@ -99,7 +102,7 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.proveAccount(ctx, token)
+	state, err := s.config.Follower.ProveAccount(ctx, token)
 	if err != nil {
 		return nil, err
 	}

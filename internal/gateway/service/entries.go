@@ -14,8 +14,8 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -45,7 +45,7 @@ func (s *Service) StreamEntries(ctx context.Context, request *api.StreamEntriesR
 		return err
 	}
 	entries := &entryStream{service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence()}
-	state, err := s.proveAccount(ctx, token)
+	state, err := s.config.Follower.ProveAccount(ctx, token)
 	if err == nil {
 		err = entries.seekStart(ctx, state, startTime)
 	}
@@ -98,7 +98,7 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 	for entryCount := countEntries(state); e.sentSequence < entryCount; {
 		var page *api.StreamEntriesResponse
 		if err := e.service.historyLane.runWork(ctx, func() (err error) {
-			page, hasEnded, err = e.readPage(state.View, int(min(pageEntries, entryCount-e.sentSequence)))
+			page, hasEnded, err = e.readPage(ctx, state.View, int(min(pageEntries, entryCount-e.sentSequence)))
 			return err
 		}); err != nil {
 			return false, err
@@ -107,14 +107,18 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 			return hasEnded, err
 		}
 	}
-	if hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime; hasEnded || isProofDue {
-		e.sentAt = time.Now()
-		err = e.stream.Send(&api.StreamEntriesResponse{AccountView: codec.Encode(&protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})})
+	if hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime; !hasEnded && !isProofDue {
+		return false, nil
 	}
-	return hasEnded, err
+	encoded, err := e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})
+	if err != nil {
+		return false, err
+	}
+	e.sentAt = time.Now()
+	return hasEnded, e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded})
 }
 
-func (e *entryStream) readPage(view *follower.View, count int) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
+func (e *entryStream) readPage(ctx context.Context, view *follower.View, count int) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
 	reader := e.service.config.Archive.NewReader(view.Tip.Header.Height)
 	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
 	if err != nil {
@@ -124,12 +128,17 @@ func (e *entryStream) readPage(view *follower.View, count int) (page *api.Stream
 		matches, hasEnded = matches[:last+1], true
 	}
 	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}
-	for index := range page.Receipts {
-		page.Receipts[index] = matches[index].Encoded
+	if page.ReceiptProof, err = e.service.proveMatch(view, reader, matches[len(matches)-1]); err != nil {
+		return nil, false, err
+	}
+	byteCount := len(page.GetReceiptProof())
+	for index := range page.GetReceipts() {
+		// A match aliases its whole chunk, which a page that waits for its client must not keep alive.
+		page.Receipts[index] = slices.Clone(matches[index].Encoded)
+		byteCount += len(matches[index].Encoded)
 	}
 	e.sentSequence += uint64(len(matches))
-	page.ReceiptProof, err = e.service.proveMatch(view, reader, matches[len(matches)-1])
-	return page, hasEnded, err
+	return page, hasEnded, httplimit.ChargeResponse(ctx, byteCount)
 }
 
 // waitForState returns the account's state under a view after previous, or under previous when a heartbeat is
@@ -149,5 +158,5 @@ func (e *entryStream) waitForState(ctx context.Context, previous *follower.View)
 	if now := protocol.NewTimestamp(time.Now()); now >= e.token.ExpiresAt || e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt {
 		return nil, fmt.Errorf("%w: it has expired", protocol.ErrInvalidToken)
 	}
-	return e.service.proveAccount(ctx, e.token)
+	return e.service.config.Follower.ProveAccount(ctx, e.token)
 }

@@ -312,3 +312,24 @@ func TestReadsAreShedWhileTransfersStillSettle(t *testing.T) {
 	require.Equal(t, transfer.ID, waitForAnswers()[0].receipt.TransactionID)
 	require.Equal(t, transfer.ID, f.submit(transfer)()[0].receipt.TransactionID, "a retry is not a read")
 }
+
+func TestLargeAccountIsCopiedOncePerCommit(t *testing.T) {
+	const gapCount = 1000
+	f := newFixture(t)
+	var transfers []*protocol.Transaction
+	for index := range uint64(gapCount) {
+		transfers = append(transfers, f.signTransfer(1, 2*index+2))
+	}
+	f.commitTransactions(transfers...)
+	owner := f.source.GetAccount(1)
+	proveAccount := func() *protocol.Account {
+		state, err := f.service.config.Follower.ProveAccount(f.ctx, protocol.NewReadToken(f.newGrant(owner, protocol.ScopeBalance), owner.Key))
+		require.NoError(t, err)
+		account, err := state.Proof.Verify(&state.View.Tip.Header, owner.Address)
+		require.NoError(t, err)
+		return account
+	}
+	require.Same(t, proveAccount(), proveAccount())
+	f.commitTransactions(f.signTransfer(1, 1))
+	require.Len(t, proveAccount().Nonces.Unused, gapCount-1)
+}
