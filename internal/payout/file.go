@@ -55,7 +55,7 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 	file := &File{Path: path}
 	err = spreadsheet.Read(input, columns, func(cells spreadsheet.Row) (err error) {
 		if len(file.Rows) == MaxRows {
-			return fmt.Errorf("the file has more than %d rows", MaxRows)
+			return fmt.Errorf("%w: the limit is %d, so split the file", spreadsheet.ErrTooManyRows, MaxRows)
 		}
 		row := Row{Line: cells.Line, Payment: Payment{Reference: strings.Clone(cells.Cells[2])}}
 		if row.Recipient, err = protocol.ParseAddress(cells.Cells[0]); err != nil {

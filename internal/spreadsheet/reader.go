@@ -21,10 +21,15 @@ const (
 	MaxFileBytes = 512 << 20
 	// maxTitleLines is the number of lines that can precede the header.
 	maxTitleLines = 20
+	// maxHeaderBytes bounds the text that is parsed for each candidate header and delimiter.
+	maxHeaderBytes = 1 << 20
 	// maxReportedErrors bounds the invalid rows that one error lists.
 	maxReportedErrors = 20
 	delimiters        = ",;\t|"
 )
+
+// ErrTooManyRows, when a visitor's error wraps it, ends Read at that row.
+var ErrTooManyRows = errors.New("too many rows")
 
 // Column describes a column that a header can name.
 type Column struct {
@@ -81,6 +86,9 @@ func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
 		if err != nil {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}
+		if errors.Is(err, ErrTooManyRows) {
+			return errors.Join(failures...)
+		}
 	}
 	return errors.Join(append(failures, fmt.Errorf("stopped after %d invalid rows", maxReportedErrors))...)
 }
@@ -103,21 +111,26 @@ func normalizeName(name string) string {
 	}, name)
 }
 
+func newReader(data []byte, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(data))
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
+	reader.TrimLeadingSpace = delimiter != '\t' // Trimming would merge the tabs around an empty cell.
+	return reader
+}
+
 func findHeader(data []byte, columns []Column) (*table, error) {
 	for lineIndex := 0; lineIndex <= maxTitleLines && len(data) > 0; lineIndex++ {
 		for _, delimiter := range delimiters {
-			reader := csv.NewReader(bytes.NewReader(data))
-			reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-			header, err := reader.Read()
+			header, err := newReader(data[:min(len(data), maxHeaderBytes)], delimiter).Read()
 			if err != nil {
 				continue
 			}
 			if result, err := matchHeader(header, columns); err != nil {
 				return nil, err
 			} else if result != nil {
-				reader.ReuseRecord = true
-				result.reader, result.skippedLineCount = reader, lineIndex
-				return result, nil
+				result.reader, result.skippedLineCount = newReader(data, delimiter), lineIndex
+				_, err = result.reader.Read() // The header again.
+				return result, err
 			}
 		}
 		_, data, _ = bytes.Cut(data, []byte("\n"))

@@ -22,6 +22,9 @@ func readRows(text string) (rows []string, err error) {
 		if row.Cells[0] == "invalid" {
 			return errors.New("invalid recipient")
 		}
+		if row.Cells[0] == "excess" {
+			return spreadsheet.ErrTooManyRows
+		}
 		rows = append(rows, fmt.Sprint(row.Line, ":", strings.Join(row.Cells, "/")))
 		return nil
 	})
@@ -60,6 +63,11 @@ func TestReadNamesInvalidLines(t *testing.T) {
 		_, err := readRows(text)
 		require.ErrorContains(t, err, expected, text)
 	}
+}
+
+func TestReadStopsAtRowLimit(t *testing.T) {
+	_, err := readRows("recipient,amount\nexcess,1\nexcess,1\n")
+	require.EqualError(t, err, "line 2: too many rows")
 }
 
 func TestParseAmount(t *testing.T) {
