@@ -28,7 +28,7 @@ const (
 	delimiters        = ",;\t|"
 )
 
-// ErrTooManyRows, when a visitor's error wraps it, ends Read at that row.
+// ErrTooManyRows ends Read at the row whose visit returns it.
 var ErrTooManyRows = errors.New("too many rows")
 
 // Column describes a column that a header can name.
