@@ -38,7 +38,7 @@ var workloads = []struct {
 	sizes     []int
 	hasBad    bool
 }{
-	{"distinct", prepareItems((*rand.Rand).Uint64), []int{1, 4, 5, 8, 17, 32, 64, 96, 128, 256, 512, 2048}, false},
+	{"distinct", prepareItems((*rand.Rand).Uint64), []int{1, 4, 8, 17, 32, 64, 96, 128, 256, 512, 2048}, false},
 	// Firms, drawn by a Zipf law, send 30% of the transfers.
 	{"skewed", prepareItems(func(random *rand.Rand) uint64 {
 		if random.Float64() < 0.3 {

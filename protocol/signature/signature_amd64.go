@@ -5,7 +5,7 @@ package signature
 import "github.com/nalora/nalora/protocol/signature/internal/simd"
 
 // minAVX2Items is the smallest batch for which eight AVX2 lanes are faster than the library.
-const minAVX2Items = 5
+const minAVX2Items = 8
 
 func init() {
 	if simd.IsSupported {
