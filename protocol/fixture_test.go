@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -161,6 +162,27 @@ func (s *sampleChain) buildStrictChain() *protocol.Chain {
 		next.Members = append(next.Members, protocol.MemberDelta{BaseNumber: uint64(index + 1)})
 	}
 	return &protocol.Chain{Steps: []protocol.ChainStep{{Closing: *s.certifyHeader(s.closing), Next: next}}}
+}
+
+// buildHopChain leads from epoch 0 to epoch 3 in one step. Member 2 is replaced in epoch 2.
+func (s *sampleChain) buildHopChain() *protocol.Chain {
+	first, second := &s.committee.Document, &s.nextCommittee.Document
+	signing := *second
+	signing.Epoch, signing.PreviousHash, signing.EndsAt = 2, protocol.HashValue(second), second.EndsAt.Add(time.Hour)
+	signing.Members, signing.DirectoryHash = slices.Clone(second.Members), protocol.Hash{2}
+	signing.Members[2].ConsensusKey = deriveSampleKey("joiner").PublicKey()
+	last := signing
+	last.Epoch, last.PreviousHash, last.EndsAt = 3, protocol.HashValue(&signing), signing.EndsAt.Add(time.Hour)
+	documentHashes := hashValues([]protocol.StakeDocument{*first, *second, signing, last})
+	closing := s.closing
+	closing.Epoch, closing.Time, closing.Documents, closing.NextDocumentHash = 2, signing.EndsAt, protocol.NewTree(documentHashes), documentHashes[3]
+
+	unchanged := s.buildStrictChain().Steps[0].Next.Members
+	hop := &protocol.ChainHop{SkippedEpochs: 2, PreviousHash: signing.PreviousHash, Proof: proveSampleLeaves(documentHashes, 0, 2)}
+	hop.Document = protocol.DocumentDelta{EndsAt: signing.EndsAt, ProtocolVersion: 1, Members: slices.Clone(unchanged), DirectoryHash: &signing.DirectoryHash}
+	hop.Document.Members[2] = protocol.MemberDelta{Literal: signing.Members[2]}
+	next := protocol.DocumentDelta{EndsAt: last.EndsAt, ProtocolVersion: 1, Members: unchanged}
+	return &protocol.Chain{Steps: []protocol.ChainStep{{Hop: hop, Closing: *s.certifyHeader(closing), Next: next}}}
 }
 
 func (s *sampleChain) signTransfer() *protocol.Transaction {

@@ -91,6 +91,7 @@ func listServiceSamples(chain *sampleChain) []sample {
 		{"read_token", protocol.NewReadToken(grant, key)},
 		{"delegated_token", delegatedToken},
 		{"strict_chain", chain.buildStrictChain()},
+		{"hop_chain", chain.buildHopChain()},
 		{"account_view", &protocol.AccountView{Header: *chain.certifyHeader(viewHeader), History: proveSampleLeaves(chain.history, 2), Account: accountProofs[3]}},
 		{"peer_committee_proof", &protocol.PeerCommitteeProof{
 			Header: *chain.certifyHeader(chain.closing), Channel: protocol.ProveChannel(chain.channels, 1), Document: chain.genesis.BuildCommittee(1).Document,
@@ -114,18 +115,22 @@ func (s sample) newZeroValue() codec.Value {
 }
 
 type vector struct {
-	Type     string        `json:"type"`
-	Encoding string        `json:"encoding"`
-	Hash     protocol.Hash `json:"sha256"`
-	Text     string        `json:"text,omitempty"`
+	Type        string        `json:"type"`
+	Encoding    string        `json:"encoding"`
+	Hash        protocol.Hash `json:"sha256"`
+	Text        string        `json:"text,omitempty"`
+	AccountHash protocol.Hash `json:"account_hash,omitzero"`
 }
 
 func TestCommittedVectors(t *testing.T) {
 	computed := map[string]vector{}
 	for _, sample := range listSamples() {
 		entry := vector{Type: reflect.TypeOf(sample.value).Elem().Name(), Encoding: hex.EncodeToString(codec.Encode(sample.value)), Hash: protocol.HashValue(sample.value)}
-		if address, isAddress := sample.value.(*protocol.Address); isAddress {
-			entry.Text = address.String()
+		switch value := sample.value.(type) {
+		case *protocol.Address:
+			entry.Text = value.String()
+		case *protocol.Account:
+			entry.AccountHash = value.ComputeHash()
 		}
 		computed[sample.name] = entry
 	}
@@ -147,6 +152,15 @@ func TestCommittedVectors(t *testing.T) {
 		require.NoError(t, codec.Decode(encoding, decoded))
 		require.Equal(t, sample.value, decoded)
 	}
+}
+
+func TestHopChainVectorVerifiesOnlyWithHops(t *testing.T) {
+	chain := newSampleChain(4, 3, 2, 2)
+	chain.signerIndexes = []int{0, 1, 3}
+	_, _, err := chain.buildHopChain().Verify(chain.network, &chain.committee.Document, 3, protocol.ChainHops)
+	require.NoError(t, err)
+	_, _, err = chain.buildHopChain().Verify(chain.network, &chain.committee.Document, 3, protocol.ChainStrict)
+	require.ErrorIs(t, err, protocol.ErrInvalidProof)
 }
 
 func TestMutatedSamplesDecodeCanonically(t *testing.T) {
