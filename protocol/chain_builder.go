@@ -17,32 +17,54 @@ type ChainSource interface {
 // BuildChain returns the chain from first to the document of lastEpoch. In ChainHops mode every step
 // is as long as its two quorums allow. Certificates keep only the signatures that the quorums need.
 func BuildChain(source ChainSource, first *StakeDocument, lastEpoch uint64, mode ChainMode) (*Chain, error) {
+	return AssembleChain(first, lastEpoch, mode, func(trusted *StakeDocument, maxEpoch uint64) (*BuiltStep, error) {
+		return BuildStep(source, trusted, maxEpoch)
+	})
+}
+
+// AssembleChain is BuildChain with the steps that getStep returns, so that the caller can cache them.
+func AssembleChain(first *StakeDocument, lastEpoch uint64, mode ChainMode, getStep func(trusted *StakeDocument, maxEpoch uint64) (*BuiltStep, error)) (*Chain, error) {
 	if lastEpoch <= first.Epoch || lastEpoch-first.Epoch > mode.PageEpochs() {
 		return nil, fmt.Errorf("chain from epoch %d to %d in mode %q: expected a span of 1 to %d epochs", first.Epoch, lastEpoch, mode, mode.PageEpochs())
 	}
 	chain := &Chain{}
 	for trusted := first; trusted.Epoch < lastEpoch; {
-		stepLimit := lastEpoch
+		maxEpoch := lastEpoch
 		if mode == ChainStrict {
-			stepLimit = trusted.Epoch + 1
+			maxEpoch = trusted.Epoch + 1
 		}
-		signing, change, err := findLongestStep(source, trusted, stepLimit)
+		built, err := getStep(trusted, maxEpoch)
 		if err != nil {
 			return nil, err
 		}
-		step := ChainStep{
-			Closing: CertifiedHeader{Header: change.Closing.Header, Certificate: trimCertificate(&change.Closing.Certificate, trusted, signing)},
-			Next:    newDocumentDelta(signing, &change.Next.Document),
-		}
-		if signing != trusted {
-			step.Hop = &ChainHop{SkippedEpochs: signing.Epoch - trusted.Epoch, PreviousHash: signing.PreviousHash, Document: newDocumentDelta(trusted, signing)}
-			if step.Hop.Proof, err = source.ProveDocuments([]uint64{trusted.Epoch, signing.Epoch}, change.Closing.Header.Documents.Size); err != nil {
-				return nil, err
-			}
-		}
-		chain.Steps, trusted = append(chain.Steps, step), &change.Next.Document
+		chain.Steps, trusted = append(chain.Steps, built.Step), built.Next
 	}
 	return chain, nil
+}
+
+// BuiltStep is a step with the document to which it leads.
+type BuiltStep struct {
+	Step ChainStep
+	Next *StakeDocument
+}
+
+// BuildStep returns the longest step from trusted to a document of at most maxEpoch, which must be a later epoch.
+func BuildStep(source ChainSource, trusted *StakeDocument, maxEpoch uint64) (*BuiltStep, error) {
+	signing, change, err := findLongestStep(source, trusted, maxEpoch)
+	if err != nil {
+		return nil, err
+	}
+	step := ChainStep{
+		Closing: CertifiedHeader{Header: change.Closing.Header, Certificate: trimCertificate(&change.Closing.Certificate, trusted, signing)},
+		Next:    newDocumentDelta(signing, &change.Next.Document),
+	}
+	if signing != trusted {
+		step.Hop = &ChainHop{SkippedEpochs: signing.Epoch - trusted.Epoch, PreviousHash: signing.PreviousHash, Document: newDocumentDelta(trusted, signing)}
+		if step.Hop.Proof, err = source.ProveDocuments([]uint64{trusted.Epoch, signing.Epoch}, change.Closing.Header.Documents.Size); err != nil {
+			return nil, err
+		}
+	}
+	return &BuiltStep{step, &change.Next.Document}, nil
 }
 
 // findLongestStep returns the latest change up to lastEpoch whose signers are a quorum of trusted, and

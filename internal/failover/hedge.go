@@ -32,14 +32,15 @@ type response[T any] struct {
 }
 
 // Gather asks as few endpoints as it can until RequiredCount responses are accepted. Otherwise it
-// returns the errors of all endpoints.
+// returns the errors of all endpoints. A hedge waits at least as long as Gather has run, so the hedges
+// against endpoints that are all slow grow only with the logarithm of their delay.
 func (p Plan[E, T]) Gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses, retries := make(chan response[T], len(p.Endpoints)), make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
 	failures := &endpointsError{}
-	timer := time.NewTimer(p.HedgeDelay)
+	startedAt, timer := time.Now(), time.NewTimer(p.HedgeDelay)
 	defer timer.Stop()
 	for acceptedCount, hedgeCount := 0, 0; acceptedCount < p.RequiredCount; {
 		if len(p.Endpoints)-len(failures.causes) == acceptedCount {
@@ -49,7 +50,7 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 			hasResponded = append(hasResponded, false)
 			go func() { responses <- p.askEndpoint(ctx, index, retries) }()
 		}
-		timer.Reset(p.getHedgeDelay(acceptedCount))
+		timer.Reset(max(p.getHedgeDelay(acceptedCount), time.Since(startedAt)))
 		select {
 		case <-ctx.Done():
 			return failures.joinWith(context.Cause(ctx))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,16 @@ func TestGatherAsksOneMoreEndpointPerFailureOrDelay(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(startedAt))
 		require.Zero(t, endpoints[4].requestCount.Load())
 		require.Same(t, endpoints[0], OrderEndpoints(endpoints)[4], "the overtaken endpoint is in backoff")
+	})
+}
+
+func TestHedgesAgainstSlowEndpointsBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := &mockEndpoint{latency: 7 * time.Second}
+		endpoints := slices.Repeat([]*mockEndpoint{slow}, 10)
+		_, err := Plan[*mockEndpoint, *mockEndpoint]{Endpoints: endpoints, HedgeDelay: time.Second, SendRequest: sendMockRequest}.RequestFirst(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 4, slow.requestCount.Load(), "at 0, 1, 2 and 4 s")
 	})
 }
 

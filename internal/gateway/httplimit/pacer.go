@@ -19,6 +19,8 @@ const (
 	sampleInterval    = 50 * time.Millisecond
 	// controllerGain is the fraction of the relative error in utilization that one sample corrects.
 	controllerGain = 0.5
+	// maxUnusedFactor is how far the limit may exceed the reached rate, which late timers keep below it.
+	maxUnusedFactor = 1.5
 	// acceptBurstDuration covers the resolution of timers.
 	acceptBurstDuration = 4 * time.Millisecond
 )
@@ -48,11 +50,11 @@ func (p *acceptPacer) reserveAccept(now time.Time) time.Duration {
 	return p.limiter.ReserveN(now, 1).DelayFrom(now)
 }
 
-// adjustRate scales the rate that was reached, not the permitted one, so a quiet period does not raise the limit.
+// adjustRate keeps the limit near the rate that was reached, so that a quiet period does not raise it.
 func (p *acceptPacer) adjustRate(now time.Time) {
 	reachedRate := float64(p.acceptCount) / now.Sub(p.sampledAt).Seconds() / p.coreCount
 	headroom := 1 - p.measureUtilization(now)/targetUtilization
-	nextRate := reachedRate * (1 + controllerGain*headroom)
+	nextRate := min(float64(p.limiter.Limit())/p.coreCount, maxUnusedFactor*reachedRate) * (1 + controllerGain*headroom)
 	p.setRate(now, min(max(nextRate, minAcceptRate+headroom*(initialAcceptRate-minAcceptRate), minAcceptRate), maxAcceptRate))
 	p.sampledAt, p.acceptCount = now, 0
 }

@@ -19,6 +19,7 @@ import (
 
 const (
 	cachedEpochChanges = 2048
+	cachedSteps        = 2048
 	// Wallets' checkpoints differ, so the cache holds a chain for every epoch of several years. A chain
 	// above smallChainBytes goes to a cache with few entries, which bounds both at about 128 MiB.
 	cachedSmallChains = 1024
@@ -29,18 +30,24 @@ const (
 // errEpochOpen is answered with status 404, which a light client reads as a witness's statement.
 var errEpochOpen = errors.New("the epoch is still open")
 
-// chainCache is a protocol.ChainSource that keeps decoded epoch changes, and the chains built from them.
+// chainCache is a protocol.ChainSource that keeps decoded epoch changes, and the steps and chains built from them.
 type chainCache struct {
 	*chain.Chain
 	changes      *lru.Cache[uint64, *protocol.EpochChange]
+	steps        *lru.Cache[stepKey, *protocol.BuiltStep]
 	small, large *lru.Cache[string, []byte]
 	builds       singleflight.Group
+}
+
+type stepKey struct {
+	trustedEpoch, maxEpoch uint64
 }
 
 func newChainCache(source *chain.Chain) *chainCache {
 	cache := &chainCache{Chain: source}
 	// The constructor fails only for a size below 1.
 	cache.changes, _ = lru.New[uint64, *protocol.EpochChange](cachedEpochChanges)
+	cache.steps, _ = lru.New[stepKey, *protocol.BuiltStep](cachedSteps)
 	cache.small, _ = lru.New[string, []byte](cachedSmallChains)
 	cache.large, _ = lru.New[string, []byte](cachedLargeChains)
 	return cache
@@ -55,6 +62,18 @@ func (c *chainCache) ReadEpochChange(epoch uint64) (change *protocol.EpochChange
 		}
 	}
 	return change, err
+}
+
+// getStep is protocol.BuildStep. Chains from different epochs share all their steps after the first key change.
+func (c *chainCache) getStep(trusted *protocol.StakeDocument, maxEpoch uint64) (built *protocol.BuiltStep, err error) {
+	key := stepKey{trusted.Epoch, maxEpoch}
+	built, isCached := c.steps.Get(key)
+	if !isCached {
+		if built, err = protocol.BuildStep(c, trusted, maxEpoch); err == nil {
+			c.steps.Add(key, built)
+		}
+	}
+	return built, err
 }
 
 // getOrBuild returns the chain cached under key. Concurrent misses share one call of build.
@@ -158,7 +177,7 @@ func (s *Service) buildChain(firstEpoch, lastEpoch uint64, mode protocol.ChainMo
 		}
 		first = &change.Next
 	}
-	built, err := protocol.BuildChain(s.chains, &first.Document, lastEpoch, mode)
+	built, err := protocol.AssembleChain(&first.Document, lastEpoch, mode, s.chains.getStep)
 	if err != nil {
 		return nil, err
 	}
