@@ -35,6 +35,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 	seed := "[[seeds]]\nnode_key = '" + strings.Repeat("ab", 32) + "'\n"
 	for text, expected := range map[string]string{
 		"advertise = 'a:1'":                                     `key "shard"`,
+		"version = 2\nnew_key = 1":                              "unsupported version 2",
 		"shard = -1":                                            `:1: key "shard"`,
 		"shard = 'one'":                                         `:1: key "shard"`,
 		"shard = 0":                                             `key "advertise"`,

@@ -77,7 +77,7 @@ func NewNode(shard protocol.ShardID) *Node {
 func Load(path string) (*Node, error) {
 	node := NewNode(protocol.MaxShards)
 	node.APIListen = DefaultAPIListen
-	if err := DecodeFile(path, node); err != nil {
+	if err := DecodeVersionedFile(path, Version, node); err != nil {
 		return nil, err
 	}
 	if node.Advertise == "" {
@@ -106,7 +106,6 @@ func (n *Node) Validate() error {
 			requireNoError(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
 		}
 	}
-	require(n.Version == Version, "version", "is %d, expected %d", n.Version, Version)
 	require(n.Shard < protocol.MaxShards, "shard", "is required and must be less than %d", protocol.MaxShards)
 	require(n.Genesis != "", "genesis", "must not be empty")
 	require(n.DataDirectory != "", "data_directory", "must not be empty")

@@ -19,7 +19,25 @@ func DecodeFile(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
+	return decodeTOML(path, data, target)
+}
+
+// DecodeVersionedFile is DecodeFile for a target with the key version, which the file can omit. It checks
+// that key first, so that a newer file is not reported as having an unknown key.
+func DecodeVersionedFile(path string, expectedVersion int, target any) error {
+	data, err := readText(path)
+	if err != nil {
+		return err
+	}
+	header := struct{ Version int }{expectedVersion}
+	if toml.Unmarshal(data, &header) == nil && header.Version != expectedVersion {
+		return fmt.Errorf(`%s: key "version": unsupported version %d, expected %d`, path, header.Version, expectedVersion)
+	}
+	return decodeTOML(path, data, target)
+}
+
+func decodeTOML(path string, data []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))

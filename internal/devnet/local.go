@@ -65,15 +65,12 @@ type specFile struct {
 // LoadLocalSpec returns the spec of the local network in directory, or nil if it is absent or empty.
 func LoadLocalSpec(directory string) (*Spec, error) {
 	var file specFile
-	err := config.DecodeFile(filepath.Join(directory, specFileName), &file)
+	err := config.DecodeVersionedFile(filepath.Join(directory, specFileName), specFileVersion, &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 { // StartLocal reports an unusable directory.
 			return nil, fmt.Errorf("directory %s is not empty and has no %s", directory, specFileName)
 		}
 		return nil, nil
-	}
-	if err == nil && file.Version != specFileVersion {
-		err = fmt.Errorf("%s has unsupported version %d, expected %d", specFileName, file.Version, specFileVersion)
 	}
 	return &file.Spec, err
 }

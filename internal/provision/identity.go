@@ -61,11 +61,8 @@ func (i *Identity) encodeContent() []byte {
 // LoadIdentity reads an identity file and verifies its signatures.
 func LoadIdentity(path string) (*Identity, error) {
 	var identity Identity
-	if err := config.DecodeFile(path, &identity); err != nil {
+	if err := config.DecodeVersionedFile(path, int(tagIdentity.Version), &identity); err != nil {
 		return nil, err
-	}
-	if identity.Version != tagIdentity.Version {
-		return nil, fmt.Errorf("%s: unsupported version %d, expected %d", path, identity.Version, tagIdentity.Version)
 	}
 	content, validator := identity.encodeContent(), identity.Validator
 	if !identity.NodeKey.Verify(content, &identity.Signature) || validator != nil && !validator.ConsensusKey.Verify(content, &validator.Signature) {

@@ -13,11 +13,14 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+const inventoryVersion = 1
+
 // nodeNamePattern admits only names that are safe as directory names.
 var nodeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
 
 // Inventory is the TOML input of a genesis: parameters, accounts and the hosts of the first nodes.
 type Inventory struct {
+	Version       int       `toml:"version"`
 	Name          string    `toml:"name"`
 	Time          time.Time `toml:"time"`
 	Fee           uint64    `toml:"fee"`
@@ -60,7 +63,7 @@ type InventoryGateway struct {
 // LoadInventory reads an inventory. Paths in it are relative to its file.
 func LoadInventory(path string) (*Inventory, error) {
 	inventory := &Inventory{EpochDuration: "24h"}
-	if err := config.DecodeFile(path, inventory); err != nil {
+	if err := config.DecodeVersionedFile(path, inventoryVersion, inventory); err != nil {
 		return nil, err
 	}
 	config.ResolvePaths(path, &inventory.Allocations)

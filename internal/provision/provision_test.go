@@ -148,6 +148,11 @@ func TestVersion1SamplesLoad(t *testing.T) {
 	allocations, err := genesis.LoadAllocations("testdata/allocations-v1.bin")
 	require.NoError(t, err)
 	require.Equal(t, loaded.Shards[0].AllocationsHash, protocol.HashValue(&allocations))
+
+	inventory, err := provision.LoadInventory("testdata/inventory-v1.toml")
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join("testdata", "identity-v1.toml"), inventory.Validators[0].Identity)
+	require.Equal(t, ":8080", inventory.Gateways[0].APIListen)
 }
 
 func TestOnlyDirectGatewaysFollowValidators(t *testing.T) {

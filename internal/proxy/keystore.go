@@ -43,7 +43,9 @@ func (errorLogger) Infof(string, ...any) {}
 
 // OpenKeyStore opens or creates the store in directory.
 func OpenKeyStore(fileSystem vfs.FS, directory string) (*KeyStore, error) {
-	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: errorLogger{pebble.DefaultLogger}})
+	// The default format is the oldest that Pebble supports, which its next release can drop.
+	options := &pebble.Options{FS: fileSystem, Logger: errorLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatValueSeparation}
+	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open the idempotency keys in %s: %w", directory, err)
 	}

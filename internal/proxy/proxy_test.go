@@ -2,7 +2,7 @@ package proxy
 
 import (
 	"context"
-	"encoding/hex"
+	"os"
 	"runtime"
 	"sync"
 	"testing"
@@ -63,7 +63,7 @@ func TestIdempotencyKeySurvivesPowerLoss(t *testing.T) {
 }
 
 func TestVersion1PaymentDecodes(t *testing.T) {
-	encoded, err := hex.DecodeString("4e504b01" + "00010000000000000000000000000000000000000000" + "02" + "0161" + "03" + "0000000000000004")
+	encoded, err := os.ReadFile("testdata/payment-v1.bin")
 	require.NoError(t, err)
 	var stored storedPayment
 	require.NoError(t, codec.Decode(encoded, &stored))
