@@ -10,22 +10,21 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 build:
 	go build -o bin/ ./cmd/...
 
-test: test-tools
+test: test-tools web/node_modules
 	PATH="$$PWD/bin:$$PATH"; promtool check config deploy/prometheus/prometheus.yml && promtool test rules deploy/prometheus/alerts_test.yml
 	go test -timeout 30m ./...
 
-test-tools: web/node_modules
+test-tools:
 	scripts/install-test-tools
 
 web/node_modules: web/package-lock.json
-	scripts/install-test-tools
 	cd web && npm ci --no-audit --no-fund
 
 # Rebuilds the committed WASM light client and wallet page, which the binaries embed.
 web: web/node_modules
 	cd web && npm run build
 
-race: test-tools
+race: test-tools web/node_modules
 	go test -race -timeout 60m ./...
 
 # Builds the simulator with each seeded protocol bug, and expects it to fail.
@@ -40,7 +39,7 @@ fuzz:
 		done; \
 	done
 
-lint: web/node_modules
+lint: test-tools web/node_modules
 	go vet ./...
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(GOLANGCI_LINT) run
