@@ -28,6 +28,18 @@ var (
 	}
 )
 
+func buildHaltedSample() *lightclient.Checkpoint {
+	halted := *sampleCheckpoint
+	halted.Document.Shard = 4
+	halted.Evidence = &lightclient.Evidence{Trusted: halted.Document}
+	for index, branch := range []*lightclient.Branch{&halted.Evidence.First, &halted.Evidence.Second} {
+		branch.Header = &protocol.CertifiedHeader{Header: protocol.Header{Shard: 4, Epoch: 4, Height: 10, Time: protocol.Timestamp(index)}}
+		branch.Header.Certificate.Vote.Kind = protocol.VoteFinalize
+		branch.Header.Certificate.AddSignature(0, protocol.Signature{11})
+	}
+	return &halted
+}
+
 const sampleReservedCount = 10
 
 func copySamples(t *testing.T) (directory string) {
@@ -42,6 +54,15 @@ func TestSamplesOfStoredFormatsOpen(t *testing.T) {
 	checkpoint, err := client.NewFileStore(directory).LoadCheckpoint(sampleNetwork, 3)
 	require.NoError(t, err)
 	require.Equal(t, sampleCheckpoint, checkpoint)
+
+	checkpoint, err = client.NewFileStore(directory).LoadCheckpoint(sampleNetwork, 4)
+	require.NoError(t, err)
+	require.Equal(t, buildHaltedSample(), checkpoint)
+
+	require.NoError(t, genesis.Write(filepath.Join(directory, "genesis.json"), ledgertest.NewNetwork(ledgertest.Options{}).Genesis))
+	network, err := client.LoadNetwork(filepath.Join(directory, "network.toml"))
+	require.NoError(t, err)
+	require.Equal(t, []client.Gateway{{Shard: 1, URL: "https://gateway.example.com", Operator: "example"}}, network.Gateways)
 
 	first, err := client.NewFileAllocator(directory, sampleNetwork, sampleAddress).ReserveNonces(t.Context(), 1, 0)
 	require.NoError(t, err)
@@ -124,6 +145,7 @@ func TestNetworkFileErrorsNameTheKey(t *testing.T) {
 	require.Equal(t, lightclient.NoWitnesses, network.Witnesses)
 	for content, expected := range map[string]string{
 		"":                        `"genesis" is missing`,
+		header + "version = 2":    "unsupported version 2",
 		header + "witnesses = -1": `"witnesses"`,
 		header + "gateways = []":  `unknown key "gateways"`,
 		header + "gateway = [{url = 'a.test:80', operator = 'a'}]":                `"url"`,

@@ -14,15 +14,19 @@ import (
 // MaxGatewaysPerShard bounds the gateways that one client uses for a shard.
 const MaxGatewaysPerShard = 64
 
+// NetworkFileVersion is the format version of a network.toml.
+const NetworkFileVersion = 1
+
 // Gateway is the public address of a gateway.
 type Gateway struct {
 	Shard    protocol.ShardID `toml:"shard"    json:"shard"`
-	URL      string           `toml:"url"      json:"url"`      // https, or http for HTTP/2 without TLS.
+	URL      string           `toml:"url"      json:"url"`      // https, or http without TLS.
 	Operator string           `toml:"operator" json:"operator"` // Gateways of one operator count as one witness.
 }
 
 // NetworkFile is the content of a network.toml.
 type NetworkFile struct {
+	Version   int       `toml:"version"`             // NetworkFileVersion, which is also the default.
 	Genesis   string    `toml:"genesis"`             // A path, relative to the file.
 	Faucet    string    `toml:"faucet,omitempty"`    // The URL of a development network's faucet.
 	Witnesses *int      `toml:"witnesses,omitempty"` // The default of Options.Witnesses.
@@ -40,9 +44,12 @@ type Network struct {
 
 // LoadNetwork reads a network.toml and the genesis file that it names.
 func LoadNetwork(path string) (*Network, error) {
-	var file NetworkFile
+	file := NetworkFile{Version: NetworkFileVersion}
 	if err := config.DecodeFile(path, &file); err != nil {
 		return nil, err
+	}
+	if file.Version != NetworkFileVersion {
+		return nil, fmt.Errorf("%s: unsupported version %d, expected %d", path, file.Version, NetworkFileVersion)
 	}
 	if file.Genesis == "" {
 		return nil, fmt.Errorf(`%s: key "genesis" is missing`, path)

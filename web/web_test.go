@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,15 +26,11 @@ import (
 
 const sleepEpochs = 548
 
-var installPackages = sync.OnceValues(exec.Command("npm", "install", "--no-audit", "--no-fund", "--no-save").CombinedOutput)
-
 func runScript(t *testing.T, name, pageURL string) []byte {
-	output, err := installPackages()
-	require.NoError(t, err, "%s", output)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	output, err = exec.CommandContext(ctx, "node", filepath.Join("test", name), pageURL).CombinedOutput()
-	require.NoError(t, err, "this test needs Chromium, which `make test` installs:\n%s", output)
+	output, err := exec.CommandContext(ctx, "node", filepath.Join("test", name), pageURL).CombinedOutput()
+	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test` installs:\n%s", output)
 	return output
 }
 

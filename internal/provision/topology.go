@@ -83,7 +83,7 @@ func countWitnesses(gateways []client.Gateway) int {
 
 // NewClientConfig returns the client configuration for gateways.
 func NewClientConfig(gateways []client.Gateway) *client.NetworkFile {
-	file := &client.NetworkFile{Genesis: genesis.FileName, Gateways: gateways}
+	file := &client.NetworkFile{Version: client.NetworkFileVersion, Genesis: genesis.FileName, Gateways: gateways}
 	if witnessCount := countWitnesses(gateways); witnessCount < lightclient.DefaultWitnesses {
 		file.Witnesses = &witnessCount
 	}

@@ -1,10 +1,12 @@
 package page
 
 import (
+	"cmp"
 	"context"
 	"html"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"regexp"
 	"testing"
@@ -40,8 +42,14 @@ func serveStatus(t *testing.T, status *api.GetStatusResponse) (*http.ServeMux, s
 
 // renderDocument returns the document at url after its scripts have run for three seconds of virtual time.
 func renderDocument(t *testing.T, url string) string {
-	output, err := exec.CommandContext(t.Context(), "chromium", "--headless", "--no-sandbox", "--disable-background-networking",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir="+t.TempDir(), "--virtual-time-budget=3000", "--dump-dom", url).Output()
+	arguments := []string{
+		"--headless", "--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + t.TempDir(), "--virtual-time-budget=3000", "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox") // Chromium does not start as root otherwise.
+	}
+	output, err := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("CHROMIUM"), "chromium"), append(arguments, url)...).Output()
 	require.NoError(t, err, "this test needs Chromium, which `make test` installs")
 	return string(output)
 }
