@@ -6,9 +6,11 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+
+	"github.com/nalora/nalora/internal/scenario"
 )
 
-// minUnpinnedCores is the number of cores that pinning leaves for a host's gateways and clients.
+// minUnpinnedCores is the number of cores that pinning leaves for a host's clients, besides one per gateway.
 const minUnpinnedCores = 2
 
 // coreReservation holds the cores of this run's validators against other runs on the machine. A core is
@@ -33,7 +35,7 @@ func (r *runner) reserveCores() *coreReservation {
 	validators := slices.DeleteFunc(slices.Clone(r.nodes), func(n *nodeRunner) bool { return !n.process.IsValidator() })
 	requiredCount, spareCount := len(validators)*coresEach, 0
 	if len(r.host.Processes) > len(validators) {
-		spareCount = minUnpinnedCores
+		spareCount = minUnpinnedCores + len(r.listOwnIndexes(scenario.RoleGateway))
 	}
 	// GOMAXPROCS reflects a container's CPU quota, under which pinning would isolate nothing.
 	if !r.PinValidators || requiredCount == 0 || requiredCount+spareCount > min(runtime.GOMAXPROCS(0), len(reservation.allowed)) {

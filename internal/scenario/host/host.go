@@ -177,6 +177,7 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 			r.record.Loads[index] = generator.Run(ctx, r.clock, earliestEnd, latestEnd)
 			r.Logger.Info("drained; reading the final balances")
 			r.recordError(generator.Audit(runContext))
+			r.Logger.Info("read the final balances", "duration", time.Since(r.clock.Start)-time.Duration(r.record.Loads[index].DrainedMicros)*time.Microsecond)
 		})
 	}
 	clients.Wait()
