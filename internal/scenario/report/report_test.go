@@ -2,6 +2,7 @@ package report_test
 
 import (
 	"encoding/json"
+	"encoding/xml"
 	"math"
 	"os"
 	"path/filepath"
@@ -115,7 +116,12 @@ func TestOutputFiles(t *testing.T) {
 	}
 	assert.Contains(t, string(decoded["same_shard_ms"]), `"p99": 1e999`)
 	page := readFile(report.HTMLFile)
-	assert.Equal(t, 4, strings.Count(page, "kill, shards [1]"), "each plot marks the fault")
+	for _, name := range []string{"throughput.svg", "latency.svg", "backlog.svg", "memory.svg"} {
+		image := readFile(filepath.Join(report.PlotDirectory, name))
+		require.NoError(t, xml.Unmarshal([]byte(image), new(struct{})), name)
+		assert.Contains(t, image, "kill, shards [1]", "%s marks the fault", name)
+		assert.Contains(t, page, image)
+	}
 	assert.NotContains(t, page, "<script>")
 	assert.NotContains(t, page, "NaN")
 }

@@ -1,0 +1,186 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"strings"
+)
+
+// The plot area, in the units of the plot template's viewBox.
+const (
+	plotWidth  = 880.0
+	plotHeight = 200.0
+	tickCount  = 5
+)
+
+const (
+	legendColumnWidth = 220
+	markerLabelHeight = 13
+	// maxLabeledMarkers keeps labels legible: a plot with more markers labels only the first.
+	maxLabeledMarkers = 3
+	mebibyte          = 1 << 20
+)
+
+var lineColors = []string{"#0072b2", "#e69f00", "#009e73", "#cc79a7"}
+
+type series struct {
+	name     string
+	getValue func(*TimelinePoint) (value Number, isPresent bool)
+}
+
+// plotDefinition selects what one plot shows of the timeline.
+type plotDefinition struct {
+	fileName, title string
+	isLogarithmic   bool
+	allSeries       []series
+}
+
+var plotDefinitions = []plotDefinition{
+	{fileName: "throughput.svg", title: "Throughput (transfers/s)", allSeries: []series{
+		{"scheduled", func(p *TimelinePoint) (Number, bool) { return p.ScheduledPerSecond, true }},
+		{"settled", func(p *TimelinePoint) (Number, bool) { return p.SettledPerSecond, true }},
+	}},
+	{fileName: "latency.svg", title: "Latency by scheduled time (ms, logarithmic)", isLogarithmic: true, allSeries: []series{
+		{"same shard p50", func(p *TimelinePoint) (Number, bool) { return p.SameShard.P50, p.SameShard.Count > 0 }},
+		{"same shard p99", func(p *TimelinePoint) (Number, bool) { return p.SameShard.P99, p.SameShard.Count > 0 }},
+		{"cross shard p50", func(p *TimelinePoint) (Number, bool) { return p.CrossShard.P50, p.CrossShard.Count > 0 }},
+		{"cross shard p99", func(p *TimelinePoint) (Number, bool) { return p.CrossShard.P99, p.CrossShard.Count > 0 }},
+	}},
+	{fileName: "backlog.svg", title: "Backlog (transfers)", allSeries: []series{
+		{"without a final result", func(p *TimelinePoint) (Number, bool) { return Number(p.Pending), true }},
+		{"debited, not yet credited", func(p *TimelinePoint) (Number, bool) { return Number(p.HandoffBacklog), true }},
+	}},
+	{fileName: "memory.svg", title: "Largest resident memory (MiB)", allSeries: []series{
+		{"validator", func(p *TimelinePoint) (Number, bool) {
+			return toMebibytes(p.ValidatorMaxRSSBytes), p.ValidatorMaxRSSBytes > 0
+		}},
+		{"gateway", func(p *TimelinePoint) (Number, bool) {
+			return toMebibytes(p.GatewayMaxRSSBytes), p.GatewayMaxRSSBytes > 0
+		}},
+	}},
+}
+
+func toMebibytes(byteCount int64) Number { return Number(byteCount) / mebibyte }
+
+type tick struct {
+	Position float64
+	Label    string
+}
+
+type line struct {
+	Name, Color, Points string
+	LegendX             int
+}
+
+// marker shades the duration of a fault or a wake-up.
+type marker struct {
+	X, Width float64
+	LabelY   int // 0 if the label is only a tooltip.
+	Label    string
+}
+
+// plot is the input of the plot template.
+type plot struct {
+	Title          string
+	XTicks, YTicks []tick
+	Lines          []line
+	Markers        []marker
+}
+
+// axis maps values to positions from 0 to 1. Infinity is drawn at 1.
+type axis struct {
+	isLogarithmic          bool
+	minimum, maximum, step float64 // In powers of ten if the axis is logarithmic.
+}
+
+// newLinearAxis returns an axis from 0 to a round value that is at least maximum.
+func newLinearAxis(maximum float64) axis {
+	maximum = max(maximum, tickCount)
+	step := math.Pow(10, math.Floor(math.Log10(maximum/tickCount)))
+	for _, factor := range []float64{2, 2.5, 2} {
+		if maximum > step*(tickCount+2) {
+			step *= factor
+		}
+	}
+	return axis{maximum: step * math.Ceil(maximum/step), step: step}
+}
+
+// newLogarithmicAxis returns an axis over the powers of ten around minimum and maximum, starting no lower than 1.
+func newLogarithmicAxis(minimum, maximum float64) axis {
+	lowest := math.Floor(math.Log10(max(1, min(minimum, maximum))))
+	return axis{isLogarithmic: true, minimum: lowest, maximum: max(lowest+1, math.Ceil(math.Log10(maximum))), step: 1}
+}
+
+func (a axis) computePosition(value Number) float64 {
+	transformed := float64(value)
+	if a.isLogarithmic {
+		transformed = math.Log10(max(1, transformed))
+	}
+	return min(1, (transformed-a.minimum)/(a.maximum-a.minimum))
+}
+
+func (a axis) listTickValues() (values []Number) {
+	for value := a.minimum; value <= a.maximum; value += a.step {
+		if a.isLogarithmic {
+			values = append(values, Number(math.Pow(10, value)))
+		} else {
+			values = append(values, Number(value))
+		}
+	}
+	return values
+}
+
+func (d *plotDefinition) buildYAxis(timeline []TimelinePoint) axis {
+	minimum, maximum := math.Inf(1), 0.0
+	for _, current := range d.allSeries {
+		for index := range timeline {
+			if value, isPresent := current.getValue(&timeline[index]); isPresent && !math.IsInf(float64(value), 1) {
+				minimum, maximum = min(minimum, float64(value)), max(maximum, float64(value))
+			}
+		}
+	}
+	if d.isLogarithmic {
+		return newLogarithmicAxis(minimum, maximum)
+	}
+	return newLinearAxis(maximum)
+}
+
+func (d *plotDefinition) buildPlot(r *Report) plot {
+	xAxis, yAxis := newLinearAxis(float64(r.Timeline[len(r.Timeline)-1].Time)), d.buildYAxis(r.Timeline)
+	computeX := func(seconds Number) float64 { return math.Round(xAxis.computePosition(seconds)*plotWidth*10) / 10 }
+	computeY := func(value Number) float64 { return math.Round((1-yAxis.computePosition(value))*plotHeight*10) / 10 }
+	result := plot{Title: d.title, Markers: buildMarkers(r, computeX)}
+	for _, seconds := range xAxis.listTickValues() {
+		result.XTicks = append(result.XTicks, tick{computeX(seconds), fmt.Sprintf("%.0f s", float64(seconds))})
+	}
+	for _, value := range yAxis.listTickValues() {
+		result.YTicks = append(result.YTicks, tick{computeY(value), fmt.Sprintf("%.0f", float64(value))})
+	}
+	for seriesIndex, current := range d.allSeries {
+		var points []string
+		for index := range r.Timeline {
+			if value, isPresent := current.getValue(&r.Timeline[index]); isPresent {
+				points = append(points, fmt.Sprint(computeX(r.Timeline[index].Time), computeY(value)))
+			}
+		}
+		result.Lines = append(result.Lines, line{current.name, lineColors[seriesIndex], strings.Join(points, ","), seriesIndex * legendColumnWidth})
+	}
+	return result
+}
+
+func buildMarkers(r *Report, computeX func(seconds Number) float64) (markers []marker) {
+	addMarker := func(begin, end Number, label string) {
+		const minWidth = 2
+		markers = append(markers, marker{X: computeX(begin), Width: max(minWidth, math.Round(computeX(end)-computeX(begin))), Label: label})
+	}
+	for _, wake := range r.Wakes {
+		addMarker(wake.At, wake.End, fmt.Sprintf("wake, %d wallets", wake.Wallets))
+	}
+	for _, fault := range r.Faults {
+		addMarker(Number(fault.At.Seconds()), Number(fault.ComputeEnd().Seconds()), fmt.Sprintf("%s, shards %v", fault.Type, fault.Shards))
+	}
+	for index := range min(len(markers), maxLabeledMarkers) {
+		markers[index].LabelY = (index + 1) * markerLabelHeight
+	}
+	return markers
+}
