@@ -153,11 +153,16 @@ func (e *Engine) runPeriodicWork(now time.Time) {
 	}
 }
 
-// isDue reports whether deadline has passed, and otherwise schedules a Tick for it.
-func (e *Engine) isDue(now, deadline time.Time) bool {
+// scheduleTick requests a Tick at deadline, unless it has passed.
+func (e *Engine) scheduleTick(now, deadline time.Time) {
 	if deadline.After(now) && deadline.Before(e.nextTickAt) {
 		e.nextTickAt = deadline
 	}
+}
+
+// isDue reports whether deadline has passed, and otherwise schedules a Tick for it.
+func (e *Engine) isDue(now, deadline time.Time) bool {
+	e.scheduleTick(now, deadline)
 	return !deadline.After(now)
 }
 

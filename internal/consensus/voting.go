@@ -104,7 +104,7 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 		return true
 	}
 	if leaderIndex := epoch.getLeaderIndex(epoch.view); leaderIndex != epoch.selfIndex {
-		e.isDue(now, e.getSilenceDeadline(leaderIndex))
+		e.scheduleTick(now, e.getSilenceDeadline(leaderIndex))
 	}
 	return false
 }

@@ -53,6 +53,15 @@ func TestCandidatesKnowAllAddressesAndConnectBeforeTheBoundary(t *testing.T) {
 	}
 }
 
+func TestMembersOfOtherShardsMayOnlyRelay(t *testing.T) {
+	c := startCluster(t, 2, 4)
+	routes := c.committees[0][0].routes
+	local, remote := routes[c.committees[0][2].id], routes[c.committees[1][2].id]
+	require.True(t, local.Permits(peer.TopicConsensus, peer.MaxPayloadBytes))
+	require.True(t, remote.Permits(peer.TopicRelay, peer.MaxRemotePayloadBytes))
+	require.False(t, remote.Permits(peer.TopicConsensus, 1))
+}
+
 func TestOnlyTheNewestTwoCommitteesAreAdmitted(t *testing.T) {
 	c := startCluster(t, 2, 4)
 	retired, observer := c.committees[1][0], c.gateways[0]

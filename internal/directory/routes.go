@@ -43,14 +43,17 @@ func (d *Directory) publishRoutes() {
 			routes[id] = route
 		}
 	}
-	admit := func(route *peer.Route) { route.IsKnown = true }
 	keepAddresses := func(*peer.Route) {}
 	for index := range d.shards {
-		updateRoutes(d.shards[index].listMembers(), admit)
-		updateRoutes(d.shards[index].previousMembers, admit)
-		updateRoutes(d.shards[index].referrals, keepAddresses)
+		state := &d.shards[index]
+		updateRoutes(slices.Concat(state.listMembers(), state.previousMembers), func(route *peer.Route) { route.IsKnown, route.IsRelayOnly = true, true })
+		updateRoutes(state.referrals, keepAddresses)
 	}
-	updateRoutes(slices.Concat(d.candidates, d.formerMembers, d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams)), admit)
+	own := &d.shards[d.config.Shard]
+	configuredPeers := slices.Concat(d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams))
+	updateRoutes(slices.Concat(own.listMembers(), own.previousMembers, d.candidates, d.formerMembers, configuredPeers), func(route *peer.Route) {
+		route.IsKnown, route.IsRelayOnly = true, false
+	})
 	updateRoutes(d.poller.recentTargets, keepAddresses)
 	updateRoutes(d.relayPeers, func(route *peer.Route) { route.KeepBulkOpen = true })
 	if len(d.config.Upstreams) == 0 {

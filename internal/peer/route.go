@@ -12,6 +12,9 @@ const TopicCount = int(TopicSync) + 1
 // MaxDirectoryPayloadBytes bounds a message of TopicDirectory, and so any message from an unknown peer.
 const MaxDirectoryPayloadBytes = 64 << 10
 
+// MaxRemotePayloadBytes bounds a message from a member of another shard. It is twice the largest slice.
+const MaxRemotePayloadBytes = 1 << 20
+
 var topicNames = [TopicCount]string{"", "consensus", "directory", "batch", "notice", "fetch", "relay", "feed", "sync"}
 
 // IsValid reports whether t is one of the defined topics.
@@ -28,10 +31,17 @@ func (t Topic) String() string {
 type Route struct {
 	// Addresses are dialed in order. Without any, the peer is reachable only over a connection that it opened.
 	Addresses []string
-	// IsKnown admits the peer to every topic. Each component still checks the sender's role.
+	// IsKnown admits the peer beyond TopicDirectory. Each component still checks the sender's role.
 	IsKnown bool
+	// IsRelayOnly limits a known peer to TopicRelay, so that another shard cannot fill the queue of votes.
+	IsRelayOnly bool
 	// KeepControlOpen and KeepBulkOpen open a connection before the first message and exempt it from the idle timeout.
 	KeepControlOpen, KeepBulkOpen bool
+}
+
+// Permits reports whether the peer is known and may send a message of topic with payloadBytes.
+func (r Route) Permits(topic Topic, payloadBytes int) bool {
+	return r.IsKnown && (!r.IsRelayOnly || topic == TopicDirectory || topic == TopicRelay && payloadBytes <= MaxRemotePayloadBytes)
 }
 
 // Routes is an immutable table of routes by node key.

@@ -76,7 +76,7 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 	w.RunAt(deliveryTime, func() {
 		if topic == peer.TopicBatch && to == to.shard.follower {
 			to.shard.resendMissing(from, payload)
-		} else if topic == peer.TopicDirectory || receiver.routes[from.id].IsKnown {
+		} else if topic == peer.TopicDirectory || receiver.routes[from.id].Permits(topic, len(payload)) {
 			receiver.inboundPeers[from.id] = true
 			receiver.receiveMessage(from, topic, payload)
 		}

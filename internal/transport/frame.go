@@ -15,7 +15,7 @@ const frameHeaderBytes = 5
 // Errors that close a connection.
 var (
 	ErrMalformedFrame = errors.New("malformed frame")
-	ErrUnknownPeer    = errors.New("peer is not a validator, candidate, seed, follower or upstream")
+	ErrUnknownPeer    = errors.New("peer is not a validator or candidate of this shard, a seed, follower or upstream")
 )
 
 // class selects one of the two connections to a peer.

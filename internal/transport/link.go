@@ -118,7 +118,7 @@ func (l *link) readFrames() error {
 		l.usedAt.Store(now.UnixNano())
 		t.metrics.receivedMessages[topic].Inc()
 		t.metrics.receivedBytes[topic].Add(float64(length))
-		isPermitted := topic == peer.TopicDirectory || t.getRoute(l.key.id).IsKnown
+		isPermitted := topic == peer.TopicDirectory || t.getRoute(l.key.id).Permits(topic, length)
 		if !isPermitted {
 			t.errorLog.Do(func() {
 				t.config.Logger.Warn("message dropped", "peer", l.key.id, "topic", topic.String(), "error", ErrUnknownPeer)
@@ -131,11 +131,11 @@ func (l *link) readFrames() error {
 	}
 }
 
-// admitFrame applies the limits for unknown peers before any payload is allocated. A small frame on a control
+// admitFrame applies the limits for frames that the route does not permit, before any payload is allocated. A small frame on a control
 // link is read even if it is then dropped, because the directory message that identifies its sender may follow.
 func (l *link) admitFrame(topic peer.Topic, length int, limiter *rate.Limiter) error {
 	t := l.transport
-	if t.getRoute(l.key.id).IsKnown {
+	if t.getRoute(l.key.id).Permits(topic, length) {
 		return nil
 	}
 	if l.key.class == classControl && length <= peer.MaxDirectoryPayloadBytes {
@@ -143,7 +143,7 @@ func (l *link) admitFrame(topic peer.Topic, length int, limiter *rate.Limiter) e
 	}
 	// A new member's first slice can arrive just before the epoch change that names it.
 	for deadline := time.Now().Add(admissionTimeout); time.Now().Before(deadline) && sleepContext(l.ctx, minRedialInterval); {
-		if t.getRoute(l.key.id).IsKnown {
+		if t.getRoute(l.key.id).Permits(topic, length) {
 			return nil
 		}
 	}

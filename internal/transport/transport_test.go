@@ -127,6 +127,19 @@ func TestUnknownPeerMayUseOnlyTheDirectoryTopic(t *testing.T) {
 	require.Equal(t, "reply", dialer.receiveMessage(t).payload)
 }
 
+func TestMemberOfAnotherShardMayOnlyRelay(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	acceptor.SetRoutes(peer.Routes{dialer.self: {IsKnown: true, IsRelayOnly: true}})
+	dialer.sendText(acceptor, peer.TopicConsensus, "vote")
+	dialer.sendText(acceptor, peer.TopicDirectory, "request")
+	require.Equal(t, "request", acceptor.receiveMessage(t).payload)
+	dialer.sendText(acceptor, peer.TopicRelay, "slice")
+	require.Equal(t, "slice", acceptor.receiveMessage(t).payload)
+	dialer.Send(acceptor.self, peer.TopicRelay, make([]byte, peer.MaxRemotePayloadBytes+1))
+	acceptor.waitForLog(t, "it sent 1048577 bytes of topic relay")
+	require.Empty(t, acceptor.received)
+}
+
 func TestBulkMessageWaitsForTheSendersAdmission(t *testing.T) {
 	dialer, acceptor := startPair(t)
 	acceptor.SetRoutes(nil)
