@@ -10,7 +10,7 @@ Unless a figure says otherwise, it is from the virtual cluster of `internal/cons
 ## Routing
 
 Notarize and finalize votes go to the leader; nullify votes go to everyone. With 25 members that is 120 messages a block, against 1,224 if all votes were broadcast
-(computed). The measured figure is 192, because 9 leaders' heartbeats add 72 at 20 blocks/s. Every message carries the sender's status, so a broadcast replaces a
+(computed). The measured figure is 175, because 9 leaders' heartbeats add 55 at 20 blocks/s. Every message carries the sender's status, so a broadcast replaces a
 heartbeat, and catching up needs no protocol of its own: whoever hears of a later view asks for the certificates.
 
 Several consecutive views per leader would let a notarization and the next proposal share a packet. It was not built: a dead leader would cost that many nullify
@@ -22,14 +22,20 @@ Silence is tracked for all leaders at once, so 8 dead leaders cost one detection
 (`scenarios/leaders-down.toml`, 25 validators on one shared 32-core machine, 1,560 transfers/s, one run) the longest gap was 623 ms. While the 8 were down, p50 rose
 from 91 to 120 ms and p99 from 123 to 186 ms.
 
-Each dead leader's turn is still an all-to-all round: 10 to 12 ms of every member's CPU on the fleet's machines (computed). Two cheaper designs were worked out, and
-neither was built or measured:
+At first each dead leader's turn was an all-to-all round: 10 to 12 ms of every member's CPU on the fleet's machines (computed). Now the votes go to the next usable
+leader, which broadcasts the nullification. They go to everyone after 50 ms, or at once while a fenced member needs to see a third of them.
 
-- **Send these votes to the next live leader only.** That saves 15 of 16 messages, but the collector pays the same 10 ms and is on the critical path, so blocks come no sooner.
-  It also doubles the round's network delay, which with 100 ms links and 8 dead leaders adds 0.8 s.
-- **Let the next leader propose in a long-dead leader's view.** Proposals are unsigned and safety does not depend on the proposer, so this removes the round altogether. But when
-  members disagree about a half-connected leader, an immediate skip turns into a timeout, and the relay can no longer predict the next proposer. With one dead leader the gain is one
-  round in nine blocks. It is the option to build if shards run for long with many dead leaders.
+| | Messages per block, 1 dead | 8 dead | Gap with 8 dead, 1 ms links | 100 ms links |
+| --- | --- | --- | --- | --- |
+| All to all | 247 | 3,377 | 511 ms | 1,402 ms |
+| **Collector** | 178 | 433 | 566 ms | 1,702 ms |
+
+This design had been rejected on paper, because the collector is on the critical path and a second hop per round would add 0.8 s on slow links. The first is true, but the
+other members get the time back for transfers; the fallback limits the second to 50 ms a round. On Zen 3, 46,000/s settled with one leader killed during the run at p50 92 ms,
+and with eight at 179 ms (one run each; p99 was 657 and 763 ms, which is the detection interval).
+
+Letting the next leader propose in a long-dead leader's view would remove the round altogether. It was not built: when members disagree about a half-connected leader, an
+immediate skip turns into a timeout, and the relay can no longer predict the next proposer.
 
 ## Slow leaders
 
