@@ -65,7 +65,7 @@ func (c *Chain) replayBlocks(stored *manifest) (err error) {
 		if err != nil {
 			return err
 		}
-		result, err := r.state.Replay(block)
+		result, err := r.state.ReplayStored(block)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 			return nil
 		}
 	}
-	path, err := c.executePath(vote.HeaderHash)
+	path, err := c.executePath(vote.HeaderHash, c.state.Replay)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (c *Chain) announceCommit(now time.Time, results []*ledger.Result) {
 
 // executePath returns the unfinalized blocks up to hash, and ensures that the speculative stack
 // starts with them. It keeps their executed descendants.
-func (c *Chain) executePath(hash protocol.Hash) ([]*pendingBlock, error) {
+func (c *Chain) executePath(hash protocol.Hash, replayBlock blockReplayer) ([]*pendingBlock, error) {
 	path, err := c.findPath(hash)
 	switch {
 	case err != nil:
@@ -64,7 +64,7 @@ func (c *Chain) executePath(hash protocol.Hash) ([]*pendingBlock, error) {
 	case len(path) <= len(c.speculative) && c.speculative[len(path)-1].Version.Hash == hash:
 		return path, nil
 	}
-	return path, c.MoveHead(hash)
+	return path, c.moveHead(hash, replayBlock)
 }
 
 // commitPath commits the oldest speculative blocks, updates everything derived from them and

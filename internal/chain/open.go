@@ -175,7 +175,7 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 	if c.pending[hash].commitPosition = position; record.certificate == nil {
 		return nil
 	}
-	path, err := c.executePath(hash)
+	path, err := c.executePath(hash, c.state.ReplayStored)
 	if missing := new(MissingBlockError); errors.As(err, &missing) {
 		// The block follows a snapshot whose manifest was never saved, so no vote depends on it.
 		delete(c.pending, hash)

@@ -23,6 +23,9 @@ type pendingBlock struct {
 	commitPosition store.Position
 }
 
+// blockReplayer is ledger.State.Replay or ledger.State.ReplayStored.
+type blockReplayer func(*protocol.Block) (*ledger.Result, error)
+
 // Execute executes candidates on top of the block parentHash, and appends the resulting block to the log.
 func (c *Chain) Execute(parentHash protocol.Hash, blockTime protocol.Timestamp, candidates *protocol.Body) (*ledger.Result, error) {
 	if err := c.MoveHead(parentHash); err != nil {
@@ -84,7 +87,9 @@ func (c *Chain) GetPendingBlock(hash protocol.Hash) *protocol.Block {
 }
 
 // MoveHead rolls back and replays blocks until State().Head() is the block with hash.
-func (c *Chain) MoveHead(hash protocol.Hash) error {
+func (c *Chain) MoveHead(hash protocol.Hash) error { return c.moveHead(hash, c.state.Replay) }
+
+func (c *Chain) moveHead(hash protocol.Hash, replayBlock blockReplayer) error {
 	if c.state.Head().Hash == hash {
 		return nil
 	}
@@ -105,7 +110,7 @@ func (c *Chain) MoveHead(hash protocol.Hash) error {
 		if err != nil {
 			return err
 		}
-		result, err := c.state.Replay(block)
+		result, err := replayBlock(block)
 		if err != nil {
 			return fmt.Errorf("replay block %s at height %d: %w", pending.hash, pending.header.Height, err)
 		}

@@ -50,8 +50,8 @@ func (v *Version) newTransition() *staking.Transition {
 	return staking.NewTransition(v.Header.Network, &v.Committee.Document, v.Registry)
 }
 
-func (e *execution) executeBlock(candidates *protocol.Body) (*Result, undoLog) {
-	e.executeSlices(candidates.Slices)
+func (e *execution) executeBlock(candidates *protocol.Body, verifySlices batchVerifier) (*Result, undoLog) {
+	e.executeSlices(candidates.Slices, verifySlices)
 	e.executeTransactions(candidates.Transactions)
 	e.executeNotices(candidates.Notices)
 	if e.fees > 0 {

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -156,6 +157,31 @@ func BenchmarkFragmentedNonces(b *testing.B) {
 				chain.State.Rollback()
 			}
 			b.ReportMetric(float64(elapsed)/float64(b.N*len(body.Transactions)), "ns/transfer")
+		})
+	}
+}
+
+// BenchmarkSlices reports the cost of a block with one small slice from each of 15 committees of 25.
+func BenchmarkSlices(b *testing.B) {
+	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 16, Stakes: slices.Repeat([]uint64{1}, 25)})
+	destination := network.NewChain(b, 0)
+	var body protocol.Body
+	for shard := protocol.ShardID(1); shard < 16; shard++ {
+		source := network.NewChain(b, shard)
+		version := sendTransfers(source, destination, 4).Version
+		slice := source.BuildSlice(0, 0, 0, 4)
+		slice.Source = *network.CertifyHeader(&version.Header, &version.Committee.Document, rand.New(rand.NewPCG(1, 2)).Perm(25)[:17]...)
+		body.Slices = append(body.Slices, slice)
+	}
+	state, block := network.NewState(b, 0), destination.AppendBlock(body).Block
+	for name, replayBlock := range map[string]func(*protocol.Block) (*ledger.Result, error){"verified": state.Replay, "stored": state.ReplayStored} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := replayBlock(block)
+				require.NoError(b, err)
+				state.Rollback()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(body.Slices)), "ns/slice")
 		})
 	}
 }

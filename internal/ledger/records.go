@@ -24,7 +24,9 @@ type record struct {
 	entryCount   uint64
 	entryHash    protocol.Hash
 	linkHash     protocol.Hash
-	_            [16]byte // Makes a record exactly two cache lines.
+	// hasExtension spares most accounts the cache miss of looking for one.
+	hasExtension bool
+	_            [15]byte // Makes a record exactly two cache lines.
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -69,8 +71,8 @@ func (s *recordStore) getRecord(index uint32) *record {
 }
 
 func (s *recordStore) getExtension(index uint32) *extension {
-	if extensions := s.pages[index/recordsPerPage].extensions; extensions != nil {
-		return extensions[index%recordsPerPage]
+	if target := &s.pages[index/recordsPerPage]; target.records[index%recordsPerPage].hasExtension {
+		return target.extensions[index%recordsPerPage]
 	}
 	return nil
 }
@@ -83,12 +85,13 @@ func (s *recordStore) readExtension(index uint32) *extension {
 	return &emptyExtension
 }
 
+// setExtension must follow every assignment of a whole record.
 func (s *recordStore) setExtension(index uint32, value *extension) {
-	if s.getExtension(index) == value {
-		return
-	}
 	target := &s.pages[index/recordsPerPage]
-	if target.extensions == nil {
+	if target.records[index%recordsPerPage].hasExtension = value != nil; target.extensions == nil {
+		if value == nil {
+			return
+		}
 		target.extensions = new([recordsPerPage]*extension)
 	}
 	target.extensions[index%recordsPerPage] = value

@@ -7,6 +7,9 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
+// batchVerifier has the contract of signature.FindInvalid.
+type batchVerifier func(items []signature.Item) (invalidIndexes []int)
+
 // sliceBatch is the slices of a block that are valid if their signatures are. Verifying the signatures of
 // all certificates in one call costs half as much as verifying each certificate by itself.
 type sliceBatch struct {
@@ -18,7 +21,7 @@ type sliceBatch struct {
 }
 
 // executeSlices credits the valid candidates. One invalid signature skips all slices of its source.
-func (e *execution) executeSlices(candidates []protocol.Slice) {
+func (e *execution) executeSlices(candidates []protocol.Slice, findInvalid batchVerifier) {
 	batch := sliceBatch{candidateCounts: make([]int, len(e.version.Channels))}
 	for _, slice := range candidates {
 		if err := e.acceptSlice(&batch, &slice); err != nil {
@@ -26,7 +29,7 @@ func (e *execution) executeSlices(candidates []protocol.Slice) {
 		}
 	}
 	isForged := make([]bool, len(e.version.Channels))
-	for _, index := range signature.FindInvalid(batch.items) {
+	for _, index := range findInvalid(batch.items) {
 		source := batch.itemSources[index]
 		isForged[source] = true
 		e.version.Channels[source], e.version.Inboxes[source] = e.parent.Channels[source], e.parent.Inboxes[source]

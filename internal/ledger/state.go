@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // speculativeBlock is an executed block that is not committed.
@@ -45,6 +46,10 @@ func (s *State) Committed() *Version { return s.committed }
 // trims a slice that overlaps the cursor, and modifies no candidate. It does not verify the signatures
 // of transactions. An error leaves the state unchanged.
 func (s *State) Execute(blockTime protocol.Timestamp, candidates *protocol.Body) (*Result, error) {
+	return s.executeBlock(blockTime, candidates, signature.FindInvalid)
+}
+
+func (s *State) executeBlock(blockTime protocol.Timestamp, candidates *protocol.Body, verifySlices batchVerifier) (*Result, error) {
 	parent := s.Head()
 	if err := s.checkBlock(parent, blockTime, candidates); err != nil {
 		return nil, err
@@ -53,7 +58,7 @@ func (s *State) Execute(blockTime protocol.Timestamp, candidates *protocol.Body)
 	defer s.snapshotMutex.Unlock()
 	s.accounts.beginBlock(s.spareUndoEntries)
 	s.spareUndoEntries = nil
-	result, undo := newExecution(s, parent, blockTime, candidates).executeBlock(candidates)
+	result, undo := newExecution(s, parent, blockTime, candidates).executeBlock(candidates, verifySlices)
 	s.speculative = append(s.speculative, speculativeBlock{result.Version, undo})
 	for _, snapshot := range s.snapshots {
 		snapshot.saveRecords(&undo)
@@ -99,12 +104,22 @@ func countCredits(body *protocol.Body) (count int) {
 // Replay executes a block that another node built on Head. It fails, and leaves the state unchanged,
 // unless the whole body executes as it is and yields exactly the block's header.
 func (s *State) Replay(block *protocol.Block) (*Result, error) {
+	return s.replayBlock(block, signature.FindInvalid)
+}
+
+// ReplayStored is Replay for a finalized block from this node's own disk. It does not verify the
+// signatures of slices again, which is most of the cost of a small block.
+func (s *State) ReplayStored(block *protocol.Block) (*Result, error) {
+	return s.replayBlock(block, func([]signature.Item) []int { return nil })
+}
+
+func (s *State) replayBlock(block *protocol.Block, verifySlices batchVerifier) (*Result, error) {
 	header := &block.Header
 	if parent := s.Head(); header.ParentHash != parent.Hash {
 		return nil, fmt.Errorf("%w: block at height %d has the parent %s, the head is %s at height %d",
 			ErrInvalidBlock, header.Height, header.ParentHash, parent.Hash, parent.Header.Height)
 	}
-	result, err := s.Execute(header.Time, &block.Body)
+	result, err := s.executeBlock(header.Time, &block.Body, verifySlices)
 	if err != nil {
 		return nil, err
 	}

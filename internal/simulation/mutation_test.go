@@ -38,7 +38,7 @@ var mutations = []mutation{
 	{"block time unchecked", TagFinality, "internal/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
 	{"skipped cursor check", TagExactlyOnce, "internal/ledger/slices.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
 		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
-	{"slice certificate unchecked", TagExactlyOnce, "internal/ledger/slices.go", "signature.FindInvalid(batch.items)", "signature.FindInvalid(nil)"},
+	{"slice certificate unchecked", TagExactlyOnce, "internal/ledger/slices.go", "findInvalid(batch.items)", "findInvalid(nil)"},
 	{"outbox released before the credit", TagExactlyOnce, "internal/ledger/slices.go", "max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size"},
 	{"nonce not recorded", TagExactlyOnce, "internal/ledger/transactions.go", "e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)"},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
