@@ -26,7 +26,7 @@ type Gateway struct {
 
 // NetworkFile is the content of a network.toml.
 type NetworkFile struct {
-	Version   int       `toml:"version"`             // NetworkFileVersion, which is also the default.
+	Version   int       `toml:"version,omitempty"`   // NetworkFileVersion, which is also the default.
 	Genesis   string    `toml:"genesis"`             // A path, relative to the file.
 	Faucet    string    `toml:"faucet,omitempty"`    // The URL of a development network's faucet.
 	Witnesses *int      `toml:"witnesses,omitempty"` // The default of Options.Witnesses.
@@ -44,12 +44,9 @@ type Network struct {
 
 // LoadNetwork reads a network.toml and the genesis file that it names.
 func LoadNetwork(path string) (*Network, error) {
-	file := NetworkFile{Version: NetworkFileVersion}
-	if err := config.DecodeFile(path, &file); err != nil {
+	var file NetworkFile
+	if err := config.DecodeVersionedFile(path, NetworkFileVersion, &file); err != nil {
 		return nil, err
-	}
-	if file.Version != NetworkFileVersion {
-		return nil, fmt.Errorf("%s: unsupported version %d, expected %d", path, file.Version, NetworkFileVersion)
 	}
 	if file.Genesis == "" {
 		return nil, fmt.Errorf(`%s: key "genesis" is missing`, path)

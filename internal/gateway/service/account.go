@@ -16,6 +16,9 @@ import (
 
 // verifyToken performs the checks of a token that need no state. Follower.ProveAccount performs the rest.
 func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protocol.Scope) (*protocol.ReadToken, error) {
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: the request has no token", protocol.ErrInvalidToken)
+	}
 	token := &protocol.ReadToken{}
 	if err := codec.Decode(encoded, token); err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrInvalidToken, err)
