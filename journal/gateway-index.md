@@ -10,7 +10,7 @@ hold no receipts, so it must store those too, and after a snapshot sync they arr
 
 | Option | Cost per transfer | Verdict |
 | --- | --- | --- |
-| One Pebble key per entry | 31 µs (4 × the 7.7 µs of `MEASUREMENTS.md`; computed, not built) | 2.5 cores at 80,000/s. Pebble's flush also blocks for ever on a full disk. |
+| One Pebble key per entry | 31 µs (4 × the 7.7 µs measured for one Pebble write; computed, not built) | 2.5 cores at 80,000/s. Pebble's flush also blocks for ever on a full disk. |
 | Pebble, with entries packed into 65,536 hash buckets per flush | About 2 µs (estimated) | A lookup scans 1/65,536 of all history: 18 MB after a year at peak. |
 | Back pointers in each receipt | Nearly free | No lookup by ID, and an old statement walks through all newer entries. |
 | **Own sorted runs, merged eight at a time** | 2.2 to 2.3 µs of wall time, including encoding and writing the receipts (`BenchmarkAdd`) | Chosen. About 600 lines, and only sequential writes. |

@@ -25,6 +25,32 @@ whose clock is ahead makes the base latency too low; the cost is that same limit
 
 To build the fixed variant, set `minWindow = maxWindow` in `pool/window.go`.
 
+## After a stall
+
+The first version sent every unconsumed batch again to all members: each 4 s in a stall, and each second while blocks were being
+finalized. So it doubled its traffic exactly when batches queued. And the base latency rose with elapsed time, so a stall of 120 s
+removed its inertia just before the largest backlog. We found both by reading, after the fleet's `LIVENESS` violation. Its main cause
+turned out to be the relay, and these changes were measured only together with that fix.
+
+| Option | Verdict |
+| --- | --- |
+| Resend with exponential backoff | A restarted member waits longest when it is needed for the quorum. |
+| Resend when a link reconnects | Misses batches that a full queue or an expiry dropped. |
+| **An inventory of IDs, and the member asks for what it lacks** | Chosen. 32 bytes per batch. It shares the batches' topic, so it cannot overtake them. |
+
+## What one client could make the loop or the heap do
+
+Found by review and by `BenchmarkEndpoints`, not by the floods below, which repeat only ordinary requests.
+
+- Waiters for one credit or one transaction were slices that every close or every 16th insertion scanned, so requests that named one
+  element thousands of times took quadratic time on the loop. They are now a linked list and an amortized slice.
+- An account that uses every second nonce has 100,000 ranges. Each read copied them on the loop, even with a token under a wrong key.
+  The key is now checked first and the copy is made once per commit: `GetAccount` went from 6.9 to 3.0 ms and `GetNonceReceipt` from 3.3 to 0.8 ms
+  (one run before, three after). The rest is encoding, off the loop.
+- An unread statement page aliased up to 1,024 chunks of the archive, several MiB, and was charged 16 KiB. Pages are now copied and charged.
+- The fifth forged variant of a nonce got `SENDER_LIMIT` only if that nonce was unused, which told a stranger how many payments an
+  account had made. That refusal now waits for the signature check.
+
 ## Order of admission
 
 | Order | Why not |

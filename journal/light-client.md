@@ -23,7 +23,10 @@ verification landed and the IFMA column after it, with a load average of 44; the
 | equal, 10 every epoch | hops | 548 | 1,039,671 | 171 to 183 | 18 to 28 |
 | | strict | 548 | 1,039,682 | 174 to 190 | 18 to 27 |
 
-Phones run the library path. There, strict mode with equal stakes missed 160 ms in one run of three. Hops are the default; strict stays as an option.
+Phones run the library path. There, strict mode with equal stakes missed 160 ms in one run of three. Its 9,300 signatures have only a few hundred
+distinct keys, so the portable verifier now adds up the scalars of each key, as the vectorized one does. With the `purego` tag, which also
+turns off the assembly of SHA-2 and of the library, and a load average above 40, three alternating pairs went from 229, 227 and 228 ms to 135,
+135 and 216 ms. Three later runs took 132, 143 and 144 ms. Hops are the default; strict stays as an option.
 
 What makes strict mode fit, by arithmetic rather than by separate runs: a member that did not change costs 1 byte instead of 33 (about 440 KB
 over 548 links), and certificates are trimmed to a minimal quorum (17 of 25 signatures with equal stakes, 9 with the skewed ones: 280 to 560 KB, and
@@ -53,8 +56,11 @@ Catch-ups are per gateway, not per shard. With one per shard, a gateway that cla
 - **Those stand-ins were asked once, before the boundary.** They did not know the answer yet, and the client then waited 20 s for a withholding
   gateway. The `lie` fault found it. Witnesses are now asked again once the chain proves that the epoch closed: the same run settles everything, with a same-shard p99 of 0.5 s.
 - **A fork's header raised the minimum height** before its history proof was checked, so honest gateways then looked behind. A unit test found it; the checks were reordered.
+- **A balance was checked for age before the catch-up, not after.** A wallet that was starved of CPU accepted a header 11.8 s old. The history
+  check found it.
 - **A false witness cost 3 s in every epoch**, while the client waited for its chain. Not waiting at all would accept a fork against an honest
   dissenter. It now waits once per gateway and examines later dissent in the background. That one wait remains, and shows as a 3 s p99 in short runs with a lying gateway.
+  We kept it: a shorter wait would let fast liars outrun a slow honest witness, which weakens the trust assumption.
 
 ## WebAssembly
 

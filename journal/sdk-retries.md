@@ -18,6 +18,13 @@ page needs one Merkle proof, and each other entry one hash.
 With 1,000 transfers/s and one of a shard's three gateways failing for 6 s across 3 s epochs (one run each), the same-shard p99 was 118 ms for a kill
 and 366 ms for a pause; the slowest transfers took 188 and 610 ms.
 
+With 6,000 transfers/s on two shards and region delays (three runs), killing one of three gateways moved the same-shard p99 from 112 to 142 ms
+to 111 to 138 ms. Pausing one gave 599 to 603 ms, and at most 807 ms across shards.
+
+Credit requests were once sent every 40 ms whatever the load. Now a lane sends every 5 ms until it has used a burst of eight, and then 25 times a
+second. We expected light load to gain about 20 ms, and it gained nothing: at 90 transfers/s without delays the cross-shard median was 129 to 134 ms
+before and 132 to 136 ms after, in three alternating pairs. The relay's own interval hides the wait.
+
 ## What failed
 
 All were found with the in-memory network of the tests, whose times are virtual.
@@ -41,3 +48,5 @@ the background leaves gaps, which enlarge the account's leaf. So the allocator i
 - Credits are awaited per destination, not per channel, which keeps 16 queues instead of 240. If one source is cut off from a destination, and a client
   with accounts on several shards has a backlog from it and nothing else in flight there, a transfer from another source waits its turn among the probes. It is credited on time but reported late.
 - A read that starts at a paused gateway waits 1.5 s before it asks another. A shorter delay would multiply the load when 200,000 wallets wake.
+- A gateway that follows the chain but reaches no leader looks alive while it answers retries, so a transfer can wait there for 6 s. With two such
+  gateways of three, 5 of about 2,000 transfers took 10.6 s.

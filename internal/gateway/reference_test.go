@@ -88,7 +88,9 @@ func TestReferenceListsEveryMethodRefusalAndRejection(t *testing.T) {
 		}
 		require.Contains(t, reference, fmt.Sprintf("| `%s` | `%s` | %s|", strings.TrimPrefix(code.String(), "REFUSAL_CODE_"), refusal.BuildError().Code(), delay))
 	}
+	staking, err := os.ReadFile("../../docs/internals/staking.md")
+	require.NoError(t, err)
 	for reason := protocol.ReasonNone + 1; !regexp.MustCompile(`\d`).MatchString(reason.String()); reason++ {
-		require.Contains(t, reference, "| `"+reason.String()+"` |")
+		require.Contains(t, reference+string(staking), "| `"+reason.String()+"` |")
 	}
 }
