@@ -101,7 +101,7 @@ changes of `fixed-costs.md`).
 - **Karatsuba gained nothing measurable.** One level saves 9% of the arithmetic instructions and adds a third more spills: 7.98, 6.91
   and 7.35 µs at 2,048, against 7.79, 6.94 and 7.47 (commit 6283cea). It stays because it needs no hint to the register allocator.
 - **A cache of decoded keys was not built.** Square roots are 16% of a validator's time at 44,000/s, and 41% of them are keys. That
-  is 7% at a perfect hit rate, which a benchmark with 187,500 accounts reaches and wallets that pay once a day do not.
+  is 7% at a perfect hit rate, for 16 MB per process, and a cache miss in memory would cancel the gain under IFMA.
 - **Precomputed committee keys were not built.** They would about halve a certificate (computed), but need a third summation
   method. Two certificates per block are 4.5% of a loaded Zen 3 validator.
 
