@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// handleOtherEpoch keeps a message of the next epoch, or tells a sender that is waiting in an earlier
+// epoch to catch up.
+func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int) {
+	isNullify := func(vote SignedVote) bool { return vote.Vote.Kind == protocol.VoteNullify }
+	switch epoch := message.Sender.Epoch; {
+	case epoch > e.epoch.number:
+		e.laterEpochSource = &from
+		if epoch == e.epoch.number+1 {
+			e.earlyMessages.addMessage(from, message, byteCount)
+		}
+	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
+		if closing := e.previousClosing; closing != nil && closing.Vote.Epoch == epoch {
+			// A member that holds the closing block needs nothing else.
+			response := &Message{Sender: SenderStatus{Epoch: epoch}, Certificates: []*protocol.Certificate{closing}}
+			e.config.Network.Send(from, peer.TopicConsensus, codec.Encode(response))
+		}
+		e.sendMessage(from, &Message{})
+	}
+}
+
+type earlyMessage struct {
+	from    peer.ID
+	message *Message
+}
+
+// earlyMessageBuffer holds messages of the next epoch that overtook the closing certificate.
+type earlyMessageBuffer struct {
+	messages  []earlyMessage
+	byteCount int
+}
+
+func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int) {
+	senderMessageCount := 0
+	for _, early := range b.messages {
+		if early.from == from {
+			senderMessageCount++
+		}
+	}
+	if senderMessageCount < maxEarlyMessagesPerSender && b.byteCount+byteCount <= maxEarlyMessageBytes {
+		b.messages, b.byteCount = append(b.messages, earlyMessage{from, message}), b.byteCount+byteCount
+	}
+}
+
+// takeMessages empties the buffer and returns the messages that belong to epoch.
+func (b *earlyMessageBuffer) takeMessages(epoch uint64) []earlyMessage {
+	messages := b.messages
+	*b = earlyMessageBuffer{}
+	return slices.DeleteFunc(messages, func(early earlyMessage) bool { return early.message.Sender.Epoch != epoch })
+}
