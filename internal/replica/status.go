@@ -62,6 +62,7 @@ type Status struct {
 
 	PoolTransactions   int             `json:"pool_transactions"`
 	NullifiedViewCount uint64          `json:"nullified_views"`
+	VoteWriteSeconds   float64         `json:"vote_write_seconds"`
 	Channels           []ChannelStatus `json:"channels"`
 	// Error is the failure that currently prevents voting.
 	Error string `json:"error,omitempty"`
@@ -77,7 +78,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		IsLogComplete: engine.IsLogComplete, IsHistoryStored: r.chain.IsHistoryComplete(),
 		OwnStake: engine.OwnStake, OnlineStake: engine.OnlineStake, ActiveStake: engine.ActiveStake, TotalStake: engine.TotalStake,
 		Registration: committed.Registry.FindValidator(r.self), IsRetired: r.isRetired(now),
-		PoolTransactions: r.pool.CountTransactions(), NullifiedViewCount: engine.NullifiedViewCount,
+		PoolTransactions: r.pool.CountTransactions(), NullifiedViewCount: engine.NullifiedViewCount, VoteWriteSeconds: engine.WriteLatency.Seconds(),
 	}
 	status.CanStop = status.IsRetired && r.syncer.IsHistoryReplicated()
 	otherActiveStake := engine.ActiveStake

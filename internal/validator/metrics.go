@@ -37,6 +37,7 @@ var statusMetrics = []statusMetric{
 	newGauge("online_stake", "Stake of the members heard from recently.", func(s *replica.Status) float64 { return float64(s.OnlineStake) }),
 	newGauge("active_stake", "Online stake that can vote; a quorum is over 2/3 of the total.", func(s *replica.Status) float64 { return float64(s.ActiveStake) }),
 	newGauge("pool_transactions", "Transactions in unconsumed batches.", func(s *replica.Status) float64 { return float64(s.PoolTransactions) }),
+	newGauge("vote_write_seconds", "Moving average of the time to make a vote durable.", func(s *replica.Status) float64 { return s.VoteWriteSeconds }),
 	{
 		prometheus.NewDesc("nalora_validator_nullified_views_total", "Views that ended without a block.", nil, nil), prometheus.CounterValue,
 		func(s *replica.Status) float64 { return float64(s.NullifiedViewCount) },
