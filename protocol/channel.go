@@ -38,10 +38,7 @@ type ChannelProof struct {
 
 // ProveChannel returns the proof for the record of peer in a channel table.
 func ProveChannel(channels []Channel, peer ShardID) ChannelProof {
-	leaves := make([]Hash, len(channels))
-	for index := range channels {
-		leaves[index] = HashValue(&channels[index])
-	}
+	leaves := HashEach(channels)
 	return ChannelProof{Channel: channels[peer], Proof: ProveLeaves(uint64(len(leaves)), []uint64{uint64(peer)}, NewLeafReader(leaves))}
 }
 
@@ -122,9 +119,7 @@ func (s *Slice) VerifyInclusion(destination ShardID, inbox *Frontier) (Frontier,
 	if err := s.Channel.Verify(header, destination); err != nil {
 		return Frontier{}, err
 	}
-	leaves := make([]Hash, len(s.Entries))
-	HashValues(leaves, func(index int, c *codec.Codec) { s.Entries[index].Code(c) })
-	extended := inbox.Extend(leaves...)
+	extended := inbox.Extend(HashEach(s.Entries)...)
 	if err := extended.VerifyPrefix(outbox, s.Remainder); err != nil {
 		return Frontier{}, err
 	}

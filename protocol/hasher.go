@@ -35,6 +35,16 @@ func HashValues(digests []Hash, encodeValue func(index int, c *codec.Codec)) {
 	hashBufferPool.Put(buffers)
 }
 
+// HashEach returns the HashValue of each of values, by HashValues.
+func HashEach[Value any, Pointer interface {
+	*Value
+	codec.Value
+}](values []Value) []Hash {
+	digests := make([]Hash, len(values))
+	HashValues(digests, func(index int, c *codec.Codec) { Pointer(&values[index]).Code(c) })
+	return digests
+}
+
 // Extend returns f with leaves appended, and modifies neither. For many leaves it is several times
 // faster than AppendLeaf.
 func (f *Frontier) Extend(leaves ...Hash) Frontier {

@@ -153,7 +153,5 @@ func (p *ReceiptProof) VerifyInclusion() error {
 	if err != nil {
 		return err
 	}
-	leaves := make([]Hash, len(p.Receipts))
-	HashValues(leaves, func(index int, c *codec.Codec) { p.Receipts[index].Code(c) })
-	return header.Receipts.VerifyLeaves(p.Indexes, leaves, p.Proof)
+	return header.Receipts.VerifyLeaves(p.Indexes, HashEach(p.Receipts), p.Proof)
 }

@@ -46,10 +46,7 @@ func NewLeafReader(leaves []Hash) NodeReader {
 
 // NewTree returns the commitment to leaves.
 func NewTree(leaves []Hash) Tree {
-	var frontier Frontier
-	for _, leaf := range leaves {
-		frontier.AppendLeaf(leaf)
-	}
+	frontier := new(Frontier).Extend(leaves...)
 	return frontier.ComputeTree()
 }
 

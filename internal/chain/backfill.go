@@ -89,10 +89,7 @@ func (c *Chain) storeHashes(gap Gap, run *HashRun) error {
 	if err != nil {
 		return c.checkRowRead(err, true)
 	}
-	extended := prefix.Clone()
-	for _, hash := range run.Hashes {
-		extended.AppendLeaf(hash)
-	}
+	extended := prefix.Extend(run.Hashes...)
 	if err := extended.VerifyPrefix(trusted.ComputeTree(), run.Remainder); err != nil {
 		return err
 	}

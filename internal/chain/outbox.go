@@ -44,14 +44,6 @@ func (p *outboxPage) Code(c *codec.Codec) {
 	codec.List(c, &p.entries, outboxPageEntries, (*protocol.OutboxEntry).Code)
 }
 
-func hashEntries(entries []protocol.OutboxEntry) []protocol.Hash {
-	leaves := make([]protocol.Hash, len(entries))
-	for index := range entries {
-		leaves[index] = protocol.HashValue(&entries[index])
-	}
-	return leaves
-}
-
 // Code serves the manifest.
 func (o *outbox) Code(c *codec.Codec) {
 	o.base.Code(c)
@@ -66,7 +58,7 @@ func (o *outbox) Code(c *codec.Codec) {
 	entries = append(entries, o.tail.entries...)
 	codec.List(c, &entries, maxOutboxPages*outboxPageEntries, (*protocol.OutboxEntry).Code)
 	if c.IsDecoding() {
-		o.appendEntries(entries, hashEntries(entries))
+		o.appendEntries(entries, protocol.HashEach(entries))
 	}
 }
 
@@ -180,7 +172,7 @@ func (o *outbox) proveRange(log *store.Segments, begin, end uint64) (proof proto
 		if offset := firstIndex % outboxPageEntries; page.leaves != nil {
 			proof = append(proof, protocol.NewTree(page.leaves[offset:offset+leafCount]).Root)
 		} else {
-			proof = append(proof, protocol.NewTree(hashEntries(page.entries[offset:offset+leafCount])).Root)
+			proof = append(proof, protocol.NewTree(protocol.HashEach(page.entries[offset:offset+leafCount])).Root)
 		}
 	}
 	return proof, nil

@@ -141,11 +141,7 @@ func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protoco
 	if err := r.change.Verify(network, document); err != nil {
 		return err
 	}
-	var channels protocol.Frontier
-	for index := range r.channels {
-		channels.AppendLeaf(protocol.HashValue(&r.channels[index]))
-	}
-	if channels.ComputeTree() != r.change.Closing.Header.Channels {
+	if protocol.NewTree(protocol.HashEach(r.channels)) != r.change.Closing.Header.Channels {
 		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
 	}
 	return nil
@@ -217,10 +213,8 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 		return fmt.Errorf("%w: %d outbox entries from index %d, expected %d from %d",
 			ledger.ErrInvalidSnapshot, len(part.entries), r.verified.Size, expected, r.next.Index)
 	}
-	leaves := hashEntries(part.entries)
-	for _, leaf := range leaves {
-		r.verified.AppendLeaf(leaf)
-	}
+	leaves := protocol.HashEach(part.entries)
+	r.verified = r.verified.Extend(leaves...)
 	if err := r.verified.VerifyPrefix(tree, part.remainder); err != nil {
 		return fmt.Errorf("outbox for shard %d: %w", r.next.Destination, err)
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // appendOutboxEntry hands a transfer to the channel of its recipient's shard, unless that channel is full.
@@ -24,8 +23,7 @@ func (e *execution) extendOutboxes() {
 		if len(entries) == 0 {
 			continue
 		}
-		leaves := make([]protocol.Hash, len(entries))
-		protocol.HashValues(leaves, func(index int, c *codec.Codec) { entries[index].Code(c) })
+		leaves := protocol.HashEach(entries)
 		e.result.OutboxLeaves[destination] = leaves
 		e.version.Outboxes[destination] = e.version.Outboxes[destination].Extend(leaves...)
 		e.version.Channels[destination].Outbox = e.version.Outboxes[destination].ComputeTree()

@@ -72,7 +72,7 @@ func (v *Version) verifyVersion(shardCount int) error {
 	case v.History.ComputeTree() != header.History || v.Documents.ComputeTree() != header.Documents:
 		return errors.New("history or documents frontier does not match the header")
 	case len(v.Channels) != shardCount || len(v.Outboxes) != shardCount || len(v.Inboxes) != shardCount ||
-		len(v.PeerDocuments) != shardCount || hashChannels(v.Channels) != header.Channels:
+		len(v.PeerDocuments) != shardCount || protocol.NewTree(protocol.HashEach(v.Channels)) != header.Channels:
 		return errors.New("channel table does not match the header")
 	}
 	for peer, channel := range v.Channels {

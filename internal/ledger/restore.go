@@ -69,7 +69,7 @@ func (r *Restorer) AddChunk(index int, encoded []byte) error {
 	}
 	leaves := r.leaves[descriptor.firstIndex:][:1<<descriptor.level]
 	r.store.hashRange(leaves, descriptor.firstIndex)
-	if root := hashSubtree(leaves); root != descriptor.root {
+	if root := protocol.NewTree(leaves).Root; root != descriptor.root {
 		r.clearChunk(descriptor)
 		return fmt.Errorf("%w: chunk %d has the root %s, expected %s", ErrInvalidSnapshot, index, root, descriptor.root)
 	}

@@ -47,7 +47,7 @@ func (s *Snapshot) describeSpan(span int) {
 		} else {
 			leaves := make([]protocol.Hash, 1<<descriptor.level)
 			records.hashRange(leaves, index)
-			descriptor.root = hashSubtree(leaves)
+			descriptor.root = protocol.NewTree(leaves).Root
 		}
 		s.chunks = append(s.chunks, descriptor)
 		index += 1 << descriptor.level
@@ -72,9 +72,4 @@ func estimateChunkBytes(records *recordStore, firstIndex, end int) int {
 		byteCount += records.readExtension(uint32(index)).unusedNonces.countRanges() * maxNonceRangeBytes
 	}
 	return byteCount
-}
-
-// hashSubtree returns the root over a power of two of leaves.
-func hashSubtree(leaves []protocol.Hash) protocol.Hash {
-	return new(protocol.Frontier).Extend(leaves...).Roots[0]
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Version is the state after one block, apart from the accounts. It is immutable and safe to share.
@@ -47,12 +46,6 @@ type Skip struct {
 	Err error
 }
 
-func hashChannels(channels []protocol.Channel) protocol.Tree {
-	leaves := make([]protocol.Hash, len(channels))
-	protocol.HashValues(leaves, func(index int, c *codec.Codec) { channels[index].Code(c) })
-	return merkle.NewTree(leaves).ComputeTree()
-}
-
 // setCommittee records committee as the one that certifies the next block.
 func (v *Version) setCommittee(committee *protocol.Committee) {
 	v.Committee, v.PeerDocuments[v.Header.Shard] = committee, &committee.Document
@@ -61,7 +54,7 @@ func (v *Version) setCommittee(committee *protocol.Committee) {
 
 // completeHeader sets the header fields that commit to the other fields of v, and then Hash.
 func (v *Version) completeHeader(parent *Version) {
-	v.Header.Channels = hashChannels(v.Channels)
+	v.Header.Channels = protocol.NewTree(protocol.HashEach(v.Channels))
 	v.Header.History = v.History.ComputeTree()
 	v.Header.Documents = v.Documents.ComputeTree()
 	if parent != nil && v.Registry == parent.Registry {
