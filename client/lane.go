@@ -128,7 +128,7 @@ func (l *lane) abandonTransfers(transfers []*transfer) {
 // runDispatcher sends the first transfer after a pause at once, and later ones in paced batches.
 func (l *lane) runDispatcher() {
 	defer l.closeLane()
-	timer := time.NewTimer(0)
+	timer := time.NewTimer(batchInterval)
 	defer timer.Stop()
 	for {
 		pause, isIdle := l.dispatchBatches(time.Now())

@@ -144,9 +144,11 @@ func RetryTransient[T any](ctx context.Context, sendRequest func() (T, error)) (
 
 // Sleep waits for delay, and reports whether ctx is still active.
 func Sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
+	if delay > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
 	}
 	return ctx.Err() == nil
 }
