@@ -87,7 +87,7 @@ async function startPage() {
     const shard = Number(parameters.get("shard") ?? 0);
     const mode = parameters.has("strict") ? "strict" : "hops";
     const wallet = await Wallet.open({ network, shard, mode, signer: await createSigner(await loadKeys()), storage: localStorage });
-    const storageKey = `nalora/${network.id}/pending/${wallet.address}`;
+    const storageKey = `nalora/${network.id}/pending/v1/${wallet.address}`;
     showText("network", `${network.genesis.name}, shard ${shard} of ${network.genesis.shards.length}`);
     showText("address", wallet.address);
     findElement("fund").hidden = network.faucet === "";
