@@ -132,7 +132,7 @@ func (f *duplicateFinder) searchBatch(batchName string) error {
 
 // searchLedger finds the payments that no local journal records: those of another machine or program, or of a lost
 // state directory. entryCount is the account's.
-func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCount uint64) error {
+func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCount uint64, onEntry func()) error {
 	if entryCount == 0 || len(f.indexes) == 0 {
 		return nil
 	}
@@ -143,6 +143,7 @@ func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCo
 		}
 	}
 	err := payer.FollowEntries(ctx, entryCount-min(entryCount, maxSearchedEntries), func(entry *protocol.Receipt) error {
+		onEntry()
 		if entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
 			f.addEarlierPayment(earlierPayment{Payment: Payment{entry.Counterparty, entry.Amount, string(entry.Reference)}, nonce: entry.Nonce})
 		}

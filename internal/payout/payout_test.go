@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -223,4 +224,23 @@ func TestVersion1JournalOpens(t *testing.T) {
 	var results strings.Builder
 	require.NoError(t, errors.Join(journal.WriteResults(&results), journal.Close()))
 	require.Contains(t, results.String(), fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,3,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
+}
+
+func TestProgressTimeoutAppliesOnlyToNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newFakeLedger()
+		ledger.beforeReply = func() error {
+			time.Sleep(time.Minute)
+			return context.Canceled
+		}
+		journal, err := payout.OpenJournal(vfs.NewMem(), "/state", newFile("payout.csv", 1), "batch")
+		require.NoError(t, err)
+		defer journal.Close()
+		err = payout.Run(t.Context(), journal, ledger, payout.Options{ProgressTimeout: time.Second, OnStart: func() error {
+			time.Sleep(time.Minute)
+			return nil
+		}})
+		require.EqualError(t, err, "no result for 1s")
+		require.Len(t, ledger.debits, 1, "a slow start does not count towards the timeout")
+	})
 }

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -70,25 +71,35 @@ func Run(ctx context.Context, journal *Journal, payer Payer, options Options) er
 	r.watchdog = time.AfterFunc(options.ProgressTimeout, func() { cancel(fmt.Errorf("no result for %s", options.ProgressTimeout)) })
 	defer r.watchdog.Stop()
 	indexes := journal.selectUnpaidRows(options.RetryRejected)
-	if len(indexes) > 0 {
-		if err := r.checkRows(ctx, indexes); err != nil {
-			return err
-		}
-		if err := journal.recordRun(); err != nil {
-			return err
-		}
-	}
-	if err := options.OnStart(); err != nil {
+	if err := r.startRun(ctx, indexes); err != nil {
 		return err
 	}
 	for range maxPasses {
-		r.watchdog.Reset(options.ProgressTimeout)
+		r.resetWatchdog()
 		if err := r.payRows(ctx, indexes); err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		indexes = journal.selectRows(func(status client.Status) bool { return status == client.StatusNotExecuted })
 	}
 	return nil
+}
+
+func (r *runner) resetWatchdog() { r.watchdog.Reset(r.ProgressTimeout) }
+
+// startRun leaves the watchdog stopped: its timeout applies to the network, not to writing a large journal.
+func (r *runner) startRun(ctx context.Context, indexes []int) error {
+	if len(indexes) == 0 {
+		r.watchdog.Stop()
+		return r.OnStart()
+	}
+	if err := r.checkRows(ctx, indexes); err != nil {
+		return err
+	}
+	r.watchdog.Stop()
+	if err := r.journal.recordRun(); err != nil {
+		return err
+	}
+	return r.OnStart()
 }
 
 // checkRows refuses a run that would pay a duplicate, or certainly end in rejections.
@@ -103,8 +114,8 @@ func (r *runner) checkRows(ctx context.Context, indexes []int) error {
 		if err != nil {
 			return err
 		}
-		r.watchdog.Reset(r.ProgressTimeout)
-		if err := finder.searchLedger(ctx, r.payer, balance.Account.EntryCount); err != nil {
+		r.resetWatchdog()
+		if err := finder.searchLedger(ctx, r.payer, balance.Account.EntryCount, r.resetWatchdog); err != nil {
 			return fmt.Errorf("search the account's entries for duplicates: %w", err)
 		}
 		if err := finder.describeDuplicates(); err != nil {
@@ -205,7 +216,7 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case received := <-r.events:
-			r.watchdog.Reset(r.ProgressTimeout)
+			r.resetWatchdog()
 			if err := r.recordEvent(received); err != nil {
 				return err
 			}
