@@ -41,9 +41,6 @@ type Process struct {
 // PID returns the process id.
 func (p *Process) PID() int { return p.command.Process.Pid }
 
-// Done returns a channel that is closed when the process has exited.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
 // Wait blocks until the process has exited, and returns its exit status and resource usage.
 func (p *Process) Wait() *os.ProcessState {
 	<-p.done
