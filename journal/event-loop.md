@@ -17,7 +17,8 @@ of 25 to 75. Compare only within a row.
 | 90,000, two runs | | 7.6, 7.5; 434, 471 | | 8.2, 8.1; 361, 300 |
 
 The guess that spare processors cost nothing was wrong: they cost 20% to 25% of the CPU at moderate load, and 8% near saturation. They
-stay, because they have the better tail at low load and near saturation, and because most of the cost had another cause.
+stay, because they have the better tail at low load and near saturation, and because most of the cost had another cause. On cores that
+other processes share they only hurt, and are left out (`fixed-costs.md`).
 
 ## Where the cost was
 
