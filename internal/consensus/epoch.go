@@ -111,7 +111,7 @@ func (e *Engine) startEpoch(now time.Time, tip Tip) {
 		e.recovery = recoveryState{}
 	}
 	e.recovery.fence = 0
-	e.loadConsensusKey()
+	e.loadConsensusKey(now)
 	e.config.Logger.Info("epoch started", "epoch", e.epoch.number, "is_member", e.epoch.isMember(), "phase", e.recovery.phase.String())
 	for _, certificate := range e.log.startEpoch(e.epoch.number) {
 		e.addCertificate(now, certificate, e.config.Self)
@@ -123,7 +123,7 @@ func (e *Engine) startEpoch(now time.Time, tip Tip) {
 	}
 }
 
-func (e *Engine) loadConsensusKey() {
+func (e *Engine) loadConsensusKey(now time.Time) {
 	epoch := e.epoch
 	if !epoch.isMember() {
 		return
@@ -135,7 +135,10 @@ func (e *Engine) loadConsensusKey() {
 		return
 	}
 	epoch.keyErr = fmt.Errorf("the signer lacks consensus key %s of epoch %d", expected, epoch.number)
-	e.config.Logger.Warn("cannot vote in this epoch", "error", epoch.keyErr)
+	// A validator that is catching up has erased the keys of past epochs.
+	if now.Before(document.EndsAt.Time()) {
+		e.config.Logger.Warn("cannot vote in this epoch", "error", epoch.keyErr)
+	}
 }
 
 func (e *Engine) isKnownValidator(id peer.ID) bool {
