@@ -71,6 +71,10 @@ func (r *Replica) applyMembership(committed *ledger.Version) {
 	}
 }
 
+func (r *Replica) isTipRecent(now time.Time) bool {
+	return now.Sub(r.chain.State().Committed().Header.Time.Time()) < maxTipAge
+}
+
 // isRetired reports whether this validator is neither a member nor a candidate, and the committee has
 // finalized a block without it.
 func (r *Replica) isRetired(now time.Time) bool {
@@ -79,7 +83,7 @@ func (r *Replica) isRetired(now time.Time) bool {
 	if record != nil && record.IsCandidate() {
 		return false
 	}
-	if now.Sub(committed.Header.Time.Time()) < maxTipAge {
+	if r.isTipRecent(now) {
 		return (record == nil || record.Stake == 0) && !committed.Header.IsClosing()
 	}
 	// Peers stop serving a validator one epoch after its exit. The directory is public, so it stays current.
@@ -94,7 +98,8 @@ func (r *Replica) applyRetirement(now time.Time) {
 	if r.isRetired(now) {
 		successors = r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys
 	}
-	if hasStarted := r.syncer.SetSuccessors(successors); hasStarted {
+	r.syncer.SetSuccessors(successors)
+	if r.syncer.IsRefusedBySuccessors() {
 		r.eraseRetiredKeys(now) // A validator that peers no longer serve commits no block that would do it.
 	}
 }
@@ -110,7 +115,8 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 	var err error
 	switch {
 	case key == nil: // The key file is newer than this state, or is already erased.
-	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now):
+	// An old tip alone proves nothing: the validator may have registered the same key again since.
+	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
 		err = signer.EraseConsensusKeys()
 	case key != signer.StoredConsensusKey():
 		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)

@@ -21,24 +21,46 @@ type handover struct {
 	successors []peer.ID // Nil unless this node has retired.
 	height     uint64    // Of the tip at the time of retirement.
 	replicas   []peer.ID // The successors that have reported all blocks up to height.
+	refusers   []peer.ID // The successors that have reported that they no longer serve this node.
 	cursor     int
 	nextAt     time.Time
 }
 
+// inventoryReport is the body of kindInventory.
+type inventoryReport struct {
+	chain.Inventory
+	isReceiverServed bool // The receiver may read the sender's chain.
+}
+
+func (r *inventoryReport) Code(c *codec.Codec) {
+	r.Inventory.Code(c)
+	c.Bool(&r.isReceiverServed)
+}
+
+func (s *Syncer) sendInventory(to peer.ID) {
+	s.sendMessage(to, kindInventory, 0, &inventoryReport{*s.chain.GetInventory(), s.config.MayServe(to)})
+}
+
 // SetSuccessors names the nodes that must store this node's blocks before it stops for good. Nil means
-// that it has not retired. It is cheap to repeat, and reports whether this call started the handover.
-func (s *Syncer) SetSuccessors(successors []peer.ID) (hasStarted bool) {
-	if hasStarted = s.handover.successors == nil && successors != nil; hasStarted {
+// that it has not retired. It is cheap to repeat.
+func (s *Syncer) SetSuccessors(successors []peer.ID) {
+	if s.handover.successors == nil && successors != nil {
 		s.handover = handover{height: s.getHeight()}
 	}
 	s.handover.successors = successors
-	return hasStarted
+}
+
+func (h *handover) hasEnoughReports(reporters []peer.ID) bool {
+	return len(h.successors) > 0 && len(reporters) >= min(requiredReplicas, len(h.successors))
 }
 
 // IsHistoryReplicated reports whether enough successors have reported that they store this node's blocks.
-func (s *Syncer) IsHistoryReplicated() bool {
-	h := &s.handover
-	return len(h.successors) > 0 && len(h.replicas) >= min(requiredReplicas, len(h.successors))
+func (s *Syncer) IsHistoryReplicated() bool { return s.handover.hasEnoughReports(s.handover.replicas) }
+
+// IsRefusedBySuccessors reports whether enough successors have reported that they no longer serve this node.
+// They serve every candidate, so this node has not registered again since its tip.
+func (s *Syncer) IsRefusedBySuccessors() bool {
+	return s.handover.hasEnoughReports(s.handover.refusers)
 }
 
 func (s *Syncer) tickHandover(now time.Time) time.Time {
@@ -55,16 +77,22 @@ func (s *Syncer) tickHandover(now time.Time) time.Time {
 
 // handleInventory offers the blocks that the sender lacks, or records that it lacks none.
 func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error {
-	var inventory chain.Inventory
-	if err := codec.Decode(body, &inventory); err != nil {
+	var report inventoryReport
+	if err := codec.Decode(body, &report); err != nil {
 		return err
 	}
-	if s.chain.CanFillGap(&inventory) && s.config.MayServe(from) {
+	if s.chain.CanFillGap(&report.Inventory) && s.config.MayServe(from) {
 		s.sendMessage(from, kindOffer, 0, nil)
 	}
 	h := &s.handover
-	if height >= h.height && s.chain.IsCoveredBy(&inventory) && slices.Contains(h.successors, from) && !slices.Contains(h.replicas, from) {
+	if height < h.height || !slices.Contains(h.successors, from) {
+		return nil
+	}
+	if s.chain.IsCoveredBy(&report.Inventory) && !slices.Contains(h.replicas, from) {
 		h.replicas = append(h.replicas, from)
+	}
+	if !report.isReceiverServed && !slices.Contains(h.refusers, from) {
+		h.refusers = append(h.refusers, from)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (c *cluster) replaceSources(successorCount int) (former *testNode) {
 func TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	retired := c.replaceSources(3)
-	require.True(t, retired.SetSuccessors(listIDs(c.sources...)))
+	retired.SetSuccessors(listIDs(c.sources...))
 	c.filterMessage = func(message *peertest.Message, header envelope) bool {
 		return header.kind != kindGetBackfill || message.From == c.sources[0].id
 	}

@@ -54,7 +54,7 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 	case kindPoll:
 		s.sendMessage(from, kindStatus, 0, nil)
 		if s.backfill.failureCount > 0 {
-			s.sendMessage(from, kindInventory, 0, s.chain.GetInventory())
+			s.sendInventory(from)
 		}
 		return nil
 	case kindGetPart:

@@ -97,7 +97,7 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	case kindStatus:
 		s.handleStatus(now, from, header)
 	case kindGetInventory: // It discloses no account data, so a peer that may no longer read the chain can ask too.
-		s.sendMessage(from, kindInventory, 0, s.chain.GetInventory())
+		s.sendInventory(from)
 	case kindInventory:
 		return s.handleInventory(from, header.height, body)
 	case kindOffer:
