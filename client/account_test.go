@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/proxy"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -226,22 +229,39 @@ func TestInvalidPaymentReservesNoNonce(t *testing.T) {
 	})
 }
 
+// openLaggingPayee returns an account with two entries, which for one second no gateway shows in its balance.
+func openLaggingPayee(t *testing.T, n *mockNetwork) *client.Account {
+	payee := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
+	token, err := payee.IssueToken(t.Context(), protocol.ScopeBalance)
+	require.NoError(t, err)
+	time.Sleep(2 * idleBlockInterval)
+	view, err := n.shards[0].FetchAccount(t.Context(), token, 0, 0)
+	require.NoError(t, err)
+	for _, gateway := range n.shards[0].gateways {
+		gateway.fault.Store(&gatewayFault{laggingView: view})
+		time.AfterFunc(time.Second, func() { gateway.fault.Store(nil) })
+	}
+	payer := n.newClient(client.Options{})
+	executeTransaction(t, payer, n.signTransfer(0, 1))
+	executeTransaction(t, payer, n.signTransfer(0, 2))
+	return payee
+}
+
 func TestFeedResumesAtGatewaysThatLagBehindItsLastEntry(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		payee := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
-		token, err := payee.IssueToken(t.Context(), protocol.ScopeBalance)
-		require.NoError(t, err)
-		time.Sleep(2 * idleBlockInterval)
-		view, err := n.shards[0].FetchAccount(t.Context(), token, 0, 0)
-		require.NoError(t, err)
-		for _, gateway := range n.shards[0].gateways {
-			gateway.fault.Store(&gatewayFault{laggingView: view})
-			time.AfterFunc(time.Second, func() { gateway.fault.Store(nil) })
-		}
-		payer := n.newClient(client.Options{})
-		executeTransaction(t, payer, n.signTransfer(0, 1))
-		executeTransaction(t, payer, n.signTransfer(0, 2))
 		errDone := errors.New("done")
-		require.ErrorIs(t, payee.FollowEntries(t.Context(), 1, func(*protocol.Receipt) error { return errDone }), errDone)
+		require.ErrorIs(t, openLaggingPayee(t, n).FollowEntries(t.Context(), 1, func(*protocol.Receipt) error { return errDone }), errDone)
+	})
+}
+
+func TestProxyFeedResumesAtGatewaysThatLagBehindItsLastEntry(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		handler := proxy.NewHandler(proxy.Config{Account: openLaggingPayee(t, n), Token: "token", Timeout: time.Minute})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/feed?after=1", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer token")
+		require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(response, request) }, "the feed runs until ctx ends")
+		require.Contains(t, response.Body.String(), `"sequence":2`)
 	})
 }

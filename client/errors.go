@@ -16,6 +16,8 @@ var (
 	ErrClosed = errors.New("client is closed")
 	// ErrNotFound means that no gateway returned a receipt. It is not a proof that there is none.
 	ErrNotFound = errors.New("no receipt found")
+	// ErrUnknownSequence means that an account has no entry with a sequence number.
+	ErrUnknownSequence = errors.New("unknown sequence number")
 )
 
 // maxMessageBytes bounds the text of an untrusted gateway in an error.

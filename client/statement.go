@@ -75,8 +75,10 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 // It outlasts failing gateways and a stalled shard, and returns when ctx ends, visitEntry fails, every
 // gateway refuses for good, or the client halts.
 func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {
-	if err := a.checkSequence(ctx, afterSequence); err != nil {
-		return err
+	if afterSequence > 0 {
+		if err := a.CheckSequence(ctx, afterSequence); err != nil {
+			return err
+		}
 	}
 	reader := &entryReader{account: a, sequence: afterSequence, isFollowing: true, handleEntry: func(entry *protocol.Receipt) (bool, error) {
 		return false, visitEntry(entry)
@@ -84,20 +86,19 @@ func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visit
 	return reader.readEntries(ctx)
 }
 
-// checkSequence fails if the account has fewer than afterSequence entries. The caller may have seen the
-// last of them at a gateway that is ahead, so only a header from after the call, or a stall, proves that.
-func (a *Account) checkSequence(ctx context.Context, afterSequence uint64) error {
-	for calledAt := time.Now(); afterSequence > 0; {
+// CheckSequence fails with ErrUnknownSequence if the account has fewer than sequence entries. The caller may have
+// seen the last of them at a gateway that is ahead, so only a header from after the call, or a stall, proves that.
+func (a *Account) CheckSequence(ctx context.Context, sequence uint64) error {
+	for calledAt := time.Now(); ; {
 		balance, readErr := a.GetBalance(ctx)
 		balance, err := acceptStale(balance, readErr)
 		switch {
-		case err != nil || afterSequence <= balance.Account.EntryCount:
+		case err != nil || sequence <= balance.Account.EntryCount:
 			return err
 		case readErr != nil || balance.Header.Time.Time().After(calledAt):
-			return fmt.Errorf("afterSequence is %d, but the account has %d entries", afterSequence, balance.Account.EntryCount)
+			return fmt.Errorf("%w %d: the account has %d entries", ErrUnknownSequence, sequence, balance.Account.EntryCount)
 		case !failover.Sleep(ctx, entryRetryDelay):
 			return context.Cause(ctx)
 		}
 	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/statement"
 	"github.com/nalora/nalora/lightclient"
@@ -92,14 +93,10 @@ func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) e
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
 	defer cancel()
-	balance, err := s.Account.GetBalance(ctx)
-	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
-		balance = stale.Balance // A feed outlasts a stall.
+	if err := s.Account.CheckSequence(ctx, afterSequence); errors.Is(err, client.ErrUnknownSequence) {
+		return newInvalidRequestError(fmt.Errorf("after: %w", err))
 	} else if err != nil {
 		return err
-	}
-	if afterSequence > balance.Account.EntryCount {
-		return newInvalidRequestError(fmt.Errorf("after is %d, but the account has %d entries", afterSequence, balance.Account.EntryCount))
 	}
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	stream := &streamWriter{ResponseWriter: writer}
