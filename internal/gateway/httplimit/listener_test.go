@@ -20,8 +20,8 @@ func TestPacerBoundsTheCPUShareWhateverAConnectionCosts(t *testing.T) {
 		expectedRate   float64
 	}{
 		{"cheap", 100 * time.Microsecond, 0, maxAcceptRate * coreCount},
-		{"expensive", 2 * time.Millisecond, 0, 1200},
-		{"beside transfers", time.Millisecond, 1, 1400},
+		{"expensive", 2 * time.Millisecond, 0, 1400},
+		{"beside transfers", time.Millisecond, 1, 1800},
 		{"saturated by transfers", time.Millisecond, 3, minAcceptRate * coreCount},
 	} {
 		startedAt := time.Unix(1000, 0)

@@ -15,7 +15,7 @@ const (
 )
 
 const (
-	targetUtilization = 0.6
+	targetUtilization = 0.7
 	sampleInterval    = 50 * time.Millisecond
 	// controllerGain is the fraction of the relative error in utilization that one sample corrects.
 	controllerGain = 0.5
