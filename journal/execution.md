@@ -39,8 +39,6 @@ Nine alternating runs of each step; each row includes the rows above it.
 One tree node takes 25 to 31 ns in lanes against 150 to 160 ns with `crypto/sha256` and SHA-NI. Below 4 messages the
 library is faster, so the tail of a hot account's receipt chain uses it.
 
-A snapshot takes 13 us on the event loop, 44 ms to encode, and about 175 ms to verify and restore.
-
 ## Wrong guesses
 
 - Hashing was expected to remain the largest cost. After the first step it was under a fifth; the rest was cache misses,
@@ -55,6 +53,30 @@ A snapshot takes 13 us on the event loop, 44 ms to encode, and about 175 ms to v
 In the last profile the two assembly kernels take 22%, encoding through `codec` about 18%, and cache misses in the tree
 and the records about 15%. A hand-written receipt encoder might save 0.2 us, at the price of a second definition of
 the format; signature verification costs more than twice as much as all of execution, so it was not done.
+
+A second pass found a flat profile. The machine was busy, so each variant's time is the sum of each block's fastest of 8 repetitions,
+in five alternating runs, with decoding:
+
+| Change, by itself | Best | Median | Verdict |
+| --- | --- | --- | --- |
+| None | 1,622 ns | 1,771 ns | |
+| Load a batch of tree nodes ahead of copying them | 1,645 | 1,749 | Dropped: the copy loop already overlaps its misses. |
+| A fixed-length copy for hashes and keys in `codec` | 1,643 | 1,701 | Dropped: within the noise. |
+| A flag in the record instead of a lookup in the extension array | 1,572 | 1,623 | Kept: it was also the fastest in an earlier series, but the gain is near the noise. |
+
+## Slice certificates
+
+With 16 shards every validator receives up to 300 slices a second. Verifying one certificate of 17 signatures by itself took 114 us
+with IFMA and 530 us without, so 0.03 and 0.16 of a core: much less than was assumed with IFMA, where messages are the larger cost.
+All certificates of a block are now one batch. `BenchmarkSlices`, 15 slices of 4 entries, three runs, per slice:
+
+| | IFMA | AVX2 only |
+| --- | --- | --- |
+| Verified in one batch | 56 to 69 us | 172 to 193 us |
+| From the node's own disk, without signatures | 19 to 20 us | 16 to 20 us |
+
+The second column also includes the AVX2 verifier, which came in between. For the 1.8 kB per slice on disk, the body could have left out
+the signatures. A validator that fetches a block could then not verify it, so slices are spaced further apart instead.
 
 ## Transactions that make a block slow
 

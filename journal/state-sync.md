@@ -11,7 +11,7 @@ the quorum needs must catch up within the 3 s liveness bound. No source is trust
 withholding sources with one rule. On a virtual clock with a block every 50 ms and four sources, the follower lags by at most 400 ms. The first version reached 750 ms with a
 source that answered polls but withheld blocks (fixed by repeating the request elsewhere), and 500 ms when a poll went to the faulty source itself.
 
-**Snapshots on demand, not the checkpoint file.** A checkpoint can be 128 MiB of blocks old, and a validator would verify all their signatures. A copy-on-write snapshot
+**Snapshots on demand, not the checkpoint file.** A checkpoint can be 128 MiB of blocks old, and a validator would verify all their signatures. A snapshot taken on request
 is current. The price is that sources have different heights, so a failover starts again; at 19 MB that is under a second. Fetching chunks from several sources was not built.
 With ten times the accounts it would be worth it.
 
