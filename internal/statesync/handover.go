@@ -75,13 +75,27 @@ func (s *Syncer) tickHandover(now time.Time) time.Time {
 	return h.nextAt
 }
 
+// needsOffer reports whether to send the inventory to a follower at followerHeight: either the backfill is
+// failing, or the follower has newer blocks, which no source has supplied.
+func (s *Syncer) needsOffer(now time.Time, followerHeight uint64) bool {
+	isStuck := !s.download.isBusy && now.Sub(s.follower.progressAt) > memberQuietPeriod
+	return s.backfill.failureCount > 0 || isStuck && followerHeight > s.getHeight()
+}
+
+func (s *Syncer) handleOffer(now time.Time, from peer.ID, height uint64) {
+	s.backfill.offeringSource = from
+	if height > s.getHeight() && s.config.MayServe(from) {
+		s.recordClaim(now, from, height)
+	}
+}
+
 // handleInventory offers the blocks that the sender lacks, or records that it lacks none.
 func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error {
 	var report inventoryReport
 	if err := codec.Decode(body, &report); err != nil {
 		return err
 	}
-	if s.chain.CanFillGap(&report.Inventory) && s.config.MayServe(from) {
+	if (height < s.getHeight() || s.chain.CanFillGap(&report.Inventory)) && s.config.MayServe(from) {
 		s.sendMessage(from, kindOffer, 0, nil)
 	}
 	h := &s.handover

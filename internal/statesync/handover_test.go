@@ -81,3 +81,14 @@ func TestMembersBackfillFromTheirFollower(t *testing.T) {
 		member.RequireHistory()
 	}
 }
+
+func TestMembersThatAllLostTheirDataSyncFromTheirFollower(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendEpochs(3)
+	follower := c.sources[0]
+	c.sources = []*testNode{c.addNode(Config{}), c.addNode(Config{MaxCatchUpBytes: snapshotLag})}
+	follower.SetFollowing(true)
+	for _, member := range c.sources {
+		c.waitForTip(member, 5*time.Second)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	kindUnsubscribe                         // Not answered.
 	kindStatus                              // No body.
 	kindGetInventory                        // Answered by kindInventory.
-	kindInventory                           // An inventoryReport. It also follows kindStatus while the sender's backfill is failing.
+	kindInventory                           // An inventoryReport. It also follows kindStatus if the sender needs an offer.
 	kindFeed                                // A chain.Run.
 	kindOffer                               // The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
 	kindGetBlocks                           // A rangeRequest for a chain.Run.

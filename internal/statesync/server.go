@@ -53,7 +53,7 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 		fallthrough
 	case kindPoll:
 		s.sendMessage(from, kindStatus, 0, nil)
-		if s.backfill.failureCount > 0 {
+		if s.needsOffer(now, header.height) {
 			s.sendInventory(from)
 		}
 		return nil

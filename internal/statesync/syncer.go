@@ -101,7 +101,7 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	case kindInventory:
 		return s.handleInventory(from, header.height, body)
 	case kindOffer:
-		s.backfill.offeringSource = from
+		s.handleOffer(now, from, header.height)
 	case kindWorking:
 		s.handleWorking(now, request{from, header.requestID})
 	case kindFeed:
