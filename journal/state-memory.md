@@ -45,7 +45,17 @@ with one prefix, and every lookup near them would hash them all.
 `GOGC` is now set after each collection so that headroom is 128 MiB, or the scannable heap if that is larger. A fixed `GOGC=25` would have
 made small heaps collect four times as often.
 
-MEMORY_RESULTS
+`shard-capacity.toml` with 1,875,000 accounts, one validator and one gateway on three shared cores, 15,000 transfers/s for 70 s, three
+alternating runs. The later build also has other changes of the same day.
+
+| | Before | After |
+| --- | --- | --- |
+| Validator's peak memory, MiB | 1,312 / 1,185 / 1,283 | 625 / 628 / 637 |
+| Gateway's peak memory, MiB | 1,268 / 1,272 / 1,269 | 679 / 674 / 676 |
+| p99, ms | 66 / 60 / 67 | 60 / 62 / 59 |
+| Slowest transfer, ms | 127 / 117 / 92 | 275 / 253 / 85 |
+
+The two slow maxima were not traced.
 
 On the separate machines, one run each, p99 at 45,000/s fell from 881 to 258 ms and the largest validator from 376 to 194 MiB. That run also had a
 fix for members that lag, so the checkpoint's own share of the gain is not known. Two seconds around the checkpoint still reached 350 ms.

@@ -63,6 +63,8 @@ public directory.
 - A gateway that followed another took that one's height for the tip while the other was itself catching up, and served a state 4 s old. Messages now carry a lagging flag.
 - A member that was far behind waited 750 ms for each dead source that it guessed, and polled only once a second. It now polls every 200 ms until a source answers, and moves
   there. On the virtual clock, with two dead sources first, it reaches the tip within 600 ms.
+- When all validators of a shard lost their data, they never asked the gateways, which held the chain. A stuck node now asks a polling peer that is ahead for an offer.
+  That cannot bring back a block that was notarized but that no gateway received.
 
 ## Not needed
 
