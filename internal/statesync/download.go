@@ -36,7 +36,7 @@ type download struct {
 	isSourceGuessed bool
 	attemptCount    int
 	refusalCount    int
-	isStreaming     bool // The last answer had blocks, and its source has more.
+	isStreaming     bool // The last answer extended the chain, consensus has not since, and its source has more.
 	// snapshotCount counts the snapshots attempted since the node last reached the tip. Each doubles the
 	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
 	snapshotCount int
@@ -165,7 +165,7 @@ func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer envelope, er
 		s.failDownload(now, err)
 		return
 	}
-	d.refusalCount, d.isStreaming = 0, true
+	d.refusalCount, d.isStreaming = 0, run.isApplied
 	if s.follower.isEnabled && run.isApplied && slices.Contains(s.sources.list(), d.source) {
 		s.setFeedSource(d.source) // It has delivered what the feed had not.
 	}

@@ -83,6 +83,9 @@ func (s *Syncer) isHeightConfirmed(now time.Time) bool {
 func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 	f := &s.follower
 	f.progressAt, f.confirmations = now, f.confirmations[:0]
+	if hasBlocks && len(s.importer.queue) == 0 {
+		s.download.isStreaming = false // Consensus committed them, whatever height the source claims.
+	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
 	f.hasReachedTip = f.hasReachedTip || hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isAtTip)
 }

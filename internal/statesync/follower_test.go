@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -120,4 +121,30 @@ func TestFollowerOfALaggingSourceIsNotCaughtUp(t *testing.T) {
 	c.sources[0].isDown = false
 	c.runUntil(2*time.Second, func() bool { return downstream.IsCaughtUp(c.now) })
 	require.Equal(t, c.getTipHeight(), downstream.GetHeight())
+}
+
+func TestFalseHeightDoesNotMakeMemberLag(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	member, liar := c.sources[0], c.sources[1]
+	c.appendBlocks(3)
+	gateway := c.addFollower(Config{ListSources: func() []peer.ID { return listIDs(member) }})
+	var requestID uint64
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		if message.To == liar.id && header.kind == kindGetBlocks {
+			requestID = header.requestID
+		}
+		return message.To != liar.id
+	}
+	member.CatchUp(c.now, liar.id)
+	for range 100 {
+		c.runFor(50 * time.Millisecond)
+		c.appendBlocks(1)
+		// The liar answers only after consensus has finalized the requested block.
+		run, err := liar.ReadRun(c.getTipHeight(), targetRunBytes)
+		require.NoError(t, err)
+		answer := envelope{kind: kindData, requestID: requestID, height: math.MaxUint32}.encodeMessage(run)
+		require.NoError(t, member.Handle(c.now, liar.id, peer.TopicSync, answer))
+		require.False(t, member.IsStreaming())
+	}
+	require.True(t, gateway.IsCaughtUp(c.now))
 }

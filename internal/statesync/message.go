@@ -72,9 +72,14 @@ func decodeMessage(topic peer.Topic, payload []byte) (header envelope, body []by
 	return header, payload[length:], nil
 }
 
+// isLagging ignores a mere request of a node that has reached the tip, because any peer's false height causes one.
+func (s *Syncer) isLagging() bool {
+	d, f := &s.download, &s.follower
+	return d.isStreaming || d.restore != nil || !f.hasReachedTip && (d.isBusy || f.isEnabled)
+}
+
 func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
-	isLagging := s.download.isBusy || s.follower.isEnabled && !s.follower.hasReachedTip
-	return envelope{kind: kind, requestID: requestID, isLagging: isLagging, height: s.getHeight()}
+	return envelope{kind: kind, requestID: requestID, isLagging: s.isLagging(), height: s.getHeight()}
 }
 
 // encodeMessage returns the message with this envelope and body, which may be nil.
