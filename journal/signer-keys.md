@@ -23,3 +23,10 @@ Two departures:
   the old blocks unlinked but not zeroed. Copy-on-write file systems and SSDs can keep them in any case, so disk encryption still matters.
 
 A test clones the disk before every file operation, with none, half or all of the unsynced data, and restarts from each image.
+
+## A step that a restored signer could not derive
+
+The search for the ledger's key allowed one step per multiple of 32 since the epoch in the key file. Simulator seed 7300, one of the
+first with 80 epochs, broke that: a validator missed epoch 64, announced its step in 65, and lost its disk. The restored signer stored the
+still current key with epoch 65, the ledger then adopted the announced one, and the validator could not vote until epoch 96.
+The search now allows one more step. One is enough, because a validator steps at most once in a period.

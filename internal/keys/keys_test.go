@@ -98,6 +98,13 @@ func TestKeyStepsOncePerPeriod(t *testing.T) {
 	require.Equal(t, key, backup.GetConsensusKey(newDocument(129, key)))
 }
 
+// A validator announces a late step and loses its disk. The restored backup stores the key before that step.
+func TestRestoredSignerDerivesAStepAnnouncedBeforeTheRestore(t *testing.T) {
+	restored, thirdKey := loadSigner(t, createSigner(t)), keys.DeriveNextKey(secondKey)
+	require.NoError(t, restored.EraseKeysBefore(secondKey.PublicKey(), 66))
+	require.Equal(t, thirdKey, restored.GetConsensusKey(newDocument(67, thirdKey)))
+}
+
 func TestErasureOverwritesOldFile(t *testing.T) {
 	for _, erase := range []func(*keys.Signer) error{
 		func(signer *keys.Signer) error { return signer.EraseKeysBefore(secondKey.PublicKey(), 33) },

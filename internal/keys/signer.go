@@ -41,7 +41,7 @@ func DeriveNextKey(key *protocol.PrivateKey) *protocol.PrivateKey {
 // keyChain is a stored consensus key and as many of its successors as were derived so far.
 type keyChain struct {
 	keys  []*protocol.PrivateKey
-	epoch uint64 // The epoch in which keys[0] was announced.
+	epoch uint64 // The last epoch in which keys[0] can have been announced.
 }
 
 // findKey returns the first key that matches, among those that can be current up to epoch, or nil.
@@ -49,7 +49,8 @@ func (c *keyChain) findKey(epoch uint64, matches func(protocol.PublicKey) bool) 
 	if len(c.keys) == 0 {
 		return nil
 	}
-	stepCount := min(maxKeySteps, max(epoch, c.epoch)/KeyStepEpochs-c.epoch/KeyStepEpochs)
+	// The step of c.epoch's own period counts too: a process may have announced it before the file was restored.
+	stepCount := min(maxKeySteps, 1+max(epoch, c.epoch)/KeyStepEpochs-c.epoch/KeyStepEpochs)
 	for index := range int(stepCount) + 1 {
 		if index == len(c.keys) {
 			c.keys = append(c.keys, DeriveNextKey(c.keys[index-1]))
