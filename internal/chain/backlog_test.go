@@ -60,6 +60,10 @@ func (n *diskNode) sendTransfers(count int) {
 		require.NoError(n.t, err)
 		require.NoError(n.t, n.Finalize(n.Now, certifyResult(n.Node, result)))
 		n.RunJobs()
+		for n.IsWritingCheckpoint() {
+			n.Now = n.Now.Add(time.Second)
+			n.RunJobs()
+		}
 	}
 }
 
