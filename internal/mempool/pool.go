@@ -49,6 +49,13 @@ type source struct {
 	byteCount        int
 }
 
+// canAdmit reports whether one more batch of transactionCount and byteCount stays within the limits of a source.
+func (s *source) canAdmit(transactionCount, byteCount int) bool {
+	return len(s.entries) < MaxGatewayBatches &&
+		s.byteCount+byteCount <= MaxGatewayBytes &&
+		s.transactionCount+transactionCount <= MaxGatewayTransactions
+}
+
 // Pool is the set of unconsumed batches. All methods run on the event loop.
 type Pool struct {
 	config             Config
@@ -94,8 +101,7 @@ func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible f
 		return nil
 	}
 	queue := p.getSource(from)
-	for len(queue.entries) >= MaxGatewayBatches || queue.byteCount+len(payload) > MaxGatewayBytes ||
-		queue.transactionCount+len(batch.Transactions) > MaxGatewayTransactions {
+	for !queue.canAdmit(len(batch.Transactions), len(payload)) {
 		if !p.isLagging {
 			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes", ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
 		}

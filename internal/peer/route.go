@@ -41,7 +41,8 @@ type Route struct {
 
 // Permits reports whether the peer is known and may send a message of topic with payloadBytes.
 func (r Route) Permits(topic Topic, payloadBytes int) bool {
-	return r.IsKnown && (!r.IsRelayOnly || topic == TopicDirectory || topic == TopicRelay && payloadBytes <= MaxRemotePayloadBytes)
+	isRelayMessage := topic == TopicRelay && payloadBytes <= MaxRemotePayloadBytes
+	return r.IsKnown && (!r.IsRelayOnly || topic == TopicDirectory || isRelayMessage)
 }
 
 // Routes is an immutable table of routes by node key.

@@ -56,7 +56,8 @@ type exporter struct {
 func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol.ShardID, request *subscription) {
 	index := slices.IndexFunc(e.streams, func(open *stream) bool { return open.subscriber == from })
 	if index < 0 {
-		index, e.streams = len(e.streams), append(e.streams, &stream{subscriber: from, destination: destination})
+		index = len(e.streams)
+		e.streams = append(e.streams, &stream{subscriber: from, destination: destination})
 	}
 	renewed := e.streams[index]
 	if renewed.StreamID == request.StreamID && request.Position.isBefore(renewed.Position) {
@@ -79,14 +80,15 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 		if hasProgress {
 			dueAt = open.slicedAt.Add(open.computeSliceInterval(channel.Outbox.Size))
 		}
+		isAcknowledgementDue := channel.Inbox.Size > open.Acknowledged && open.Position.Epoch == committed.Header.Epoch &&
+			now.Sub(open.slicedAt) >= acknowledgementInterval
 		switch {
 		case dueAt.After(now):
 			next = peer.PickEarliest(next, dueAt)
-		case hasProgress || channel.Inbox.Size > open.Acknowledged && open.Position.Epoch == committed.Header.Epoch &&
-			now.Sub(open.slicedAt) >= acknowledgementInterval:
+		case hasProgress || isAcknowledgementDue:
 			e.deliverSlice(open, committed.Header.Time)
 		default:
-			e.deliver(now, open, committed.Header.Time, nil)
+			e.sendDelivery(now, open, committed.Header.Time, nil)
 		}
 	}
 	return next
@@ -106,17 +108,17 @@ func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
 			// The subscriber asked for released entries, or is ahead of this node. It replaces a member that
 			// reports no block time.
 			e.config.Logger.Debug("cannot build a slice", "destination", destination, "index", request.Position.Index, "error", err)
-			e.deliver(now, open, 0, nil)
+			e.sendDelivery(now, open, 0, nil)
 		} else if open.StreamID == request.StreamID {
 			if end := getEnd(slice); open.Position.isBefore(end) {
 				open.Position = end
 			}
-			e.deliver(now, open, tipTime, slice)
+			e.sendDelivery(now, open, tipTime, slice)
 		}
 	})
 }
 
-func (e *exporter) deliver(now time.Time, open *stream, tipTime protocol.Timestamp, slice *protocol.Slice) {
+func (e *exporter) sendDelivery(now time.Time, open *stream, tipTime protocol.Timestamp, slice *protocol.Slice) {
 	open.sentAt = now
 	open.hasBacklog = slice != nil && (len(slice.Entries) == segmentEntries || slice.NextDocument != nil)
 	e.config.Network.Send(open.subscriber, peer.TopicRelay, codec.Encode(&message{

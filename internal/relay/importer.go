@@ -64,23 +64,34 @@ func (m *importer) updateSubscription(now time.Time, isCarrier bool, committed, 
 		return
 	}
 	if !isSubscribed {
-		// A member that answers keep-alives but withholds slices is replaced at the next duty.
-		offset := 0
-		if m.isTried && !m.hasDelivered {
-			offset = 1
-		}
-		m.member, m.isTried, m.hasDelivered, m.heardAt = m.getMember(offset, head), true, false, now
-		m.restartStream(now)
+		m.startDuty(now, head)
 	}
 	indexLimit := getCursor(committed, m.source).Index + windowEntries
 	if now.Sub(m.sentAt) >= renewalInterval || indexLimit >= m.sent.IndexLimit+windowEntries/4 {
 		m.sent.IndexLimit, m.sentAt = indexLimit, now
 		m.sendSubscription(m.member, head)
 	}
-	if now.Sub(m.probedAt) < silenceTimeout {
-		return
+	if now.Sub(m.probedAt) >= silenceTimeout {
+		m.probeMembers(now, head)
 	}
-	if m.isProbing = now.Sub(m.heardAt) > silenceTimeout || m.getMember(0, head) != m.member; !m.isProbing {
+}
+
+// startDuty opens a new stream. It replaces a member that answered keep-alives but withheld slices in the last duty.
+func (m *importer) startDuty(now time.Time, head *ledger.Version) {
+	offset := 0
+	if m.isTried && !m.hasDelivered {
+		offset = 1
+	}
+	m.member = m.getMember(offset, head)
+	m.isTried, m.hasDelivered = true, false
+	m.heardAt = now
+	m.restartStream(now)
+}
+
+// probeMembers subscribes to the next probeFanout members if the current one is silent or has left its committee.
+func (m *importer) probeMembers(now time.Time, head *ledger.Version) {
+	m.isProbing = now.Sub(m.heardAt) > silenceTimeout || m.getMember(0, head) != m.member
+	if !m.isProbing {
 		m.probeOffset = 0
 		return
 	}

@@ -104,8 +104,11 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if last >= 0 {
 		acknowledged = max(acknowledged, getAcknowledgement(&b.segments[last]))
 	}
-	if getStart(&slice).Epoch != end.Epoch || !(progress{end, acknowledged}).isAdvancedBy(&slice) || getEnd(&slice).Index < end.Index ||
-		getEnd(&slice).Index > getCursor(committed, b.source).Index+2*windowEntries || len(b.segments) >= maxSegments {
+	buffered := progress{cursor: end, acknowledged: acknowledged}
+	endIndex := getEnd(&slice).Index
+	continuesBuffer := getStart(&slice).Epoch == end.Epoch && buffered.isAdvancedBy(&slice) && endIndex >= end.Index
+	fitsWindow := endIndex <= getCursor(committed, b.source).Index+2*windowEntries && len(b.segments) < maxSegments
+	if !continuesBuffer || !fitsWindow {
 		return nil
 	}
 	slice = trimSlice(slice, end.Index)

@@ -46,7 +46,8 @@ func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded
 				continue
 			}
 			cost := segmentCost + len(trimSlice(selected.segments[round], getCursor(head, selected.channel.source).Index).Entries)
-			if totalCost < creditLimit || round == 0 && cost <= creditLimit/len(r.importers) {
+			isWithinShare := round == 0 && cost <= creditLimit/len(r.importers)
+			if totalCost < creditLimit || isWithinShare {
 				selected.selectedCount++
 				totalCost, hasTaken = totalCost+cost, true
 			}
@@ -103,7 +104,8 @@ func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) 
 		}
 	}
 	var offer []protocol.Slice
-	for _, selected := range r.selectSegments(head, leaders.CreditLimit, func(channel *importer) bool { return now.Before(channel.carriesUntil) }) {
+	isCarried := func(channel *importer) bool { return now.Before(channel.carriesUntil) }
+	for _, selected := range r.selectSegments(head, leaders.CreditLimit, isCarried) {
 		channel, known := selected.channel, getProgress(head, selected.channel.source)
 		if !channel.offered.cursor.isBefore(known.cursor) {
 			known = progress{channel.offered.cursor, max(known.acknowledged, channel.offered.acknowledged)}

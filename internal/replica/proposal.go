@@ -61,7 +61,8 @@ func (a *application) decodeProposal(payload []byte) (*proposal, error) {
 	if len(payload) == 0 || len(payload) > maxProposalBytes {
 		return nil, fmt.Errorf("proposal has %d bytes, expected 1 to %d", len(payload), maxProposalBytes)
 	}
-	if len(payload) != len(a.decodedPayload) || &payload[0] != &a.decodedPayload[0] {
+	isDecoded := len(payload) == len(a.decodedPayload) && &payload[0] == &a.decodedPayload[0]
+	if !isDecoded {
 		decoded := new(proposal)
 		if err := codec.Decode(payload, decoded); err != nil {
 			return nil, err
@@ -86,10 +87,12 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 	if missing, isMissing := errors.AsType[*mempool.MissingBatchesError](err); isMissing {
 		a.requestTick(a.fetcher.requireBatches(now, leader, missing.IDs))
 		return nil, consensus.ErrNotReady
-	} else if errors.Is(err, mempool.ErrUnverified) {
+	}
+	if errors.Is(err, mempool.ErrUnverified) {
 		a.isExecuting = true
 		return nil, consensus.ErrNotReady
-	} else if err != nil {
+	}
+	if err != nil {
 		return nil, err
 	}
 	result, err := a.chain.Execute(parentHash, proposed.Time, &body)

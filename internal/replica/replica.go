@@ -206,6 +206,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	)
 }
 
+// describeLeaders returns the leaders for the relay. A member that has executed the current view's proposal expects
+// the next block from the following leader.
 func (r *Replica) describeLeaders(now time.Time, status *consensus.Status) relay.Leaders {
 	upcoming := r.engine.ListUpcomingLeaders(now, protocol.MaxCommitteeSize)
 	leaders := relay.Leaders{Online: slices.Clone(upcoming), NextProposers: upcoming, CreditLimit: r.blockLimit.getCreditLimit()}

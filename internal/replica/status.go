@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -91,18 +92,29 @@ func (r *Replica) GetStatus(now time.Time) Status {
 	} else if r.directory.IsCandidate(r.self) || status.Registration != nil && status.Registration.IsCandidate() {
 		status.Role = RoleCandidate
 	}
-	if committee := committed.Committee; committee.Document.Epoch == engine.Epoch {
-		for _, index := range r.engine.ListOfflineMembers(now) {
-			status.OfflineMembers = append(status.OfflineMembers, OfflineMember{committee.Directory.NodeKeys[index], committee.Document.Members[index].Stake})
-		}
+	if committed.Committee.Document.Epoch == engine.Epoch {
+		status.OfflineMembers = r.listOfflineMembers(now, committed.Committee)
 	}
-	for index, channel := range committed.Channels {
-		if destination := protocol.ShardID(index); destination != status.Shard {
-			status.Channels = append(status.Channels, ChannelStatus{Destination: destination, Backlog: channel.Outbox.Size - channel.Acknowledged})
-		}
-	}
+	status.Channels = listChannelStatuses(committed)
 	if err := cmp.Or(r.chain.Err(), engine.Err); err != nil {
 		status.Error = err.Error()
 	}
 	return status
+}
+
+// listOfflineMembers requires committee to be that of the engine's epoch.
+func (r *Replica) listOfflineMembers(now time.Time, committee *protocol.Committee) (members []OfflineMember) {
+	for _, index := range r.engine.ListOfflineMembers(now) {
+		members = append(members, OfflineMember{NodeKey: committee.Directory.NodeKeys[index], Stake: committee.Document.Members[index].Stake})
+	}
+	return members
+}
+
+func listChannelStatuses(version *ledger.Version) (statuses []ChannelStatus) {
+	for index, channel := range version.Channels {
+		if destination := protocol.ShardID(index); destination != version.Header.Shard {
+			statuses = append(statuses, ChannelStatus{Destination: destination, Backlog: channel.Outbox.Size - channel.Acknowledged})
+		}
+	}
+	return statuses
 }

@@ -111,7 +111,7 @@ func (s *shard) checkAcknowledgements(version *ledger.Version) {
 	for _, destination := range s.shards {
 		var cursor uint64
 		if len(destination.history) > 0 {
-			cursor = destination.history[len(destination.history)-1].Version.Channels[s.id].Inbox.Size
+			cursor = destination.getFinalizedVersion().Channels[s.id].Inbox.Size
 		}
 		acknowledged := version.Channels[destination.id].Acknowledged
 		s.checkFact(TagExactlyOnce, acknowledged <= cursor, "shard %d has released %d entries, but shard %d has credited %d", s.id, acknowledged, destination.id, cursor)
@@ -136,10 +136,12 @@ func (s *shard) checkFinalBalances() {
 		if h.shard != s || h.process == nil || s.violation != nil || !s.needsToFollow(h) {
 			continue
 		}
+		state := h.process.replica.Chain().State()
+		isAtTip := state.Head().Hash == s.getFinalizedVersion().Hash
 		for address, expected := range s.ledger.balances {
 			// An ejection may pay the owner in a block that this node has not reached.
-			if address.Shard == s.id && (address != s.getOwner().address || h.process.replica.Chain().State().Head().Hash == s.history[len(s.history)-1].Version.Hash) {
-				actual, _ := h.process.replica.Chain().State().GetAccount(address)
+			if address.Shard == s.id && (address != s.getOwner().address || isAtTip) {
+				actual, _ := state.GetAccount(address)
 				s.checkFact(TagExactlyOnce, actual.Balance == expected, "%s has the balance %d for %s, expected %d", h, actual.Balance, address, expected)
 			}
 		}

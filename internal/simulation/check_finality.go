@@ -37,7 +37,7 @@ func (s *shard) checkHeader(h *host, header *protocol.Header) {
 // appendBlock extends the history by a block that is committed for the first time.
 func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader) {
 	header := &result.Version.Header
-	s.checkFact(TagFinality, len(s.history) == 0 || header.ParentHash == s.history[len(s.history)-1].Version.Hash,
+	s.checkFact(TagFinality, len(s.history) == 0 || header.ParentHash == s.getFinalizedVersion().Hash,
 		"block %d of shard %d does not extend the finalized block before it", header.Height, s.id)
 	latestTime := startTime.Add(s.Now() + s.plan.maxClockSkew + protocol.MaxClockDrift)
 	s.checkFact(TagFinality, !header.Time.Time().After(latestTime), "block %d of shard %d is %s ahead of what any clock allows",

@@ -13,11 +13,11 @@ const settlementLimit = 2*certificationLimit + 2*time.Second
 func (w *world) checkSettlementTimes() {
 	w.ledger.unsettled = slices.DeleteFunc(w.ledger.unsettled, func(submitted *submission) bool {
 		source, destination := w.shards[submitted.Sender.Shard], w.shards[submitted.Recipient.Shard]
-		hasStalledBystander := slices.ContainsFunc(w.shards, func(s *shard) bool {
+		isOtherShardStalled := slices.ContainsFunc(w.shards, func(s *shard) bool {
 			return s != source && s != destination && max(s.progress.stalledAt, s.progress.isolatedUntil) > submitted.submittedAt
 		})
 		tag := TagLiveness
-		if hasStalledBystander {
+		if isOtherShardStalled {
 			tag = TagIsolation
 		}
 		isFinal := w.ledger.isFinal(submitted)

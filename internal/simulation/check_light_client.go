@@ -40,7 +40,7 @@ func (s *shard) checkLightClient() {
 	if err != nil {
 		return
 	}
-	s.checkLies(view, stored)
+	s.checkAlteredProof(view, stored)
 	balance, err := s.verifyAccountView(view)
 	if tip.Header.Height < checkpoint.Height {
 		s.checkFact(TagLightClient, err != nil, "the wallet goes back from height %d to %d", checkpoint.Height, tip.Header.Height)
@@ -82,11 +82,11 @@ func (s *shard) verifyAccountView(view protocol.AccountView) (*lightclient.Balan
 	return lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, startTime, time.Hour)
 }
 
-// checkLies alters a true proof in one way, which the wallet must notice.
-func (s *shard) checkLies(view protocol.AccountView, stored *chain.Chain) {
+// checkAlteredProof alters a true proof in one way, which the wallet must notice.
+func (s *shard) checkAlteredProof(view protocol.AccountView, stored *chain.Chain) {
 	checkpoint := &s.wallet.checkpoint
-	lie := drawElement(s.random, "an altered balance", "another account", "a forged certificate", "a conflicting history")
-	switch lie {
+	alteration := drawElement(s.random, "an altered balance", "another account", "a forged certificate", "a conflicting history")
+	switch alteration {
 	case "an altered balance":
 		altered := *view.Account.Account
 		altered.Balance++
@@ -105,5 +105,5 @@ func (s *shard) checkLies(view protocol.AccountView, stored *chain.Chain) {
 		defer func() { checkpoint.HeaderHash[0]-- }()
 	}
 	_, err := s.verifyAccountView(view)
-	s.checkFact(TagLightClient, err != nil, "the wallet accepts %s", lie)
+	s.checkFact(TagLightClient, err != nil, "the wallet accepts %s", alteration)
 }

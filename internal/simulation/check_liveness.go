@@ -55,12 +55,14 @@ func (s *shard) canCertify(since time.Duration) bool {
 	committee := s.getCommittee()
 	getMember := func(index int) *host { return s.hostsByID[committee.Directory.NodeKeys[index]][0] }
 	isHealthy := func(index int) bool { return getMember(index).isHealthy() && getMember(index).healthySince <= since }
+	lacksIntactDisk := func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }
+	knowsEpoch := func(id peer.ID) bool {
+		h := s.hostsByID[id][0]
+		return h.isHealthy() && h.process.replica.Chain().GetCommitted().Committee.Document.Epoch == committee.Document.Epoch
+	}
 	return hasQuorum(&committee.Document, isHealthy) &&
-		!hasQuorum(&committee.Document, func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }) &&
-		slices.ContainsFunc(committee.Directory.NodeKeys, func(id peer.ID) bool {
-			h := s.hostsByID[id][0]
-			return h.isHealthy() && h.process.replica.Chain().GetCommitted().Committee.Document.Epoch == committee.Document.Epoch
-		})
+		!hasQuorum(&committee.Document, lacksIntactDisk) &&
+		slices.ContainsFunc(committee.Directory.NodeKeys, knowsEpoch)
 }
 
 // needsToFollow reports whether h is entitled to the chain: the follower, the members and the candidates.
@@ -80,15 +82,16 @@ func (w *world) findUnconverged() (tag Tag, reason string) {
 			len(unsettled), unsettled[0].Sender.Shard, unsettled[0].Recipient.Shard, unsettled[0].isDebited)
 	}
 	for _, s := range w.shards {
-		if tag, reason = s.findLaggard(); reason != "" {
+		if tag, reason = s.findLaggingNode(); reason != "" {
 			return tag, reason
 		}
 	}
 	return "", ""
 }
 
-func (s *shard) findLaggard() (tag Tag, reason string) {
-	if slices.ContainsFunc(s.history[len(s.history)-1].Version.Channels, func(channel protocol.Channel) bool { return channel.Acknowledged < channel.Outbox.Size }) {
+func (s *shard) findLaggingNode() (tag Tag, reason string) {
+	hasBacklog := func(channel protocol.Channel) bool { return channel.Acknowledged < channel.Outbox.Size }
+	if slices.ContainsFunc(s.getFinalizedVersion().Channels, hasBacklog) {
 		return TagExactlyOnce, fmt.Sprintf("shard %d has unacknowledged outbox entries", s.id)
 	}
 	if len(s.turnover.joining) > 0 && !s.turnover.isRemoving {
@@ -106,7 +109,9 @@ func (s *shard) findLaggard() (tag Tag, reason string) {
 			return TagLiveness, fmt.Sprintf("%s is down", h)
 		}
 		status := h.process.replica.GetStatus(h.getTime())
-		if status.Height < s.progress.targetHeight || h != s.follower && status.Phase != consensus.PhaseRecovered.String() || status.Error != "" || isHistoryServed && !status.IsHistoryStored {
+		isRecovering := h != s.follower && status.Phase != consensus.PhaseRecovered.String()
+		isBackfilling := isHistoryServed && !status.IsHistoryStored
+		if status.Height < s.progress.targetHeight || isRecovering || isBackfilling || status.Error != "" {
 			return TagLiveness, fmt.Sprintf("%s is %s at height %d of %d, with history_stored=%t and error %q",
 				h, status.Phase, status.Height, s.progress.targetHeight, status.IsHistoryStored, status.Error)
 		}

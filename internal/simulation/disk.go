@@ -71,10 +71,11 @@ func (p *process) injectDiskFault(operation errorfs.Op) error {
 			h.tearFile(unsynced, operation.Path)
 		}
 	}
+	needsSpace := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate
 	switch {
 	case p.isDead:
 		return errProcessDead
-	case h.disk.isFull && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate):
+	case h.disk.isFull && needsSpace:
 		return syscall.ENOSPC
 	}
 	return nil
@@ -167,13 +168,21 @@ func (h *host) loseDisk(loss diskLoss) {
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
 	case diskDamaged:
-		if paths := append(listFiles(d.memory, dataDirectory), listFiles(d.memory, signerDirectory+"/"+consensus.LogFileName)...); len(paths) > 0 {
-			path := drawElement(s.random, paths...)
-			content := readFile(d.memory, path)
-			offset := s.random.IntN(len(content))
-			s.logEvent("%s flips byte %d of %d in %s", h, offset, len(content), path)
-			d.wasDamaged = true
-			writeSynced(d.memory, path, offset, []byte{content[offset] ^ 1})
-		}
+		h.flipStoredBit()
 	}
+}
+
+// flipStoredBit damages a random file of the data directory or the vote log, if there is one.
+func (h *host) flipStoredBit() {
+	s, memory := h.shard, h.disk.memory
+	paths := append(listFiles(memory, dataDirectory), listFiles(memory, signerDirectory+"/"+consensus.LogFileName)...)
+	if len(paths) == 0 {
+		return
+	}
+	path := drawElement(s.random, paths...)
+	content := readFile(memory, path)
+	offset := s.random.IntN(len(content))
+	s.logEvent("%s flips byte %d of %d in %s", h, offset, len(content), path)
+	h.disk.wasDamaged = true
+	writeSynced(memory, path, offset, []byte{content[offset] ^ 1})
 }

@@ -69,10 +69,7 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 	key := channelKey{from.process, receiver, topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
-	for _, field := range [...]uint64{uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli))} {
-		const fnvPrime = 1099511628211
-		n.traceHash = (n.traceHash ^ field) * fnvPrime
-	}
+	n.updateTraceHash(uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli)))
 	w.RunAt(deliveryTime, func() {
 		if topic == peer.TopicBatch && to == to.shard.follower {
 			to.shard.resendMissing(from, payload)
@@ -81,4 +78,12 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 			receiver.receiveMessage(from, topic, payload)
 		}
 	})
+}
+
+// updateTraceHash mixes fields into traceHash, as FNV-1a does with bytes.
+func (n *network) updateTraceHash(fields ...uint64) {
+	const fnvPrime = 1099511628211
+	for _, field := range fields {
+		n.traceHash = (n.traceHash ^ field) * fnvPrime
+	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -108,11 +109,8 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 	order := random.Perm(len(p.stakes))
 	if random.IntN(2) == 0 {
 		// Validator 0 is a leader, and most behaviours need one.
-		for position := range order {
-			if order[position] == 0 {
-				order[0], order[position] = 0, order[0]
-			}
-		}
+		position := slices.Index(order, 0)
+		order[0], order[position] = order[position], order[0]
 	}
 	for _, index := range order {
 		switch stake := faultyStake + p.stakes[index]; {

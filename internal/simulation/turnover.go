@@ -38,7 +38,7 @@ func (s *shard) advanceTurnover() {
 	if !s.replacesMembers() || len(s.history) == 0 {
 		return
 	}
-	state, version := &s.turnover, s.history[len(s.history)-1].Version
+	state, version := &s.turnover, s.getFinalizedVersion()
 	switch {
 	case len(state.joining) == 0:
 		if s.isFaultPeriod() {

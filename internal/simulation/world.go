@@ -11,7 +11,6 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/simulation/scheduler"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/signature"
 )
 
 const (
@@ -129,7 +128,6 @@ func (w *world) runScenario() {
 		s.startLoad()
 		s.startFaults()
 	}
-	var reason string
 	for w.violation == nil {
 		w.RunUntil(checkInterval, func() bool { return w.violation != nil })
 		for _, s := range w.shards {
@@ -142,10 +140,11 @@ func (w *world) runScenario() {
 		if w.Now() < w.plan.faultPeriod {
 			continue
 		}
-		var tag Tag
-		if tag, reason = w.findUnconverged(); reason == "" {
+		tag, reason := w.findUnconverged()
+		if reason == "" {
 			break
-		} else if w.Now() > w.plan.faultPeriod+convergenceTimeout {
+		}
+		if w.Now() > w.plan.faultPeriod+convergenceTimeout {
 			w.reportViolation(tag, "%s after the last fault, %s", convergenceTimeout, reason)
 		}
 	}
@@ -191,33 +190,8 @@ func (w *world) checkFact(tag Tag, isTrue bool, format string, arguments ...any)
 	}
 }
 
-type signatureKey struct {
-	publicKey protocol.PublicKey
-	signature protocol.Signature
-	message   string
-}
-
-// findInvalidSignatures verifies each distinct signature once per run, for all validators.
-func (w *world) findInvalidSignatures(items []signature.Item) (invalidIndexes []int) {
-	getKey := func(item *signature.Item) signatureKey {
-		return signatureKey{*item.PublicKey, *item.Signature, string(item.Message)}
-	}
-	var unknown []signature.Item
-	for index := range items {
-		if _, isKnown := w.signatureValidity[getKey(&items[index])]; !isKnown {
-			unknown, w.signatureValidity[getKey(&items[index])] = append(unknown, items[index]), true
-		}
-	}
-	for _, index := range signature.FindInvalid(unknown) {
-		w.signatureValidity[getKey(&unknown[index])] = false
-	}
-	for index := range items {
-		if !w.signatureValidity[getKey(&items[index])] {
-			invalidIndexes = append(invalidIndexes, index)
-		}
-	}
-	return invalidIndexes
-}
-
 // getCommittee returns the committee that certifies the shard's next block.
 func (s *shard) getCommittee() *protocol.Committee { return s.committees[len(s.committees)-1] }
+
+// getFinalizedVersion returns the state after the shard's newest finalized block, which must exist.
+func (s *shard) getFinalizedVersion() *ledger.Version { return s.history[len(s.history)-1].Version }

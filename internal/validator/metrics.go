@@ -23,7 +23,7 @@ func newGauge(name, help string, getValue func(*replica.Status) float64) statusM
 	return statusMetric{prometheus.NewDesc("nalora_validator_"+name, help, nil, nil), prometheus.GaugeValue, getValue}
 }
 
-func convertBool(value bool) float64 {
+func convertBoolToFloat(value bool) float64 {
 	if value {
 		return 1
 	}
@@ -31,8 +31,8 @@ func convertBool(value bool) float64 {
 }
 
 var statusMetrics = []statusMetric{
-	newGauge("is_member", "1 if this validator is in the committee.", func(s *replica.Status) float64 { return convertBool(s.Role == replica.RoleMember) }),
-	newGauge("is_ready", "1 if it has recovered and can write to its disk.", func(s *replica.Status) float64 { return convertBool(checkReadiness(*s) == nil) }),
+	newGauge("is_member", "1 if this validator is in the committee.", func(s *replica.Status) float64 { return convertBoolToFloat(s.Role == replica.RoleMember) }),
+	newGauge("is_ready", "1 if it has recovered and can write to its disk.", func(s *replica.Status) float64 { return convertBoolToFloat(checkReadiness(*s) == nil) }),
 	newGauge("total_stake", "Stake of the committee.", func(s *replica.Status) float64 { return float64(s.TotalStake) }),
 	newGauge("online_stake", "Stake of the members heard from recently.", func(s *replica.Status) float64 { return float64(s.OnlineStake) }),
 	newGauge("active_stake", "Online stake that can vote; a quorum is over 2/3 of the total.", func(s *replica.Status) float64 { return float64(s.ActiveStake) }),

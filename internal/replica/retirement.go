@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+)
+
+// maxTipAge is the age beyond which the committed state may no longer describe the present.
+const maxTipAge = 10 * time.Second
+
+func (r *Replica) isTipRecent(now time.Time) bool {
+	return now.Sub(r.chain.State().Committed().Header.Time.Time()) < maxTipAge
+}
+
+// isRetired reports whether this validator is neither a member nor a candidate, and the committee has
+// finalized a block without it.
+func (r *Replica) isRetired(now time.Time) bool {
+	committed := r.chain.State().Committed()
+	record := committed.Registry.FindValidator(r.self)
+	if record != nil && record.IsCandidate() {
+		return false
+	}
+	if r.isTipRecent(now) {
+		return (record == nil || record.Stake == 0) && !committed.Header.IsClosing()
+	}
+	// Peers stop serving a validator one epoch after its exit. The directory is public, so it stays current.
+	newest := &r.directory.GetCommittee(committed.Header.Shard).Document
+	hasChainState := record != nil || committed.Header.Height > 0
+	knowsCurrentCommittee := newest.Epoch > committed.Header.Epoch && now.Before(newest.EndsAt.Time())
+	return hasChainState && knowsCurrentCommittee && !r.isLocalValidator(r.self)
+}
+
+// applyRetirement starts or ends the handover of this validator's blocks to the newest committee.
+func (r *Replica) applyRetirement(now time.Time) {
+	var successors []peer.ID
+	if r.isRetired(now) {
+		successors = r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys
+	}
+	r.syncer.SetSuccessors(successors)
+	if r.syncer.IsRefusedBySuccessors() {
+		r.eraseRetiredKeys(now) // A validator that peers no longer serve commits no block that would do it.
+	}
+}
+
+// eraseRetiredKeys erases the consensus keys that finalized state has superseded.
+func (r *Replica) eraseRetiredKeys(now time.Time) {
+	committed, signer := r.chain.State().Committed(), r.config.Signer
+	record, epoch := committed.Registry.FindValidator(r.self), committed.Committee.Document.Epoch
+	if record == nil || record.NodeKey != r.self {
+		return
+	}
+	key := signer.FindConsensusKey(record.ConsensusKey, epoch)
+	var err error
+	switch {
+	case key == nil: // The key file is newer than this state, or is already erased.
+	// An old tip alone proves nothing: the validator may have registered the same key again since.
+	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
+		err = signer.EraseConsensusKeys()
+	case key != signer.StoredConsensusKey():
+		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)
+	}
+	if err != nil {
+		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)
+	}
+}
