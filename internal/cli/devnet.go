@@ -139,10 +139,12 @@ func writeDevnetKeys(network *devnet.Network) (err error) {
 	return err
 }
 
+func quoteForShell(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
 // formatNextSteps returns commands that work as printed while the network runs.
 func formatNextSteps(local *devnet.Local) string {
 	network := local.Network
-	quote := func(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
 	program := os.Args[0]
 	if strings.Contains(program, "go-build") { // The executable of "go run" has no stable path.
 		program = "go run ./cmd/nalora"
@@ -159,15 +161,16 @@ func formatNextSteps(local *devnet.Local) string {
 
 Live network page: %[6]s/
 Wallet page:       %[8]s
-Faucet:            %[7]s`, program, quote(network.ClientConfigPath()), quote(filepath.Join(network.Directory, devnetWalletFile)), recipient,
-		quote(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL, local.WalletURL)
+Faucet:            %[7]s`, program, quoteForShell(network.ClientConfigPath()), quoteForShell(filepath.Join(network.Directory, devnetWalletFile)), recipient,
+		quoteForShell(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL, local.WalletURL)
 }
 
 func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local, check *devnet.Check) error {
 	network := local.Network
 	var text strings.Builder
 	for index, transfer := range check.Transfers {
-		fmt.Fprintf(&text, "%s transfer %s settled and verified in %d ms\n", []string{"Same-shard", "Cross-shard"}[index], transfer.ID, transfer.LatencyMillis)
+		kind := []string{"Same-shard", "Cross-shard"}[index]
+		fmt.Fprintf(&text, "%s transfer %s settled and verified in %d ms\n", kind, transfer.ID, transfer.LatencyMillis)
 	}
 	fmt.Fprintf(&text, "Light client verified the balance %d of %s at height %d\n", check.Balance, check.Recipient, check.Height)
 	if o.exitsEarly {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding"
 	"errors"
 	"fmt"
@@ -62,4 +63,13 @@ func parseMinorUnits(text string) (uint64, error) {
 		return 0, fmt.Errorf("%w %.40q: expected a whole number of minor units from 1 to %d", protocol.ErrInvalidAmount, text, uint64(protocol.MaxAmount))
 	}
 	return amount, nil
+}
+
+// addTimeoutFlag adds --timeout, and returns the function that applies it to the context of command.
+func addTimeoutFlag(command *cobra.Command) func() (context.Context, context.CancelFunc) {
+	var timeout time.Duration
+	addDurationFlag(command, &timeout, "timeout", defaultWalletTimeout, "how long to wait for the network")
+	return func() (context.Context, context.CancelFunc) {
+		return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout of %s passed", timeout))
+	}
 }

@@ -33,7 +33,8 @@ func checkReplaceable(path string, headers ...string) error {
 	}
 	defer file.Close()
 	prefix, err := io.ReadAll(io.LimitReader(file, maxHeaderBytes))
-	if err != nil || len(prefix) == 0 || slices.ContainsFunc(headers, func(header string) bool { return strings.HasPrefix(string(prefix), header) }) {
+	startsFile := func(header string) bool { return strings.HasPrefix(string(prefix), header) }
+	if err != nil || len(prefix) == 0 || slices.ContainsFunc(headers, startsFile) {
 		return err
 	}
 	return fmt.Errorf("%s exists and is not an output of this command; move it, or pass another --output", path)

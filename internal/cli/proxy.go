@@ -84,8 +84,10 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	}
 	defer listener.Close()
 	url := "http://" + listener.Addr().String()
-	if err := printResult(command, map[string]any{"url": url, "address": wallet.account.GetAddress(), "token_file": tokenPath},
-		"Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance", wallet.account.GetAddress(), url, tokenPath); err != nil {
+	result := map[string]any{"url": url, "address": wallet.account.GetAddress(), "token_file": tokenPath}
+	err = printResult(command, result, "Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance",
+		wallet.account.GetAddress(), url, tokenPath)
+	if err != nil {
 		return err
 	}
 	return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))

@@ -70,12 +70,12 @@ func formatStatus(status *replica.Status) string {
 	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
 		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked", record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
-	}
-	if status.Registration == nil {
+	} else {
 		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}
 	if status.Role == replica.RoleMember {
-		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, status.TotalStake-(status.TotalStake-1)/3)
+		quorumStake := status.TotalStake - (status.TotalStake-1)/3
+		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, quorumStake)
 	}
 	for _, member := range status.OfflineMembers {
 		addLine("Offline", "%s, stake %d", member.NodeKey, member.Stake)

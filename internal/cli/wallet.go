@@ -16,39 +16,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
 const defaultWalletTimeout = 30 * time.Second
-
-// networkFlags are the flags of every command that is a light client.
-type networkFlags struct {
-	networkPath string
-	isStrict    bool
-}
-
-func (f *networkFlags) addFlags(command *cobra.Command) {
-	flags := command.PersistentFlags()
-	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName), "`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
-	flags.BoolVar(&f.isStrict, "strict", false, "verify every stake document instead of hops")
-}
-
-func (f *networkFlags) loadNetwork() (*client.Network, error) {
-	network, err := client.LoadNetwork(f.networkPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w; pass --network with the network.toml from the union or from 'nalora devnet'", err)
-	}
-	return network, err
-}
-
-func (f *networkFlags) newClient(network *client.Network, options client.Options) (*client.Client, error) {
-	if f.isStrict {
-		options.Mode = protocol.ChainStrict
-	}
-	return client.New(network, options)
-}
 
 // walletFlags are the flags of every command that uses a wallet file and a network.
 type walletFlags struct {
@@ -138,15 +110,6 @@ type walletRun struct {
 	*openedWallet
 	command   *cobra.Command
 	arguments []string
-}
-
-// addTimeoutFlag adds --timeout, and returns the function that applies it to the context of command.
-func addTimeoutFlag(command *cobra.Command) func() (context.Context, context.CancelFunc) {
-	var timeout time.Duration
-	addDurationFlag(command, &timeout, "timeout", defaultWalletTimeout, "how long to wait for the network")
-	return func() (context.Context, context.CancelFunc) {
-		return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("--timeout of %s passed", timeout))
-	}
 }
 
 // setWalletAction makes command open the wallet and call runAction within --timeout.

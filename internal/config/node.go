@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
-	"strconv"
 
 	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/protocol"
@@ -94,35 +92,35 @@ func Load(path string) (*Node, error) {
 // Validate checks each value without opening any file. Its error names every invalid key.
 func (n *Node) Validate() error {
 	var failures []error
-	require := func(isValid bool, key, format string, arguments ...any) {
+	checkKey := func(isValid bool, key, format string, arguments ...any) {
 		if !isValid {
 			failures = append(failures, fmt.Errorf("key %q: %s", key, fmt.Sprintf(format, arguments...)))
 		}
 	}
-	requireNoError := func(key string, err error) { require(err == nil, key, "%v", err) }
-	requirePeers := func(key string, peers []Peer) {
+	checkKeyError := func(key string, err error) { checkKey(err == nil, key, "%v", err) }
+	checkPeers := func(key string, peers []Peer) {
 		for index, peer := range peers {
-			require(peer.NodeKey != protocol.PublicKey{}, fmt.Sprintf("%s[%d].node_key", key, index), "is required")
-			requireNoError(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
+			checkKey(peer.NodeKey != protocol.PublicKey{}, fmt.Sprintf("%s[%d].node_key", key, index), "is required")
+			checkKeyError(fmt.Sprintf("%s[%d].address", key, index), CheckDialAddress(peer.Address))
 		}
 	}
-	require(n.Shard < protocol.MaxShards, "shard", "is required and must be less than %d", protocol.MaxShards)
-	require(n.Genesis != "", "genesis", "must not be empty")
-	require(n.DataDirectory != "", "data_directory", "must not be empty")
-	require(n.SignerDirectory != "", "signer_directory", "must not be empty")
-	require(!containsPath(n.DataDirectory, n.SignerDirectory), "signer_directory",
+	checkKey(n.Shard < protocol.MaxShards, "shard", "is required and must be less than %d", protocol.MaxShards)
+	checkKey(n.Genesis != "", "genesis", "must not be empty")
+	checkKey(n.DataDirectory != "", "data_directory", "must not be empty")
+	checkKey(n.SignerDirectory != "", "signer_directory", "must not be empty")
+	checkKey(!containsPath(n.DataDirectory, n.SignerDirectory), "signer_directory",
 		"%q must be outside data_directory, so that replacing the data never rolls back the vote log", n.SignerDirectory)
-	requireNoError("listen", checkListenAddress(n.Listen))
-	requireNoError("advertise", CheckDialAddress(n.Advertise))
-	requireNoError("admin_listen", checkListenAddress(n.AdminListen))
-	requireNoError("api_listen", checkListenAddress(n.APIListen))
-	require(n.RetentionDays == 0 || n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays, "retention_days",
+	checkKeyError("listen", checkListenAddress(n.Listen))
+	checkKeyError("advertise", CheckDialAddress(n.Advertise))
+	checkKeyError("admin_listen", checkListenAddress(n.AdminListen))
+	checkKeyError("api_listen", checkListenAddress(n.APIListen))
+	checkKey(n.RetentionDays == 0 || n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays, "retention_days",
 		"is %d, expected 0 or %d to %d", n.RetentionDays, minRetentionDays, maxRetentionDays)
-	requirePeers("seeds", n.Seeds)
-	requirePeers("upstreams", n.Upstreams)
+	checkPeers("seeds", n.Seeds)
+	checkPeers("upstreams", n.Upstreams)
 	if n.Testing.InjectLatency || n.Testing.Region != "" {
 		_, err := latency.ParseRegion(n.Testing.Region)
-		requireNoError("testing.region", err)
+		checkKeyError("testing.region", err)
 	}
 	return errors.Join(append(failures, n.Gateway.validate())...)
 }
@@ -132,33 +130,4 @@ func containsPath(directory, path string) bool {
 	absolutePath, pathErr := filepath.Abs(path)
 	relativePath, err := filepath.Rel(absoluteDirectory, absolutePath)
 	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relativePath)
-}
-
-func checkListenAddress(address string) error {
-	_, port, err := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
-		return fmt.Errorf("%q is not HOST:PORT with a port of at most 65535", address)
-	}
-	return nil
-}
-
-// CheckDialAddress checks that address is HOST:PORT with a host and port that a peer can dial.
-func CheckDialAddress(address string) error {
-	if err := checkListenAddress(address); err != nil {
-		return err
-	}
-	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
-		return fmt.Errorf("%q must name the host and port that peers dial", address)
-	}
-	return nil
-}
-
-// DeriveListenAddress returns the address on which to listen for connections to dialAddress: its port
-// on all interfaces, because a public name need not belong to a local one, or dialAddress if it is loopback.
-func DeriveListenAddress(dialAddress string) string {
-	host, port, _ := net.SplitHostPort(dialAddress)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		return dialAddress
-	}
-	return ":" + port
 }

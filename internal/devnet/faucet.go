@@ -54,7 +54,8 @@ func (f *Faucet) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		Amount  uint64            `json:"amount,string"`
 	}{Amount: MaxFaucetAmount}
 	err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxFaucetRequestBytes)).Decode(&payment)
-	if err == nil && (payment.Address == nil || int(payment.Address.Shard) >= len(f.accounts) || payment.Amount == 0 || payment.Amount > MaxFaucetAmount) {
+	isKnownShard := payment.Address != nil && int(payment.Address.Shard) < len(f.accounts)
+	if err == nil && (!isKnownShard || payment.Amount == 0 || payment.Amount > MaxFaucetAmount) {
 		err = fmt.Errorf("expected an address on one of the %d shards, and an amount from 1 to %d", len(f.accounts), MaxFaucetAmount)
 	}
 	if err != nil {

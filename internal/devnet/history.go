@@ -36,9 +36,12 @@ func (n *Network) PlanHistory() *history.Plan {
 // installHistory fills the data directories of the nodes that have never run. Candidates start empty.
 // A validator's signer directory needs nothing: it derives its current consensus key from its first one.
 func (n *Network) installHistory(nodes []*Node) error {
+	if n.Spec.History.Epochs == 0 {
+		return nil
+	}
 	targets := map[protocol.ShardID]history.Targets{}
 	for _, node := range nodes {
-		if _, err := os.Stat(node.ConfigPath()); n.Spec.History.Epochs == 0 || node.Role == RoleCandidate || !errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(node.ConfigPath()); node.Role == RoleCandidate || !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err := os.RemoveAll(node.Config.DataDirectory); err != nil {

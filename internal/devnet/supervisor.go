@@ -2,24 +2,11 @@ package devnet
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
 	"sync"
-	"sync/atomic"
-	"syscall"
-	"time"
-)
-
-const (
-	// stopTimeout is the time between SIGTERM and SIGKILL.
-	stopTimeout       = 5 * time.Second
-	readyPollInterval = 25 * time.Millisecond
-	readyPollTimeout  = 2 * time.Second
-	maxLogTailBytes   = 2048
 )
 
 // StartOptions adjust one start of a node.
@@ -27,74 +14,6 @@ type StartOptions struct {
 	CPUs        []int    // The cores that the process may use; all if empty.
 	Environment []string // KEY=value entries, added to this process's environment.
 	Restored    bool     // Passes --restored to a validator.
-}
-
-// Process is one run of a node.
-type Process struct {
-	Node *Node
-
-	command         *exec.Cmd
-	done            chan struct{}
-	isExitRequested atomic.Bool
-}
-
-// PID returns the process id.
-func (p *Process) PID() int { return p.command.Process.Pid }
-
-// Wait blocks until the process has exited, and returns its exit status and resource usage.
-func (p *Process) Wait() *os.ProcessState {
-	<-p.done
-	return p.command.ProcessState
-}
-
-// Pause freezes the process.
-func (p *Process) Pause() error { return p.command.Process.Signal(syscall.SIGSTOP) }
-
-// Resume continues a paused process.
-func (p *Process) Resume() error { return p.command.Process.Signal(syscall.SIGCONT) }
-
-// Kill ends the process with SIGKILL and waits for its exit.
-func (p *Process) Kill() {
-	p.isExitRequested.Store(true)
-	_ = p.command.Process.Kill() // Fails only after the exit.
-	<-p.done
-}
-
-// Stop asks the process to shut down, kills it after stopTimeout, and waits for its exit.
-func (p *Process) Stop() {
-	p.isExitRequested.Store(true)
-	_, _ = p.command.Process.Signal(syscall.SIGTERM), p.Resume() // Both fail only after the exit.
-	select {
-	case <-p.done:
-	case <-time.After(stopTimeout):
-		p.Kill()
-	}
-}
-
-// WaitUntilReady polls the node's readiness endpoint until it succeeds, the process exits or ctx ends.
-func (p *Process) WaitUntilReady(ctx context.Context) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.Node.AdminURL()+"/readyz", nil)
-	if err != nil {
-		return err
-	}
-	httpClient := http.Client{Timeout: readyPollTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	for {
-		if response, err := httpClient.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s is not ready: %w", p.Node.Name, context.Cause(ctx))
-		case <-p.done:
-			return p.describeExit()
-		case <-time.After(readyPollInterval):
-		}
-	}
-}
-
-func (p *Process) describeExit() error {
-	log, _ := os.ReadFile(p.Node.LogPath) // The exit status matters more than a missing log.
-	return fmt.Errorf("%s ended with %s; the end of %s:\n%s", p.Node.Name, p.Wait(), p.Node.LogPath, log[max(0, len(log)-maxLogTailBytes):])
 }
 
 // Supervisor runs nodes as child processes. On Linux they end with this process, even after SIGKILL.
@@ -148,12 +67,12 @@ func (s *Supervisor) Start(node *Node, options StartOptions) (*Process, error) {
 }
 
 func (s *Supervisor) buildCommand(node *Node, options StartOptions) (*exec.Cmd, error) {
-	executable, err := os.Executable()
-	if s.Executable != "" {
-		executable, err = s.Executable, nil
-	}
-	if err != nil {
-		return nil, err
+	executable := s.Executable
+	if executable == "" {
+		var err error
+		if executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
 	}
 	arguments := []string{"node", "--config", node.ConfigPath()}
 	if node.Role == RoleGateway {
@@ -192,7 +111,7 @@ func (s *Supervisor) WaitUntilReady(ctx context.Context, nodes []*Node) error {
 	for _, node := range nodes {
 		process := s.GetProcess(node)
 		if process == nil {
-			return errors.New(node.Name + " is not running; see " + node.LogPath)
+			return fmt.Errorf("%s is not running; see %s", node.Name, node.LogPath)
 		}
 		if err := process.WaitUntilReady(ctx); err != nil {
 			return err

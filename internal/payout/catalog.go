@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,8 +63,8 @@ func (c *catalog) appendRun(batchName string) error {
 // listBatchesSince returns the names of the batches that have run since start, the newest first.
 func (c *catalog) listBatchesSince(start protocol.Timestamp) (batchNames []string) {
 	isListed := map[string]bool{}
-	for index := len(c.runs) - 1; index >= 0; index-- {
-		if run := c.runs[index]; run.time >= start && !isListed[run.batchName] {
+	for _, run := range slices.Backward(c.runs) {
+		if run.time >= start && !isListed[run.batchName] {
 			isListed[run.batchName] = true
 			batchNames = append(batchNames, run.batchName)
 		}

@@ -144,7 +144,8 @@ func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCo
 	}
 	err := payer.FollowEntries(ctx, entryCount-min(entryCount, maxSearchedEntries), func(entry *protocol.Receipt) error {
 		onEntry()
-		if entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
+		isPayment := entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer
+		if isPayment && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
 			f.addEarlierPayment(earlierPayment{Payment: Payment{entry.Counterparty, entry.Amount, string(entry.Reference)}, nonce: entry.Nonce})
 		}
 		if entry.Sequence >= entryCount {

@@ -80,9 +80,9 @@ func (c *catalog) appendFingerprints(batchName string, fingerprints fingerprintR
 	return errors.Join(index.Sync(), index.Close())
 }
 
-func (c *catalog) hasAnyFingerprint(batchName string, isSought map[uint64]bool) (isFound bool, err error) {
+func (c *catalog) hasAnyFingerprint(batchName string, fingerprints map[uint64]bool) (isFound bool, err error) {
 	index, err := c.openIndex(batchName, func(record fingerprintRecord) {
-		isFound = isFound || slices.ContainsFunc(record, func(fingerprint uint64) bool { return isSought[fingerprint] })
+		isFound = isFound || slices.ContainsFunc(record, func(fingerprint uint64) bool { return fingerprints[fingerprint] })
 	})
 	if err != nil {
 		return false, err

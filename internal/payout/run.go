@@ -137,7 +137,8 @@ func (r *runner) checkRows(ctx context.Context, indexes []int) error {
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
 	r.events = make(chan *event, 2*len(indexes))
 	for chunk := range slices.Chunk(indexes, chunkRows) {
-		if err := r.receiveUntil(ctx, func() bool { return len(r.events) == 0 && r.undebitedCount+len(chunk) <= maxUndebitedRows }); err != nil {
+		canSendChunk := func() bool { return len(r.events) == 0 && r.undebitedCount+len(chunk) <= maxUndebitedRows }
+		if err := r.receiveUntil(ctx, canSendChunk); err != nil {
 			return err
 		}
 		if err := r.assignRows(ctx, chunk); err != nil {
@@ -174,7 +175,8 @@ func (r *runner) assignRows(ctx context.Context, indexes []int) error {
 		}
 		assigned := RowState{rowKey: previous.rowKey, Nonce: previous.Nonce, validUntil: validUntil, Status: client.StatusUnknown, Fee: previous.Fee}
 		if needsNonce(previous) {
-			assigned.Nonce, nextNonce = nextNonce, nextNonce+1
+			assigned.Nonce = nextNonce
+			nextNonce++
 		}
 		if err := r.journal.setState(index, assigned); err != nil {
 			return err
@@ -193,7 +195,8 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 				payment := client.Payment{
 					Recipient: state.Recipient, Amount: state.Amount, Reference: []byte(state.Reference), Nonce: state.Nonce, ValidUntil: state.validUntil.Time(),
 				}
-				if err := r.payer.SendPayment(ctx, payment, func(result client.Result, isLast bool) { events <- &event{index, result, isLast} }); err != nil {
+				queueEvent := func(result client.Result, isLast bool) { events <- &event{index, result, isLast} }
+				if err := r.payer.SendPayment(ctx, payment, queueEvent); err != nil {
 					return fmt.Errorf("line %d: %w", r.journal.File.Rows[index].Line, err)
 				}
 			}

@@ -65,7 +65,9 @@ func LoadIdentity(path string) (*Identity, error) {
 		return nil, err
 	}
 	content, validator := identity.encodeContent(), identity.Validator
-	if !identity.NodeKey.Verify(content, &identity.Signature) || validator != nil && !validator.ConsensusKey.Verify(content, &validator.Signature) {
+	isSignedByNode := identity.NodeKey.Verify(content, &identity.Signature)
+	isSignedByValidator := validator == nil || validator.ConsensusKey.Verify(content, &validator.Signature)
+	if !isSignedByNode || !isSignedByValidator {
 		return nil, fmt.Errorf("%s: %w: the file was edited or damaged", path, protocol.ErrInvalidSignature)
 	}
 	return &identity, nil

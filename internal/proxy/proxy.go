@@ -43,6 +43,12 @@ func newInvalidRequestError(err error) error {
 	return &requestError{http.StatusBadRequest, "invalid_request", err}
 }
 
+// endpointHandler writes a response, or returns the error that becomes the response.
+type endpointHandler func(http.ResponseWriter, *http.Request) error
+
+// jsonHandler returns the status and the body of a response that is one JSON value.
+type jsonHandler func(context.Context, *http.Request) (status int, body any, err error)
+
 type server struct {
 	Config
 	slots  chan struct{}
@@ -53,7 +59,7 @@ type server struct {
 func NewHandler(config Config) http.Handler {
 	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces}}
 	routes := http.NewServeMux()
-	for pattern, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+	for pattern, handle := range map[string]endpointHandler{
 		"POST /v1/payments":      s.wrapJSONHandler(s.handlePayment),
 		"POST /v1/transactions":  s.wrapJSONHandler(s.handleTransaction),
 		"GET /v1/payments/{id}":  s.wrapJSONHandler(s.handleIDLookup),
@@ -78,7 +84,7 @@ func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
 }
 
 // admitRequest requires the token even on loopback, which other users and web pages can reach.
-func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle func(http.ResponseWriter, *http.Request) error) error {
+func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle endpointHandler) error {
 	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		return &requestError{http.StatusUnauthorized, "unauthorized", errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`)}
@@ -94,7 +100,7 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 }
 
 // wrapJSONHandler bounds the size and duration of a request, and writes the one JSON value that handle returns.
-func (s *server) wrapJSONHandler(handle func(context.Context, *http.Request) (status int, body any, err error)) func(http.ResponseWriter, *http.Request) error {
+func (s *server) wrapJSONHandler(handle jsonHandler) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 		ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
