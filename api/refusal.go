@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	strings "strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -77,4 +78,9 @@ func FindRefusal(err error) *Refusal {
 		}
 	}
 	return nil
+}
+
+// FormatName returns the code in lower case without its prefix, such as "unknown_sender".
+func (x RefusalCode) FormatName() string {
+	return strings.ToLower(strings.TrimPrefix(x.String(), "REFUSAL_CODE_"))
 }

@@ -16,9 +16,6 @@ import (
 // DefaultValidity is the time for which a transaction without a ValidUntil can execute.
 const DefaultValidity = 10 * time.Minute
 
-// tokenLifetime is that of the tokens of IssueToken. Each is reused for half of it.
-const tokenLifetime = 20 * time.Minute
-
 // ErrReadOnly means that an Account with a delegation was asked to sign for the account.
 var ErrReadOnly = errors.New("a delegate can only read")
 
@@ -52,41 +49,6 @@ func (c *Client) OpenAccount(config AccountConfig) *Account {
 
 // GetAddress returns the account's address.
 func (a *Account) GetAddress() protocol.Address { return a.config.Address }
-
-// SignToken returns a new read token. Whoever holds it can read the account until expiresAt.
-func (a *Account) SignToken(ctx context.Context, scope protocol.Scope, expiresAt time.Time) (_ *protocol.ReadToken, err error) {
-	token := &protocol.ReadToken{ReadGrant: a.newGrant(scope, expiresAt), Key: a.config.Signer.PublicKey(), Delegation: a.config.Delegation}
-	token.Signature, err = signMessage(ctx, a.config.Signer, token.EncodeContent())
-	return token, err
-}
-
-// IssueToken implements TokenSource with a short-lived token that it caches.
-func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
-	a.tokenMutex.Lock()
-	defer a.tokenMutex.Unlock()
-	if token := a.tokens[scope]; token == nil || time.Until(token.ExpiresAt.Time()) < tokenLifetime/2 {
-		token, err := a.SignToken(ctx, scope, time.Now().Add(tokenLifetime))
-		if err != nil {
-			return nil, err
-		}
-		a.tokens[scope] = token
-	}
-	return a.tokens[scope], nil
-}
-
-// SignDelegation lets the holder of delegate read the account until expiresAt or the next key rotation.
-func (a *Account) SignDelegation(ctx context.Context, delegate protocol.PublicKey, scope protocol.Scope, expiresAt time.Time) (_ *protocol.Delegation, err error) {
-	if a.config.Delegation != nil {
-		return nil, ErrReadOnly
-	}
-	delegation := &protocol.Delegation{ReadGrant: a.newGrant(scope, expiresAt), Key: a.config.Signer.PublicKey(), Delegate: delegate}
-	delegation.Signature, err = signMessage(ctx, a.config.Signer, delegation.EncodeContent())
-	return delegation, err
-}
-
-func (a *Account) newGrant(scope protocol.Scope, expiresAt time.Time) protocol.ReadGrant {
-	return protocol.ReadGrant{Network: a.client.network.ID, Address: a.config.Address, Scope: scope, ExpiresAt: protocol.NewTimestamp(expiresAt)}
-}
 
 // GetBalance is Client.GetBalance for this account.
 func (a *Account) GetBalance(ctx context.Context) (*Balance, error) {

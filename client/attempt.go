@@ -61,7 +61,8 @@ func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
 		var refused []*transfer
 		for _, index := range refusal.GetIndexes() {
 			if int(index) < len(a.batch) && a.batch[index] != nil {
-				refused, a.batch[index] = append(refused, a.batch[index]), nil
+				refused = append(refused, a.batch[index])
+				a.batch[index] = nil
 			}
 		}
 		a.lane.handleRefusal(a.route, refused, newRefusalError(refusal), len(refused) == len(a.batch))
@@ -82,12 +83,12 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 	}
 	answered, receipts := make([]*transfer, 0, len(indexes)), make([]*protocol.Receipt, 0, len(indexes))
 	for position, index := range indexes {
-		if int(index) >= len(a.batch) || a.batch[index] == nil || int(positions[position]) >= len(proof.Receipts) ||
-			lightclient.ClassifyReceipt(a.batch[index].Transaction, &proof.Receipts[positions[position]]) == StatusUnknown {
+		receipt := a.findAnswer(index, proof.Receipts, positions[position])
+		if receipt == nil {
 			err = fmt.Errorf("%w: the receipt for element %d does not answer it", protocol.ErrInvalidProof, index)
 			break
 		}
-		answered, receipts = append(answered, a.batch[index]), append(receipts, &proof.Receipts[positions[position]])
+		answered, receipts = append(answered, a.batch[index]), append(receipts, receipt)
 		a.batch[index] = nil
 	}
 	if len(answered) > 0 {
@@ -96,6 +97,17 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 		client.reportReceipts(answered, receipts)
 	}
 	return err
+}
+
+// findAnswer returns receipts[position] if it answers the unanswered element at index, or else nil.
+func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position uint32) *protocol.Receipt {
+	if int(index) >= len(a.batch) || a.batch[index] == nil || int(position) >= len(receipts) {
+		return nil
+	}
+	if lightclient.ClassifyReceipt(a.batch[index].Transaction, &receipts[position]) == StatusUnknown {
+		return nil
+	}
+	return &receipts[position]
 }
 
 // reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.

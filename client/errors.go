@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,9 +35,7 @@ func newRefusalError(refusal *api.Refusal) *RefusalError {
 }
 
 // GetCodeName returns the code in lower case without its prefix, such as "unknown_sender".
-func (e *RefusalError) GetCodeName() string {
-	return strings.ToLower(strings.TrimPrefix(e.Code.String(), "REFUSAL_CODE_"))
-}
+func (e *RefusalError) GetCodeName() string { return e.Code.FormatName() }
 
 // GetRetryAfter returns RetryAfter.
 func (e *RefusalError) GetRetryAfter() time.Duration { return e.RetryAfter }

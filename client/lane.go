@@ -154,10 +154,11 @@ func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.delayed = slices.DeleteFunc(l.delayed, func(group delayedTransfers) bool {
-		if !now.Before(group.readyAt) {
+		isDue := !now.Before(group.readyAt)
+		if isDue {
 			l.ready = append(l.ready, group.transfers...)
 		}
-		return !now.Before(group.readyAt)
+		return isDue
 	})
 	initialCount := l.attemptCount
 	for skippedCount := 0; len(l.ready) > 0 && skippedCount < len(l.routes) && l.attemptCount < maxLaneAttempts; {
@@ -181,29 +182,29 @@ func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool)
 	return 0, true
 }
 
-// takeBatch removes the transfers for selected from the front of the queue. It passes over those that
+// takeBatch removes the transfers for selected from the front of the queue. It skips those that
 // selected has refused while another available gateway has not.
 func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
-	room := min(selected.computeRoom(now), maxBatchTransfers, len(l.ready))
+	limit := min(selected.computeCapacity(now), maxBatchTransfers, len(l.ready))
 	if l.isStalled() {
-		if room = min(room, probeSize); selected.attemptCount > 0 {
+		if limit = min(limit, probeSize); selected.attemptCount > 0 {
 			return nil
 		}
 	}
-	var passedOver []*transfer
+	var skipped []*transfer
 	var takenCount int
-	for byteCount := 0; takenCount < room && byteCount < maxBatchBytes; takenCount++ {
+	for byteCount := 0; takenCount < limit && byteCount < maxBatchBytes; takenCount++ {
 		pending := l.ready[takenCount]
 		if avoided := pending.refusedBy | pending.deferredBy; avoided&selected.bit != 0 && l.hasAvailableRoute(now, avoided) {
-			passedOver = append(passedOver, pending)
+			skipped = append(skipped, pending)
 		} else {
 			batch, byteCount = append(batch, pending), byteCount+len(pending.Transaction.Bytes())
 		}
 	}
-	consumedCount := takenCount - len(passedOver)
+	consumedCount := takenCount - len(skipped)
 	clear(l.ready[:consumedCount])
 	l.ready = l.ready[consumedCount:]
-	copy(l.ready, passedOver)
+	copy(l.ready, skipped)
 	return batch
 }
 

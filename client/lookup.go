@@ -112,8 +112,7 @@ func (c *Client) verifyReceipts(ctx context.Context, source *lightclient.Gateway
 // StatusNotExecuted, and waits for its credit until ctx ends. Otherwise it returns result itself.
 func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Result) Result {
 	earlier := result.Receipt
-	if result.Status != StatusNotExecuted || earlier == nil || !earlier.UsesNonce() || earlier.Operation != protocol.KindTransfer ||
-		earlier.Counterparty != payment.Recipient || earlier.Amount != payment.Amount || !bytes.Equal(earlier.Reference, payment.Reference) {
+	if result.Status != StatusNotExecuted || earlier == nil || !payment.matchesReceipt(earlier) {
 		return result
 	}
 	for delay := minCreditPollDelay; ; delay = min(2*delay, maxCreditPollDelay) {
@@ -121,4 +120,10 @@ func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Res
 			return result
 		}
 	}
+}
+
+// matchesReceipt reports whether receipt is the sender's receipt of a transfer with the content of p.
+func (p *Payment) matchesReceipt(receipt *protocol.Receipt) bool {
+	return receipt.UsesNonce() && receipt.Operation == protocol.KindTransfer &&
+		receipt.Counterparty == p.Recipient && receipt.Amount == p.Amount && bytes.Equal(receipt.Reference, p.Reference)
 }

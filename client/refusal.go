@@ -79,9 +79,12 @@ func (l *lane) reportRefused(transfers []*transfer) {
 			}
 			if sender != nil && lightclient.IsExpiryProved(transaction, sender) {
 				result = Result{Status: StatusNotExecuted}
-			} else if pending.expiryCheckCount++; pending.expiryCheckCount < maxExpiryChecks {
-				pending.refusedBy, repeated = 0, append(repeated, pending)
-				continue
+			} else {
+				pending.expiryCheckCount++
+				if pending.expiryCheckCount < maxExpiryChecks {
+					pending.refusedBy, repeated = 0, append(repeated, pending)
+					continue
+				}
 			}
 		}
 		l.releaseTransfers([]*transfer{pending})

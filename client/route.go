@@ -27,9 +27,9 @@ type route struct {
 
 func (r *route) isAvailable(now time.Time) bool { return !now.Before(r.health.GetRetryTime()) }
 
-// computeRoom returns how many transfers the gateway can be sent now. After a failure it gets one
+// computeCapacity returns how many transfers the gateway can be sent now. After a failure it gets one
 // small attempt at a time until it delivers a result.
-func (r *route) computeRoom(now time.Time) int {
+func (r *route) computeCapacity(now time.Time) int {
 	switch retryAt := r.health.GetRetryTime(); {
 	case retryAt.IsZero():
 		return r.window - r.inFlightCount

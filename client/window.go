@@ -34,7 +34,8 @@ func (w *senderWindow) findGroup(nonce uint64) (int, bool) {
 
 // reserveNonce counts nonce as in flight if the window has room for it.
 func (w *senderWindow) reserveNonce(nonce uint64) bool {
-	if w.inFlightCount >= maxSenderInFlight || len(w.groups) > 0 && nonce/nonceGroupSize >= w.groups[0].index+protocol.NonceWindow/nonceGroupSize {
+	wouldVoidNonce := len(w.groups) > 0 && nonce/nonceGroupSize >= w.groups[0].index+protocol.NonceWindow/nonceGroupSize
+	if w.inFlightCount >= maxSenderInFlight || wouldVoidNonce {
 		return false
 	}
 	position, isFound := w.findGroup(nonce)
@@ -63,7 +64,7 @@ func (s senderWindows) admitTransfer(ready []*transfer, pending *transfer) []*tr
 	return ready
 }
 
-// releaseTransfer ends the flight of an admitted transfer, and appends those that waited for it to ready.
+// releaseTransfer stops counting an admitted transfer, and appends those that waited for it to ready.
 func (s senderWindows) releaseTransfer(ready []*transfer, finished *transfer) []*transfer {
 	window := s[finished.Transaction.Sender]
 	position, _ := window.findGroup(finished.Transaction.Nonce)

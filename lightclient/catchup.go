@@ -31,7 +31,8 @@ func (s *shardState) awaitEpoch(ctx context.Context, source *Gateway, epoch uint
 			// Pages end on a fixed grid, so that wallets of different ages share cached responses.
 			pageEpochs := s.config.Mode.PageEpochs()
 			source.catchUp = &catchUp{done: make(chan struct{})}
-			go s.runCatchUp(source, &checkpoint.Document, min(epoch, (checkpoint.Document.Epoch/pageEpochs+1)*pageEpochs), epochChanged)
+			lastEpoch := min(epoch, (checkpoint.Document.Epoch/pageEpochs+1)*pageEpochs)
+			go s.runCatchUp(source, &checkpoint.Document, lastEpoch, epochChanged)
 		}
 		running := source.catchUp
 		s.mutex.Unlock()
@@ -103,7 +104,8 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 		s.unconfirmedPageCount.Add(1)
 	}()
 	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, pageDone, func(witness *Gateway, closingHash *protocol.Hash) error {
-		switch <-pageDone; {
+		<-pageDone
+		switch {
 		case pageErr != nil:
 			return pageErr
 		case *closingHash != protocol.HashValue(&verified.closing):

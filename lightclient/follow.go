@@ -16,14 +16,14 @@ const (
 	followRetryDelay = time.Second
 )
 
-// AdoptPeerCommittee moves the checkpoint of peer forward to the stake document that the state of home
+// AdoptPeerCommittee moves the checkpoint of peer forward to the stake document that the state of ownShard
 // records for it, if the checkpoint's epoch is overdue. This replaces a download of peer's chain.
-func (c *Client) AdoptPeerCommittee(ctx context.Context, home, peer protocol.ShardID) error {
+func (c *Client) AdoptPeerCommittee(ctx context.Context, ownShard, peer protocol.ShardID) error {
 	shard, err := c.openShard(peer)
-	if err != nil || home == peer || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
+	if err != nil || ownShard == peer || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
 		return err
 	}
-	document, err := Query(ctx, c, home, func(ctx context.Context, source *Gateway) (*protocol.StakeDocument, error) {
+	document, err := Query(ctx, c, ownShard, func(ctx context.Context, source *Gateway) (*protocol.StakeDocument, error) {
 		proof, err := source.Provider.FetchPeerCommittee(ctx, peer)
 		if err != nil {
 			return nil, err

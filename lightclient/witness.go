@@ -44,11 +44,9 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 		cancel(fmt.Errorf("too few answers within %s", witnessTimeout))
 	}()
 	operators := []string{source.Operator}
-	isCounted := func(gateway *Gateway) bool { return slices.Contains(operators, gateway.Operator) }
-	foreign := slices.DeleteFunc(slices.Clone(s.config.Gateways), func(gateway *Gateway) bool { return gateway.Shard == s.id || isCounted(gateway) })
-	foreign = failover.OrderEndpoints(foreign)
+
 	err := failover.Plan[*Gateway, *protocol.Hash]{
-		Endpoints:       append(slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isCounted), foreign[:min(len(foreign), maxForeignWitnesses)]...),
+		Endpoints:       s.listWitnesses(source),
 		RequiredCount:   s.config.Witnesses,
 		HedgeDelay:      witnessHedgeDelay,
 		FirstHedgeDelay: s.getFirstWitnessDelay(),
@@ -67,7 +65,7 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 			if err := checkAnswer(witness, hash); err != nil {
 				return err
 			}
-			if isCounted(witness) {
+			if slices.Contains(operators, witness.Operator) {
 				return fmt.Errorf("operator %q is already counted", witness.Operator)
 			}
 			operators = append(operators, witness.Operator)
@@ -80,7 +78,18 @@ func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch
 	return nil
 }
 
-// getFirstWitnessDelay is longer for a client that slept, which may be one of a crowd that gateways admit
+// listWitnesses returns the gateways of other operators than source's in the order in which to ask them: those of
+// this shard, and then up to maxForeignWitnesses of other shards.
+func (s *shardState) listWitnesses(source *Gateway) []*Gateway {
+	isSameOperator := func(gateway *Gateway) bool { return gateway.Operator == source.Operator }
+	foreign := failover.OrderEndpoints(slices.DeleteFunc(slices.Clone(s.config.Gateways), func(gateway *Gateway) bool {
+		return gateway.Shard == s.id || isSameOperator(gateway)
+	}))
+	local := slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isSameOperator)
+	return append(local, foreign[:min(len(foreign), maxForeignWitnesses)]...)
+}
+
+// getFirstWitnessDelay is longer for a client that slept, which may be one of many that gateways admit
 // slowly, than for one that crosses a boundary with transfers in flight.
 func (s *shardState) getFirstWitnessDelay() time.Duration {
 	if isOverdue(&s.getCheckpoint().Document, s.config.Now()) {

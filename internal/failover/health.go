@@ -4,7 +4,6 @@ package failover
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,9 +15,6 @@ const (
 	minBackoff = 250 * time.Millisecond
 	maxBackoff = 4 * time.Second
 )
-
-// maxRetryAfter caps the delay that an untrusted server can request.
-const maxRetryAfter = 5 * time.Second
 
 // Health is the failure record of one endpoint. The zero value is healthy. It is safe for concurrent use.
 type Health struct {
@@ -88,29 +84,3 @@ func OrderEndpoints[E Endpoint](endpoints []E) []E {
 	}
 	return ordered
 }
-
-// TransientError is an error after which the same request may succeed.
-type TransientError interface {
-	error
-	// GetRetryAfter returns the delay before the next request, or 0 if the cause is not transient.
-	GetRetryAfter() time.Duration
-}
-
-// FindRetryAfter returns the shortest positive delay that an error in the tree of err requests, or 0.
-func FindRetryAfter(err error) (delay time.Duration) {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		for _, child := range joined.Unwrap() {
-			if childDelay := FindRetryAfter(child); childDelay > 0 && (delay == 0 || childDelay < delay) {
-				delay = childDelay
-			}
-		}
-	} else if transient, ok := err.(TransientError); ok { //nolint:errorlint // This function walks the tree.
-		delay = min(transient.GetRetryAfter(), maxRetryAfter)
-	} else if err != nil {
-		delay = FindRetryAfter(errors.Unwrap(err))
-	}
-	return delay
-}
-
-// AddJitter returns a random duration from delay to 1.25 times delay, so that clients do not retry together.
-func AddJitter(delay time.Duration) time.Duration { return delay + rand.N(delay/4+1) }

@@ -64,7 +64,10 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 			hasResponded[received.index] = true
 			if err := p.handleResponse(ctx, received); err != nil {
 				failures.addCause(p.Endpoints[received.index].String(), err)
-			} else if acceptedCount++; acceptedCount == p.RequiredCount && hedgeCount > 0 {
+				continue
+			}
+			acceptedCount++
+			if acceptedCount == p.RequiredCount && hedgeCount > 0 {
 				p.recordOvertaken(hasResponded[:received.index])
 			}
 		}
@@ -130,25 +133,4 @@ func (p Plan[E, T]) RequestFirst(ctx context.Context) (first T, err error) {
 	}
 	err = p.Gather(ctx)
 	return first, err
-}
-
-// RetryTransient repeats sendRequest while its error requests a delay, until ctx ends.
-func RetryTransient[T any](ctx context.Context, sendRequest func() (T, error)) (T, error) {
-	for {
-		value, err := sendRequest()
-		if delay := FindRetryAfter(err); delay == 0 || !Sleep(ctx, AddJitter(delay)) {
-			return value, err
-		}
-	}
-}
-
-// Sleep waits for delay, and reports whether ctx is still active.
-func Sleep(ctx context.Context, delay time.Duration) bool {
-	if delay > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
-	return ctx.Err() == nil
 }

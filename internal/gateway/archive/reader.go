@@ -150,7 +150,8 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, missingCount := make([]Match, count), count
 	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence, firstSequence+uint64(count)-1, count, func(match Match) bool {
-		if offset := match.Receipt.Sequence - firstSequence; match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
+		offset := match.Receipt.Sequence - firstSequence
+		if match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
 			matches[offset] = match
 			missingCount--
 		}

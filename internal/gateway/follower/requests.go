@@ -95,7 +95,8 @@ func (f *Follower) CheckKeys(ctx context.Context, transactions []*protocol.Trans
 	_, err := f.readState(ctx, func() {
 		for index, transaction := range transactions {
 			account := f.config.Chain.State().GetAccountKeys(transaction.Sender)
-			isAuthorized[index] = account.HasKey(transaction.Key) || account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
+			isRecoveryKey := account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
+			isAuthorized[index] = account.HasKey(transaction.Key) || isRecoveryKey
 		}
 	})
 	if err != nil {

@@ -49,7 +49,7 @@ func (h *viewHistory) appendView(view *View) {
 func (h *viewHistory) listViews() []*View {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.views[:len(h.views):len(h.views)]
+	return slices.Clip(h.views)
 }
 
 // GetView returns the newest view, or nil until the gateway has caught up for the first time. Afterwards

@@ -54,7 +54,7 @@ func (l *Limiter) findClient(address netip.Addr) *Client {
 	return client
 }
 
-// RecordTransactions updates the client's standing with the counts of its valid and invalid transactions.
+// RecordTransactions updates the client's penalty with the counts of its valid and invalid transactions.
 func (c *Client) RecordTransactions(validCount, invalidCount int) {
 	for {
 		previous := c.penalty.Load()

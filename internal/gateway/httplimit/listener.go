@@ -13,7 +13,7 @@ import (
 const fullPollInterval = 10 * time.Millisecond
 
 // Listener paces and bounds new connections. Those that it has not accepted wait in the kernel, where
-// they cost no CPU time, so a crowd of new clients does not delay the requests of connected ones.
+// they cost no CPU time, so a burst of new clients does not delay the requests of connected ones.
 type Listener struct {
 	net.Listener
 	maxConnections int
@@ -42,20 +42,20 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(l.pacer.reserveAccept(time.Now()))
-	for !l.makeRoom() && !l.isClosed.Load() {
+	for !l.tryFreeSlot() && !l.isClosed.Load() {
 		time.Sleep(fullPollInterval)
 	}
 	return connection, nil
 }
 
-// Close implements net.Listener. It also ends the wait of Accept for room.
+// Close implements net.Listener. It also ends the wait of Accept for a free slot.
 func (l *Listener) Close() error {
 	l.isClosed.Store(true)
 	return l.Listener.Close()
 }
 
-// makeRoom reports whether another connection may open. At the limit it closes the longest idle one.
-func (l *Listener) makeRoom() bool {
+// tryFreeSlot reports whether another connection may open. At the limit it closes the longest idle one.
+func (l *Listener) tryFreeSlot() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.connections) >= l.maxConnections && l.idle.Len() > 0 {

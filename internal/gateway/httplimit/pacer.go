@@ -55,7 +55,8 @@ func (p *acceptPacer) adjustRate(now time.Time) {
 	reachedRate := float64(p.acceptCount) / now.Sub(p.sampledAt).Seconds() / p.coreCount
 	headroom := 1 - p.measureUtilization(now)/targetUtilization
 	nextRate := min(float64(p.limiter.Limit())/p.coreCount, maxUnusedFactor*reachedRate) * (1 + controllerGain*headroom)
-	p.setRate(now, min(max(nextRate, minAcceptRate+headroom*(initialAcceptRate-minAcceptRate), minAcceptRate), maxAcceptRate))
+	floorRate := max(minAcceptRate+headroom*(initialAcceptRate-minAcceptRate), minAcceptRate)
+	p.setRate(now, min(max(nextRate, floorRate), maxAcceptRate))
 	p.sampledAt, p.acceptCount = now, 0
 }
 

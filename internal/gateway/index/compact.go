@@ -33,10 +33,11 @@ func (x *Index) Compact(ctx context.Context) error {
 func (x *Index) claimInputs() []*runFile {
 	x.manifestMutex.Lock()
 	defer x.manifestMutex.Unlock()
+	isMerging := func(run *runFile) bool { return run.isMerging }
 	runsByLevel := map[uint64][]*runFile{}
 	for _, run := range x.files {
 		runsByLevel[run.level] = append(runsByLevel[run.level], run)
-		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, func(input *runFile) bool { return input.isMerging }) {
+		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, isMerging) {
 			for _, input := range inputs {
 				input.isMerging = true
 			}

@@ -46,7 +46,7 @@ func RegisterHandlers(mux *http.ServeMux, genesis *protocol.Genesis, ownShard pr
 	}
 	mux.HandleFunc("GET /page/manifest.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(content) // The client has gone.
+		_ = json.NewEncoder(writer).Encode(content) // Fails only if the client has disconnected.
 	})
 	files, _ := fs.Sub(staticFiles, "static") // Fails only for an invalid path.
 	mux.Handle("GET /page/", http.StripPrefix("/page", http.FileServerFS(files)))

@@ -131,7 +131,9 @@ func (p *Pool) FinishCommit(now time.Time, consumedIDs []protocol.Hash, blockAge
 	}
 	consumedCount := 0
 	p.releaseBatches(func(outstanding *batch) bool {
-		if !isConsumed[outstanding.id] && (!p.isForwarding() || outstanding.unansweredCount > 0) {
+		// An upstream forms its own batches, so only the receipts show that a forwarded one was consumed.
+		isAnswered := p.isForwarding() && outstanding.unansweredCount == 0
+		if !isConsumed[outstanding.id] && !isAnswered {
 			return false
 		}
 		consumedCount += len(outstanding.entries)

@@ -7,94 +7,14 @@ import (
 	"net/http"
 	"strconv"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	cachedEpochChanges = 2048
-	cachedSteps        = 2048
-	// Wallets' checkpoints differ, so the cache holds a chain for every epoch of several years. A chain
-	// above smallChainBytes goes to a cache with few entries, which bounds both at about 128 MiB.
-	cachedSmallChains = 1024
-	cachedLargeChains = 128
-	smallChainBytes   = 128 << 10
-)
-
 // errEpochOpen is answered with status 404, which a light client reads as a witness's statement.
 var errEpochOpen = errors.New("the epoch is still open")
-
-// chainCache is a protocol.ChainSource that keeps decoded epoch changes, and the steps and chains built from them.
-type chainCache struct {
-	*chain.Chain
-	changes      *lru.Cache[uint64, *protocol.EpochChange]
-	steps        *lru.Cache[stepKey, *protocol.BuiltStep]
-	small, large *lru.Cache[string, []byte]
-	builds       singleflight.Group
-}
-
-type stepKey struct {
-	trustedEpoch, maxEpoch uint64
-}
-
-func newChainCache(source *chain.Chain) *chainCache {
-	cache := &chainCache{Chain: source}
-	// The constructor fails only for a size below 1.
-	cache.changes, _ = lru.New[uint64, *protocol.EpochChange](cachedEpochChanges)
-	cache.steps, _ = lru.New[stepKey, *protocol.BuiltStep](cachedSteps)
-	cache.small, _ = lru.New[string, []byte](cachedSmallChains)
-	cache.large, _ = lru.New[string, []byte](cachedLargeChains)
-	return cache
-}
-
-// ReadEpochChange implements protocol.ChainSource.
-func (c *chainCache) ReadEpochChange(epoch uint64) (change *protocol.EpochChange, err error) {
-	change, isCached := c.changes.Get(epoch)
-	if !isCached {
-		if change, err = c.Chain.ReadEpochChange(epoch); err == nil {
-			c.changes.Add(epoch, change)
-		}
-	}
-	return change, err
-}
-
-// getStep is protocol.BuildStep. Chains from different epochs share all their steps after the first key change.
-func (c *chainCache) getStep(trusted *protocol.StakeDocument, maxEpoch uint64) (built *protocol.BuiltStep, err error) {
-	key := stepKey{trusted.Epoch, maxEpoch}
-	built, isCached := c.steps.Get(key)
-	if !isCached {
-		if built, err = protocol.BuildStep(c, trusted, maxEpoch); err == nil {
-			c.steps.Add(key, built)
-		}
-	}
-	return built, err
-}
-
-// getOrBuild returns the chain cached under key. Concurrent misses share one call of build.
-func (c *chainCache) getOrBuild(key string, build func() ([]byte, error)) ([]byte, error) {
-	for _, cache := range [...]*lru.Cache[string, []byte]{c.small, c.large} {
-		if encoded, isCached := cache.Get(key); isCached {
-			return encoded, nil
-		}
-	}
-	shared, err, _ := c.builds.Do(key, func() (any, error) {
-		encoded, err := build()
-		if err == nil && len(encoded) <= smallChainBytes {
-			c.small.Add(key, encoded)
-		} else if err == nil {
-			c.large.Add(key, encoded)
-		}
-		return encoded, err
-	})
-	encoded, _ := shared.([]byte)
-	return encoded, err
-}
 
 // serveImmutable answers with the result of getBody, which never changes for one path.
 func (s *Service) serveImmutable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
@@ -111,7 +31,7 @@ func (s *Service) serveImmutable(name string, getBody func(*http.Request) ([]byt
 			writer.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-			_, _ = writer.Write(body) // The client has gone.
+			_, _ = writer.Write(body) // Fails only if the client has disconnected.
 		}
 	})
 }
@@ -136,7 +56,8 @@ func parsePathNumbers(request *http.Request, targets map[string]*uint64) (protoc
 // waitForClosing returns nil once epoch has closed. Clients prefetch at a boundary, so it waits if epoch is the current one.
 func (s *Service) waitForClosing(ctx context.Context, epoch uint64) error {
 	currentEpoch := s.config.Follower.GetView().Version.Committee.Document.Epoch
-	if epoch > currentEpoch || s.waitForView(ctx, func(view *follower.View) bool { return view.Version.Committee.Document.Epoch > epoch }) == nil {
+	isClosed := func(view *follower.View) bool { return view.Version.Committee.Document.Epoch > epoch }
+	if epoch > currentEpoch || s.waitForView(ctx, isClosed) == nil {
 		return fmt.Errorf("%w: shard %d has not closed epoch %d", errEpochOpen, s.config.Shard, epoch)
 	}
 	return nil

@@ -124,7 +124,8 @@ func (e *entryStream) readPage(ctx context.Context, view *follower.View, count i
 	if err != nil {
 		return nil, false, err
 	}
-	if last := slices.IndexFunc(matches, func(match archive.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }); last >= 0 {
+	isAfterPeriod := func(match archive.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }
+	if last := slices.IndexFunc(matches, isAfterPeriod); last >= 0 {
 		matches, hasEnded = matches[:last+1], true
 	}
 	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}

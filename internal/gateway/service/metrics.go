@@ -2,7 +2,6 @@ package service
 
 import (
 	"path"
-	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -36,5 +35,5 @@ func (m *metrics) countRequest(procedure string) {
 }
 
 func (m *metrics) countRefusal(code api.RefusalCode, count int) {
-	m.refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(code.String(), "REFUSAL_CODE_"))).Add(float64(count))
+	m.refusals.WithLabelValues(code.FormatName()).Add(float64(count))
 }

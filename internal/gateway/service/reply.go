@@ -19,11 +19,13 @@ const (
 	examinedPerMessage = 256
 )
 
+// messageSender sends one message, which is a heartbeat if both lists are empty.
+type messageSender func(refusals []*api.Refusal, results []*api.ProvenReceipts) error
+
 // replyStream answers each element of one Submit or WatchCredits request exactly once.
 type replyStream struct {
-	service *Service
-	// sendMessage sends one message, which is a heartbeat if both lists are empty.
-	sendMessage func(refusals []*api.Refusal, results []*api.ProvenReceipts) error
+	service     *Service
+	sendMessage messageSender
 	// needsExamination reports whether examine must answer an element whose wait ended with err.
 	needsExamination func(err error) bool
 	examine          func(ctx context.Context, outcomes []subscription.Outcome) error
@@ -35,7 +37,7 @@ type replyStream struct {
 	observeMessage  func(refusals []*api.Refusal, resultCount int)
 }
 
-func (s *Service) newReplyStream(elementCount int, sendMessage func([]*api.Refusal, []*api.ProvenReceipts) error) *replyStream {
+func (s *Service) newReplyStream(elementCount int, sendMessage messageSender) *replyStream {
 	return &replyStream{service: s, sendMessage: sendMessage, isAnswered: make([]bool, elementCount), unansweredCount: elementCount}
 }
 

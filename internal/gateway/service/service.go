@@ -103,7 +103,7 @@ func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
 // WriteRefusal answers request with refusal, in the protocol of the request.
 func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
 	s.metrics.countRefusal(refusal.GetCode(), 1)
-	_ = s.errorWriter.Write(writer, request, refusal.BuildError()) // The client has gone.
+	_ = s.errorWriter.Write(writer, request, refusal.BuildError()) // Fails only if the client has disconnected.
 }
 
 // waitForView waits up to catchUpTimeout for a view that isSufficient accepts, and otherwise returns nil.

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/pool"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -35,7 +36,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream
 // SubmitOne implements api.GatewayServiceHandler.
 func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) (*api.SubmitOneResponse, error) {
 	response := &api.SubmitOneResponse{}
-	err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+	storeAnswer := func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		if len(refusals) > 0 {
 			refusals[0].Indexes = nil
 			return refusals[0].BuildError()
@@ -44,8 +45,8 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 			response.ReceiptProof = results[0].GetReceiptProof()
 		}
 		return nil
-	})
-	if err != nil {
+	}
+	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, storeAnswer); err != nil {
 		return nil, err
 	}
 	var transaction protocol.Transaction
@@ -53,7 +54,8 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 	if err := errors.Join(codec.Decode(request.GetTransaction(), &transaction), codec.Decode(response.GetReceiptProof(), &proof)); err != nil {
 		return nil, err
 	}
-	response.Receipt, response.Result = summarizeReceipt(&proof.Receipts[0]), nameResult(transaction.ID, &proof.Receipts[0])
+	response.Receipt = summarizeReceipt(&proof.Receipts[0])
+	response.Result = string(lightclient.ClassifyReceipt(&transaction, &proof.Receipts[0]))
 	return response, nil
 }
 
@@ -63,9 +65,7 @@ type submission struct {
 	transactions []*protocol.Transaction // Nil where an element is refused before admission.
 }
 
-func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, lifetime time.Duration,
-	sendMessage func([]*api.Refusal, []*api.ProvenReceipts) error,
-) error {
+func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, lifetime time.Duration, sendMessage messageSender) error {
 	if err := checkElementCount("transactions", len(encoded)); err != nil {
 		return err
 	}
@@ -92,8 +92,10 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, life
 // countForgeries counts the refusals that cost a signature check and that need no funded account.
 func countForgeries(refusals []*api.Refusal) (count int) {
 	for _, refusal := range refusals {
-		if code := refusal.GetCode(); code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE ||
-			code == api.RefusalCode_REFUSAL_CODE_WRONG_KEY || code == api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER {
+		switch refusal.GetCode() {
+		case api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE,
+			api.RefusalCode_REFUSAL_CODE_WRONG_KEY,
+			api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER:
 			count += len(refusal.GetIndexes())
 		}
 	}
@@ -178,7 +180,8 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	}); err != nil {
 		return err
 	}
-	if err := r.refuseUnproven(ctx, slices.DeleteFunc(unproven, func(index uint32) bool { return r.isAnswered[index] }), causes); err != nil {
+	unproven = slices.DeleteFunc(unproven, func(index uint32) bool { return r.isAnswered[index] })
+	if err := r.refuseUnproven(ctx, unproven, causes); err != nil {
 		return err
 	}
 	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isAnswered[index] })

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -31,7 +32,7 @@ func TestRetryReturnsTheFirstResultAlsoInALaterEpoch(t *testing.T) {
 	f.commitTransactions() // The receipts' block has no certificate of its own.
 	answers := waitForAnswers()
 	for index, expected := range []string{"settled", "rejected", "debited", "settled"} {
-		require.Equal(t, expected, nameResult(transactions[index].ID, &answers[index].receipt))
+		require.Equal(t, expected, string(lightclient.ClassifyReceipt(transactions[index], &answers[index].receipt)))
 	}
 	f.source.CloseEpoch()
 	f.commitTransactions()
@@ -138,7 +139,7 @@ func TestKeyRotationFlowsThroughSubmitAndKeepsOldResults(t *testing.T) {
 	waitForAnswers := f.submit(rotation)
 	f.commitBatches(1)
 	answers := waitForAnswers()
-	require.Equal(t, "settled", nameResult(rotation.ID, &answers[0].receipt))
+	require.Equal(t, "settled", string(lightclient.ClassifyReceipt(rotation, &answers[0].receipt)))
 	require.Equal(t, []elementAnswer{answers[0], {refusal: "WRONG_KEY"}}, f.submit(rotation, f.signTransfer(1, 1))())
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "INVALID_TOKEN", err)

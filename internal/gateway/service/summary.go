@@ -35,16 +35,3 @@ func summarizeReceipt(receipt *protocol.Receipt) *api.ReceiptSummary {
 	}
 	return summary
 }
-
-// nameResult returns the result of the transaction with id, given the receipt that consumed its nonce.
-func nameResult(id protocol.Hash, receipt *protocol.Receipt) string {
-	switch {
-	case receipt.TransactionID != id:
-		return "not_executed"
-	case receipt.Kind == protocol.ReceiptRejected:
-		return "rejected"
-	case receipt.Counterparty.Shard != receipt.Account.Shard:
-		return "debited"
-	}
-	return "settled"
-}

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"github.com/nalora/nalora/protocol"
+)
+
+// shardLanes are the two queues of requests to one shard.
+type shardLanes struct {
+	submissions, credits *lane
+}
+
+// openLanes starts the workers of shard at its first use. senderShard is that of the transfer that needs it.
+func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if int(shard) < len(c.shards) && c.shards[shard] != nil {
+		return c.shards[shard], nil
+	}
+	if _, err := c.verifier.GetCheckpoint(shard); err != nil {
+		return nil, err
+	}
+	lanes := &shardLanes{submissions: newLane(c, shard, submitOperation), credits: newLane(c, shard, creditOperation)}
+	c.shards[shard] = lanes
+	c.workers.Go(lanes.submissions.runDispatcher)
+	c.workers.Go(lanes.credits.runDispatcher)
+	// The remaining workers only save latency, so their failures need no handling.
+	c.workers.Go(func() {
+		_ = c.verifier.AdoptPeerCommittee(c.ctx, senderShard, shard)
+		_ = c.verifier.FollowShard(c.ctx, shard)
+	})
+	for _, opened := range c.connections[shard] {
+		opened.startMultiplexing()
+		c.workers.Go(func() { _, _ = opened.FetchHeader(c.ctx) })
+	}
+	return lanes, nil
+}
+
+// getCreditLane returns the lane of a destination that Submit has opened.
+func (c *Client) getCreditLane(shard protocol.ShardID) *lane {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shards[shard].credits
+}
