@@ -42,7 +42,8 @@ func newHostCommand() *cobra.Command {
 			}
 			// Each run has its own subdirectory, so that consecutive runs can be given the same directories.
 			runName := "run-" + strconv.FormatInt(options.Start.Unix(), 10)
-			if options.JournalDirectory, err = filepath.Abs(filepath.Join(cmp.Or(options.JournalDirectory, options.DataDirectory), runName)); err != nil {
+			journalRoot := cmp.Or(options.JournalDirectory, options.DataDirectory)
+			if options.JournalDirectory, err = filepath.Abs(filepath.Join(journalRoot, runName)); err != nil {
 				return err
 			}
 			options.DataDirectory = filepath.Join(options.DataDirectory, runName)

@@ -61,7 +61,8 @@ func readRecords(paths []string, fingerprint string) (hosts []*record.Host, err 
 			if host.Fingerprint != fingerprint {
 				return fmt.Errorf("record %s is from another scenario or inventory, or from other --set values", path)
 			}
-			hosts = append(slices.DeleteFunc(hosts, func(other *record.Host) bool { return other.Name == host.Name && other.Start == host.Start }), host)
+			isEarlierCopy := func(other *record.Host) bool { return other.Name == host.Name && other.Start == host.Start }
+			hosts = append(slices.DeleteFunc(hosts, isEarlierCopy), host)
 			return nil
 		})
 		if err != nil {

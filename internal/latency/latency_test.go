@@ -19,11 +19,11 @@ func TestTableIsSquareSymmetricAndPositive(t *testing.T) {
 		require.Equal(t, Region(from), region)
 		require.Len(t, parsed.roundTrips[from], len(parsed.names))
 		for to := range parsed.names {
-			require.Positive(t, OneWay(region, Region(to)))
-			require.Equal(t, OneWay(Region(to), region), OneWay(region, Region(to)))
+			require.Positive(t, GetOneWayDelay(region, Region(to)))
+			require.Equal(t, GetOneWayDelay(Region(to), region), GetOneWayDelay(region, Region(to)))
 		}
 	}
-	require.Equal(t, 51*time.Millisecond, OneWay(GetShardRegion(0), GetShardRegion(17)))
+	require.Equal(t, 51*time.Millisecond, GetOneWayDelay(GetShardRegion(0), GetShardRegion(17)))
 }
 
 func TestParseRegionListsValidNames(t *testing.T) {

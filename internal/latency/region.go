@@ -54,5 +54,5 @@ func GetShardRegion(shard protocol.ShardID) Region {
 
 func (r Region) String() string { return loadTable().names[r] }
 
-// OneWay returns half of the round-trip time between two regions. It is positive within a region too.
-func OneWay(from, to Region) time.Duration { return loadTable().roundTrips[from][to] / 2 }
+// GetOneWayDelay returns half of the round-trip time between two regions. It is positive within a region too.
+func GetOneWayDelay(from, to Region) time.Duration { return loadTable().roundTrips[from][to] / 2 }

@@ -8,10 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
-// transfersPerLoadCore is a rate that one core of a load process sustains with room to spare.
+// transfersPerLoadCore is a rate that one core of a load process sustains well below saturation.
 const transfersPerLoadCore = 15_000
 
 // Machine is one line of a host list: NAME CORES [ROLE,ROLE...].
@@ -52,7 +51,8 @@ func ParseMachines(text []byte) (machines []Machine, err error) {
 // AssignProcesses spreads the processes of s over machines in proportion to their cores. Each machine
 // that lists the role load or wallets gets one such process.
 func AssignProcesses(s *Scenario, machines []Machine, firstPort int) (*Inventory, error) {
-	inventory := &Inventory{Version: inventoryVersion, SetupDuration: Duration{time.Minute}, BalanceDuration: Duration{30 * time.Second}}
+	inventory := newDefaultInventory()
+	inventory.Version = inventoryVersion
 	machinesByRole := map[Role][]int{}
 	for index, machine := range machines {
 		inventory.Hosts = append(inventory.Hosts, Host{Name: machine.Name, FirstPort: firstPort})
@@ -79,21 +79,29 @@ func AssignProcesses(s *Scenario, machines []Machine, firstPort int) (*Inventory
 	ranks := map[Role]int{RoleGateway: -2, RoleLoad: -1, RoleWallets: -1, RoleCandidate: 1, RoleTwin: 2}
 	slices.SortStableFunc(processes, func(a, b Process) int { return ranks[a.Role] - ranks[b.Role] })
 	for _, process := range processes {
-		eligible := machinesByRole[process.Role]
-		if len(eligible) == 0 {
-			eligible = machinesByRole[""]
-		}
-		if len(eligible) == 0 && process.IsValidator() {
-			eligible = machinesByRole[RoleValidator]
-		}
+		eligible := listEligibleMachines(machinesByRole, process)
 		if len(eligible) == 0 {
 			return nil, fmt.Errorf("no host takes the role %s", process.Role)
 		}
 		computeLoad := func(index int) float64 {
 			return float64(len(inventory.Hosts[index].Processes)+1) / float64(machines[index].Cores)
 		}
-		host := &inventory.Hosts[slices.MinFunc(eligible, func(a, b int) int { return cmp.Compare(computeLoad(a), computeLoad(b)) })]
+		leastLoaded := slices.MinFunc(eligible, func(a, b int) int { return cmp.Compare(computeLoad(a), computeLoad(b)) })
+		host := &inventory.Hosts[leastLoaded]
 		host.Processes = append(host.Processes, process)
 	}
 	return inventory, inventory.validate(s)
+}
+
+// listEligibleMachines returns the indexes of the machines that list the role of process, or else of those that
+// list no role. A candidate or twin that has neither goes to the validators' machines.
+func listEligibleMachines(machinesByRole map[Role][]int, process Process) []int {
+	eligible := machinesByRole[process.Role]
+	if len(eligible) == 0 {
+		eligible = machinesByRole[""]
+	}
+	if len(eligible) == 0 && process.IsValidator() {
+		eligible = machinesByRole[RoleValidator]
+	}
+	return eligible
 }

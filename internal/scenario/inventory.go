@@ -46,6 +46,10 @@ type Host struct {
 	Processes []Process `toml:"processes"`
 }
 
+func newDefaultInventory() *Inventory {
+	return &Inventory{SetupDuration: Duration{time.Minute}, BalanceDuration: Duration{30 * time.Second}}
+}
+
 // NewLocalInventory returns the inventory of a run on one machine.
 func NewLocalInventory(s *Scenario) *Inventory {
 	processes := append(s.ListNodes(), Process{Role: RoleLoad})
@@ -57,7 +61,7 @@ func NewLocalInventory(s *Scenario) *Inventory {
 
 // ReadInventory reads the inventory file at path, and checks that it assigns every process of s once.
 func ReadInventory(path string, s *Scenario) (*Inventory, error) {
-	inventory := &Inventory{SetupDuration: Duration{time.Minute}, BalanceDuration: Duration{30 * time.Second}}
+	inventory := newDefaultInventory()
 	if err := config.DecodeFile(path, inventory); err != nil {
 		return nil, err
 	}
@@ -68,33 +72,33 @@ func ReadInventory(path string, s *Scenario) (*Inventory, error) {
 }
 
 func (i *Inventory) validate(s *Scenario) error {
-	v := &validator{}
-	requireOneOf(v, "version", i.Version, inventoryVersion)
-	requireRange(v, "setup_duration", i.SetupDuration.Duration, 0, time.Hour)
-	requireRange(v, "balance_duration", i.BalanceDuration.Duration, time.Second, time.Hour)
+	checker := &keyChecker{}
+	requireOneOf(checker, "version", i.Version, inventoryVersion)
+	requireRange(checker, "setup_duration", i.SetupDuration.Duration, 0, time.Hour)
+	requireRange(checker, "balance_duration", i.BalanceDuration.Duration, time.Second, time.Hour)
 	hostNames, isAssigned := map[string]bool{}, map[Process]bool{}
 	for index, host := range i.Hosts {
 		prefix := fmt.Sprintf("host.%d.", index)
-		v.require(hostNamePattern.MatchString(host.Name) && !hostNames[host.Name], prefix+"name", "%q is repeated or not a host name", host.Name)
-		requireRange(v, prefix+"first_port", host.FirstPort, 1, 1<<16-PortsPerNode*len(host.Processes))
+		checker.require(hostNamePattern.MatchString(host.Name) && !hostNames[host.Name], prefix+"name", "%q is repeated or not a host name", host.Name)
+		requireRange(checker, prefix+"first_port", host.FirstPort, 1, 1<<16-PortsPerNode*len(host.Processes))
 		hostNames[host.Name] = true
 		for _, process := range host.Processes {
-			v.require(!isAssigned[process], prefix+"processes", "%s is assigned twice", process)
+			checker.require(!isAssigned[process], prefix+"processes", "%s is assigned twice", process)
 			isAssigned[process] = true
 		}
 	}
 	required := s.ListNodes()
 	for role, minimum := range map[Role]int{RoleLoad: 1, RoleWallets: min(1, len(s.Wakes))} {
-		requireRange(v, "host.processes: count of "+string(role), i.CountProcesses(role), minimum, maxLoadProcesses)
+		requireRange(checker, "host.processes: count of "+string(role), i.CountProcesses(role), minimum, maxLoadProcesses)
 		for index := range i.CountProcesses(role) {
 			required = append(required, Process{Role: role, Index: index})
 		}
 	}
 	// A node that this scenario does not start is ignored, so that several scenarios can share an inventory.
 	if index := slices.IndexFunc(required, func(process Process) bool { return !isAssigned[process] }); index >= 0 {
-		v.require(false, "host.processes", "no host runs %s", required[index])
+		checker.require(false, "host.processes", "no host runs %s", required[index])
 	}
-	return errors.Join(v.errors...)
+	return errors.Join(checker.errors...)
 }
 
 // GetSetupTime returns the genesis time of a run that begins at start, or the end of its history.

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/nalora/nalora/internal/config"
 )
 
 // ReadFile reads and validates a scenario file. Each override has the form "load.rate=30000" or
@@ -23,9 +24,7 @@ func ReadFile(path string, overrides []string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
-	if s.Load.Trace != "" && !filepath.IsAbs(s.Load.Trace) {
-		s.Load.Trace = filepath.Join(filepath.Dir(path), s.Load.Trace)
-	}
+	config.ResolvePaths(path, &s.Load.Trace)
 	return s, nil
 }
 

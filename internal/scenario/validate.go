@@ -24,79 +24,79 @@ const (
 	maxZipfExponent  = 100
 )
 
-// validator collects one error per invalid key.
-type validator struct{ errors []error }
+// keyChecker collects one error per invalid key.
+type keyChecker struct{ errors []error }
 
-func (v *validator) require(condition bool, key, format string, arguments ...any) {
+func (checker *keyChecker) require(condition bool, key, format string, arguments ...any) {
 	if !condition {
-		v.errors = append(v.errors, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, arguments...)))
+		checker.errors = append(checker.errors, fmt.Errorf("%s: %s", key, fmt.Sprintf(format, arguments...)))
 	}
 }
 
-func requireRange[T cmp.Ordered](v *validator, key string, value, minimum, maximum T) {
-	v.require(value >= minimum && value <= maximum, key, "expected %v to %v, got %v", minimum, maximum, value)
+func requireRange[T cmp.Ordered](checker *keyChecker, key string, value, minimum, maximum T) {
+	checker.require(value >= minimum && value <= maximum, key, "expected %v to %v, got %v", minimum, maximum, value)
 }
 
-func requireOneOf[T comparable](v *validator, key string, value T, choices ...T) {
-	v.require(slices.Contains(choices, value), key, "expected one of %v, got \"%v\"", choices, value)
+func requireOneOf[T comparable](checker *keyChecker, key string, value T, choices ...T) {
+	checker.require(slices.Contains(choices, value), key, "expected one of %v, got \"%v\"", choices, value)
 }
 
-func (v *validator) requireIndexes(key string, indexes []int, count int) {
+func (checker *keyChecker) requireIndexes(key string, indexes []int, count int) {
 	for position, index := range indexes {
-		requireRange(v, key, index, 0, count-1)
-		v.require(!slices.Contains(indexes[:position], index), key, "index %d is repeated", index)
+		requireRange(checker, key, index, 0, count-1)
+		checker.require(!slices.Contains(indexes[:position], index), key, "index %d is repeated", index)
 	}
 }
 
 func (s *Scenario) validate() error {
-	v := &validator{}
-	requireRange(v, "duration", s.Duration.Duration, time.Millisecond, MaxDuration)
-	requireRange(v, "drain_timeout", s.DrainTimeout.Duration, time.Second, time.Hour)
-	s.Network.validate(v)
-	if len(v.errors) > 0 {
-		return errors.Join(v.errors...) // The remaining ranges depend on these keys.
+	checker := &keyChecker{}
+	requireRange(checker, "duration", s.Duration.Duration, time.Millisecond, MaxDuration)
+	requireRange(checker, "drain_timeout", s.DrainTimeout.Duration, time.Second, time.Hour)
+	s.Network.validate(checker)
+	if len(checker.errors) > 0 {
+		return errors.Join(checker.errors...) // The remaining ranges depend on these keys.
 	}
 	maxRate := MaxRows / s.Duration.Seconds()
 	if s.Load.Trace == "" {
-		requireRange(v, "load.rate", s.Load.Rate, 0, maxRate)
+		requireRange(checker, "load.rate", s.Load.Rate, 0, maxRate)
 	}
-	requireRange(v, "load.balance_read_rate", s.Load.BalanceReadRate, 0, maxRate)
-	requireRange(v, "load.cross_shard_share", s.Load.CrossShardShare, 0, 1)
-	requireRange(v, "load.firm_share", s.Load.FirmShare, 0, 1)
-	requireRange(v, "load.firm_sender_share", s.Load.FirmSenderShare, 0, 1)
-	requireRange(v, "load.zipf_exponent", s.Load.ZipfExponent, 0, maxZipfExponent)
-	v.requireIndexes("load.gateways", s.Load.Gateways, s.Network.GatewaysPerShard)
-	v.requireIndexes("load.sender_shards", s.Load.SenderShards, s.Network.Shards)
+	requireRange(checker, "load.balance_read_rate", s.Load.BalanceReadRate, 0, maxRate)
+	requireRange(checker, "load.cross_shard_share", s.Load.CrossShardShare, 0, 1)
+	requireRange(checker, "load.firm_share", s.Load.FirmShare, 0, 1)
+	requireRange(checker, "load.firm_sender_share", s.Load.FirmSenderShare, 0, 1)
+	requireRange(checker, "load.zipf_exponent", s.Load.ZipfExponent, 0, maxZipfExponent)
+	checker.requireIndexes("load.gateways", s.Load.Gateways, s.Network.GatewaysPerShard)
+	checker.requireIndexes("load.sender_shards", s.Load.SenderShards, s.Network.Shards)
 	for index := range s.Faults {
-		s.Faults[index].validate(v, fmt.Sprintf("fault.%d.", index), s)
+		s.Faults[index].validate(checker, fmt.Sprintf("fault.%d.", index), s)
 	}
 	for index, wake := range s.Wakes {
 		prefix := fmt.Sprintf("wake.%d.", index)
-		requireRange(v, prefix+"at", wake.At.Duration, 0, s.Duration.Duration)
-		v.requireIndexes(prefix+"gateways", wake.Gateways, s.Network.GatewaysPerShard)
-		requireRange(v, prefix+"wallets", wake.Wallets, 1, maxWakeWallets)
-		v.require(wake.MaxSleepEpochs <= s.Network.HistoryEpochs, prefix+"max_sleep_epochs",
+		requireRange(checker, prefix+"at", wake.At.Duration, 0, s.Duration.Duration)
+		checker.requireIndexes(prefix+"gateways", wake.Gateways, s.Network.GatewaysPerShard)
+		requireRange(checker, prefix+"wallets", wake.Wallets, 1, maxWakeWallets)
+		checker.require(wake.MaxSleepEpochs <= s.Network.HistoryEpochs, prefix+"max_sleep_epochs",
 			"%d exceeds network.history_epochs, which is %d", wake.MaxSleepEpochs, s.Network.HistoryEpochs)
-		requireRange(v, prefix+"min_sleep_epochs", wake.MinSleepEpochs, 0, wake.MaxSleepEpochs)
+		requireRange(checker, prefix+"min_sleep_epochs", wake.MinSleepEpochs, 0, wake.MaxSleepEpochs)
 	}
-	return errors.Join(v.errors...)
+	return errors.Join(checker.errors...)
 }
 
-func (n *Network) validate(v *validator) {
-	requireRange(v, "network.shards", n.Shards, 1, protocol.MaxShards)
-	v.require(len(n.Stakes) >= 1 && len(n.Stakes) <= protocol.MaxCommitteeSize, "network.stakes",
+func (n *Network) validate(checker *keyChecker) {
+	requireRange(checker, "network.shards", n.Shards, 1, protocol.MaxShards)
+	checker.require(len(n.Stakes) >= 1 && len(n.Stakes) <= protocol.MaxCommitteeSize, "network.stakes",
 		"expected 1 to %d entries, got %d", protocol.MaxCommitteeSize, len(n.Stakes))
-	requireRange(v, "network.gateways_per_shard", n.GatewaysPerShard, 1, maxGateways)
-	requireRange(v, "network.accounts", n.Accounts, max(1, n.Shards), maxAccounts)
-	requireRange(v, "network.firms", n.Firms, 0, n.Accounts)
-	requireRange(v, "network.fee", n.Fee, 0, protocol.MaxAmount)
-	requireRange(v, "network.epoch_duration", n.EpochDuration.Duration, time.Second, 366*24*time.Hour)
-	requireRange(v, "network.history_epochs", n.HistoryEpochs, 0, maxHistoryEpochs)
-	requireRange(v, "network.history_turnover", n.HistoryTurnover, 0, 1)
-	requireRange(v, "network.history_turnover_interval", n.HistoryTurnoverInterval, 1, maxHistoryEpochs)
-	requireOneOf(v, "network.latency", n.Latency, LatencyRegions, LatencyNone)
-	requireRange(v, "network.validator_cores", n.ValidatorCores, 0, maxCores)
-	requireRange(v, "network.gateway_cores", n.GatewayCores, 0, maxCores)
+	requireRange(checker, "network.gateways_per_shard", n.GatewaysPerShard, 1, maxGateways)
+	requireRange(checker, "network.accounts", n.Accounts, max(1, n.Shards), maxAccounts)
+	requireRange(checker, "network.firms", n.Firms, 0, n.Accounts)
+	requireRange(checker, "network.fee", n.Fee, 0, protocol.MaxAmount)
+	requireRange(checker, "network.epoch_duration", n.EpochDuration.Duration, time.Second, 366*24*time.Hour)
+	requireRange(checker, "network.history_epochs", n.HistoryEpochs, 0, maxHistoryEpochs)
+	requireRange(checker, "network.history_turnover", n.HistoryTurnover, 0, 1)
+	requireRange(checker, "network.history_turnover_interval", n.HistoryTurnoverInterval, 1, maxHistoryEpochs)
+	requireOneOf(checker, "network.latency", n.Latency, LatencyRegions, LatencyNone)
+	requireRange(checker, "network.validator_cores", n.ValidatorCores, 0, maxCores)
+	requireRange(checker, "network.gateway_cores", n.GatewayCores, 0, maxCores)
 	supply := new(big.Int)
 	addProduct := func(count int, amount uint64) {
 		supply.Add(supply, new(big.Int).Mul(big.NewInt(int64(count)), new(big.Int).SetUint64(amount)))
@@ -104,36 +104,36 @@ func (n *Network) validate(v *validator) {
 	addProduct(n.Firms, n.FirmBalance)
 	addProduct(n.Accounts-n.Firms, n.WalletBalance)
 	for _, stake := range n.Stakes {
-		requireRange(v, "network.stakes", stake, 1, protocol.MaxAmount)
+		requireRange(checker, "network.stakes", stake, 1, protocol.MaxAmount)
 		addProduct(n.Shards, stake)
 	}
-	v.require(supply.IsInt64(), "network.firm_balance, network.wallet_balance", "the supply %s exceeds %d", supply, uint64(protocol.MaxAmount))
+	checker.require(supply.IsInt64(), "network.firm_balance, network.wallet_balance", "the supply %s exceeds %d", supply, uint64(protocol.MaxAmount))
 }
 
-func (f *Fault) validate(v *validator, prefix string, s *Scenario) {
-	requireOneOf(v, prefix+"type", f.Type, faultTypes...)
-	requireRange(v, prefix+"at", f.At.Duration, 0, s.Duration.Duration)
-	requireRange(v, prefix+"duration", f.Duration.Duration, 0, MaxDuration-f.At.Duration)
-	v.require(len(f.Shards) > 0, prefix+"shards", "expected at least one shard index")
-	v.requireIndexes(prefix+"shards", f.Shards, s.Network.Shards)
-	v.requireIndexes(prefix+"validators", f.Validators, len(s.Network.Stakes))
-	v.requireIndexes(prefix+"gateways", f.Gateways, s.Network.GatewaysPerShard)
+func (f *Fault) validate(checker *keyChecker, prefix string, s *Scenario) {
+	requireOneOf(checker, prefix+"type", f.Type, faultTypes...)
+	requireRange(checker, prefix+"at", f.At.Duration, 0, s.Duration.Duration)
+	requireRange(checker, prefix+"duration", f.Duration.Duration, 0, MaxDuration-f.At.Duration)
+	checker.require(len(f.Shards) > 0, prefix+"shards", "expected at least one shard index")
+	checker.requireIndexes(prefix+"shards", f.Shards, s.Network.Shards)
+	checker.requireIndexes(prefix+"validators", f.Validators, len(s.Network.Stakes))
+	checker.requireIndexes(prefix+"gateways", f.Gateways, s.Network.GatewaysPerShard)
 	switch f.Type {
 	case FaultIsolate: // It applies to whole shards.
 	case FaultLie:
-		v.require(len(f.Gateways) > 0 && len(f.Validators) == 0, prefix+"gateways", "type %q takes gateways and no validators", f.Type)
+		checker.require(len(f.Gateways) > 0 && len(f.Validators) == 0, prefix+"gateways", "type %q takes gateways and no validators", f.Type)
 	case FaultTwin, FaultReplace:
-		v.require(len(f.Validators) > 0 && len(f.Gateways) == 0, prefix+"validators", "type %q takes validators and no gateways", f.Type)
+		checker.require(len(f.Validators) > 0 && len(f.Gateways) == 0, prefix+"validators", "type %q takes validators and no gateways", f.Type)
 	default:
-		v.require(len(f.Validators)+len(f.Gateways) > 0, prefix+"validators", "expected at least one index in validators or gateways")
+		checker.require(len(f.Validators)+len(f.Gateways) > 0, prefix+"validators", "expected at least one index in validators or gateways")
 	}
 	if f.Disk != "" {
-		requireOneOf(v, prefix+"disk", f.Disk, DiskCurrent, DiskOld, DiskEmpty)
+		requireOneOf(checker, prefix+"disk", f.Disk, DiskCurrent, DiskOld, DiskEmpty)
 	}
 	if f.Type == FaultDelay {
-		requireRange(v, prefix+"delay", f.Delay.Duration, time.Microsecond, time.Minute)
+		requireRange(checker, prefix+"delay", f.Delay.Duration, time.Microsecond, time.Minute)
 	}
 	for _, mode := range f.Modes {
-		requireOneOf(v, prefix+"modes", mode, lieModes...)
+		requireOneOf(checker, prefix+"modes", mode, lieModes...)
 	}
 }

@@ -94,7 +94,7 @@ func (t *Transport) openLink(buffered *socket, secured *tls.Conn, dialedID *peer
 		socket: buffered, secured: secured, openedAt: now, queued: make(chan struct{}, 1),
 	}
 	if t.config.InjectLatency {
-		opened.delay = latency.OneWay(t.config.Region, remote.region)
+		opened.delay = latency.GetOneWayDelay(t.config.Region, remote.region)
 	}
 	opened.usableAt = now.Add(handshakeOneWayDelays * opened.delay)
 	opened.usedAt.Store(now.UnixNano())

@@ -195,7 +195,7 @@ func TestInjectedLatencyFollowsThePeersRegion(t *testing.T) {
 	startedAt := time.Now()
 	dialer.sendText(acceptor, peer.TopicConsensus, "vote")
 	acceptor.receiveMessage(t)
-	require.GreaterOrEqual(t, time.Since(startedAt), (handshakeOneWayDelays+1)*latency.OneWay(0, 1))
+	require.GreaterOrEqual(t, time.Since(startedAt), (handshakeOneWayDelays+1)*latency.GetOneWayDelay(0, 1))
 }
 
 func TestFaultRulesDropMessages(t *testing.T) {

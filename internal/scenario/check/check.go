@@ -69,3 +69,6 @@ func CheckPromises(h *history.History) map[string]*Verdict {
 func formatMicros(micros int64) string {
 	return (time.Duration(micros) * time.Microsecond).Round(time.Millisecond).String()
 }
+
+// route is a source shard and a destination shard.
+type route struct{ source, destination int }

@@ -47,7 +47,8 @@ func checkRow(h *history.History, ledger *ledger, index int, verdict *Verdict) {
 		if verdict.fails(outcome.Result == record.ResultSettled) {
 			verdict.addViolation("row %d was debited at %s, and its result is %s", index, formatMicros(outcome.DebitedMicros), outcome.Result)
 		}
-		if balance := initialBalance + ledger.getChange(row.Sender, outcome.SourceBlockMicros); verdict.fails(float64(balance)+ledger.uncertainCredits[row.Sender] >= 0) {
+		balance := initialBalance + ledger.getChange(row.Sender, outcome.SourceBlockMicros)
+		if verdict.fails(float64(balance)+ledger.uncertainCredits[row.Sender] >= 0) {
 			verdict.addViolation("row %d overdrew account %d to %d", index, row.Sender, balance)
 		}
 	}
@@ -75,15 +76,16 @@ func checkFinalBalances(h *history.History, ledger *ledger, verdict *Verdict) {
 }
 
 func checkChannels(h *history.History, verdict *Verdict) {
-	debitCounts, unknownCounts := map[[2]int]uint64{}, map[[2]int]uint64{}
+	debitCounts, unknownCounts := map[route]uint64{}, map[route]uint64{}
 	for index := range h.Rows {
 		source, destination := h.GetRoute(index)
-		if outcome := &h.Outcomes[index]; source == destination || !h.IsDistinct(index) {
+		if source == destination || !h.IsDistinct(index) {
 			continue
-		} else if outcome.DebitedMicros != record.Never {
-			debitCounts[[2]int{source, destination}]++
+		}
+		if outcome := &h.Outcomes[index]; outcome.DebitedMicros != record.Never {
+			debitCounts[route{source, destination}]++
 		} else if outcome.Result == record.ResultUnknown {
-			unknownCounts[[2]int{source, destination}]++
+			unknownCounts[route{source, destination}]++
 		}
 	}
 	for _, source := range h.Shards {
@@ -91,11 +93,12 @@ func checkChannels(h *history.History, verdict *Verdict) {
 			if source == destination || source.Channels.Height == 0 || destination.Channels.Height == 0 {
 				continue
 			}
-			route := [2]int{source.Index, destination.Index}
+			key := route{source.Index, destination.Index}
+			debitCount := debitCounts[key]
 			sentCount, creditedCount := source.Channels.OutboxSizes[destination.Index], destination.Channels.InboxSizes[source.Index]
-			if verdict.fails(debitCounts[route] <= creditedCount && creditedCount <= sentCount && sentCount <= debitCounts[route]+unknownCounts[route]) {
+			if verdict.fails(debitCount <= creditedCount && creditedCount <= sentCount && sentCount <= debitCount+unknownCounts[key]) {
 				verdict.addViolation("channel from shard %d to %d: clients verified %d debits, the outbox has %d entries, and %d were credited",
-					source.Index, destination.Index, debitCounts[route], sentCount, creditedCount)
+					source.Index, destination.Index, debitCount, sentCount, creditedCount)
 			}
 		}
 	}

@@ -11,7 +11,8 @@ func checkFinality(h *history.History, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		for _, node := range shard.Nodes {
 			for _, commit := range node.Commits {
-				if block := shard.FindBlock(commit.Height); verdict.fails(commit.HashPrefix == block.HashPrefix && commit.BlockMicros == block.BlockMicros) {
+				block := shard.FindBlock(commit.Height)
+				if verdict.fails(commit.HashPrefix == block.HashPrefix && commit.BlockMicros == block.BlockMicros) {
 					verdict.addViolation("%s committed block %08x at height %d, where block %08x was committed first", node.Process, commit.HashPrefix, commit.Height, block.HashPrefix)
 				}
 			}

@@ -20,10 +20,12 @@ const (
 // scheduled time, a client verifies that transfer or another on the same route. A queue that is merely
 // long does not violate this; the report's percentiles show it.
 func checkIsolation(h *history.History, verdict *Verdict) {
-	settledTimes := map[[2]int][]int64{}
+	settledTimes := map[route][]int64{}
 	for index := range h.Rows {
-		if source, destination := h.GetRoute(index); h.IsDistinct(index) && h.Outcomes[index].Result == record.ResultSettled {
-			settledTimes[[2]int{source, destination}] = append(settledTimes[[2]int{source, destination}], h.Outcomes[index].FinalMicros)
+		if h.IsDistinct(index) && h.Outcomes[index].Result == record.ResultSettled {
+			source, destination := h.GetRoute(index)
+			key := route{source, destination}
+			settledTimes[key] = append(settledTimes[key], h.Outcomes[index].FinalMicros)
 		}
 	}
 	for _, times := range settledTimes {
@@ -41,8 +43,9 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 			slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
 			continue
 		}
-		times := settledTimes[[2]int{source, destination}]
-		if position, _ := slices.BinarySearch(times, scheduled); verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
+		times := settledTimes[route{source, destination}]
+		position, _ := slices.BinarySearch(times, scheduled)
+		if verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
 			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
 				index, source, destination, maxRouteSilence, formatMicros(scheduled))
 		}

@@ -147,13 +147,15 @@ func (h *History) ListDisturbances(shard *Shard) (disturbances []Interval) {
 	}
 	for index := range h.Scenario.Faults {
 		fault := &h.Scenario.Faults[index]
-		if slices.Contains(fault.Shards, shard.Index) && (fault.Type == scenario.FaultIsolate || fault.Type == scenario.FaultDelay || len(fault.Gateways) > 0) {
+		affectsClients := fault.Type == scenario.FaultIsolate || fault.Type == scenario.FaultDelay || len(fault.Gateways) > 0
+		if affectsClients && slices.Contains(fault.Shards, shard.Index) {
 			disturbances = append(disturbances, Interval{fault.At.Microseconds(), fault.ComputeEnd().Microseconds()})
 		}
 	}
 	for _, node := range shard.Nodes {
 		if node.Process.Role == scenario.RoleGateway {
-			disturbances = append(disturbances, slices.DeleteFunc(ListDowntimes(node)[1:], func(downtime Interval) bool { return downtime.BeginMicros >= h.EndMicros })...)
+			isAfterRun := func(downtime Interval) bool { return downtime.BeginMicros >= h.EndMicros }
+			disturbances = append(disturbances, slices.DeleteFunc(ListDowntimes(node)[1:], isAfterRun)...)
 		}
 	}
 	return disturbances

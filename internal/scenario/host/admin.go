@@ -54,10 +54,15 @@ func (r *runner) captureProfile(ctx context.Context, process scenario.Process) e
 	}
 	for _, n := range r.nodes {
 		if n.process == process {
-			cpu, cpuErr := n.callAdmin(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", math.Ceil(r.Scenario.Duration.Seconds())), nil)
-			heap, heapErr := n.callAdmin(ctx, http.MethodGet, "/debug/pprof/heap", nil)
-			return n.wrapError("profile", errors.Join(cpuErr, heapErr, os.WriteFile(pathPrefix+".pprof", cpu, 0o600), os.WriteFile(pathPrefix+".heap.pprof", heap, 0o600)))
+			return n.wrapError("profile", n.writeProfiles(ctx, pathPrefix))
 		}
 	}
 	return nil
+}
+
+func (n *nodeRunner) writeProfiles(ctx context.Context, pathPrefix string) error {
+	seconds := math.Ceil(n.Scenario.Duration.Seconds())
+	cpu, cpuErr := n.callAdmin(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", seconds), nil)
+	heap, heapErr := n.callAdmin(ctx, http.MethodGet, "/debug/pprof/heap", nil)
+	return errors.Join(cpuErr, heapErr, os.WriteFile(pathPrefix+".pprof", cpu, 0o600), os.WriteFile(pathPrefix+".heap.pprof", heap, 0o600))
 }

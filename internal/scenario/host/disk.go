@@ -68,9 +68,13 @@ func (n *nodeRunner) copyDisk(fault *scenario.Fault) error {
 
 // waitUntilFrozen waits for every thread of a process that was sent SIGSTOP to leave its system call.
 func waitUntilFrozen(pid int) {
+	isRunning := func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	}
 	for range maxFreezePolls {
 		threads, _ := procfs.AllThreads(pid)
-		if !slices.ContainsFunc(threads, func(thread procfs.Proc) bool { stat, err := thread.Stat(); return err == nil && stat.State != "T" }) {
+		if !slices.ContainsFunc(threads, isRunning) {
 			return
 		}
 		time.Sleep(freezePollPeriod)

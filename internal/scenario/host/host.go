@@ -4,14 +4,11 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/scenario"
@@ -145,14 +142,7 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 	}
 	r.recordError(cores.excludeThisProcess())
 	r.Logger.Info("starting the load", "at", r.clock.Start.Format(time.RFC3339Nano), "duration", r.Scenario.Duration)
-	for _, node := range r.nodes {
-		tasks.Go(func() { node.applyFaults(taskContext) })
-	}
-	for _, proxy := range r.proxies {
-		tasks.Go(func() { proxy.Begin(taskContext, r.clock) })
-	}
-	tasks.Go(func() { r.sampleUsage(taskContext) })
-	tasks.Go(func() { r.logProgress(taskContext) })
+	r.startBackgroundTasks(taskContext, &tasks)
 	earliestEnd, latestEnd := r.computeDrainBounds()
 	clientContext, cancel := context.WithDeadline(ctx, r.clock.Start.Add(latestEnd))
 	defer cancel()
@@ -175,9 +165,7 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 	for index, generator := range r.generators {
 		clients.Go(func() {
 			r.record.Loads[index] = generator.Run(ctx, r.clock, earliestEnd, latestEnd)
-			r.Logger.Info("drained; reading the final balances")
-			r.recordError(generator.Audit(runContext))
-			r.Logger.Info("read the final balances", "duration", time.Since(r.clock.Start)-time.Duration(r.record.Loads[index].DrainedMicros)*time.Microsecond)
+			r.auditLoad(runContext, generator, r.record.Loads[index].DrainedMicros)
 		})
 	}
 	clients.Wait()
@@ -188,6 +176,24 @@ func (r *runner) runProcesses(ctx context.Context, cores *coreReservation) error
 		return context.Cause(ctx)
 	}
 	return nil // An interrupted host still contributes what it has seen.
+}
+
+// startBackgroundTasks starts the faults, the usage samples and the progress log. They end with ctx.
+func (r *runner) startBackgroundTasks(ctx context.Context, tasks *sync.WaitGroup) {
+	for _, node := range r.nodes {
+		tasks.Go(func() { node.applyFaults(ctx) })
+	}
+	for _, proxy := range r.proxies {
+		tasks.Go(func() { proxy.Begin(ctx, r.clock) })
+	}
+	tasks.Go(func() { r.sampleUsage(ctx) })
+	tasks.Go(func() { r.logProgress(ctx) })
+}
+
+func (r *runner) auditLoad(ctx context.Context, generator *load.Generator, drainedMicros int64) {
+	r.Logger.Info("drained; reading the final balances")
+	r.recordError(generator.Audit(ctx))
+	r.Logger.Info("read the final balances", "duration", time.Since(r.clock.Start)-time.Duration(drainedMicros)*time.Microsecond)
 }
 
 func (r *runner) closeClients() {
@@ -219,73 +225,13 @@ func (r *runner) computeDrainBounds() (earliestEnd, latestEnd time.Duration) {
 	return earliestEnd, latestEnd
 }
 
-// prepareRun starts the nodes and connects the clients. On one machine it then fixes the start time.
-func (r *runner) prepareRun(ctx context.Context) error {
-	deadline := r.Start
-	if r.isLocal() {
-		deadline = time.Now().Add(readyTimeout)
-	} else if err := r.scheduleLinkFaults(ctx); err != nil {
-		return err
-	} else if time.Now().After(r.Start) {
-		if len(r.listOwnIndexes(scenario.RoleLoad))+len(r.listOwnIndexes(scenario.RoleWallets)) > 0 {
-			return errors.New("the start time has passed, and only a host without load or wallet processes can join a run late")
-		}
-		return nil // applyFaults starts the nodes that should be running by now.
-	}
-	if indexes := r.listOwnIndexes(scenario.RoleLoad); len(indexes) > 0 {
-		r.Logger.Info("signing the transfers")
-		partition := r.Schedule.NewPartition(r.Inventory.CountProcesses(scenario.RoleLoad))
-		for _, index := range indexes {
-			r.generators = append(r.generators, load.NewGenerator(r.environment, index, partition.BuildShare(index), r.record.SetupTime))
-		}
-	}
-	for _, index := range r.listOwnIndexes(scenario.RoleWallets) {
-		if err := r.startWallets(ctx, index); err != nil {
-			return err
-		}
-	}
-	readyContext, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	err := r.startNodes(readyContext)
-	if !r.isLocal() {
-		r.recordError(err) // The other hosts start regardless.
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	r.clock.Start = time.Now().Add(startDelay)
-	return r.scheduleLinkFaults(ctx)
-}
-
-func (r *runner) startNodes(ctx context.Context) error {
-	r.Logger.Info("starting the nodes")
-	group, ctx := errgroup.WithContext(ctx)
-	for _, node := range r.nodes {
-		if node.shouldRun(-1) {
-			group.Go(func() error {
-				if err := node.start(); err != nil {
-					return err
-				}
-				return r.supervisor.WaitUntilReady(ctx, []*devnet.Node{node.node})
-			})
-		}
-	}
-	for _, generator := range r.generators {
-		group.Go(func() error { return generator.Connect(ctx) })
-	}
-	for _, wallets := range r.wallets {
-		group.Go(func() error { return wallets.waitUntilReady(ctx) })
-	}
-	return group.Wait()
-}
-
 func (r *runner) logProgress(ctx context.Context) {
 	for offset := progressInterval; len(r.generators) > 0 && r.clock.WaitUntil(ctx, offset.Microseconds()); offset += progressInterval {
 		var submittedSum, finishedSum int64
 		for _, generator := range r.generators {
 			submittedCount, finishedCount := generator.GetProgress()
-			submittedSum, finishedSum = submittedSum+submittedCount, finishedSum+finishedCount
+			submittedSum += submittedCount
+			finishedSum += finishedCount
 		}
 		r.Logger.Info("running", "elapsed", offset, "submitted", submittedSum, "pending", submittedSum-finishedSum)
 	}

@@ -76,16 +76,7 @@ func (r *runner) createNetwork() (err error) {
 	}
 	r.network.HistorySlicesPath = r.HistoryPath
 	r.endpoints = r.Inventory.ListEndpoints()
-	err = r.network.Place(func(node *devnet.Node) (placement devnet.Placement, err error) {
-		endpoint := r.endpoints[getProcess(node)]
-		if r.isLocal() {
-			endpoint.Address = "127.0.0.1"
-			endpoint.FirstPort, err = r.network.ReservePorts(scenario.PortsPerNode)
-			r.endpoints[getProcess(node)] = endpoint
-		}
-		return devnet.Placement{Host: endpoint.Address, FirstPort: endpoint.FirstPort}, err
-	})
-	if err != nil {
+	if err := r.network.Place(r.assignEndpoint); err != nil {
 		return err
 	}
 	var ownNodes []*devnet.Node
@@ -93,17 +84,7 @@ func (r *runner) createNetwork() (err error) {
 		if !slices.Contains(r.host.Processes, getProcess(node)) {
 			continue
 		}
-		node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
-		node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
-		if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
-			node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
-		}
-		if r.network.Spec.AllowFaults {
-			node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")
-		}
-		if r.isLocal() {
-			_ = os.Remove(node.LogPath) // An earlier run into the same directory may have left one.
-		}
+		r.configureNode(node)
 		ownNodes, r.nodes = append(ownNodes, node), append(r.nodes, &nodeRunner{runner: r, node: node, process: getProcess(node)})
 	}
 	err = errors.Join(os.MkdirAll(filepath.Join(r.OutputDirectory, logDirectoryName), 0o750), os.MkdirAll(r.JournalDirectory, 0o750))
@@ -119,4 +100,30 @@ func (r *runner) createNetwork() (err error) {
 	}
 	r.redirectToProxies()
 	return nil
+}
+
+// assignEndpoint returns the placement of node: that of the inventory, or on one machine free loopback ports.
+func (r *runner) assignEndpoint(node *devnet.Node) (_ devnet.Placement, err error) {
+	endpoint := r.endpoints[getProcess(node)]
+	if r.isLocal() {
+		endpoint.Address = "127.0.0.1"
+		endpoint.FirstPort, err = r.network.ReservePorts(scenario.PortsPerNode)
+		r.endpoints[getProcess(node)] = endpoint
+	}
+	return devnet.Placement{Host: endpoint.Address, FirstPort: endpoint.FirstPort}, err
+}
+
+// configureNode adds the benchmark's log paths and settings to a node of this host.
+func (r *runner) configureNode(node *devnet.Node) {
+	node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
+	node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
+	if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
+		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+	}
+	if r.network.Spec.AllowFaults {
+		node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")
+	}
+	if r.isLocal() {
+		_ = os.Remove(node.LogPath) // An earlier run into the same directory may have left one.
+	}
 }

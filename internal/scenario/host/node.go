@@ -137,12 +137,9 @@ func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
 		if replacement.Leaving != n.process {
 			continue
 		}
-		for offset := replacement.Fault.At.Microseconds(); n.clock.WaitUntil(ctx, offset); offset = n.clock.Now() + retirementPollInterval.Microseconds() {
-			var status struct {
-				CanStop bool `json:"can_stop"`
-			}
-			body, err := n.callAdmin(ctx, http.MethodGet, "/status", nil)
-			if err == nil && json.Unmarshal(body, &status) == nil && status.CanStop {
+		pollMicros := retirementPollInterval.Microseconds()
+		for offset := replacement.Fault.At.Microseconds(); n.clock.WaitUntil(ctx, offset); offset = n.clock.Now() + pollMicros {
+			if n.canStop(ctx) {
 				n.stateMutex.Lock()
 				n.recordError(os.WriteFile(n.getRetirementPath(), nil, 0o600))
 				n.stop((*devnet.Process).Stop)
@@ -151,6 +148,15 @@ func (n *nodeRunner) stopWhenRetired(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// canStop reports whether the validator's status says that it may stop for good.
+func (n *nodeRunner) canStop(ctx context.Context) bool {
+	var status struct {
+		CanStop bool `json:"can_stop"`
+	}
+	body, err := n.callAdmin(ctx, http.MethodGet, "/status", nil)
+	return err == nil && json.Unmarshal(body, &status) == nil && status.CanStop
 }
 
 func (n *nodeRunner) wrapError(action string, err error) error {

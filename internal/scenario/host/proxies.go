@@ -17,9 +17,10 @@ import (
 
 // findProxyAddress returns the address of the proxy in front of process, or "" if no lie fault names it.
 func (r *runner) findProxyAddress(process scenario.Process) string {
-	if !slices.ContainsFunc(r.Scenario.Faults, func(fault scenario.Fault) bool {
+	isOwnLie := func(fault scenario.Fault) bool {
 		return fault.Type == scenario.FaultLie && !fault.External && fault.Targets(process)
-	}) {
+	}
+	if !slices.ContainsFunc(r.Scenario.Faults, isOwnLie) {
 		return ""
 	}
 	endpoint := r.endpoints[process]
@@ -63,8 +64,13 @@ func (r *runner) listConsensusKeys(shard protocol.ShardID) (consensusKeys []*pro
 	_, latestEnd := r.computeDrainBounds()
 	lastEpoch := r.Scenario.Network.HistoryEpochs + int((r.clock.Start.Sub(r.setupTime)+latestEnd)/r.Scenario.Network.EpochDuration.Duration)
 	for _, node := range r.network.Nodes {
-		for step, key := 0, node.Keys.Consensus; node.Shard == shard && key != nil && step <= 1+lastEpoch/keys.KeyStepEpochs; step++ {
-			consensusKeys, key = append(consensusKeys, key), keys.DeriveNextKey(key)
+		key := node.Keys.Consensus
+		if node.Shard != shard || key == nil {
+			continue
+		}
+		for range 2 + lastEpoch/keys.KeyStepEpochs {
+			consensusKeys = append(consensusKeys, key)
+			key = keys.DeriveNextKey(key)
 		}
 	}
 	return consensusKeys

@@ -22,7 +22,7 @@ const (
 	registrationNonce = 2
 )
 
-// replaceValidators plays the union and the candidates' owners in every replace fault.
+// replaceValidators acts as the union and the candidates' owners in every replace fault.
 func (r *runner) replaceValidators(ctx context.Context) error {
 	type batchKey struct {
 		fault *scenario.Fault
@@ -91,7 +91,8 @@ func (r *runner) submitReplacements(ctx context.Context, batch []scenario.Replac
 	var group errgroup.Group
 	for _, replacement := range batch {
 		keys := r.findNode(replacement.Candidate).Keys
-		operation := protocol.NewRegisterOperation(protocol.NewKeyProof(networkID, getOwner(keys), keys.Node, keys.Consensus), r.Scenario.Network.Stakes[replacement.Candidate.Index])
+		proof := protocol.NewKeyProof(networkID, getOwner(keys), keys.Node, keys.Consensus)
+		operation := protocol.NewRegisterOperation(proof, r.Scenario.Network.Stakes[replacement.Candidate.Index])
 		group.Go(func() error {
 			return execute("the registration of "+replacement.Candidate.String(), operation, keys, registrationNonce)
 		})

@@ -90,7 +90,7 @@ func (p *Proxy) falsifyView(ctx context.Context, mode scenario.LieMode, view pro
 	case scenario.LieMinorityFork, scenario.LieRetiredFork:
 		header := view.Header.Header
 		view.Account.Index, view.Account.Proof = 0, nil
-		header.Accounts = buildTree(protocol.HashChildren(protocol.HashValue(&view.Account.Link), account.ComputeHash()))
+		header.Accounts = protocol.NewTree([]protocol.Hash{protocol.HashChildren(protocol.HashValue(&view.Account.Link), account.ComputeHash())})
 		certified := p.forger.certifyFalseHeader(ctx, mode, header, view.Header.Certificate.Vote)
 		if certified == nil {
 			return nil
@@ -98,12 +98,4 @@ func (p *Proxy) falsifyView(ctx context.Context, mode scenario.LieMode, view pro
 		view.Header = *certified
 	}
 	return codec.Encode(&view)
-}
-
-func buildTree(leaves ...protocol.Hash) protocol.Tree {
-	var frontier protocol.Frontier
-	for _, leaf := range leaves {
-		frontier.AppendLeaf(leaf)
-	}
-	return frontier.ComputeTree()
 }

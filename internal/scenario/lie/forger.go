@@ -124,7 +124,8 @@ func (f *forger) buildFork(documents []*protocol.StakeDocument, isMinority bool)
 		header := protocol.Header{
 			Network: f.Network.ID, Shard: next.Shard, Epoch: signing.Epoch, Height: next.Epoch, Time: signing.EndsAt, NextDocumentHash: protocol.HashValue(&next),
 		}
-		result.last, result.steps = &next, append(result.steps, protocol.ChainStep{
+		result.last = &next
+		result.steps = append(result.steps, protocol.ChainStep{
 			Closing: *f.certifyHeader(header, protocol.Vote{View: 1}, signing, isMinority && len(result.steps) == 0),
 			Next:    protocol.DocumentDelta{EndsAt: next.EndsAt, ProtocolVersion: next.ProtocolVersion, Members: []protocol.MemberDelta{{Literal: member}}, DirectoryHash: &next.DirectoryHash},
 		})

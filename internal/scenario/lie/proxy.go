@@ -70,14 +70,8 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	routes := http.NewServeMux()
 	routes.Handle("/", relay)
 	routes.Handle(api.GatewayServiceGetAccountProcedure, connect.NewUnaryHandlerSimple(api.GatewayServiceGetAccountProcedure, p.serveAccount))
-	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure,
-		func(ctx context.Context, request *api.SubmitRequest, output *connect.ServerStream[api.SubmitResponse]) error {
-			return relayReceipts(ctx, p, p.upstream.Submit, request, output, func(response *api.SubmitResponse) *[]*api.ProvenReceipts { return &response.Results })
-		}))
-	routes.Handle(api.GatewayServiceWatchCreditsProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure,
-		func(ctx context.Context, request *api.WatchCreditsRequest, output *connect.ServerStream[api.WatchCreditsResponse]) error {
-			return relayReceipts(ctx, p, p.upstream.WatchCredits, request, output, func(response *api.WatchCreditsResponse) *[]*api.ProvenReceipts { return &response.Results })
-		}))
+	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure, p.serveSubmit))
+	routes.Handle(api.GatewayServiceWatchCreditsProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
 	routes.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
 	routes.Handle("GET /v1/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
 	p.server = http.Server{

@@ -12,6 +12,16 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+func (p *Proxy) serveSubmit(ctx context.Context, request *api.SubmitRequest, output *connect.ServerStream[api.SubmitResponse]) error {
+	getResults := func(response *api.SubmitResponse) *[]*api.ProvenReceipts { return &response.Results }
+	return relayReceipts(ctx, p, p.upstream.Submit, request, output, getResults)
+}
+
+func (p *Proxy) serveCredits(ctx context.Context, request *api.WatchCreditsRequest, output *connect.ServerStream[api.WatchCreditsResponse]) error {
+	getResults := func(response *api.WatchCreditsResponse) *[]*api.ProvenReceipts { return &response.Results }
+	return relayReceipts(ctx, p, p.upstream.WatchCredits, request, output, getResults)
+}
+
 // relayReceipts relays a stream of results, and falsifies each message by the mode at that time.
 func relayReceipts[Request, Response any](
 	ctx context.Context, p *Proxy, openStream func(context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
@@ -64,7 +74,7 @@ func (p *Proxy) falsifyReceipts(ctx context.Context, mode scenario.LieMode, resu
 	}
 	if mode != scenario.LieAltered {
 		header := proof.Header.Certified.Header
-		header.Receipts = buildTree(leaves...)
+		header.Receipts = protocol.NewTree(leaves)
 		certified := p.forger.certifyFalseHeader(ctx, mode, header, proof.Header.Certified.Certificate.Vote)
 		if certified == nil {
 			return false

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/lightclient"
 )
@@ -104,10 +105,8 @@ func retryUntilDone(ctx context.Context, attempt func() error) error {
 		if _, isFork := errors.AsType[*lightclient.ConflictError](err); err == nil || isFork {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !failover.Sleep(ctx, retryInterval) {
 			return err
-		case <-time.After(retryInterval):
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (e Environment) newDialer(homeShard int) dialFunc {
 	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
 		var dialer latency.Dialer
 		if e.Scenario.Network.Latency == scenario.LatencyRegions {
-			dialer.Delay = latency.OneWay(latency.GetShardRegion(protocol.ShardID(homeShard)), latency.GetShardRegion(gateway.Shard))
+			dialer.Delay = latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)), latency.GetShardRegion(gateway.Shard))
 		}
 		return dialer.DialContext(ctx, "tcp", address)
 	}

@@ -141,8 +141,10 @@ func (g *Generator) Run(ctx context.Context, clock record.Clock, earliestEnd, la
 	readers.Go(func() { g.readBalances(readContext) })
 	g.submitRows(ctx)
 	readers.Wait()
-	for g.finishedCount.Load() < g.submittedCount.Load() && clock.Now() < latestEnd.Microseconds() &&
-		clock.WaitUntil(ctx, clock.Now()+drainPollInterval.Microseconds()) {
+	for g.finishedCount.Load() < g.submittedCount.Load() && clock.Now() < latestEnd.Microseconds() {
+		if !clock.WaitUntil(ctx, clock.Now()+drainPollInterval.Microseconds()) {
+			break
+		}
 	}
 	g.record.CPUMicros = measureProcessCPU() - startCPUMicros
 	clock.WaitUntil(ctx, earliestEnd.Microseconds())

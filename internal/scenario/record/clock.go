@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -20,11 +21,5 @@ func (c Clock) Convert(instant protocol.Timestamp) int64 {
 
 // WaitUntil waits for the offset micros, and reports false if ctx ended first.
 func (c Clock) WaitUntil(ctx context.Context, micros int64) bool {
-	if remaining := micros - c.Now(); remaining > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Duration(remaining) * time.Microsecond):
-		}
-	}
-	return ctx.Err() == nil
+	return failover.Sleep(ctx, time.Duration(micros-c.Now())*time.Microsecond)
 }

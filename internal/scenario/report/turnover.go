@@ -25,9 +25,10 @@ func buildTurnover(h *history.History) (turnover Turnover) {
 	for _, replacement := range h.Scenario.ListReplacements() {
 		turnover.ReplacementsRequested++
 		shard := h.Shards[replacement.Leaving.Shard]
-		if slices.ContainsFunc(shard.Committees, func(committee record.Committee) bool {
+		isCompletedIn := func(committee record.Committee) bool {
 			return hasMember(committee.Members, replacement.Candidate) && !hasMember(committee.Members, replacement.Leaving)
-		}) {
+		}
+		if slices.ContainsFunc(shard.Committees, isCompletedIn) {
 			turnover.ReplacementsCompleted++
 		}
 		for _, node := range shard.Nodes {

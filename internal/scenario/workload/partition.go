@@ -1,0 +1,61 @@
+package workload
+
+// Share is the part of a Schedule that one load process executes.
+type Share struct {
+	Rows     []Row
+	Reads    []Read
+	Accounts []uint32 // The accounts whose final balance it reads, ascending.
+}
+
+// Partition assigns each account, with the transfers that it sends and its balance reads, to one load process.
+type Partition struct {
+	schedule *Schedule
+	owners   []uint16 // By account index.
+	isNamed  []bool   // By account index: whether a row names it.
+}
+
+// NewPartition divides the accounts among processCount load processes. Each gets about the same number
+// of rows, from as few shards as possible, so that its batches are large and it verifies few certificates.
+func (s *Schedule) NewPartition(processCount int) *Partition {
+	network := &s.scenario.Network
+	partition := &Partition{schedule: s, owners: make([]uint16, network.Accounts), isNamed: make([]bool, network.Accounts)}
+	rowCounts := make([]uint32, network.Accounts)
+	var totalCount, cumulativeCount uint64
+	for row := range s.ListRows() {
+		rowCounts[row.Sender]++
+		totalCount++
+		partition.isNamed[row.Sender], partition.isNamed[row.Recipient] = true, true
+	}
+	for shard := range network.Shards {
+		for account := shard; account < network.Accounts; account += network.Shards {
+			midpoint := cumulativeCount + uint64(rowCounts[account])/2
+			partition.owners[account] = uint16(midpoint * uint64(processCount) / (totalCount + 1))
+			cumulativeCount += uint64(rowCounts[account])
+		}
+	}
+	return partition
+}
+
+// GetOwner returns the index of the load process that acts for account.
+func (p *Partition) GetOwner(account uint32) int { return int(p.owners[account]) }
+
+// BuildShare returns the work of the load process with the given index.
+func (p *Partition) BuildShare(processIndex int) *Share {
+	share := &Share{}
+	for row := range p.schedule.ListRows() {
+		if p.GetOwner(row.Sender) == processIndex {
+			share.Rows = append(share.Rows, row)
+		}
+	}
+	for read := range p.schedule.ListReads() {
+		if p.GetOwner(read.Account) == processIndex {
+			share.Reads = append(share.Reads, read)
+		}
+	}
+	for account, isNamed := range p.isNamed {
+		if isNamed && p.GetOwner(uint32(account)) == processIndex {
+			share.Accounts = append(share.Accounts, uint32(account))
+		}
+	}
+	return share
+}
