@@ -3,6 +3,8 @@ package simulation
 import (
 	"encoding/json"
 	"flag"
+	"go/parser"
+	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,6 +47,25 @@ var mutations = []mutation{
 	{"account proof for any address", TagLightClient, "protocol/account.go", "p.Account.Address != address || p.Link.AddressHash != addressHash", "false"},
 }
 
+// mutateSource returns the absolute path of the mutation's file, and its content with the bug.
+func (m mutation) mutateSource(t *testing.T) (path string, mutated []byte) {
+	path, err := filepath.Abs(filepath.Join("..", "..", m.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.path)
+	return path, []byte(strings.Replace(string(source), m.original, m.replacement, 1))
+}
+
+// TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range mutations {
+		path, source := m.mutateSource(t)
+		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
+		require.NoError(t, err, m.name)
+	}
+}
+
 // TestMutationsAreCaught shows that the simulator can fail. `make mutations` runs it.
 func TestMutationsAreCaught(t *testing.T) {
 	if *mutationSeeds == "" {
@@ -52,17 +73,13 @@ func TestMutationsAreCaught(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", "..", m.path))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.path)
+			path, source := m.mutateSource(t)
 
 			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
 			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-			require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
+			require.NoError(t, os.WriteFile(mutatedPath, source, 0o600))
 
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
 				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag)).CombinedOutput()
