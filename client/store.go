@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,11 +51,11 @@ func readRecord(path string, value codec.Value) (isFound bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	length := len(data) - sha256.Size
-	if length < 0 || sha256.Sum256(data[:length]) != [sha256.Size]byte(data[length:]) {
+	content, isValid := codec.CutChecksum(data)
+	if !isValid {
 		return false, fmt.Errorf("%s is damaged: its checksum does not match", path)
 	}
-	if err := codec.Decode(data[:length], value); err != nil {
+	if err := codec.Decode(content, value); err != nil {
 		return false, fmt.Errorf("%s: %w", path, err)
 	}
 	return true, nil
@@ -64,9 +63,7 @@ func readRecord(path string, value codec.Value) (isFound bool, err error) {
 
 // writeRecord atomically and durably replaces the file at path with the encoding of value and its SHA-256.
 func writeRecord(path string, value codec.Value) error {
-	data := codec.Encode(value)
-	checksum := sha256.Sum256(data)
-	if err := renameio.WriteFile(path, append(data, checksum[:]...), 0o600); err != nil {
+	if err := renameio.WriteFile(path, codec.AppendChecksum(codec.Encode(value)), 0o600); err != nil {
 		return err
 	}
 	return syncDirectory(filepath.Dir(path))

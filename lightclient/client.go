@@ -72,8 +72,8 @@ func New(config Config) (*Client, error) {
 }
 
 func (c *Client) openShard(id protocol.ShardID) (_ *shardState, err error) {
-	if int(id) >= len(c.shards) {
-		return nil, fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, id, len(c.shards))
+	if err := id.Validate(len(c.shards)); err != nil {
+		return nil, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

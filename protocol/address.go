@@ -14,6 +14,14 @@ const addressPrefix = "nal"
 // ShardID is the index of a shard in Genesis.Shards.
 type ShardID uint16
 
+// Validate returns an error that wraps ErrUnknownShard unless a network of shardCount shards has this one.
+func (s ShardID) Validate(shardCount int) error {
+	if int(s) >= shardCount {
+		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, s, shardCount)
+	}
+	return nil
+}
+
 // Code implements codec.Value.
 func (s *ShardID) Code(c *codec.Codec) { c.Uint16((*uint16)(s)) }
 

@@ -10,8 +10,8 @@ import (
 // peerEpoch: its closing header if that epoch has closed, and otherwise the tip. It is safe off the loop.
 func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error) {
 	current := c.view.Load()
-	if int(destination) >= len(current.outboxes) {
-		return nil, fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, destination, len(current.outboxes))
+	if err := destination.Validate(len(current.outboxes)); err != nil {
+		return nil, err
 	}
 	source, channels, next := current.tip, current.version.Channels, current.version.Committee
 	if source == nil || peerEpoch > source.Header.Epoch {

@@ -51,8 +51,8 @@ func newUnionProposeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if int(resolution.Shard) >= len(loaded.Shards) {
-			return fmt.Errorf("--shard: %w %d: the network has %d shards", protocol.ErrUnknownShard, resolution.Shard, len(loaded.Shards))
+		if err := resolution.Shard.Validate(len(loaded.Shards)); err != nil {
+			return fmt.Errorf("--shard: %w", err)
 		}
 		resolution.Network, resolution.ValidUntil = loaded.ComputeNetworkID(), protocol.NewTimestamp(time.Now().Add(validity))
 		if flags.Changed("fee") {

@@ -28,8 +28,10 @@ func newWalletNewCommand(flags *walletFlags) *cobra.Command {
 			}
 		}
 		// A key can be made offline, so the network is consulted only if it is available.
-		if network, err := flags.loadNetwork(); err == nil && int(wallet.Address.Shard) >= len(network.Genesis.Shards) {
-			return fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, wallet.Address.Shard, len(network.Genesis.Shards))
+		if network, err := flags.loadNetwork(); err == nil {
+			if err := wallet.Address.Shard.Validate(len(network.Genesis.Shards)); err != nil {
+				return err
+			}
 		}
 		if err := client.CreateWalletFile(flags.walletPath, wallet); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -64,12 +63,12 @@ func (d *Directory) loadFile() error {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	length := len(data) - sha256.Size
-	if length < 0 || sha256.Sum256(data[:length]) != [sha256.Size]byte(data[length:]) {
+	content, isValid := codec.CutChecksum(data)
+	if !isValid {
 		return errors.New("checksum mismatch")
 	}
 	var loaded cache
-	if err := codec.Decode(data[:length], &loaded); err != nil {
+	if err := codec.Decode(content, &loaded); err != nil {
 		return err
 	}
 	if loaded.Network != d.network || len(loaded.Shards) != len(d.shards) {
@@ -116,14 +115,12 @@ func (d *Directory) saveFile(now time.Time) time.Time {
 
 // writeCache replaces the file atomically. It does not sync the directory, because the old content is usable too.
 func writeCache(fileSystem vfs.FS, path string, saved *cache) error {
-	data := codec.Encode(saved)
-	checksum := sha256.Sum256(data)
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(data, checksum[:]...))
+	_, err = file.Write(codec.AppendChecksum(codec.Encode(saved)))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

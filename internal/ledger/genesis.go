@@ -44,8 +44,8 @@ func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 }
 
 func validateShard(genesis *protocol.Genesis, shard protocol.ShardID) error {
-	if int(shard) >= len(genesis.Shards) {
-		return fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, shard, len(genesis.Shards))
+	if err := shard.Validate(len(genesis.Shards)); err != nil {
+		return err
 	}
 	return genesis.Validate()
 }

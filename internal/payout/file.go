@@ -62,11 +62,12 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 			return err
 		}
 		row.Amount, err = format.ParseAmount(cells.Cells[1])
+		shardErr := row.Recipient.Shard.Validate(shardCount)
 		switch {
 		case err != nil:
 			return err
-		case int(row.Recipient.Shard) >= shardCount:
-			return fmt.Errorf("recipient is on %w %d: the network has %d shards", protocol.ErrUnknownShard, row.Recipient.Shard, shardCount)
+		case shardErr != nil:
+			return fmt.Errorf("recipient is on %w", shardErr)
 		case len(row.Reference) > protocol.MaxReferenceBytes:
 			return fmt.Errorf("reference has %d bytes, the limit is %d", len(row.Reference), protocol.MaxReferenceBytes)
 		case row.Amount > protocol.MaxAmount-file.Total:

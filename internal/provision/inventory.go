@@ -127,13 +127,14 @@ func (i *Inventory) readAllocations() ([]protocol.Allocations, error) {
 	err = spreadsheet.Read(file, columns, func(row spreadsheet.Row) error {
 		address, addressErr := protocol.ParseAddress(row.Cells[0])
 		balance, balanceErr := spreadsheet.AmountFormat{}.ParseAmount(row.Cells[1])
+		shardErr := address.Shard.Validate(len(allocations))
 		switch {
 		case addressErr != nil:
 			return addressErr
 		case balanceErr != nil:
 			return fmt.Errorf("balance %.40q is not a whole number of 1 to %d minor units", row.Cells[1], uint64(protocol.MaxAmount))
-		case int(address.Shard) >= len(allocations):
-			return fmt.Errorf("%w %d: the network has %d shards", protocol.ErrUnknownShard, address.Shard, len(allocations))
+		case shardErr != nil:
+			return shardErr
 		case firstLines[address] != 0:
 			return fmt.Errorf("address %s is already on line %d", address, firstLines[address])
 		}
