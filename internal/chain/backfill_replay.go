@@ -41,7 +41,8 @@ func (c *Chain) startReplay(now time.Time) {
 		base, err = (&checkpointJob{chain: c, id: id, snapshot: r.state.Snapshot()}).writeAll()
 		return err
 	}, func(err error) {
-		switch c.releaseID(id); {
+		c.releaseID(id)
+		switch {
 		case err != nil:
 		case r.state.Committed().Header.Height+1 >= c.manifest.Load().replayEnd:
 			c.updateManifest(true, func(next *manifest) { next.replayBase, next.replayEnd = checkpoint{}, 0 })
@@ -60,7 +61,8 @@ func (c *Chain) replayBlocks(stored *manifest) (err error) {
 		}
 	}
 	maxCost := r.unsavedCost + replayJobCost
-	for height := r.state.Committed().Header.Height + 1; height < stored.replayEnd && stored.hasBlock(height) && r.unsavedCost < maxCost; height++ {
+	firstHeight := r.state.Committed().Header.Height + 1
+	for height := firstHeight; height < stored.replayEnd && stored.hasBlock(height) && r.unsavedCost < maxCost; height++ {
 		block, err := c.ReadBlock(height)
 		if err != nil {
 			return err

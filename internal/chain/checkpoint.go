@@ -75,7 +75,8 @@ func (j *checkpointJob) writeRecords() (err error) {
 			return err
 		}
 	}
-	for end := j.writer.segments.GetEnd() + checkpointSyncBytes; j.nextChunk < j.snapshot.CountChunks() && j.writer.segments.GetEnd() < end; j.nextChunk++ {
+	end := j.writer.segments.GetEnd() + checkpointSyncBytes
+	for ; j.nextChunk < j.snapshot.CountChunks() && j.writer.segments.GetEnd() < end; j.nextChunk++ {
 		j.snapshot.ReleaseChunksBefore(j.nextChunk)
 		if err := j.writer.writeRecord(j.snapshot.EncodeChunk(j.nextChunk)); err != nil {
 			return err

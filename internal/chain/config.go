@@ -2,8 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -62,19 +60,3 @@ func (c Config) applyDefaults() Config {
 	}
 	return c
 }
-
-var (
-	// ErrUnavailable reports data that is not finalized yet, not backfilled yet, or deleted.
-	ErrUnavailable = errors.New("not available on this node")
-	// ErrConflict reports a block that does not descend from the newest finalized block.
-	ErrConflict = errors.New("block conflicts with the finalized chain")
-	// ErrClosed is returned to background work that outlives Close.
-	ErrClosed = errors.New("chain is closed")
-)
-
-// MissingBlockError names an unfinalized block that must be imported first.
-type MissingBlockError struct {
-	Hash protocol.Hash
-}
-
-func (e *MissingBlockError) Error() string { return fmt.Sprintf("block %s is missing", e.Hash) }

@@ -176,7 +176,7 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 		return nil
 	}
 	path, err := c.executePath(hash, c.state.ReplayStored)
-	if missing := new(MissingBlockError); errors.As(err, &missing) {
+	if _, isMissing := errors.AsType[*MissingBlockError](err); isMissing {
 		// The block follows a snapshot whose manifest was never saved, so no vote depends on it.
 		delete(c.pending, hash)
 		return nil

@@ -88,7 +88,8 @@ func (e *Engine) verifyAndAddCertificate(now time.Time, certificate *protocol.Ce
 	epoch, vote := e.epoch, &certificate.Vote
 	known := epoch.getCertificate(vote.View, vote.Kind)
 	if known == nil && vote.Kind == protocol.VoteNotarize {
-		if finalization := epoch.getCertificate(vote.View, protocol.VoteFinalize); finalization != nil && finalization.Vote.HeaderHash == vote.HeaderHash {
+		finalization := epoch.getCertificate(vote.View, protocol.VoteFinalize)
+		if finalization != nil && finalization.Vote.HeaderHash == vote.HeaderHash {
 			return nil
 		}
 	}

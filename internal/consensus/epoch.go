@@ -86,7 +86,8 @@ func (e *Engine) followTip(now time.Time) {
 		e.startEpoch(now, tip)
 	}
 	epoch := e.epoch
-	if certified := tip.Certified; certified != nil && certified.Header.Epoch == epoch.number && certified.Certificate.Vote.View > epoch.committedView {
+	certified := tip.Certified
+	if certified != nil && certified.Header.Epoch == epoch.number && certified.Certificate.Vote.View > epoch.committedView {
 		epoch.committedView = certified.Certificate.Vote.View
 		e.addCertificate(now, &certified.Certificate, e.config.Self)
 		e.confirmRecovery()
@@ -145,7 +146,8 @@ func (e *Engine) isKnownValidator(id peer.ID) bool {
 	if _, isMember := e.epoch.memberIndexes[id]; isMember {
 		return id != e.config.Self
 	}
-	return e.previousCommittee != nil && slices.Contains(e.previousCommittee.Directory.NodeKeys, id) || e.config.Application.IsValidator(id)
+	wasMember := e.previousCommittee != nil && slices.Contains(e.previousCommittee.Directory.NodeKeys, id)
+	return wasMember || e.config.Application.IsValidator(id)
 }
 
 func (e *Engine) belongsToEpoch(vote *protocol.Vote) bool {

@@ -9,7 +9,8 @@ import (
 
 // selectSource returns preferred if it is another member and responsive, and otherwise a random member.
 func (e *Engine) selectSource(now time.Time, preferred peer.ID) peer.ID {
-	if index, isMember := e.epoch.memberIndexes[preferred]; isMember && index != e.epoch.selfIndex && now.Before(e.getSilenceDeadline(index)) {
+	index, isMember := e.epoch.memberIndexes[preferred]
+	if isMember && index != e.epoch.selfIndex && now.Before(e.getSilenceDeadline(index)) {
 		return preferred
 	}
 	if id, isFound := e.selectMember(func(member *memberState) bool { return member.isOnline(now) }); isFound {

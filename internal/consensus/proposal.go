@@ -136,10 +136,12 @@ func (e *Engine) executeProposals(now time.Time) {
 		}
 		switch err := e.executeProposal(now, proposal); {
 		case err == nil: // The application holds all ancestors, so earlier proposals are obsolete.
-			epoch.proposals, index = slices.Delete(epoch.proposals, 0, index+1), -1
+			epoch.proposals = slices.Delete(epoch.proposals, 0, index+1)
+			index = -1
 		case !errors.Is(err, ErrNotReady):
 			e.rejectProposal(proposal.view, err)
-			epoch.proposals, index = slices.Delete(epoch.proposals, index, index+1), index-1
+			epoch.proposals = slices.Delete(epoch.proposals, index, index+1)
+			index--
 		}
 	}
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"time"
 
-	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -21,24 +20,6 @@ type recoveryState struct {
 	isCold      bool // The outcome of the newest probe.
 	probe       *probeRound
 	nextProbeAt time.Time
-}
-
-type responderState uint8
-
-const (
-	responderSilent responderState = iota
-	responderIncomplete
-	responderComplete // Restarted, with a complete log.
-	responderActive
-)
-
-// probeRound collects the replies to one nonce. A member's later reply replaces its earlier one.
-type probeRound struct {
-	nonce       uint64
-	responders  []responderState // By member index.
-	sentAt      time.Time
-	broadcastAt time.Time
-	coldSince   time.Time // Zero unless the replies so far satisfy the cold condition.
 }
 
 func (e *Engine) advanceRecovery(now time.Time) {
@@ -68,81 +49,6 @@ func (e *Engine) setPhase(phase Phase) {
 		"fence", e.recovery.fence, "is_cold", e.recovery.isCold, "is_log_complete", e.log.signer.IsComplete)
 }
 
-func (e *Engine) sendProbe(now time.Time) {
-	recovery := &e.recovery
-	if recovery.probe == nil {
-		if !e.isDue(now, recovery.nextProbeAt) {
-			return
-		}
-		recovery.probe = &probeRound{nonce: e.config.Random.Uint64() | 1, responders: make([]responderState, len(e.epoch.members))}
-	}
-	probe := recovery.probe
-	if !e.isDue(now, probe.sentAt.Add(e.timeouts.getResendInterval())) {
-		return
-	}
-	probe.sentAt = now
-	isBroadcast := now.Sub(probe.broadcastAt) >= probeInterval
-	if isBroadcast {
-		probe.broadcastAt = now
-	}
-	payload := e.encodeMessage(&Message{ProbeNonce: probe.nonce})
-	for index, responder := range probe.responders {
-		if index != e.epoch.selfIndex && (isBroadcast || responder == responderSilent) {
-			e.config.Network.Send(e.epoch.members[index].id, peer.TopicConsensus, payload)
-		}
-	}
-}
-
-func (e *Engine) answerProbe(prober peer.ID, nonce uint64) {
-	epoch := e.epoch
-	if !epoch.isMember() || e.log.isAheadOf(epoch.number) {
-		return
-	}
-	epoch.proberFenceView = epoch.view + fenceDistance
-	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
-	if index, isMember := epoch.memberIndexes[prober]; isMember {
-		reply.ProberVote = epoch.members[index].newestVote
-	}
-	certificates := epoch.appendCertificates(epoch.appendCertificates(nil, epoch.finalizedView), epoch.view-1)
-	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.sentVotes, ProbeReply: reply})
-}
-
-// addProbeReply runs after the certificates of message have been applied.
-func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
-	probe, reply := e.recovery.probe, message.ProbeReply
-	if e.recovery.phase < PhaseActive && reply.ProberVote != nil && e.epoch.isMember() &&
-		e.log.isMissingVote(&reply.ProberVote.Vote) && e.verifyVote(e.epoch.selfIndex, reply.ProberVote) {
-		e.config.Logger.Warn("the vote log lacks a vote of this validator, so it is an old copy", "view", reply.ProberVote.Vote.View)
-		e.log.setComplete(false)
-	}
-	if probe == nil || reply.Nonce != probe.nonce {
-		return
-	}
-	switch {
-	case message.Sender.isActiveIn(message.Sender.View):
-		probe.responders[memberIndex] = responderActive
-		if e.detectWithheldNullify(now, memberIndex) {
-			probe.responders[memberIndex] = responderComplete
-		}
-	case reply.IsLogComplete:
-		probe.responders[memberIndex] = responderComplete
-	default:
-		probe.responders[memberIndex] = responderIncomplete
-	}
-}
-
-// detectWithheldNullify reports whether a member that claims to be active has let a view outlast its timeout
-// without a nullify vote, which a probe reply would carry. Counting it as active would keep every probe warm,
-// and the fenced validators waiting for ever.
-func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
-	epoch, member := e.epoch, &e.epoch.members[memberIndex]
-	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
-	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > IdleInterval+e.timeouts.getViewTimeout() && !epoch.hasNullifyVote(memberIndex) {
-		member.hasWithheldNullify = true
-	}
-	return member.hasWithheldNullify
-}
-
 // evaluateProbe ends the probe round if it is warm or cold. The first such round sets the fence.
 func (e *Engine) evaluateProbe(now time.Time) {
 	recovery, epoch, probe := &e.recovery, e.epoch, e.recovery.probe
@@ -161,7 +67,8 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	activeStake, repliedStake := sumStakeFrom(responderActive), sumStakeFrom(responderIncomplete)
 	isWarm := protocol.IntersectsQuorums(activeStake, epoch.totalStake)
 	if !isWarm {
-		if !protocol.IsQuorum(repliedStake, epoch.totalStake) || !protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) {
+		hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
+		if !protocol.IsQuorum(repliedStake, epoch.totalStake) || !hasCompleteThird {
 			probe.coldSince = time.Time{}
 			return
 		}

@@ -116,7 +116,8 @@ func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
 		signer.View, signer.KindMask = view, 0
 	}
 	signer.KindMask |= 1 << kind
-	l.isDirty, l.needsBlockSync = true, l.needsBlockSync || kind == protocol.VoteNotarize
+	l.isDirty = true
+	l.needsBlockSync = l.needsBlockSync || kind == protocol.VoteNotarize
 	return true
 }
 

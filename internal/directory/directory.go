@@ -58,15 +58,15 @@ type Directory struct {
 	formerMembers []peer.ID
 	relayPeers    []peer.ID
 
-	isStarted         bool
-	hasReplacedRecord bool
-	shouldAnnounce    bool
-	areRoutesStale    bool
-	archiveReadCount  int
-	nextPushAt        time.Time
-	hasUnpushedNews   bool
-	poller            poller
-	saver             saver
+	isStarted          bool
+	hasReplacedRecord  bool
+	shouldAnnounce     bool
+	areRoutesStale     bool
+	archiveReadCount   int
+	nextPushAt         time.Time
+	hasUnpushedUpdates bool
+	poller             poller
+	saver              saver
 }
 
 // Open returns a directory that starts from the file at config.Path, or from the genesis if the file is
@@ -178,14 +178,14 @@ func (d *Directory) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []
 	if err != nil {
 		return err
 	}
-	hasNews := false
+	hasUpdates := false
 	for index := range updates {
-		hasNews = d.applyUpdate(&updates[index], received.Shard != d.config.Shard) || hasNews
+		hasUpdates = d.applyUpdate(&updates[index], received.Shard != d.config.Shard) || hasUpdates
 	}
 	if len(received.Summaries) > 0 {
 		d.serveRequest(from, &received)
 	}
-	d.followUpMessage(now, from, &received, hasNews)
+	d.followUpMessage(now, from, &received, hasUpdates)
 	return nil
 }
 
@@ -199,7 +199,7 @@ func (d *Directory) Tick(now time.Time) time.Time {
 		d.shouldAnnounce = false
 		d.sendMessage(&message{Sections: d.buildOwnRecordSections()}, d.listShardPeers()...)
 	}
-	return peer.PickEarliest(d.pollPeers(now), d.pushNews(now), d.saveFile(now))
+	return peer.PickEarliest(d.pollPeers(now), d.pushUpdates(now), d.saveFile(now))
 }
 
 func (d *Directory) handleCommitteeChange(shard protocol.ShardID, shouldForward bool) {
@@ -207,7 +207,7 @@ func (d *Directory) handleCommitteeChange(shard protocol.ShardID, shouldForward 
 	d.areRoutesStale, d.saver.isDirty = true, true
 	d.poller.nextOverdueAt = time.Time{}
 	if shouldForward || shard == d.config.Shard {
-		d.shards[shard].hasUnpushedChange, d.hasUnpushedNews = true, true
+		d.shards[shard].hasUnpushedChange, d.hasUnpushedUpdates = true, true
 	}
 }
 

@@ -4,8 +4,8 @@
 // validator signs with its node key. Both are public and self-verifying, so any peer may supply them and
 // neither depends on a shard making progress.
 //
-// News travels by push: for each pair of shards, two members on each side are contacts, who send their own
-// shard's news across and forward what they receive to their own shard. A periodic pull repairs what a push
+// Updates travel by push: for each pair of shards, two members on each side are contacts, who send their own
+// shard's updates across and forward what they receive to their own shard. A periodic pull repairs what a push
 // missed. It goes to a node of the same shard, and also to seeds and other shards while an epoch change is
 // overdue or an address is missing.
 //

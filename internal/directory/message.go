@@ -33,7 +33,7 @@ type summary struct {
 	Digest        uint64 // Of its records of the members.
 }
 
-// section carries news of one shard.
+// section carries updates of one shard.
 type section struct {
 	Shard    protocol.ShardID
 	Epoch    uint64                  // The sender's newest epoch; zero in a request.

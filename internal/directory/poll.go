@@ -14,7 +14,7 @@ const (
 	// overdueDelay is the time after the end of an epoch within which a push normally delivers its change.
 	overdueDelay     = 700 * time.Millisecond
 	referralInterval = 500 * time.Millisecond
-	// reversePollInterval limits requests to peers whose message brought no news but showed that they are ahead.
+	// reversePollInterval limits requests to peers whose message brought no update but showed that they are ahead.
 	reversePollInterval = time.Second
 	// remotePollPeriod is the number of polls per poll that leaves the shard while nothing is missing.
 	remotePollPeriod        = 12
@@ -100,7 +100,8 @@ func (d *Directory) choosePollTargets(now time.Time) []peer.ID {
 		shards, turn = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards)))), turn/remotePollPeriod
 	}
 	if turn%2 == 1 && len(d.config.Upstreams) == 0 {
-		if extended := d.appendRandomPeer(targets, d.shards[shards[d.config.Random.IntN(len(shards))]].listMembers()); len(extended) > len(targets) {
+		shard := shards[d.config.Random.IntN(len(shards))]
+		if extended := d.appendRandomPeer(targets, d.shards[shard].listMembers()); len(extended) > len(targets) {
 			return extended
 		}
 	}
@@ -132,7 +133,7 @@ func (d *Directory) pollReferrals() {
 }
 
 // followUpMessage asks the sender of received again if it is likely to have more.
-func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *message, hasNews bool) {
+func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *message, hasUpdates bool) {
 	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
 		return epoch > d.shards[shard].getNextClosedEpoch()
 	}
@@ -140,17 +141,17 @@ func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *messa
 	for shard, known := range received.Summaries {
 		isSenderAhead = isSenderAhead || isAhead(protocol.ShardID(shard), known.Epoch)
 	}
-	for _, news := range received.Sections {
-		hasMore = hasMore || len(news.Changes) > 0 && isAhead(news.Shard, news.Epoch)
+	for _, offered := range received.Sections {
+		hasMore = hasMore || len(offered.Changes) > 0 && isAhead(offered.Shard, offered.Epoch)
 	}
 	switch {
-	case hasMore && hasNews:
+	case hasMore && hasUpdates:
 		d.sendRequest(from)
 	case (hasMore || isSenderAhead) && !now.Before(d.poller.nextReverseAt):
 		d.poller.nextReverseAt = now.Add(reversePollInterval)
 		d.sendRequest(from)
 	}
-	if hasNews && len(d.listIncompleteShards(now)) > 0 {
+	if hasUpdates && len(d.listIncompleteShards(now)) > 0 {
 		d.poller.resetInterval()
 	}
 }

@@ -18,7 +18,7 @@ func selectContact(members []peer.ID, otherShard protocol.ShardID, slot int) pee
 	return members[(int(otherShard)*contactsPerShardPair+slot)%len(members)]
 }
 
-// listCounterparts returns the contacts in shard with which this node exchanges news. The contacts of the
+// listCounterparts returns the contacts in shard with which this node exchanges updates. The contacts of the
 // previous committee keep their slots, because they have open connections when an epoch ends.
 func (d *Directory) listCounterparts(shard protocol.ShardID) (counterparts []peer.ID) {
 	if shard == d.config.Shard {
@@ -26,7 +26,8 @@ func (d *Directory) listCounterparts(shard protocol.ShardID) (counterparts []pee
 	}
 	own := &d.shards[d.config.Shard]
 	for slot := range contactsPerShardPair {
-		if selectContact(own.listMembers(), shard, slot) == d.self || len(own.previousMembers) > 0 && selectContact(own.previousMembers, shard, slot) == d.self {
+		wasContact := len(own.previousMembers) > 0 && selectContact(own.previousMembers, shard, slot) == d.self
+		if wasContact || selectContact(own.listMembers(), shard, slot) == d.self {
 			counterparts = append(counterparts, selectContact(d.shards[shard].listMembers(), d.config.Shard, slot))
 		}
 	}
@@ -46,28 +47,28 @@ func (d *Directory) listAllCounterparts() (counterparts []peer.ID) {
 
 func (d *Directory) queueRecordPush(shard protocol.ShardID, id peer.ID) {
 	if state := &d.shards[shard]; slices.Contains(state.listMembers(), id) && !slices.Contains(state.unpushedRecords, id) {
-		state.unpushedRecords, d.hasUnpushedNews = append(state.unpushedRecords, id), true
+		state.unpushedRecords, d.hasUnpushedUpdates = append(state.unpushedRecords, id), true
 	}
 }
 
-// pushNews sends news of the own shard to the counterparts, news of other shards to the own shard, and both to
+// pushUpdates sends updates of the own shard to the counterparts, updates of other shards to the own shard, and both to
 // the followers. It returns the time of the next push, or zero.
-func (d *Directory) pushNews(now time.Time) time.Time {
-	if !d.hasUnpushedNews {
+func (d *Directory) pushUpdates(now time.Time) time.Time {
+	if !d.hasUnpushedUpdates {
 		return time.Time{}
 	}
 	if now.Before(d.nextPushAt) {
 		return d.nextPushAt
 	}
-	d.hasUnpushedNews, d.nextPushAt = false, now.Add(minPushInterval)
+	d.hasUnpushedUpdates, d.nextPushAt = false, now.Add(minPushInterval)
 	var outbound, inbound []section
 	for index := range d.shards {
-		switch news := d.takeUnpushedNews(now, protocol.ShardID(index)); {
-		case len(news.Changes)+len(news.Records) == 0:
-		case news.Shard == d.config.Shard:
-			outbound = append(outbound, news)
+		switch updated := d.takeUnpushedUpdates(now, protocol.ShardID(index)); {
+		case len(updated.Changes)+len(updated.Records) == 0:
+		case updated.Shard == d.config.Shard:
+			outbound = append(outbound, updated)
 		default:
-			inbound = append(inbound, news)
+			inbound = append(inbound, updated)
 		}
 	}
 	if len(outbound) > 0 {
@@ -79,17 +80,17 @@ func (d *Directory) pushNews(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (d *Directory) takeUnpushedNews(now time.Time, shard protocol.ShardID) section {
-	state, news := &d.shards[shard], section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
+func (d *Directory) takeUnpushedUpdates(now time.Time, shard protocol.ShardID) section {
+	state, updated := &d.shards[shard], section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
 	owners := state.unpushedRecords
-	// A change whose epoch has already ended comes from catching up, and is not news to anyone else.
+	// A change whose epoch has already ended comes from catching up, and is not new to anyone else.
 	if state.hasUnpushedChange && len(state.recentChanges) > 0 && now.Before(state.getOverdueTime()) {
-		news.Changes = state.recentChanges[len(state.recentChanges)-1:]
+		updated.Changes = state.recentChanges[len(state.recentChanges)-1:]
 		owners = slices.DeleteFunc(slices.Clone(state.listMembers()), func(id peer.ID) bool {
 			return slices.Contains(state.previousMembers, id) && !slices.Contains(state.unpushedRecords, id)
 		})
 	}
-	news.Records = d.listRecords(owners)
+	updated.Records = d.listRecords(owners)
 	state.hasUnpushedChange, state.unpushedRecords = false, nil
-	return news
+	return updated
 }

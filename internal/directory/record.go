@@ -50,7 +50,8 @@ func (r *record) encodeStatement(network protocol.NetworkID) []byte {
 }
 
 func checkAddress(address string) error {
-	if address == "" || len(address) > maxAddressBytes || strings.ContainsFunc(address, func(character rune) bool { return character <= ' ' || character > '~' }) {
+	isUnprintable := func(character rune) bool { return character <= ' ' || character > '~' }
+	if address == "" || len(address) > maxAddressBytes || strings.ContainsFunc(address, isUnprintable) {
 		return fmt.Errorf("%w %q: expected 1 to %d printable ASCII characters", ErrInvalidAddress, address, maxAddressBytes)
 	}
 	return nil
@@ -65,7 +66,7 @@ func (d *Directory) getSequence(id peer.ID) uint64 {
 }
 
 // signFirstRecord announces this node's address once per process. An unchanged address keeps its record, so a
-// restart is not news.
+// restart causes no update.
 func (d *Directory) signFirstRecord(now time.Time) {
 	if d.isStarted {
 		return

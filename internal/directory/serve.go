@@ -39,7 +39,8 @@ func readHistory(archive Archive, known summary, own *section) {
 		}
 		own.Document = &change.Next.Document
 	}
-	for epoch, byteCount := known.Epoch, 0; epoch < own.Epoch && len(own.Changes) < maxSectionChanges && byteCount < maxSectionsBytes; epoch++ {
+	byteCount := 0
+	for epoch := known.Epoch; epoch < own.Epoch && len(own.Changes) < maxSectionChanges && byteCount < maxSectionsBytes; epoch++ {
 		change, err := archive.ReadEpochChange(epoch)
 		if err != nil || change == nil {
 			break
@@ -89,7 +90,8 @@ func packSections(sections []section) *message {
 			packed.IsTruncated = true
 			break
 		}
-		packed.Sections, freeBytes = append(packed.Sections, next), freeBytes-byteCount
+		packed.Sections = append(packed.Sections, next)
+		freeBytes -= byteCount
 	}
 	return packed
 }

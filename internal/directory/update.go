@@ -22,17 +22,17 @@ type update struct {
 	referralEpoch uint64
 }
 
-// verifyMessage returns the verified news in received, and changes nothing.
+// verifyMessage returns the verified updates in received, and changes nothing.
 func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, error) {
 	updates := make([]update, len(received.Sections))
 	acceptsReferrals := !received.IsTruncated && slices.Contains(d.poller.recentTargets, from)
 	var items []signature.Item
 	for index := range received.Sections {
-		next, news := &updates[index], &received.Sections[index]
-		if err := d.verifyChanges(next, news); err != nil {
-			return nil, fmt.Errorf("shard %d: %w", news.Shard, err)
+		next, offered := &updates[index], &received.Sections[index]
+		if err := d.verifyChanges(next, offered); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", offered.Shard, err)
 		}
-		d.selectRecords(next, news, acceptsReferrals)
+		d.selectRecords(next, offered, acceptsReferrals)
 		for recordIndex := range next.records {
 			signed := &next.records[recordIndex]
 			items = append(items, signed.NodeKey.NewBatchItem(signed.encodeStatement(d.network), &signed.Signature))
@@ -44,17 +44,17 @@ func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, er
 	return updates, nil
 }
 
-func (d *Directory) verifyChanges(next *update, news *section) error {
-	state := &d.shards[news.Shard]
+func (d *Directory) verifyChanges(next *update, offered *section) error {
+	state := &d.shards[offered.Shard]
 	document := &state.committee.Document
-	next.shard = news.Shard
-	if state.anchor != nil && news.Document != nil && news.Document.Epoch == state.getNextClosedEpoch() {
-		if protocol.HashValue(news.Document) != state.anchor.PreviousHash {
+	next.shard = offered.Shard
+	if state.anchor != nil && offered.Document != nil && offered.Document.Epoch == state.getNextClosedEpoch() {
+		if protocol.HashValue(offered.Document) != state.anchor.PreviousHash {
 			return fmt.Errorf("%w: it is not the predecessor of epoch %d", protocol.ErrInvalidDocument, state.anchor.Epoch)
 		}
-		document, next.baseDocument = news.Document, news.Document
+		document, next.baseDocument = offered.Document, offered.Document
 	}
-	for _, change := range news.Changes {
+	for _, change := range offered.Changes {
 		if change.Closing.Header.Epoch != document.Epoch {
 			continue
 		}
@@ -67,38 +67,39 @@ func (d *Directory) verifyChanges(next *update, news *section) error {
 }
 
 // selectRecords picks the referrals, and the new records whose owners this node will know after next.
-func (d *Directory) selectRecords(next *update, news *section, acceptsReferrals bool) {
-	state := &d.shards[news.Shard]
+func (d *Directory) selectRecords(next *update, offered *section, acceptsReferrals bool) {
+	state := &d.shards[offered.Shard]
 	var newMembers []peer.ID
 	if len(next.changes) > 0 {
 		newMembers = next.changes[len(next.changes)-1].Next.Directory.NodeKeys
-	} else if acceptsReferrals && len(state.referrals) == 0 && news.Epoch > state.getNextClosedEpoch() {
-		next.referralEpoch = news.Epoch
-		for _, index := range d.config.Random.Perm(len(news.Records))[:min(maxReferrals, len(news.Records))] {
-			next.referrals = append(next.referrals, news.Records[index].NodeKey)
+	} else if acceptsReferrals && len(state.referrals) == 0 && offered.Epoch > state.getNextClosedEpoch() {
+		next.referralEpoch = offered.Epoch
+		for _, index := range d.config.Random.Perm(len(offered.Records))[:min(maxReferrals, len(offered.Records))] {
+			next.referrals = append(next.referrals, offered.Records[index].NodeKey)
 		}
 	}
-	for _, received := range news.Records {
+	for _, received := range offered.Records {
 		id := received.NodeKey
-		if received.Sequence > d.getSequence(id) && (d.isValidator(id) || slices.Contains(newMembers, id) || slices.Contains(next.referrals, id)) {
+		isKnownOwner := d.isValidator(id) || slices.Contains(newMembers, id) || slices.Contains(next.referrals, id)
+		if isKnownOwner && received.Sequence > d.getSequence(id) {
 			next.records = append(next.records, received)
 		}
 	}
 }
 
 // applyUpdate adopts next, and queues the pushes that it calls for.
-func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasNews bool) {
+func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates bool) {
 	state := &d.shards[next.shard]
 	state.baseDocument = cmp.Or(next.baseDocument, state.baseDocument)
 	for _, change := range next.changes {
 		state.adoptChange(change)
 	}
-	if hasNews = len(next.changes) > 0; hasNews {
+	if hasUpdates = len(next.changes) > 0; hasUpdates {
 		d.handleCommitteeChange(next.shard, isFromOtherShard)
 	}
 	for _, received := range next.records {
 		if d.storeRecord(received) && d.isValidator(received.NodeKey) {
-			hasNews = true
+			hasUpdates = true
 			if next.shard == d.config.Shard || isFromOtherShard && d.isContactFor(next.shard) {
 				d.queueRecordPush(next.shard, received.NodeKey)
 			}
@@ -108,7 +109,7 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasNews bo
 		state.referrals, state.referralEpoch, d.areRoutesStale = next.referrals, next.referralEpoch, true
 		d.poller.hasReferrals = true
 	}
-	return hasNews
+	return hasUpdates
 }
 
 // isValidator reports whether id is a member of a newest or previous committee, or a candidate.

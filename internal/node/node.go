@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -174,8 +175,8 @@ func (n *Node) Run(ctx context.Context, component peer.Component) error {
 
 // Close releases what Open acquired, in reverse order.
 func (n *Node) Close() (err error) {
-	for index := len(n.closers) - 1; index >= 0; index-- {
-		err = errors.Join(err, n.closers[index]())
+	for _, closeResource := range slices.Backward(n.closers) {
+		err = errors.Join(err, closeResource())
 	}
 	n.closers = nil
 	return err

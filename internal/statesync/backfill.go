@@ -102,13 +102,17 @@ func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (er
 
 func (s *Syncer) finishBackfill(now time.Time, err error) {
 	b := &s.backfill
-	if b.isBusy = false; err != nil {
+	b.isBusy = false
+	if err != nil {
 		if b.failureCount++; b.failureCount == maxBackfillDoublings {
 			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock, "reason", err)
 		}
 		b.source = peer.ID{}
-	} else if b.failureCount = 0; len(s.chain.ListGaps()) == 0 {
-		s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
+	} else {
+		b.failureCount = 0
+		if len(s.chain.ListGaps()) == 0 {
+			s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
+		}
 	}
 	b.nextAt = now.Add(backfillInterval << min(b.failureCount, maxBackfillDoublings))
 }

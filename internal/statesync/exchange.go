@@ -1,8 +1,6 @@
 package statesync
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
@@ -38,9 +36,11 @@ type exchange struct {
 
 func (s *Syncer) sendRequest(now time.Time, slot *exchange, kind messageKind, body codec.Value) {
 	s.lastRequestID++
-	if slot.isBusy, slot.id, slot.deadline = true, s.lastRequestID, now.Add(bulkTimeout); kind == kindGetBlocks {
-		slot.deadline = now.Add(blocksTimeout)
+	timeout := bulkTimeout
+	if kind == kindGetBlocks {
+		timeout = blocksTimeout
 	}
+	slot.isBusy, slot.id, slot.deadline = true, s.lastRequestID, now.Add(timeout)
 	s.sendMessage(slot.source, kind, slot.id, body)
 }
 
@@ -60,41 +60,4 @@ func (e *exchange) checkTimeout(now time.Time) bool {
 	}
 	e.deadline = time.Time{}
 	return true
-}
-
-// sources selects peers in rotation.
-type sources struct {
-	list      func() []peer.ID
-	cursor    uint32
-	penalties []penalty // Oldest first.
-}
-
-type penalty struct {
-	id    peer.ID
-	until time.Time
-}
-
-func (s *sources) addPenalty(now time.Time, id peer.ID, cause error) {
-	duration := invalidDataPenalty
-	if errors.Is(cause, errTimeout) || errors.Is(cause, errBusy) || errors.Is(cause, errRefused) {
-		duration = silencePenalty
-	}
-	s.penalties = slices.DeleteFunc(s.penalties, func(entry penalty) bool { return entry.id == id || !now.Before(entry.until) })
-	s.penalties = append(s.penalties[max(0, len(s.penalties)-maxPenalties+1):], penalty{id, now.Add(duration)})
-}
-
-func (s *sources) hasPenalty(now time.Time, id peer.ID) bool {
-	return slices.ContainsFunc(s.penalties, func(entry penalty) bool { return entry.id == id && now.Before(entry.until) })
-}
-
-// selectNext returns the next source without a penalty, or the next one if all have one.
-func (s *sources) selectNext(now time.Time) (id peer.ID, isFound bool) {
-	ids := s.list()
-	for attempt := 0; len(ids) > 0 && attempt <= len(ids); attempt++ {
-		s.cursor++
-		if id = ids[s.cursor%uint32(len(ids))]; !s.hasPenalty(now, id) {
-			break
-		}
-	}
-	return id, len(ids) > 0
 }

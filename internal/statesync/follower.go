@@ -124,20 +124,13 @@ func (s *Syncer) computePollTime() time.Time {
 	case f.isEnabled && f.polledSource != (peer.ID{}) && f.polledAt.Sub(f.progressAt) >= fastPollInterval:
 		return f.polledAt.Add(pollTimeout)
 	case f.isEnabled:
-		return peer.PickEarliest(slowPollAt, pickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
+		return peer.PickEarliest(slowPollAt, peer.PickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
 	case s.download.isWaitingForBlocks() && s.download.isSourceGuessed, f.polledSource != (peer.ID{}) && !f.hasReachedTip:
 		return f.polledAt.Add(fastPollInterval) // A member that is catching up has not found a live source yet.
 	case s.download.isBusy:
 		return slowPollAt
 	}
-	return pickLatest(slowPollAt, f.progressAt.Add(memberQuietPeriod))
-}
-
-func pickLatest(first, second time.Time) time.Time {
-	if first.After(second) {
-		return first
-	}
-	return second
+	return peer.PickLatest(slowPollAt, f.progressAt.Add(memberQuietPeriod))
 }
 
 func (s *Syncer) tickPolling(now time.Time) time.Time {
@@ -197,7 +190,7 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	case open.height <= s.getHeight():
 		s.follower.claim = nil
 	case now.Before(open.dueAt) || now.Before(s.download.allowedAt):
-		return pickLatest(open.dueAt, s.download.allowedAt)
+		return peer.PickLatest(open.dueAt, s.download.allowedAt)
 	case !s.download.isBusy && len(s.importer.queue) == 0:
 		s.follower.claim = nil
 		s.beginDownload(now, open.source)

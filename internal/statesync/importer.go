@@ -49,7 +49,9 @@ func (s *Syncer) enqueueRun(now time.Time, run *queuedRun, body []byte) error {
 		run.done(now, run, err)
 		return err
 	}
-	if i.queue, i.queuedBytes = append(i.queue, run), i.queuedBytes+run.bytes; len(i.queue) == 1 {
+	i.queue = append(i.queue, run)
+	i.queuedBytes += run.bytes
+	if len(i.queue) == 1 {
 		s.verifyRun(now, run)
 	}
 	return nil
@@ -58,7 +60,8 @@ func (s *Syncer) enqueueRun(now time.Time, run *queuedRun, body []byte) error {
 func (s *Syncer) finishRun(now time.Time, err error) {
 	i := &s.importer
 	run := i.queue[0]
-	i.queue, i.queuedBytes = slices.Delete(i.queue, 0, 1), i.queuedBytes-run.bytes
+	i.queue = slices.Delete(i.queue, 0, 1)
+	i.queuedBytes -= run.bytes
 	if run.done(now, run, err); len(i.queue) > 0 {
 		s.verifyRun(now, i.queue[0])
 	}

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -64,9 +65,7 @@ type Syncer struct {
 
 // New returns a Syncer that serves at once and does not follow.
 func New(config Config) *Syncer {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.MaxCatchUpBytes == 0 {
 		if config.MaxCatchUpBytes = defaultCatchUpBytes; config.ListUnverified != nil {
 			config.MaxCatchUpBytes = defaultCatchUpBytesWithSignatures

@@ -21,7 +21,7 @@ type channel struct {
 	isDialing bool
 }
 
-func (t *Transport) obtainChannel(key channelKey) *channel {
+func (t *Transport) ensureChannel(key channelKey) *channel {
 	found := t.channels[key]
 	if found == nil {
 		found = &channel{key: key}
@@ -64,7 +64,7 @@ func (t *Transport) enqueueFrame(target *channel, sent frame) {
 func (t *Transport) attachLink(added *link) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	target := t.obtainChannel(added.key)
+	target := t.ensureChannel(added.key)
 	for _, existing := range slices.Clone(target.links) {
 		// An instance dials only when it has no link, so an earlier one is dead unless the two dials crossed.
 		isCrossed := existing.isInbound != added.isInbound && added.openedAt.Sub(existing.openedAt) < handshakeTimeout
@@ -151,7 +151,7 @@ func (t *Transport) openKeptChannels() {
 	for id, route := range *t.routes.Load() {
 		for linkClass := range classCount {
 			if linkClass.isKeptOpen(route) && len(route.Addresses) > 0 && id != t.self {
-				t.startDialing(t.obtainChannel(channelKey{id, linkClass}))
+				t.startDialing(t.ensureChannel(channelKey{id, linkClass}))
 			}
 		}
 	}

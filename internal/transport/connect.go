@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/internal/peer"
 )
@@ -38,7 +39,7 @@ func (t *Transport) dialChannel(target *channel) {
 			t.reportFailure(err, "peer", target.key.id, "address", address)
 		}
 		// Waiting after a success too limits the handshake rate towards a peer that closes every connection.
-		isOpen := sleepContext(t.ctx, time.Until(nextAttemptAt))
+		isOpen := failover.Sleep(t.ctx, time.Until(nextAttemptAt))
 		t.mutex.Lock()
 		t.countDroppedFrames(target.pending.popFrames(nil, time.Now().Add(-maxPendingAge)))
 		isDialing := isOpen && len(target.pending.frames) > 0

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/internal/peer"
 )
 
@@ -142,7 +143,7 @@ func (l *link) admitFrame(topic peer.Topic, length int, limiter *rate.Limiter) e
 		return errors.Join(limiter.Wait(l.ctx), t.unknownLimiter.Wait(l.ctx))
 	}
 	// A new member's first slice can arrive just before the epoch change that names it.
-	for deadline := time.Now().Add(admissionTimeout); time.Now().Before(deadline) && sleepContext(l.ctx, minRedialInterval); {
+	for deadline := time.Now().Add(admissionTimeout); time.Now().Before(deadline) && failover.Sleep(l.ctx, minRedialInterval); {
 		if t.getRoute(l.key.id).Permits(topic, length) {
 			return nil
 		}

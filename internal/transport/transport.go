@@ -129,7 +129,7 @@ func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	sent := frame{topic, payload, time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	target := t.obtainChannel(channelKey{to, classifyTopic(topic)})
+	target := t.ensureChannel(channelKey{to, classifyTopic(topic)})
 	if len(target.links) > 0 {
 		t.enqueueFrame(target, sent)
 		return
@@ -158,15 +158,5 @@ func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:
-	}
-}
-
-// sleepContext reports whether duration passed before ctx ended.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

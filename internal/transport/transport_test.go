@@ -112,7 +112,7 @@ func TestOnlyKeptLinksSurviveTheIdleTimeout(t *testing.T) {
 	dialer.mutex.Lock()
 	defer dialer.mutex.Unlock()
 	dialer.closeIdleLinks(time.Now().Add(2 * idleTimeout))
-	require.Empty(t, dialer.obtainChannel(channelKey{acceptor.self, classControl}).links)
+	require.Empty(t, dialer.ensureChannel(channelKey{acceptor.self, classControl}).links)
 	require.Len(t, dialer.channels[channelKey{acceptor.self, classBulk}].links, 1)
 }
 

@@ -1,0 +1,24 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+var (
+	// ErrUnavailable reports data that is not finalized yet, not backfilled yet, or deleted.
+	ErrUnavailable = errors.New("not available on this node")
+	// ErrConflict reports a block that does not descend from the newest finalized block.
+	ErrConflict = errors.New("block conflicts with the finalized chain")
+	// ErrClosed is returned to background work that outlives Close.
+	ErrClosed = errors.New("chain is closed")
+)
+
+// MissingBlockError names an unfinalized block that must be imported first.
+type MissingBlockError struct {
+	Hash protocol.Hash
+}
+
+func (e *MissingBlockError) Error() string { return fmt.Sprintf("block %s is missing", e.Hash) }
