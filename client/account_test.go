@@ -76,7 +76,8 @@ func TestStatementHoldsExactlyItsPeriod(t *testing.T) {
 
 func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		account, gateways := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), n.shards[0].gateways
+		account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1))
+		gateways := n.shards[0].gateways
 		period := client.Period{Start: payEachSecond(t, n, account, 18)[2]}
 		for omitted := 2; omitted < 18; omitted++ {
 			for _, gateway := range gateways {
@@ -101,7 +102,8 @@ func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 func TestFeedResumesAndOutlastsWithholdingGateways(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second, Stakes: []uint64{1}}, func(t *testing.T, n *mockNetwork) {
 		connected := n.newClient(client.Options{})
-		payer, payee := openAccount(connected, n.GetAccount(0, 1)), openAccount(n.newClient(client.Options{}), n.GetAccount(1, 2))
+		payer := openAccount(connected, n.GetAccount(0, 1))
+		payee := openAccount(n.newClient(client.Options{}), n.GetAccount(1, 2))
 		payEachSecond(t, n, payer, 5)
 		require.ErrorContains(t, payee.FollowEntries(t.Context(), 6, nil), "the account has 5 entries")
 		go func() {
@@ -115,7 +117,8 @@ func TestFeedResumesAndOutlastsWithholdingGateways(t *testing.T) {
 		errDone := errors.New("done")
 		require.ErrorIs(t, payee.FollowEntries(t.Context(), 2, func(entry *protocol.Receipt) error {
 			require.Equal(t, "invoice", string(entry.Reference))
-			if amounts = append(amounts, entry.Amount); entry.Amount == 6 {
+			amounts = append(amounts, entry.Amount)
+			if entry.Amount == 6 {
 				return errDone
 			}
 			return nil
@@ -259,7 +262,8 @@ func TestProxyFeedResumesAtGatewaysThatLagBehindItsLastEntry(t *testing.T) {
 		handler := proxy.NewHandler(proxy.Config{Account: openLaggingPayee(t, n), Token: "token", Timeout: time.Minute})
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/feed?after=1", nil), httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/feed?after=1", nil)
+		response := httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer token")
 		require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(response, request) }, "the feed runs until ctx ends")
 		require.Contains(t, response.Body.String(), `"sequence":2`)

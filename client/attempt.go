@@ -81,14 +81,16 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 	if len(indexes) != len(positions) {
 		return fmt.Errorf("%w: %d indexes for %d receipt positions", protocol.ErrInvalidProof, len(indexes), len(positions))
 	}
-	answered, receipts := make([]*transfer, 0, len(indexes)), make([]*protocol.Receipt, 0, len(indexes))
+	answered := make([]*transfer, 0, len(indexes))
+	receipts := make([]*protocol.Receipt, 0, len(indexes))
 	for position, index := range indexes {
 		receipt := a.findAnswer(index, proof.Receipts, positions[position])
 		if receipt == nil {
 			err = fmt.Errorf("%w: the receipt for element %d does not answer it", protocol.ErrInvalidProof, index)
 			break
 		}
-		answered, receipts = append(answered, a.batch[index]), append(receipts, receipt)
+		answered = append(answered, a.batch[index])
+		receipts = append(receipts, receipt)
 		a.batch[index] = nil
 	}
 	if len(answered) > 0 {
@@ -117,7 +119,10 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 		receipt := receipts[index]
 		switch status := lightclient.ClassifyReceipt(pending.Transaction, receipt); {
 		case status == StatusDebited:
-			pending.debit, pending.refusedBy, pending.deferredBy, pending.hasWaited = receipt, 0, 0, false
+			pending.debit = receipt
+			pending.refusedBy = 0
+			pending.deferredBy = 0
+			pending.hasWaited = false
 			debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
 			if pending.OnDebited != nil {
 				pending.OnDebited(Result{ID: pending.Transaction.ID, Nonce: pending.Transaction.Nonce, Status: status, Receipt: receipt})

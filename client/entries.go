@@ -60,7 +60,8 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			}
 			source.GetHealth().RecordFailure(time.Now(), err)
 			refusal, isRefusal := errors.AsType[*RefusalError](err)
-			isRefused, errs = isRefused && isRefusal && refusal.RetryAfter == 0, append(errs, fmt.Errorf("%s: %w", source, err))
+			isRefused = isRefused && isRefusal && refusal.RetryAfter == 0
+			errs = append(errs, fmt.Errorf("%s: %w", source, err))
 		}
 		// A stream that worked may end with a refusal, because its token expired.
 		if r.messageCount > initialMessageCount {

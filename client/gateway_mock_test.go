@@ -121,7 +121,8 @@ func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32)
 	proven := &api.ProvenReceipts{ReceiptProof: codec.Encode(g.shard.Chain.ProveReceipts(height, receiptIndexes...))}
 	for position, receiptIndex := range receiptIndexes {
 		for _, index := range elements[receiptIndex] {
-			proven.Indexes, proven.ReceiptPositions = append(proven.Indexes, index), append(proven.ReceiptPositions, uint32(position))
+			proven.Indexes = append(proven.Indexes, index)
+			proven.ReceiptPositions = append(proven.ReceiptPositions, uint32(position))
 		}
 	}
 	if alterProof := g.getFault().alterProof; alterProof != nil {
@@ -138,7 +139,8 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 			return err
 		}
 	}
-	invalidIndexes, isPooled := protocol.FindInvalidSignatures(transactions), make([]bool, len(transactions))
+	invalidIndexes := protocol.FindInvalidSignatures(transactions)
+	isPooled := make([]bool, len(transactions))
 	return g.streamAnswers(ctx, len(transactions), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 	}, func(index uint32) (receiptLocation, *api.Refusal) {
@@ -173,7 +175,8 @@ func (g *mockGateway) proveReceipt(ctx context.Context, findReceipt func() recei
 	err = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "not found").BuildError()
 	g.runLocked(ctx, func() {
 		if location := findReceipt(); location.Receipt != nil {
-			proof, err = g.proveElements(location.height, map[uint64][]uint32{location.index: nil}).GetReceiptProof(), nil
+			proof = g.proveElements(location.height, map[uint64][]uint32{location.index: nil}).GetReceiptProof()
+			err = nil
 		}
 	})
 	return proof, err

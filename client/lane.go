@@ -79,7 +79,8 @@ func (l *lane) admitTransfer(pending *transfer) bool {
 	if l.isClosed {
 		return false
 	}
-	if l.ready = l.senders.admitTransfer(l.ready, pending); len(l.ready) == 1 {
+	l.ready = l.senders.admitTransfer(l.ready, pending)
+	if len(l.ready) == 1 {
 		l.wakeDispatcher()
 	}
 	return true
@@ -136,7 +137,8 @@ func (l *lane) runDispatcher() {
 		if isIdle {
 			wakeUp = l.wakeUp
 		}
-		if timer.Stop(); pause > 0 {
+		timer.Stop()
+		if pause > 0 {
 			timer.Reset(pause)
 		}
 		select {
@@ -187,7 +189,8 @@ func (l *lane) dispatchBatches(now time.Time) (pause time.Duration, isIdle bool)
 func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 	limit := min(selected.computeCapacity(now), maxBatchTransfers, len(l.ready))
 	if l.isStalled() {
-		if limit = min(limit, probeSize); selected.attemptCount > 0 {
+		limit = min(limit, probeSize)
+		if selected.attemptCount > 0 {
 			return nil
 		}
 	}
@@ -198,7 +201,8 @@ func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 		if avoided := pending.refusedBy | pending.deferredBy; avoided&selected.bit != 0 && l.hasAvailableRoute(now, avoided) {
 			skipped = append(skipped, pending)
 		} else {
-			batch, byteCount = append(batch, pending), byteCount+len(pending.Transaction.Bytes())
+			batch = append(batch, pending)
+			byteCount = byteCount + len(pending.Transaction.Bytes())
 		}
 	}
 	consumedCount := takenCount - len(skipped)
@@ -222,7 +226,10 @@ func (l *lane) closeLane() {
 	for _, window := range l.senders {
 		abandoned = append(abandoned, window.waiting...)
 	}
-	l.isClosed, l.ready, l.delayed, l.senders = true, nil, nil, nil
+	l.isClosed = true
+	l.ready = nil
+	l.delayed = nil
+	l.senders = nil
 	l.mutex.Unlock()
 	l.abandonTransfers(abandoned)
 }

@@ -116,7 +116,8 @@ func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Res
 		return result
 	}
 	for delay := minCreditPollDelay; ; delay = min(2*delay, maxCreditPollDelay) {
-		if result = a.client.resolveReceipt(ctx, earlier); result.Status != StatusDebited || a.client.ctx.Err() != nil || !failover.Sleep(ctx, delay) {
+		result = a.client.resolveReceipt(ctx, earlier)
+		if result.Status != StatusDebited || a.client.ctx.Err() != nil || !failover.Sleep(ctx, delay) {
 			return result
 		}
 	}

@@ -86,7 +86,8 @@ func NewNetwork(genesis *protocol.Genesis, gateways []Gateway) (*Network, error)
 		case int(gateway.Shard) >= len(genesis.Shards):
 			return nil, fmt.Errorf(`gateway %d: key "shard": %w %d`, index, protocol.ErrUnknownShard, gateway.Shard)
 		}
-		if gatewayCounts[gateway.Shard]++; gatewayCounts[gateway.Shard] > MaxGatewaysPerShard {
+		gatewayCounts[gateway.Shard]++
+		if gatewayCounts[gateway.Shard] > MaxGatewaysPerShard {
 			return nil, fmt.Errorf("shard %d has more than %d gateways", gateway.Shard, MaxGatewaysPerShard)
 		}
 	}

@@ -59,7 +59,8 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 				body.Slices = append(body.Slices, peer.Chain.BuildSlice(chain.Shard, channel.PeerEpoch, channel.Inbox.Size, protocol.MaxBlockCredits))
 			}
 		}
-		if s.pool = s.pool[count:]; count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval && protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
+		s.pool = s.pool[count:]
+		if count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval && protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
 			return
 		}
 		result := chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), body)
@@ -67,7 +68,8 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 			location := receiptLocation{&result.Receipts[index], result.Version.Header.Height, uint64(index)}
 			s.entries[location.Account] = append(s.entries[location.Account], location)
 			if location.UsesNonce() {
-				s.byID[location.TransactionID], s.byNonce[nonceKey{location.Account, location.Nonce}] = location, location
+				s.byID[location.TransactionID] = location
+				s.byNonce[nonceKey{location.Account, location.Nonce}] = location
 			} else if location.Kind == protocol.ReceiptCredit && location.Counterparty.Shard != chain.Shard {
 				s.byID[location.TransactionID] = location
 			}

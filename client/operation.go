@@ -38,10 +38,13 @@ var submitOperation = &operation{
 var creditOperation = &operation{
 	batchRate: 25,
 	openStream: func(ctx context.Context, service api.GatewayServiceClient, batch []*transfer) iter.Seq2[answers, error] {
-		request, queries := &api.WatchCreditsRequest{Credits: make([]*api.CreditQuery, len(batch))}, make([]api.CreditQuery, len(batch))
+		request := &api.WatchCreditsRequest{Credits: make([]*api.CreditQuery, len(batch))}
+		queries := make([]api.CreditQuery, len(batch))
 		for index, pending := range batch {
 			query := &queries[index]
-			query.SourceShard, query.OutboxIndex, query.TransactionId = uint32(pending.debit.Account.Shard), pending.debit.OutboxIndex, pending.Transaction.ID[:]
+			query.SourceShard = uint32(pending.debit.Account.Shard)
+			query.OutboxIndex = pending.debit.OutboxIndex
+			query.TransactionId = pending.Transaction.ID[:]
 			request.Credits[index] = query
 		}
 		return listMessages[answers](service.WatchCredits(ctx, request))

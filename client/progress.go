@@ -79,7 +79,10 @@ func (a *attempt) recordProgress(resultCount int) {
 	if l.isSilent {
 		l.resumedAt = now
 	}
-	a.hasResult, l.isSilent, l.timeoutCount, l.progressAt = true, false, 0, now
+	a.hasResult = true
+	l.isSilent = false
+	l.timeoutCount = 0
+	l.progressAt = now
 	a.route.inFlightCount -= resultCount
 	a.route.recordProgress(now, resultCount)
 }

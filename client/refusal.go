@@ -54,7 +54,9 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 		case pending.deferredBy == 0 && bits.OnesCount64(pending.refusedBy) >= min(2, len(l.routes)):
 			ended = append(ended, pending)
 		default:
-			pending.deferredBy, pending.hasWaited, delayed = 0, true, append(delayed, pending)
+			pending.deferredBy = 0
+			pending.hasWaited = true
+			delayed = append(delayed, pending)
 		}
 	}
 	l.mutex.Unlock()
@@ -82,7 +84,8 @@ func (l *lane) reportRefused(transfers []*transfer) {
 			} else {
 				pending.expiryCheckCount++
 				if pending.expiryCheckCount < maxExpiryChecks {
-					pending.refusedBy, repeated = 0, append(repeated, pending)
+					pending.refusedBy = 0
+					repeated = append(repeated, pending)
 					continue
 				}
 			}

@@ -57,7 +57,8 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 		if entry.Time >= end {
 			return true, nil
 		}
-		if statement.LastSequence = entry.Sequence; entry.Time >= start {
+		statement.LastSequence = entry.Sequence
+		if entry.Time >= start {
 			statement.EntryCount++
 			statement.BalanceChange += entry.ComputeBalanceChange()
 			err = visitEntry(entry)

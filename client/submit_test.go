@@ -88,7 +88,9 @@ func (f tokenSourceFunc) IssueToken(ctx context.Context, scope protocol.Scope) (
 
 func TestExpiredTransferWhoseNonceIsThenUsedIsNotExecuted(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		connected, sender, replacement := n.newClient(client.Options{}), n.GetAccount(0, 1), n.signTransfer(0, 1)
+		connected := n.newClient(client.Options{})
+		sender := n.GetAccount(0, 1)
+		replacement := n.signTransfer(0, 1)
 		expired := n.SignTransfer(sender, replacement.Recipient, 1, 1, protocol.NewTimestamp(time.Now()))
 		time.Sleep(2 * idleBlockInterval)
 		result, err := connected.Execute(t.Context(), client.Submission{
@@ -149,7 +151,8 @@ func TestTransfersSettleWhileTwoOfThreeGatewaysFail(t *testing.T) {
 			runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 				for _, shard := range n.shards {
 					for _, gateway := range shard.gateways[1:] {
-						if gateway.fault.Store(fault); fault == nil {
+						gateway.fault.Store(fault)
+						if fault == nil {
 							require.NoError(t, gateway.server.Close())
 						}
 					}
@@ -214,7 +217,8 @@ func TestEpochChangesAddNoLatency(t *testing.T) {
 
 func (s *mockShard) countRequests() (streamCount, elementCount int64) {
 	for _, gateway := range s.gateways {
-		streamCount, elementCount = streamCount+gateway.streamCount.Load(), elementCount+gateway.elementCount.Load()
+		streamCount = streamCount + gateway.streamCount.Load()
+		elementCount = elementCount + gateway.elementCount.Load()
 	}
 	return streamCount, elementCount
 }
@@ -223,7 +227,9 @@ func TestStalledShardCausesNoRetryStorm(t *testing.T) {
 	const transferCount, stallSeconds = 20_000, 60
 	for _, stalled := range []protocol.ShardID{0, 1} {
 		runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-			shard, connected, recorder := n.shards[stalled], n.newClient(client.Options{}), &resultRecorder{}
+			shard := n.shards[stalled]
+			connected := n.newClient(client.Options{})
+			recorder := &resultRecorder{}
 			shard.isStalled.Store(true)
 			for nonce := range uint64(transferCount) {
 				recorder.submitTransaction(t, connected, n.signTransfer(1, nonce+1))

@@ -69,7 +69,8 @@ func (s senderWindows) releaseTransfer(ready []*transfer, finished *transfer) []
 	window := s[finished.Transaction.Sender]
 	position, _ := window.findGroup(finished.Transaction.Nonce)
 	window.inFlightCount--
-	if window.groups[position].count--; window.groups[position].count == 0 {
+	window.groups[position].count--
+	if window.groups[position].count == 0 {
 		window.groups = slices.Delete(window.groups, position, position+1)
 	}
 	for len(window.waiting) > 0 && window.reserveNonce(window.waiting[0].Transaction.Nonce) {

@@ -51,7 +51,8 @@ func TestHopNeedsBothQuorums(t *testing.T) {
 		}
 		return members
 	}
-	history, trusted := &handmadeHistory{}, &protocol.StakeDocument{Members: newMembers(200, 1, 99)}
+	history := &handmadeHistory{}
+	trusted := &protocol.StakeDocument{Members: newMembers(200, 1, 99)}
 	signing := history.closeEpoch(network, trusted, newMembers(199, 1, 1, 99))
 	history.closeEpoch(network, signing, newMembers(1))
 	verifySigners := func(mode protocol.ChainMode, memberIndexes ...int) error {

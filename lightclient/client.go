@@ -50,7 +50,8 @@ func New(config Config) (*Client, error) {
 	if config.Genesis == nil {
 		return nil, errors.New("lightclient: Config.Genesis is nil")
 	}
-	if config.Mode = cmp.Or(config.Mode, protocol.ChainHops); config.Mode.PageEpochs() == 0 {
+	config.Mode = cmp.Or(config.Mode, protocol.ChainHops)
+	if config.Mode.PageEpochs() == 0 {
 		return nil, fmt.Errorf("lightclient: Config.Mode is %q, expected %q or %q", config.Mode, protocol.ChainHops, protocol.ChainStrict)
 	}
 	for _, gateway := range config.Gateways {

@@ -14,7 +14,9 @@ import (
 func TestReceiptAnswersOnlyItsOwnQuestion(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
 	source, destination := f.shards[0].Chain, f.shards[1].Chain
-	payer, payee, validUntil := f.owner, source.GetAccount(2), f.getTip().Time.Add(protocol.MaxValidity)
+	payer := f.owner
+	payee := source.GetAccount(2)
+	validUntil := f.getTip().Time.Add(protocol.MaxValidity)
 	local := f.network.SignTransfer(payer, payee.Address, 5, 1, validUntil)
 	remote := f.network.SignTransfer(payer, destination.GetAccount(1).Address, 5, 2, validUntil)
 	overdraft := f.network.SignTransfer(payer, payee.Address, 2*initialBalance, 4, validUntil)

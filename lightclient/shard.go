@@ -101,7 +101,8 @@ func (s *shardState) extendCheckpoint(baseHeight uint64, header *protocol.Header
 	if checkpoint.Height != baseHeight || header.Height == baseHeight {
 		return nil
 	}
-	checkpoint.Height, checkpoint.HeaderHash = header.Height, protocol.HashValue(header)
+	checkpoint.Height = header.Height
+	checkpoint.HeaderHash = protocol.HashValue(header)
 	now := s.config.Now()
 	if now.Sub(s.savedAt) < saveInterval {
 		s.checkpoint.Store(&checkpoint)

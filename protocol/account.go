@@ -45,7 +45,8 @@ func (a *Account) codeSuffix(c *codec.Codec) {
 func (a *Account) EncodeHashInput(c *codec.Codec, unusedHash *Hash) {
 	a.codePrefix(c)
 	hasUnused := *unusedHash != Hash{}
-	if c.Bool(&hasUnused); hasUnused {
+	c.Bool(&hasUnused)
+	if hasUnused {
 		unusedHash.Code(c)
 	}
 	a.codeSuffix(c)

@@ -151,7 +151,8 @@ func (h *ChainHop) checkHop(trusted *StakeDocument, closing *CertifiedHeader) (*
 		return nil, err
 	}
 	// The indexes must ascend, which also refuses a SkippedEpochs that is zero or overflows.
-	epochs, hashes := []uint64{trusted.Epoch, signing.Epoch}, []Hash{HashValue(trusted), HashValue(signing)}
+	epochs := []uint64{trusted.Epoch, signing.Epoch}
+	hashes := []Hash{HashValue(trusted), HashValue(signing)}
 	if err := closing.Header.Documents.VerifyLeaves(epochs, hashes, h.Proof); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,8 @@ func AssembleChain(first *StakeDocument, lastEpoch uint64, mode ChainMode, getSt
 		if err != nil {
 			return nil, err
 		}
-		chain.Steps, trusted = append(chain.Steps, built.Step), built.Next
+		chain.Steps = append(chain.Steps, built.Step)
+		trusted = built.Next
 	}
 	return chain, nil
 }

@@ -84,9 +84,13 @@ func newSampleGenesis(stakes ...uint64) *protocol.Genesis {
 
 func newSampleChain(stakes ...uint64) *sampleChain {
 	s := &sampleChain{genesis: newSampleGenesis(stakes...), history: deriveSampleLeaves(5)}
-	s.network, s.committee, s.nextCommittee = s.genesis.ComputeNetworkID(), s.genesis.BuildCommittee(0), *s.genesis.BuildCommittee(0)
+	s.network = s.genesis.ComputeNetworkID()
+	s.committee = s.genesis.BuildCommittee(0)
+	s.nextCommittee = *s.genesis.BuildCommittee(0)
 	next := &s.nextCommittee.Document
-	next.Epoch, next.PreviousHash, next.EndsAt = 1, protocol.HashValue(&s.committee.Document), next.EndsAt.Add(time.Hour)
+	next.Epoch = 1
+	next.PreviousHash = protocol.HashValue(&s.committee.Document)
+	next.EndsAt = next.EndsAt.Add(time.Hour)
 	for index := range stakes {
 		s.signerIndexes = append(s.signerIndexes, index)
 	}
@@ -168,14 +172,21 @@ func (s *sampleChain) buildStrictChain() *protocol.Chain {
 func (s *sampleChain) buildHopChain() *protocol.Chain {
 	first, second := &s.committee.Document, &s.nextCommittee.Document
 	signing := *second
-	signing.Epoch, signing.PreviousHash, signing.EndsAt = 2, protocol.HashValue(second), second.EndsAt.Add(time.Hour)
+	signing.Epoch = 2
+	signing.PreviousHash = protocol.HashValue(second)
+	signing.EndsAt = second.EndsAt.Add(time.Hour)
 	signing.Members, signing.DirectoryHash = slices.Clone(second.Members), protocol.Hash{2}
 	signing.Members[2].ConsensusKey = deriveSampleKey("joiner").PublicKey()
 	last := signing
-	last.Epoch, last.PreviousHash, last.EndsAt = 3, protocol.HashValue(&signing), signing.EndsAt.Add(time.Hour)
+	last.Epoch = 3
+	last.PreviousHash = protocol.HashValue(&signing)
+	last.EndsAt = signing.EndsAt.Add(time.Hour)
 	documentHashes := hashValues([]protocol.StakeDocument{*first, *second, signing, last})
 	closing := s.closing
-	closing.Epoch, closing.Time, closing.Documents, closing.NextDocumentHash = 2, signing.EndsAt, protocol.NewTree(documentHashes), documentHashes[3]
+	closing.Epoch = 2
+	closing.Time = signing.EndsAt
+	closing.Documents = protocol.NewTree(documentHashes)
+	closing.NextDocumentHash = documentHashes[3]
 
 	unchanged := s.buildStrictChain().Steps[0].Next.Members
 	hop := &protocol.ChainHop{SkippedEpochs: 2, PreviousHash: signing.PreviousHash, Proof: proveSampleLeaves(documentHashes, 0, 2)}

@@ -91,7 +91,8 @@ func (n *Nonces) Use(nonce uint64) (voided NonceRanges) {
 		oldest := &n.Unused[0]
 		last := min(oldest.Last, nonce-NonceWindow)
 		voided = append(voided, NonceRange{oldest.First, last})
-		if oldest.First = last + 1; oldest.First > oldest.Last {
+		oldest.First = last + 1
+		if oldest.First > oldest.Last {
 			n.Unused = n.Unused[1:]
 		}
 	}

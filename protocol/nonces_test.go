@@ -41,7 +41,8 @@ func (m *nonceModel) drawNonce(t *rapid.T, usedNonces []uint64) uint64 {
 func TestNoncesMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		base := rapid.SampledFrom([]uint64{0, math.MaxUint64 - 2*protocol.NonceWindow}).Draw(t, "base")
-		nonces, model := protocol.Nonces{Highest: base}, nonceModel{base: base, highest: base, used: map[uint64]bool{}}
+		nonces := protocol.Nonces{Highest: base}
+		model := nonceModel{base: base, highest: base, used: map[uint64]bool{}}
 		usedNonces := []uint64{base}
 		for range 60 {
 			nonce := model.drawNonce(t, usedNonces)
@@ -51,7 +52,9 @@ func TestNoncesMatchModel(t *testing.T) {
 				continue
 			}
 			previousStart := model.computeWindowStart()
-			model.used[nonce], model.highest, usedNonces = true, max(model.highest, nonce), append(usedNonces, nonce)
+			model.used[nonce] = true
+			model.highest = max(model.highest, nonce)
+			usedNonces = append(usedNonces, nonce)
 			voided := nonces.Use(nonce)
 
 			// The voided nonces are exactly the unused ones that the window passed.

@@ -143,7 +143,8 @@ func TestSliceRejectsAddedAndRemovedParts(t *testing.T) {
 			"remainder extended":  func(slice *protocol.Slice) { slice.Remainder = append(slice.Remainder, protocol.Hash{}) },
 			"channel proof empty": func(slice *protocol.Slice) { slice.Channel.Proof = nil },
 			"next document toggled": func(slice *protocol.Slice) {
-				if slice.NextDocument = nil; end < 7 {
+				slice.NextDocument = nil
+				if end < 7 {
 					slice.NextDocument = &chain.nextCommittee.Document
 				}
 			},

@@ -32,7 +32,8 @@ type KeyProof struct {
 func NewKeyProof(network NetworkID, owner Address, nodeKey, consensusKey *PrivateKey) KeyProof {
 	proof := KeyProof{NodeKey: nodeKey.PublicKey(), ConsensusKey: consensusKey.PublicKey()}
 	message := proof.encodeMessage(network, owner)
-	proof.NodeSignature, proof.ConsensusSignature = nodeKey.Sign(message), consensusKey.Sign(message)
+	proof.NodeSignature = nodeKey.Sign(message)
+	proof.ConsensusSignature = consensusKey.Sign(message)
 	return proof
 }
 

@@ -110,7 +110,8 @@ func (r *Resolution) VerifyApprovals(union *Union) error {
 	if uint64(len(r.Approvals)) < union.Threshold {
 		return fmt.Errorf("%w: resolution has %d approvals, the union's threshold is %d", ErrInvalidSignature, len(r.Approvals), union.Threshold)
 	}
-	message, unusedKeys := codec.Encode(&r.ResolutionContent), slices.Clone(union.Keys)
+	message := codec.Encode(&r.ResolutionContent)
+	unusedKeys := slices.Clone(union.Keys)
 	for _, approval := range r.Approvals {
 		index := slices.Index(unusedKeys, approval.Key)
 		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {

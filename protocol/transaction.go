@@ -121,12 +121,14 @@ type Transaction struct {
 func (t *Transaction) HasFirstKey() bool { return t.hasFirstKey }
 
 func (t *Transaction) computeHashes() {
-	t.ID, t.hasFirstKey = sha256.Sum256(t.encoded), NewAddress(t.Sender.Shard, t.Key) == t.Sender
+	t.ID = sha256.Sum256(t.encoded)
+	t.hasFirstKey = NewAddress(t.Sender.Shard, t.Key) == t.Sender
 }
 
 // Code implements codec.Value: the content, followed by the signature.
 func (t *Transaction) Code(c *codec.Codec) {
-	if t.codeWithoutHashes(c); c.IsDecoding() && c.Err() == nil {
+	t.codeWithoutHashes(c)
+	if c.IsDecoding() && c.Err() == nil {
 		t.computeHashes()
 	}
 }
@@ -199,6 +201,7 @@ func computeBatchHashes(batch []Transaction) {
 		batch[index].Key.Code(c)
 	})
 	for index := range batch {
-		batch[index].ID, batch[index].hasFirstKey = ids[index], [20]byte(keyHashes[index][:]) == batch[index].Sender.KeyHash
+		batch[index].ID = ids[index]
+		batch[index].hasFirstKey = [20]byte(keyHashes[index][:]) == batch[index].Sender.KeyHash
 	}
 }

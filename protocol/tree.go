@@ -107,7 +107,8 @@ func (t Tree) VerifyLeaves(indexes []uint64, leaves []Hash, proof Proof) error {
 	hashRange = func(begin, end uint64) Hash {
 		switch {
 		case leafCount == len(indexes) || indexes[leafCount] >= end:
-			if hashCount++; hashCount > len(proof) {
+			hashCount++
+			if hashCount > len(proof) {
 				return Hash{}
 			}
 			return proof[hashCount-1]

@@ -37,7 +37,8 @@ func listSamples() []sample {
 	ready := protocol.Ready{ReadyContent: protocol.ReadyContent{
 		Network: chain.network, NodeKey: chain.committee.Directory.NodeKeys[0], NextConsensusKey: deriveSampleKey("next").PublicKey(), MaxProtocolVersion: 1,
 	}}
-	ready.Signature, ready.NextSignature = deriveConsensusKey(0, 0).Sign(codec.Encode(&ready.ReadyContent)), deriveSampleKey("next").Sign(codec.Encode(&ready.ReadyContent))
+	ready.Signature = deriveConsensusKey(0, 0).Sign(codec.Encode(&ready.ReadyContent))
+	ready.NextSignature = deriveSampleKey("next").Sign(codec.Encode(&ready.ReadyContent))
 	notices := []protocol.Notice{{Ready: &ready}, {Evidence: &protocol.Evidence{First: certified.Certificate, Second: nullification}}}
 	block := &protocol.Block{Header: chain.ancestor, Body: protocol.Body{
 		BatchIDs: deriveSampleLeaves(1), Slices: []protocol.Slice{*partialSlice}, Notices: notices, Transactions: []*protocol.Transaction{transfer},
@@ -71,7 +72,9 @@ func listSamples() []sample {
 
 // listServiceSamples returns the structures of light clients, read access and staking.
 func listServiceSamples(chain *sampleChain) []sample {
-	key, sender, validUntil := deriveSampleKey("sender"), deriveSampleAddress(0, "sender"), sampleGenesisTime.Add(time.Minute)
+	key := deriveSampleKey("sender")
+	sender := deriveSampleAddress(0, "sender")
+	validUntil := sampleGenesisTime.Add(time.Minute)
 	grant := protocol.ReadGrant{Network: chain.network, Address: sender, Scope: protocol.ScopeHistory, ExpiresAt: validUntil}
 	delegation := &protocol.Delegation{ReadGrant: grant, Key: key.PublicKey(), Delegate: deriveSampleKey("delegate").PublicKey()}
 	delegation.Signature = key.Sign(delegation.EncodeContent())

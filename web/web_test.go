@@ -99,7 +99,8 @@ func TestPageAndPackagePayEachOtherOnTheDevnet(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	devnet := exec.CommandContext(t.Context(), program, "devnet", "--json", "--shards=2", "--validators=1", "--epoch-duration=2s")
-	devnet.Stderr, devnet.Cancel = os.Stderr, func() error { return devnet.Process.Signal(os.Interrupt) }
+	devnet.Stderr = os.Stderr
+	devnet.Cancel = func() error { return devnet.Process.Signal(os.Interrupt) }
 	stdout, err := devnet.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, devnet.Start())

@@ -76,7 +76,8 @@ func newRunCommand() *cobra.Command {
 			if options.DataDirectory, err = os.MkdirTemp(options.OutputDirectory, "network-"); err != nil {
 				return err
 			}
-			if options.JournalDirectory = options.DataDirectory; !keepsData {
+			options.JournalDirectory = options.DataDirectory
+			if !keepsData {
 				defer func() { err = errors.Join(err, os.RemoveAll(options.DataDirectory)) }()
 			}
 			hostRecord, err := host.Run(command.Context(), *options)

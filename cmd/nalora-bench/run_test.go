@@ -210,7 +210,8 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 		}
 		return executeCommand(t, append(common, arguments...)...)
 	}
-	start, historyPath := time.Now().Add(6*time.Second).Format(time.RFC3339), filepath.Join(directory, "history.bin")
+	start := time.Now().Add(6 * time.Second).Format(time.RFC3339)
+	historyPath := filepath.Join(directory, "history.bin")
 	require.NoError(t, execute("history", "--start", start, "--output", historyPath))
 	var hosts errgroup.Group
 	for _, name := range []string{"host0", "host1"} {

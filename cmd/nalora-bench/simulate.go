@@ -52,7 +52,8 @@ func newSimulateCommand() *cobra.Command {
 				return fmt.Errorf("--trace needs a single seed, got %q", seeds)
 			}
 			debug.SetGCPercent(simulationGCPercent)
-			summary, reportedAt := simulationSummary{Failures: []simulation.Result{}, Counts: map[string]int{}}, time.Now()
+			summary := simulationSummary{Failures: []simulation.Result{}, Counts: map[string]int{}}
+			reportedAt := time.Now()
 			addResult := func(result simulation.Result) {
 				summary.addResult(command.ErrOrStderr(), result)
 				if time.Since(reportedAt) >= progressInterval {
@@ -100,7 +101,8 @@ func (s *simulationSummary) addResult(output io.Writer, result simulation.Result
 	}
 	if violation := result.Violation; violation != nil {
 		fmt.Fprintf(output, "seed %d violates %s %s\n", result.Seed, violation.Tag, violation.Message)
-		if s.FailureCount++; len(s.Failures) < maxListedFailures {
+		s.FailureCount++
+		if len(s.Failures) < maxListedFailures {
 			result.Counts = nil
 			s.Failures = append(s.Failures, result)
 		}

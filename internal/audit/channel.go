@@ -31,7 +31,8 @@ func pairChannels(auditors []*shardAuditor) (channels []*channel) {
 			paired := &channel{source: source.config.Shard, destination: destination.config.Shard}
 			paired.sent.commonSize = min(source.tip.Channels[paired.destination].Outbox.Size, destination.tip.Channels[paired.source].Inbox.Size)
 			paired.received.commonSize = paired.sent.commonSize
-			source.outboxes[paired.destination], destination.inboxes[paired.source] = &paired.sent, &paired.received
+			source.outboxes[paired.destination] = &paired.sent
+			destination.inboxes[paired.source] = &paired.received
 			channels = append(channels, paired)
 		}
 	}

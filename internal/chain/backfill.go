@@ -60,7 +60,8 @@ func (c *Chain) ReadHashRun(firstHeight, treeSize uint64) (*HashRun, error) {
 		}
 		return leaves
 	})
-	if run.Hashes = hashes; err == nil {
+	run.Hashes = hashes
+	if err == nil {
 		run.Remainder, err = c.files.history.proveRange(end, treeSize)
 	}
 	return run, c.checkRowRead(err, isComplete)
@@ -173,7 +174,8 @@ func (c *Chain) advanceGap(progress Gap, firstHeight uint64) {
 	c.updateManifest(progress.NextBlock >= progress.End || progress.NextHash >= progress.End, func(next *manifest) {
 		for index := range next.gaps {
 			if gap := &next.gaps[index]; gap.End == progress.End {
-				gap.NextHash, gap.NextBlock = max(gap.NextHash, progress.NextHash), max(gap.NextBlock, progress.NextBlock)
+				gap.NextHash = max(gap.NextHash, progress.NextHash)
+				gap.NextBlock = max(gap.NextBlock, progress.NextBlock)
 			}
 		}
 		c.applyRetention(next, retentionBoundary{height: firstHeight})

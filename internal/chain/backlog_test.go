@@ -28,7 +28,9 @@ type diskNode struct {
 func newDiskNode(t testing.TB, network *ledgertest.Network) *diskNode {
 	node := &diskNode{Node: chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{}), t: t}
 	node.Executor = new(peertest.Executor)
-	node.Config.FS, node.Config.Directory, node.Config.Executor = vfs.Default, t.TempDir(), node.Executor
+	node.Config.FS = vfs.Default
+	node.Config.Directory = t.TempDir()
+	node.Config.Executor = node.Executor
 	node.reopen()
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
 	return node

@@ -18,7 +18,8 @@ func (c *Chain) isCheckpointDue() bool {
 	if blockCount == 0 || c.savedRevision.Load() < c.maintenance.dueRevision {
 		return false
 	}
-	limits, logBytes := &c.config.Limits, c.files.blocks.GetEnd()-previous.replayPosition
+	limits := &c.config.Limits
+	logBytes := c.files.blocks.GetEnd() - previous.replayPosition
 	blockShare := float64(blockCount) / float64(limits.CheckpointBlocks)
 	byteShare := float64(logBytes) / float64(max(limits.CheckpointBytes, previous.bytes))
 	return max(blockShare, byteShare) >= 1-c.config.CheckpointStagger/4

@@ -18,7 +18,8 @@ type copier struct {
 
 // copyEntry copies the file or directory name in the directory source to each of the directories targets.
 func (c copier) copyEntry(source string, targets []string, name string, isImmutable bool) error {
-	sourcePath, targetPaths := c.sourceFS.PathJoin(source, name), make([]string, len(targets))
+	sourcePath := c.sourceFS.PathJoin(source, name)
+	targetPaths := make([]string, len(targets))
 	for index, target := range targets {
 		if err := c.targetFS.MkdirAll(target, 0o700); err != nil {
 			return err

@@ -64,7 +64,8 @@ func (c *Chain) Maintain(now time.Time) {
 func (c *Chain) runTask(running *task, description string, work func() error, done func(error)) {
 	running.isRunning = true
 	c.startJob(work, func(now time.Time, err error) {
-		if running.isRunning = false; err != nil {
+		running.isRunning = false
+		if err != nil {
 			running.nextAt = now.Add(retryInterval)
 			c.config.Logger.Error("cannot "+description, "error", err)
 		}
@@ -78,7 +79,8 @@ func (c *Chain) startFlush(now time.Time) {
 		return
 	}
 	blockBytes := c.files.blocks.CountBufferedBytes()
-	shouldSyncBlocks, shouldSyncOutbox := blockBytes >= flushBytes, c.files.outbox.CountBufferedBytes() >= flushBytes
+	shouldSyncBlocks := blockBytes >= flushBytes
+	shouldSyncOutbox := c.files.outbox.CountBufferedBytes() >= flushBytes
 	if !now.Before(c.maintenance.flushAt) {
 		c.maintenance.flushAt = now.Add(flushInterval)
 		hasUnsyncedBlocks := !c.wasSynced.Swap(false) && blockBytes > 0

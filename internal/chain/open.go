@@ -49,7 +49,8 @@ func OpenReadOnly(config Config) (*Chain, error) {
 // Quarantine moves the data of a closed chain, if it has any, to the subdirectory "damaged", where it
 // replaces any earlier copy.
 func Quarantine(config Config) error {
-	source, target := config.FS.PathJoin(config.Directory, dataName), config.FS.PathJoin(config.Directory, quarantineName)
+	source := config.FS.PathJoin(config.Directory, dataName)
+	target := config.FS.PathJoin(config.Directory, quarantineName)
 	if _, err := config.FS.Stat(source); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -137,7 +138,10 @@ func (c *Chain) checkOrigin(header *protocol.Header) error {
 // installState makes state, which is at point, the committed state.
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
-	c.state, c.speculative, c.history, c.documents = state, nil, version.History.Clone(), version.Documents.Clone()
+	c.state = state
+	c.speculative = nil
+	c.history = version.History.Clone()
+	c.documents = version.Documents.Clone()
 	c.files.history.putFrontier(c.history)
 	c.files.history.appendLeaf(&c.history, version.Hash)
 	c.prunePending()
@@ -172,7 +176,8 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 	if c.pending[hash] == nil {
 		return nil // The checkpoint covers the block.
 	}
-	if c.pending[hash].commitPosition = position; record.certificate == nil {
+	c.pending[hash].commitPosition = position
+	if record.certificate == nil {
 		return nil
 	}
 	path, err := c.executePath(hash, c.state.ReplayStored)

@@ -69,7 +69,8 @@ func (o *outbox) getSize() uint64 {
 func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol.Hash) {
 	for index, entry := range entries {
 		entry.Reference = bytes.Clone(entry.Reference) // It would otherwise keep its whole block in memory.
-		o.tail.entries, o.tail.leaves = append(o.tail.entries, entry), append(o.tail.leaves, leaves[index])
+		o.tail.entries = append(o.tail.entries, entry)
+		o.tail.leaves = append(o.tail.leaves, leaves[index])
 		if len(o.tail.entries) == outboxPageEntries {
 			o.resident = append(o.resident, &outboxPage{o.tail.entries, o.tail.leaves, protocol.NewTree(o.tail.leaves).Root})
 			o.tail = outboxPage{entries: make([]protocol.OutboxEntry, 0, outboxPageEntries), leaves: make([]protocol.Hash, 0, outboxPageEntries)}
@@ -100,7 +101,8 @@ func (o *outbox) spillPages(log *store.Segments, maxResidentPages int) {
 		if err != nil {
 			return
 		}
-		o.spilled, o.resident = append(o.spilled, spilledPage{o.resident[0].root, position}), o.resident[1:]
+		o.spilled = append(o.spilled, spilledPage{o.resident[0].root, position})
+		o.resident = o.resident[1:]
 	}
 }
 

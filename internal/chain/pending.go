@@ -127,7 +127,8 @@ func (c *Chain) findPath(hash protocol.Hash) (path []*pendingBlock, err error) {
 		if pending == nil {
 			return nil, &MissingBlockError{hash}
 		}
-		if hash = pending.header.ParentHash; pending.header.Height == committed.Header.Height+1 && hash != committed.Hash {
+		hash = pending.header.ParentHash
+		if pending.header.Height == committed.Header.Height+1 && hash != committed.Hash {
 			return nil, fmt.Errorf("%w: block %s at height %d", ErrConflict, pending.hash, pending.header.Height)
 		}
 		path = append(path, pending)

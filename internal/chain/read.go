@@ -40,7 +40,8 @@ func (c *Chain) ReadHeader(height uint64) (*protocol.Header, error) {
 
 // ProveHeader proves the finalized header at height under a certified header of this chain.
 func (c *Chain) ProveHeader(height uint64, under *protocol.CertifiedHeader) (proof protocol.HeaderProof, err error) {
-	if proof.Certified = *under; height == under.Header.Height {
+	proof.Certified = *under
+	if height == under.Header.Height {
 		return proof, nil
 	}
 	if proof.Proof, err = c.ProveHistory(height, under.Header.Height); err == nil {

@@ -30,7 +30,8 @@ var shouldUpdateSample = flag.Bool("update-sample", false, "rewrite testdata/cha
 // advanceUntilFailure finalizes and syncs blocks until the disk fails, and returns the last synced height.
 func advanceUntilFailure(node *chaintest.Node) (syncedHeight uint64) {
 	for int(node.GetHeight()) < len(node.Reference.Results)-1 && !node.Disk.HasFailed() {
-		if node.FinalizeThrough(node.GetHeight() + 1); node.Sync() == nil {
+		node.FinalizeThrough(node.GetHeight() + 1)
+		if node.Sync() == nil {
 			syncedHeight = node.GetHeight()
 		}
 		node.RunJobs()

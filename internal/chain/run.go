@@ -36,7 +36,8 @@ func NewRun(results []*ledger.Result, tip *protocol.CertifiedHeader) *Run {
 			capacity += len(transaction.Bytes())
 		}
 		block := codec.Append(make([]byte, 0, capacity), result.Block)
-		if totalBytes += len(block); totalBytes > MaxRunBytes {
+		totalBytes += len(block)
+		if totalBytes > MaxRunBytes {
 			return nil
 		}
 		run.Blocks = append(run.Blocks, block)
@@ -63,7 +64,8 @@ func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocumen
 	if len(r.Blocks) == 0 {
 		return nil, fmt.Errorf("%w: the run has no block", protocol.ErrInvalidProof)
 	}
-	blocks, expectedHash := make([]*protocol.Block, len(r.Blocks)), protocol.HashValue(last)
+	blocks := make([]*protocol.Block, len(r.Blocks))
+	expectedHash := protocol.HashValue(last)
 	for index := len(blocks) - 1; index >= 0; index-- {
 		block := new(protocol.Block)
 		if err := codec.Decode(r.Blocks[index], block); err != nil {
@@ -96,11 +98,14 @@ func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
 		if err != nil {
 			return nil, c.checkRead(err)
 		}
-		if totalBytes += len(block); totalBytes > MaxRunBytes && height > firstHeight {
+		totalBytes += len(block)
+		if totalBytes > MaxRunBytes && height > firstHeight {
 			break
 		}
-		if run.Blocks = append(run.Blocks, block); record.certificate != nil {
-			run.Last.Certified, certifiedCount = protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}, len(run.Blocks)
+		run.Blocks = append(run.Blocks, block)
+		if record.certificate != nil {
+			run.Last.Certified = protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+			certifiedCount = len(run.Blocks)
 			if totalBytes >= targetBytes || record.header.IsClosing() {
 				break
 			}

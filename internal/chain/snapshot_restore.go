@@ -61,7 +61,8 @@ func (r *Restore) AddPart(part []byte, done func(now time.Time, isFinished bool,
 
 // Abort ends an unfinished Restore, and schedules the deletion of its files.
 func (r *Restore) Abort() {
-	if r.chain.releaseID(r.id); r.restorer != nil {
+	r.chain.releaseID(r.id)
+	if r.restorer != nil {
 		r.chain.updateManifest(true, func(*manifest) {})
 	}
 }
@@ -102,7 +103,8 @@ func (r *Restore) getFinalEpoch() uint64 {
 // selectEpoch verifies the header once its committee is known, and selects the next part.
 func (r *Restore) selectEpoch() error {
 	document := &r.committee.Document
-	if r.next = (PartID{Kind: PartManifest, Height: r.tip.Header.Height}); document.Epoch < r.getFinalEpoch() {
+	r.next = (PartID{Kind: PartManifest, Height: r.tip.Header.Height})
+	if document.Epoch < r.getFinalEpoch() {
 		r.next.Kind, r.next.Index = PartEpochs, document.Epoch
 	}
 	if document.Epoch == r.tip.Header.Epoch {
@@ -124,7 +126,8 @@ func (r *Restore) addEpochs(encoded []byte) error {
 		if err := record.verifyRecord(r.chain.network, &r.committee.Document); err != nil {
 			return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
 		}
-		if r.committee = new(record.change.Next); r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
+		r.committee = new(record.change.Next)
+		if r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
 			// The chain has advanced meanwhile and stores this epoch itself.
 			r.documents.AppendLeaf(protocol.HashValue(&r.committee.Document))
 		} else if err := r.chain.storeEpoch(record, &r.documents); err != nil {
@@ -189,7 +192,9 @@ func (r *Restore) addChunks(encoded []byte) error {
 func (r *Restore) selectOutbox(destination protocol.ShardID) (err error) {
 	for channels := r.restorer.Version().Channels; int(destination) < len(channels); destination++ {
 		if channel := &channels[destination]; channel.Outbox.Size > 0 {
-			r.next.Kind, r.next.Destination, r.next.Index = PartOutbox, destination, channel.Acknowledged&^(outboxPageEntries-1)
+			r.next.Kind = PartOutbox
+			r.next.Destination = destination
+			r.next.Index = channel.Acknowledged &^ (outboxPageEntries - 1)
 			return nil
 		}
 	}
@@ -205,7 +210,8 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	if err := codec.Decode(encoded, &part); err != nil {
 		return err
 	}
-	box, tree := &r.outboxes[r.next.Destination], r.restorer.Version().Channels[r.next.Destination].Outbox
+	box := &r.outboxes[r.next.Destination]
+	tree := r.restorer.Version().Channels[r.next.Destination].Outbox
 	if box.getSize() == 0 {
 		box.base, r.verified = part.base, part.base.Clone()
 	}
@@ -223,7 +229,8 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	if err := r.chain.files.outbox.Sync(); err != nil {
 		return err
 	}
-	if r.next.Index = r.verified.Size; r.next.Index < tree.Size {
+	r.next.Index = r.verified.Size
+	if r.next.Index < tree.Size {
 		return nil
 	}
 	return r.selectOutbox(r.next.Destination + 1)

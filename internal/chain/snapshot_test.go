@@ -121,7 +121,8 @@ func TestRestoreInMiddleOfBacklogCreditsNothingTwice(t *testing.T) {
 
 func TestRestoreRefusesAlteredPartialAndRelabelledParts(t *testing.T) {
 	reference := buildReference(t, 2, 2)
-	older, source := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	older := chaintest.NewNode(t, reference, chain.Config{})
+	source := chaintest.NewNode(t, reference, chain.Config{})
 	older.AdvanceTo(7)
 	source.AdvanceToTip()
 	readPart(t, older, chain.PartID{Kind: chain.PartHeader})
@@ -257,7 +258,8 @@ func TestRetentionGivesUpOnceAllOwedBlocksHaveExpired(t *testing.T) {
 
 func TestBackfillRefusesForkOfRetiredQuorumAndFalseHashes(t *testing.T) {
 	reference := buildReference(t, 1, 2)
-	source, fork := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, buildReference(t, 1, 3), chain.Config{})
+	source := chaintest.NewNode(t, reference, chain.Config{})
+	fork := chaintest.NewNode(t, buildReference(t, 1, 3), chain.Config{})
 	source.AdvanceToTip()
 	fork.AdvanceToTip()
 	node := chaintest.NewNode(t, reference, chain.Config{})

@@ -56,7 +56,8 @@ func (s *terminal) buildCommand(arguments ...string) *exec.Cmd {
 	s.t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	command.Dir, command.Env = s.directory, append(append(os.Environ(), programVariable+"=1"), s.environment...)
+	command.Dir = s.directory
+	command.Env = append(append(os.Environ(), programVariable+"=1"), s.environment...)
 	return command
 }
 
@@ -100,7 +101,8 @@ func (s *terminal) startCommand(result any, arguments ...string) *exec.Cmd {
 	require.NoError(s.t, err)
 	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() {
-		if _ = command.Wait(); s.t.Failed() {
+		_ = command.Wait()
+		if s.t.Failed() {
 			s.t.Logf("%v: %s", arguments, stderr.String())
 		}
 	})

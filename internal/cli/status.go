@@ -93,10 +93,16 @@ func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client
 		return
 	}
 	document := &checkpoint.Document
-	s.State, s.Height, s.BlockTime = shardCertifying, header.Height, header.Time.Time()
-	s.Epoch, s.EpochEndsAt, s.MemberCount, s.TotalStake = document.Epoch, document.EndsAt.Time(), len(document.Members), document.SumStake()
+	s.State = shardCertifying
+	s.Height = header.Height
+	s.BlockTime = header.Time.Time()
+	s.Epoch = document.Epoch
+	s.EpochEndsAt = document.EndsAt.Time()
+	s.MemberCount = len(document.Members)
+	s.TotalStake = document.SumStake()
 	if time.Since(s.BlockTime) > lightclient.DefaultMaxHeaderAge {
-		s.State, s.Error = shardStale, fmt.Sprintf("the newest verified block is %s old", formatAge(s.BlockTime))
+		s.State = shardStale
+		s.Error = fmt.Sprintf("the newest verified block is %s old", formatAge(s.BlockTime))
 	}
 }
 

@@ -54,7 +54,8 @@ func newUnionProposeCommand() *cobra.Command {
 		if err := resolution.Shard.Validate(len(loaded.Shards)); err != nil {
 			return fmt.Errorf("--shard: %w", err)
 		}
-		resolution.Network, resolution.ValidUntil = loaded.ComputeNetworkID(), protocol.NewTimestamp(time.Now().Add(validity))
+		resolution.Network = loaded.ComputeNetworkID()
+		resolution.ValidUntil = protocol.NewTimestamp(time.Now().Add(validity))
 		if flags.Changed("fee") {
 			resolution.Parameters = &protocol.Parameters{Fee: *fee, EpochDurationMicros: epochDuration.Microseconds()}
 		}

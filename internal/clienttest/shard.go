@@ -48,7 +48,8 @@ func (s *Shard) Update(appendBlocks func(*ledgertest.Chain)) {
 	appendBlocks(s.Chain)
 	for epoch := uint64(len(s.changes)); epoch < s.Chain.State.Head().Committee.Document.Epoch; epoch++ {
 		change := s.Chain.BuildEpochChange(epoch)
-		s.changes, s.hashes = append(s.changes, change), append(s.hashes, protocol.HashValue(&change.Next.Document))
+		s.changes = append(s.changes, change)
+		s.hashes = append(s.hashes, protocol.HashValue(&change.Next.Document))
 	}
 	if s.tip != nil && s.tip.Header == s.Chain.State.Head().Header {
 		return

@@ -78,7 +78,8 @@ func (l *Log) RecordCommit(_ time.Time, results []*ledger.Result, tip *protocol.
 		entry := newEntry(result, observedAt)
 		previous := l.committee
 		if next := result.Version.Committee; previous == nil || previous.Document.Epoch != next.Document.Epoch {
-			l.committee, entry.Committee = next, &Committee{Epoch: next.Document.Epoch, NodeKeys: next.Directory.NodeKeys}
+			l.committee = next
+			entry.Committee = &Committee{Epoch: next.Document.Epoch, NodeKeys: next.Directory.NodeKeys}
 			for _, member := range next.Document.Members {
 				entry.Committee.Stakes = append(entry.Committee.Stakes, member.Stake)
 			}
@@ -110,7 +111,8 @@ func newEntry(result *ledger.Result, observedAt protocol.Timestamp) *Entry {
 	}
 	for index := range result.Version.Channels {
 		channel := &result.Version.Channels[index]
-		entry.OutboxSizes, entry.InboxSizes = append(entry.OutboxSizes, channel.Outbox.Size), append(entry.InboxSizes, channel.Inbox.Size)
+		entry.OutboxSizes = append(entry.OutboxSizes, channel.Outbox.Size)
+		entry.InboxSizes = append(entry.InboxSizes, channel.Inbox.Size)
 	}
 	return entry
 }

@@ -101,7 +101,8 @@ func (e *Engine) followTip(now time.Time) {
 func (e *Engine) startEpoch(now time.Time, tip Tip) {
 	previous := e.epoch
 	e.epoch, e.laterEpochSource = newEpochState(now, e.config.Self, tip), nil
-	if e.previousClosing = nil; tip.Certified != nil && tip.Certified.Header.IsClosing() {
+	e.previousClosing = nil
+	if tip.Certified != nil && tip.Certified.Header.IsClosing() {
 		e.previousClosing = &tip.Certified.Certificate
 	}
 	if previous != nil {

@@ -43,7 +43,8 @@ func (e *Engine) detectVoteConflict(now time.Time, memberIndex int, entry *tally
 // nullify vote are evidence only as whole certificates, because a fenced validator may sign both.
 func (e *Engine) detectCertificateConflict(now time.Time, state *viewState, certificate *protocol.Certificate) {
 	kind := certificate.Vote.Kind
-	finalization, nullification := state.certificates[protocol.VoteFinalize], state.certificates[protocol.VoteNullify]
+	finalization := state.certificates[protocol.VoteFinalize]
+	nullification := state.certificates[protocol.VoteNullify]
 	switch known := state.certificates[kind]; {
 	case known != nil:
 		if areConflicting(&known.Vote, &certificate.Vote) {

@@ -24,7 +24,8 @@ func (e *Engine) selectMember(predicate func(*memberState) bool) (id peer.ID, is
 	matchCount := 0
 	for index := range e.epoch.members {
 		if member := &e.epoch.members[index]; index != e.epoch.selfIndex && predicate(member) {
-			if matchCount++; e.config.Random.IntN(matchCount) == 0 {
+			matchCount++
+			if e.config.Random.IntN(matchCount) == 0 {
 				id = member.id
 			}
 		}

@@ -47,7 +47,8 @@ func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCoun
 		}
 	}
 	if senderMessageCount < maxEarlyMessagesPerSender && b.byteCount+byteCount <= maxEarlyMessageBytes {
-		b.messages, b.byteCount = append(b.messages, earlyMessage{from, message}), b.byteCount+byteCount
+		b.messages = append(b.messages, earlyMessage{from, message})
+		b.byteCount = b.byteCount + byteCount
 	}
 }
 

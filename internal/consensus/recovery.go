@@ -64,7 +64,8 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	sumStakeFrom := func(lowest responderState) uint64 {
 		return epoch.sumStake(func(index int) bool { return probe.responders[index] >= lowest })
 	}
-	activeStake, repliedStake := sumStakeFrom(responderActive), sumStakeFrom(responderIncomplete)
+	activeStake := sumStakeFrom(responderActive)
+	repliedStake := sumStakeFrom(responderIncomplete)
 	isWarm := protocol.IntersectsQuorums(activeStake, epoch.totalStake)
 	if !isWarm {
 		hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
@@ -79,7 +80,9 @@ func (e *Engine) evaluateProbe(now time.Time) {
 			return
 		}
 	}
-	recovery.isCold, recovery.probe, recovery.nextProbeAt = !isWarm, nil, now.Add(e.timeouts.getResendInterval())
+	recovery.isCold = !isWarm
+	recovery.probe = nil
+	recovery.nextProbeAt = now.Add(e.timeouts.getResendInterval())
 	if recovery.phase == PhaseProbing {
 		recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
 		e.setPhase(PhaseFenced)

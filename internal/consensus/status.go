@@ -49,7 +49,8 @@ func (e *Engine) GetStatus(now time.Time) Status {
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
 	}
 	if epoch.isMember() {
-		status.OwnStake, status.ActiveStake = epoch.members[epoch.selfIndex].stake, e.sumActiveStake(now.Add(-onlineInterval))
+		status.OwnStake = epoch.members[epoch.selfIndex].stake
+		status.ActiveStake = e.sumActiveStake(now.Add(-onlineInterval))
 		status.OnlineStake = epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || epoch.members[index].isOnline(now) })
 	}
 	return status

@@ -134,7 +134,8 @@ func (e *Engine) verifyTally(votes *tally, vote *protocol.Vote) {
 	for index := range votes.entries {
 		if entry := &votes.entries[index]; entry.isCountedFor(vote) && !entry.isVerified {
 			items = append(items, e.epoch.committee.Document.Members[index].ConsensusKey.NewBatchItem(encodedVote, &entry.vote.Signature))
-			entries, entry.isVerified = append(entries, entry), true
+			entries = append(entries, entry)
+			entry.isVerified = true
 		}
 	}
 	for _, index := range e.config.FindInvalidSignatures(items) {

@@ -48,7 +48,8 @@ func (l *voteLog) load(config *Config) error {
 		if err := codec.Decode(encoded, &entry); err != nil {
 			return fmt.Errorf("vote log record %d: %w", index, err)
 		}
-		l.signer, l.loaded = entry.Signer, append(l.loaded, entry.Certificates...)
+		l.signer = entry.Signer
+		l.loaded = append(l.loaded, entry.Certificates...)
 	}
 	config.Records = nil
 	for _, certificate := range l.loaded {
@@ -80,7 +81,10 @@ func (l *voteLog) startEpoch(epoch uint64) (certificates []*protocol.Certificate
 		l.signer = signerState{IsComplete: l.signer.IsComplete, Epoch: epoch}
 	}
 	// Once the log is in the new epoch, a restart must find the chain there too.
-	l.loaded, l.certificates, l.needsRewrite, l.needsBlockSync = nil, nil, true, true
+	l.loaded = nil
+	l.certificates = nil
+	l.needsRewrite = true
+	l.needsBlockSync = true
 	return certificates
 }
 
@@ -131,7 +135,9 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 	if !l.isDirty || l.isWriting || now.Before(l.retryAt) {
 		return
 	}
-	isRewrite, needsBlockSync, heldVotes := l.needsRewrite || l.appendedBytes > maxLogBytes, l.needsBlockSync, l.heldVotes
+	isRewrite := l.needsRewrite || l.appendedBytes > maxLogBytes
+	needsBlockSync := l.needsBlockSync
+	heldVotes := l.heldVotes
 	if isRewrite {
 		l.certificates, l.appendedBytes = listRetained(), 0
 	}
@@ -140,7 +146,10 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 		l.appendedBytes += len(records[0])
 	}
 	l.certificates, l.heldVotes = nil, nil
-	l.isWriting, l.isDirty, l.needsRewrite, l.needsBlockSync = true, false, false, false
+	l.isWriting = true
+	l.isDirty = false
+	l.needsRewrite = false
+	l.needsBlockSync = false
 	var err error
 	l.config.Executor.Go(func() {
 		if err = writeRecords(l.config, records, isRewrite, needsBlockSync); err != nil {
@@ -167,7 +176,8 @@ func (l *voteLog) finishWrite(now time.Time, heldVotes []heldVote, err error) {
 	}
 	l.isWriting, l.err = false, err
 	if err != nil {
-		l.heldVotes, l.retryAt = append(heldVotes, l.heldVotes...), now.Add(logRetryInterval)
+		l.heldVotes = append(heldVotes, l.heldVotes...)
+		l.retryAt = now.Add(logRetryInterval)
 		l.isDirty, l.needsRewrite, l.needsBlockSync = true, true, true
 		return
 	}

@@ -85,7 +85,8 @@ func (e *Engine) nullifyIfDue(now time.Time) {
 			e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1), Votes: round.sentVotes})
 		}
 	case !round.hasNullified && e.shouldNullify(now):
-		round.hasNullified, round.nullifyCollector = true, e.findNullifyCollector(now, epoch.view)
+		round.hasNullified = true
+		round.nullifyCollector = e.findNullifyCollector(now, epoch.view)
 		e.castVote(epoch.view, protocol.VoteNullify, 0, protocol.Hash{})
 	}
 }

@@ -43,7 +43,9 @@ type LocalOptions struct {
 
 // NewLocalSpec returns the spec of a new local network with a random seed.
 func NewLocalSpec(options LocalOptions) (Spec, error) {
-	shards, validators, gateways := options.ShardCount, options.ValidatorsPerShard, options.GatewaysPerShard
+	shards := options.ShardCount
+	validators := options.ValidatorsPerShard
+	gateways := options.GatewaysPerShard
 	if min(shards, validators, gateways) < 1 || max(shards, validators, gateways) > maxLocalNodes || shards*(validators+gateways) > maxLocalNodes {
 		return Spec{}, fmt.Errorf("%d shards of %d validators and %d gateways: expected at least 1 of each and at most %d nodes", shards, validators, gateways, maxLocalNodes)
 	}

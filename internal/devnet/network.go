@@ -198,7 +198,8 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	config.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
 	settings.AdminListen = formatAddress(loopbackHost, 1)
 	if node.Role == RoleGateway {
-		settings.APIListen, settings.Gateway.Network = config.DeriveListenAddress(formatAddress(placement.Host, 2)), n.ClientConfigPath()
+		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
+		settings.Gateway.Network = n.ClientConfigPath()
 		if placement.Host != loopbackHost { // One load generator stands in for many clients.
 			settings.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		}

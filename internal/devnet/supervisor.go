@@ -93,7 +93,8 @@ func (s *Supervisor) runProcess(process *Process, cpus []int, started chan<- err
 	if err == nil {
 		err = process.command.Start()
 	}
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	_ = process.command.Wait() // ProcessState holds the outcome.

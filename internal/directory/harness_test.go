@@ -57,7 +57,8 @@ func newCluster(t testing.TB, shardCount, memberCount int) *cluster {
 		Shards: make([]protocol.GenesisShard, shardCount),
 	}
 	for shard := range shardCount {
-		c.gateways, c.committees[shard] = append(c.gateways, c.addNodes(shard, 1)...), c.addNodes(shard, memberCount)
+		c.gateways = append(c.gateways, c.addNodes(shard, 1)...)
+		c.committees[shard] = c.addNodes(shard, memberCount)
 		for _, member := range c.committees[shard] {
 			c.genesis.Shards[shard].Validators = append(c.genesis.Shards[shard].Validators, protocol.GenesisValidator{ConsensusKey: member.id, NodeKey: member.id, Stake: 1})
 		}

@@ -44,7 +44,8 @@ func (d *Directory) pollPeers(now time.Time) time.Time {
 	}
 	if !now.Before(p.lastPollAt.Add(p.interval)) {
 		d.sendRequest(d.choosePollTargets(now)...)
-		p.lastPollAt, p.interval = now, min(max(2*p.interval, minPollInterval), maxPollInterval)
+		p.lastPollAt = now
+		p.interval = min(max(2*p.interval, minPollInterval), maxPollInterval)
 		p.pollCount++
 	}
 	if p.hasReferrals && !now.Before(p.nextReferralAt) {
@@ -97,7 +98,8 @@ func (d *Directory) choosePollTargets(now time.Time) []peer.ID {
 		if turn%remotePollPeriod != 0 {
 			return targets
 		}
-		shards, turn = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards)))), turn/remotePollPeriod
+		shards = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards))))
+		turn = turn / remotePollPeriod
 	}
 	if turn%2 == 1 && len(d.config.Upstreams) == 0 {
 		shard := shards[d.config.Random.IntN(len(shards))]
@@ -125,7 +127,8 @@ func (d *Directory) pollReferrals() {
 	d.poller.hasReferrals = false
 	for index := range d.shards {
 		if state := &d.shards[index]; len(state.referrals) > 0 {
-			targets, state.referrals = d.appendRandomPeer(targets, state.referrals[:1]), state.referrals[1:]
+			targets = d.appendRandomPeer(targets, state.referrals[:1])
+			state.referrals = state.referrals[1:]
 			d.poller.hasReferrals = d.poller.hasReferrals || len(state.referrals) > 0
 		}
 	}

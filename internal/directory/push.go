@@ -47,7 +47,8 @@ func (d *Directory) listAllCounterparts() (counterparts []peer.ID) {
 
 func (d *Directory) queueRecordPush(shard protocol.ShardID, id peer.ID) {
 	if state := &d.shards[shard]; slices.Contains(state.listMembers(), id) && !slices.Contains(state.unpushedRecords, id) {
-		state.unpushedRecords, d.hasUnpushedUpdates = append(state.unpushedRecords, id), true
+		state.unpushedRecords = append(state.unpushedRecords, id)
+		d.hasUnpushedUpdates = true
 	}
 }
 
@@ -81,7 +82,8 @@ func (d *Directory) pushUpdates(now time.Time) time.Time {
 }
 
 func (d *Directory) takeUnpushedUpdates(now time.Time, shard protocol.ShardID) section {
-	state, updated := &d.shards[shard], section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
+	state := &d.shards[shard]
+	updated := section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
 	owners := state.unpushedRecords
 	// A change whose epoch has already ended comes from catching up, and is not new to anyone else.
 	if state.hasUnpushedChange && len(state.recentChanges) > 0 && now.Before(state.getOverdueTime()) {

@@ -61,7 +61,8 @@ func (d *Directory) verifyChanges(next *update, offered *section) error {
 		if err := change.Verify(d.network, document); err != nil {
 			return fmt.Errorf("change of epoch %d: %w", document.Epoch, err)
 		}
-		next.changes, document = append(next.changes, change), &change.Next.Document
+		next.changes = append(next.changes, change)
+		document = &change.Next.Document
 	}
 	return nil
 }
@@ -94,7 +95,8 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates
 	for _, change := range next.changes {
 		state.adoptChange(change)
 	}
-	if hasUpdates = len(next.changes) > 0; hasUpdates {
+	hasUpdates = len(next.changes) > 0
+	if hasUpdates {
 		d.handleCommitteeChange(next.shard, isFromOtherShard)
 	}
 	for _, received := range next.records {
@@ -106,7 +108,9 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates
 		}
 	}
 	if len(next.referrals) > 0 {
-		state.referrals, state.referralEpoch, d.areRoutesStale = next.referrals, next.referralEpoch, true
+		state.referrals = next.referrals
+		state.referralEpoch = next.referralEpoch
+		d.areRoutesStale = true
 		d.poller.hasReferrals = true
 	}
 	return hasUpdates

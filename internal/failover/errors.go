@@ -13,7 +13,8 @@ type endpointsError struct {
 }
 
 func (e *endpointsError) addCause(name string, cause error) {
-	e.names, e.causes = append(e.names, name), append(e.causes, cause)
+	e.names = append(e.names, name)
+	e.causes = append(e.causes, cause)
 }
 
 func (e *endpointsError) Error() string {

@@ -37,7 +37,8 @@ type response[T any] struct {
 func (p Plan[E, T]) Gather(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses, retries := make(chan response[T], len(p.Endpoints)), make(chan struct{}, len(p.Endpoints))
+	responses := make(chan response[T], len(p.Endpoints))
+	retries := make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
 	failures := &endpointsError{}
 	startedAt, timer := time.Now(), time.NewTimer(p.HedgeDelay)

@@ -85,13 +85,16 @@ func BenchmarkEndpoints(b *testing.B) {
 	connected, err := client.New(network, client.Options{Witnesses: lightclient.NoWitnesses})
 	require.NoError(b, err)
 	b.Cleanup(connected.Close)
-	small, large := fillAccount(c, connected, 0, 1, 1), fillAccount(c, connected, 2, largeEntryCount, 1)
+	small := fillAccount(c, connected, 0, 1, 1)
+	large := fillAccount(c, connected, 2, largeEntryCount, 1)
 	_, sparseAddress := c.Spec.DeriveAccount(4)
 	_, err = small.Pay(c.ctx, client.Payment{Recipient: sparseAddress, Amount: 10 * gapCount})
 	require.NoError(b, err)
-	sparse, foreign := fillAccount(c, connected, 4, gapCount, 2), fillAccount(c, connected, 1, creditCount, 1)
+	sparse := fillAccount(c, connected, 4, gapCount, 2)
+	foreign := fillAccount(c, connected, 1, creditCount, 1)
 
-	gateway, random := api.NewGatewayServiceClient(newHTTP2Client(), c.gateways[0].APIURL()), rand.New(rand.NewPCG(1, 1))
+	gateway := api.NewGatewayServiceClient(newHTTP2Client(), c.gateways[0].APIURL())
+	random := rand.New(rand.NewPCG(1, 1))
 	runRequest := func(name string, sendRequest func() error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -90,7 +90,8 @@ func TestPaymentsSettleDuringFloodsAndRetriesPayOnce(t *testing.T) {
 	for _, sendRequest := range floods {
 		running.Go(func() {
 			for requestCount := 1; ctx.Err() == nil; requestCount++ {
-				if sendRequest(ctx); requestCount == minRequestCount {
+				sendRequest(ctx)
+				if requestCount == minRequestCount {
 					sustainedCount.Add(1)
 				}
 			}

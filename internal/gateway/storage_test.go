@@ -19,7 +19,9 @@ import (
 // Only checkpoints sync the archive here, so every receipt after the last one must come from the chain's replay.
 func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{})
-	source, fileSystem, executor := network.NewChain(t, 0), vfs.NewCrashableMem(), &peertest.Executor{}
+	source := network.NewChain(t, 0)
+	fileSystem := vfs.NewCrashableMem()
+	executor := &peertest.Executor{}
 	open := func(fileSystem vfs.FS) *storage {
 		opened, err := openStorage(chain.Config{
 			FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),

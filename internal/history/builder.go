@@ -37,7 +37,9 @@ type shardBuilder struct {
 }
 
 func (b *shardBuilder) openChain(loadAllocations AllocationsLoader) (err error) {
-	b.epochs, b.fileSystem, b.nonces = b.plan.ListEpochs(b.shard), vfs.NewMem(), map[protocol.Address]uint64{}
+	b.epochs = b.plan.ListEpochs(b.shard)
+	b.fileSystem = vfs.NewMem()
+	b.nonces = map[protocol.Address]uint64{}
 	b.chain, err = chain.Open(chain.Config{
 		FS: b.fileSystem, Directory: chainDirectory, Genesis: b.plan.Genesis, Shard: b.shard, Executor: &b.executor,
 		LoadAllocations: func() (protocol.Allocations, error) { return loadAllocations(b.shard), nil },
@@ -124,7 +126,8 @@ func selectQuorum(complete *protocol.Certificate, document *protocol.StakeDocume
 	slices.SortStableFunc(indexes, func(first, second int) int {
 		return cmp.Compare(document.Members[second].Stake, document.Members[first].Stake)
 	})
-	quorum, totalStake := protocol.Certificate{Vote: complete.Vote}, document.SumStake()
+	quorum := protocol.Certificate{Vote: complete.Vote}
+	totalStake := document.SumStake()
 	for stake := uint64(0); !protocol.IsQuorum(stake, totalStake); indexes = indexes[1:] {
 		quorum.AddSignature(indexes[0], complete.Signatures[indexes[0]])
 		stake += document.Members[indexes[0]].Stake

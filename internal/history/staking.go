@@ -16,8 +16,10 @@ func (b *shardBuilder) addStaking(body *protocol.Body, epoch int) {
 	var joinerIndexes []int
 	for index, validator := range next.Validators {
 		predecessor := current[findSlot(current, validator.Slot)]
-		if currentKeys[index] = predecessor.Keys; predecessor.Generation != validator.Generation {
-			currentKeys[index], joinerIndexes = b.plan.DeriveKeys(b.shard, validator.Slot, validator.Generation), append(joinerIndexes, index)
+		currentKeys[index] = predecessor.Keys
+		if predecessor.Generation != validator.Generation {
+			currentKeys[index] = b.plan.DeriveKeys(b.shard, validator.Slot, validator.Generation)
+			joinerIndexes = append(joinerIndexes, index)
 			resolution.Removals = append(resolution.Removals, predecessor.Node.PublicKey())
 			resolution.Admissions = append(resolution.Admissions, protocol.Admission{Owner: b.getAddress(validator.Owner), NodeKey: validator.Node.PublicKey()})
 		}

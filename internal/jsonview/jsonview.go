@@ -61,7 +61,9 @@ func NewResult(result client.Result) Result {
 		if receipt.Kind == protocol.ReceiptCredit {
 			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
 		}
-		output.Amount, output.Fee, output.Reference = receipt.Amount, receipt.Fee, newReference(receipt.Reference)
+		output.Amount = receipt.Amount
+		output.Fee = receipt.Fee
+		output.Reference = newReference(receipt.Reference)
 		output.Time = cmp.Or(result.Credit, receipt).Time.Time()
 		if result.Status == client.StatusRejected {
 			output.Reason = receipt.Reason.String()
@@ -151,5 +153,6 @@ func NewStatement(statement *client.Statement) Statement {
 
 // SetClosingBalance also derives the opening balance.
 func (s *Statement) SetClosingBalance(balance uint64) {
-	s.OpeningBalance, s.ClosingBalance = new(balance-uint64(s.BalanceChange)), &balance
+	s.OpeningBalance = new(balance - uint64(s.BalanceChange))
+	s.ClosingBalance = &balance
 }

@@ -78,7 +78,8 @@ func decodeKeyFile(data []byte) (key *protocol.PrivateKey, epoch uint64, err err
 	if err != nil || len(seed) != 32 {
 		return nil, 0, errors.New("seed is not 64 hexadecimal digits")
 	}
-	if key = protocol.NewPrivateKey([32]byte(seed)); key.PublicKey() != content.PublicKey {
+	key = protocol.NewPrivateKey([32]byte(seed))
+	if key.PublicKey() != content.PublicKey {
 		return nil, 0, errors.New("seed does not match public_key")
 	}
 	return key, content.Epoch, nil

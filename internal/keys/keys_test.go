@@ -89,7 +89,8 @@ func TestKeyStepsOncePerPeriod(t *testing.T) {
 		require.NoError(t, signer.EraseKeysBefore(key.PublicKey(), epoch))
 		current := signer.GetConsensusKey(newDocument(epoch, key))
 		require.Equal(t, key, current)
-		if key = signer.GetNextConsensusKey(current, epoch); key != current {
+		key = signer.GetNextConsensusKey(current, epoch)
+		if key != current {
 			stepEpochs = append(stepEpochs, epoch)
 		}
 	}

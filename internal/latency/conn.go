@@ -43,7 +43,8 @@ func (c *delayedConn) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
 	if len(c.unread) == 0 {
-		if c.unread = c.inbound.popChunk(); c.unread == nil {
+		c.unread = c.inbound.popChunk()
+		if c.unread == nil {
 			return 0, io.EOF
 		}
 	}
@@ -65,7 +66,8 @@ func (c *delayedConn) receiveChunks() {
 	defer readBufferPool.Put(buffer)
 	for {
 		count, err := c.Conn.Read(buffer[:])
-		if c.inbound.pushChunk(buffer[:count]); err != nil {
+		c.inbound.pushChunk(buffer[:count])
+		if err != nil {
 			return
 		}
 	}
@@ -109,7 +111,8 @@ func (q *delayQueue) pushChunk(data []byte) bool {
 		q.changed.Wait()
 	}
 	if !q.isClosed && len(data) > 0 {
-		q.chunks, q.byteCount = append(q.chunks, chunk{bytes.Clone(data), time.Now().Add(q.delay)}), q.byteCount+len(data)
+		q.chunks = append(q.chunks, chunk{bytes.Clone(data), time.Now().Add(q.delay)})
+		q.byteCount = q.byteCount + len(data)
 		q.changed.Broadcast()
 	}
 	return !q.isClosed
@@ -119,7 +122,8 @@ func (q *delayQueue) closeQueue() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isClosed {
-		q.chunks, q.isClosed = append(q.chunks, chunk{dueAt: time.Now().Add(q.delay)}), true
+		q.chunks = append(q.chunks, chunk{dueAt: time.Now().Add(q.delay)})
+		q.isClosed = true
 		q.changed.Broadcast()
 	}
 }

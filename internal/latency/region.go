@@ -32,7 +32,8 @@ var loadTable = sync.OnceValue(func() (parsed table) {
 			milliseconds, _ := strconv.Atoi(cell) // A test checks every cell of the embedded file.
 			row = append(row, time.Duration(milliseconds)*time.Millisecond)
 		}
-		parsed.names, parsed.roundTrips = append(parsed.names, cells[0]), append(parsed.roundTrips, row)
+		parsed.names = append(parsed.names, cells[0])
+		parsed.roundTrips = append(parsed.roundTrips, row)
 	}
 	return parsed
 })

@@ -149,7 +149,8 @@ func (t *accountTable) revertBlock(undo *undoLog) {
 func (t *accountTable) swapRecords(undo *undoLog) {
 	for position := range undo.entries {
 		entry := &undo.entries[position]
-		current, currentExtension := *t.getRecord(entry.index), t.getExtension(entry.index)
+		current := *t.getRecord(entry.index)
+		currentExtension := t.getExtension(entry.index)
 		entry.restoreRecord(&t.recordStore, entry.index)
 		entry.record, entry.extension = current, currentExtension
 	}
@@ -168,7 +169,8 @@ func (t *accountTable) listDirtyIndexes(undo *undoLog) []uint32 {
 	indexes := t.dirtyIndexes[:0]
 	for position, word := range t.dirtyBits {
 		for ; word != 0; word &= word - 1 {
-			indexes, t.dirtyBits[position] = append(indexes, uint32(64*position+bits.TrailingZeros64(word))), 0
+			indexes = append(indexes, uint32(64*position+bits.TrailingZeros64(word)))
+			t.dirtyBits[position] = 0
 		}
 	}
 	return indexes
@@ -176,7 +178,8 @@ func (t *accountTable) listDirtyIndexes(undo *undoLog) []uint32 {
 
 func (t *accountTable) updateTree(undo *undoLog) {
 	indexes := t.listDirtyIndexes(undo)
-	t.dirtyIndexes, t.dirtyLeaves = indexes, slices.Grow(t.dirtyLeaves[:0], len(indexes))[:len(indexes)]
+	t.dirtyIndexes = indexes
+	t.dirtyLeaves = slices.Grow(t.dirtyLeaves[:0], len(indexes))[:len(indexes)]
 	t.hashLeaves(t.dirtyLeaves, indexes)
 	t.tree.Update(t.size, indexes, t.dirtyLeaves)
 }

@@ -39,12 +39,14 @@ func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
 		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
 	}
 	for shard := range protocol.ShardID(2) {
-		allocations, initial := make(protocol.Allocations, accountCount), &w.network.Genesis.Shards[shard]
+		allocations := make(protocol.Allocations, accountCount)
+		initial := &w.network.Genesis.Shards[shard]
 		for index, key := range w.keys {
 			allocations[index] = protocol.Allocation{Address: protocol.NewAddress(shard, key), Balance: 1e11}
 		}
 		w.network.Allocations[shard], w.nonces[shard] = allocations, make([]uint64, accountCount)
-		initial.AllocationsHash, initial.Supply = protocol.HashValue(&allocations), 1+uint64(accountCount)*1e11
+		initial.AllocationsHash = protocol.HashValue(&allocations)
+		initial.Supply = 1 + uint64(accountCount)*1e11
 	}
 	w.network.ID = w.network.Genesis.ComputeNetworkID()
 	source := w.network.NewChain(b, 1)

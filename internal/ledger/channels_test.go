@@ -100,7 +100,9 @@ func TestAlteredSliceHasNoEffectBeforeOrAfterTheCredit(t *testing.T) {
 
 func TestSliceNeedsAQuorumAndTheRightChannel(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 3, Stakes: []uint64{10, 10, 9, 1}})
-	source, destination, other := network.NewChain(t, 0), network.NewChain(t, 1), network.NewChain(t, 2)
+	source := network.NewChain(t, 0)
+	destination := network.NewChain(t, 1)
+	other := network.NewChain(t, 2)
 	sendTransfers(source, destination, 1)
 	slice, document := source.BuildSlice(1, 0, 0, 1), &source.State.Head().Committee.Document
 	require.ErrorIs(t, appendSlices(other, slice).SkippedSlices[0], protocol.ErrInvalidProof)

@@ -79,7 +79,8 @@ func TestBlockLimitsVoidedRanges(t *testing.T) {
 
 func TestBlockLimitsStakingOperations(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{})
-	sender, unapproved := chain.GetAccount(1), chain.ApproveResolution(protocol.ResolutionContent{})
+	sender := chain.GetAccount(1)
+	unapproved := chain.ApproveResolution(protocol.ResolutionContent{})
 	unapproved.Approvals = nil
 	var candidates []*protocol.Transaction
 	for range protocol.MaxBlockStakingOperations + 1 {
@@ -103,7 +104,9 @@ func TestBlockLimitsSlicesOfOneSource(t *testing.T) {
 
 func TestInvalidSignatureSkipsOnlyTheSlicesOfItsSource(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 3})
-	forged, honest, destination := network.NewChain(t, 0), network.NewChain(t, 1), network.NewChain(t, 2)
+	forged := network.NewChain(t, 0)
+	honest := network.NewChain(t, 1)
+	destination := network.NewChain(t, 2)
 	sendTransfers(forged, destination, 2)
 	forged.CloseEpoch()
 	sendTransfers(forged, destination, 2)

@@ -71,7 +71,9 @@ func (m *model) appendReceipt(receipt protocol.Receipt) {
 		m.accounts = append(m.accounts, protocol.Account{Address: receipt.Account})
 	}
 	account := m.findAccount(receipt.Account)
-	receipt.Sequence, receipt.PreviousHash, receipt.Time = account.EntryCount+1, account.EntryHash, m.blockTime
+	receipt.Sequence = account.EntryCount + 1
+	receipt.PreviousHash = account.EntryHash
+	receipt.Time = m.blockTime
 	account.EntryCount, account.EntryHash = receipt.Sequence, protocol.HashValue(&receipt)
 	account.Balance += uint64(receipt.ComputeBalanceChange())
 	m.receipts = append(m.receipts, receipt)
@@ -79,7 +81,8 @@ func (m *model) appendReceipt(receipt protocol.Receipt) {
 
 func (m *model) useNonce(sender *protocol.Account, nonce uint64) {
 	m.usedNonces[sender.Address] = append(slices.Clip(m.usedNonces[sender.Address]), nonce)
-	previousStart, highest := computeWindowStart(sender.Nonces.Highest), max(nonce, sender.Nonces.Highest)
+	previousStart := computeWindowStart(sender.Nonces.Highest)
+	highest := max(nonce, sender.Nonces.Highest)
 	sender.Nonces = protocol.Nonces{Highest: highest, Unused: m.listUnused(sender.Address, computeWindowStart(highest), highest)}
 	if voided := m.listUnused(sender.Address, previousStart, computeWindowStart(highest)-1); voided != nil {
 		m.appendReceipt(protocol.Receipt{Kind: protocol.ReceiptVoid, Account: sender.Address, Voided: voided})
@@ -105,7 +108,10 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		m.outboxSize++
 	default:
 		m.appendReceipt(receipt)
-		receipt.Kind, receipt.Account, receipt.Counterparty, receipt.Fee = protocol.ReceiptCredit, transaction.Recipient, transaction.Sender, 0
+		receipt.Kind = protocol.ReceiptCredit
+		receipt.Account = transaction.Recipient
+		receipt.Counterparty = transaction.Sender
+		receipt.Fee = 0
 	}
 	m.appendReceipt(receipt)
 }
@@ -113,7 +119,10 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 // executeBlock returns the model after a block, and the transactions that executed.
 func (m *model) executeBlock(blockTime protocol.Timestamp, candidates []*protocol.Transaction) (next *model, executed []*protocol.Transaction) {
 	next = new(*m)
-	next.accounts, next.usedNonces, next.blockTime, next.receipts = slices.Clone(m.accounts), maps.Clone(m.usedNonces), blockTime, []protocol.Receipt{}
+	next.accounts = slices.Clone(m.accounts)
+	next.usedNonces = maps.Clone(m.usedNonces)
+	next.blockTime = blockTime
+	next.receipts = []protocol.Receipt{}
 	for _, transaction := range candidates {
 		if next.canExecute(transaction) {
 			next.executeTransaction(transaction)
@@ -129,7 +138,8 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates []*protoco
 func (m *model) computeTree() protocol.Tree {
 	addressHashes, accountHashes := []protocol.Hash{{}}, []protocol.Hash{{}}
 	for _, account := range m.accounts {
-		addressHashes, accountHashes = append(addressHashes, protocol.HashValue(&account.Address)), append(accountHashes, account.ComputeHash())
+		addressHashes = append(addressHashes, protocol.HashValue(&account.Address))
+		accountHashes = append(accountHashes, account.ComputeHash())
 	}
 	sorted := append(slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int { return bytes.Compare(first[:], second[:]) }), protocol.Hash{})
 	var leaves []protocol.Hash

@@ -110,7 +110,8 @@ func (s *nonceSet) removeVoided(nonce uint64) (voided protocol.NonceRanges) {
 	for s.isVoidedBy(nonce) {
 		group, lastVoided := s.modifyGroup(0), nonce-protocol.NonceWindow
 		keptIndex, isSplit := group.ranges.FindRange(lastVoided + 1)
-		voided, group.ranges = append(voided, group.ranges[:keptIndex]...), group.ranges[keptIndex:]
+		voided = append(voided, group.ranges[:keptIndex]...)
+		group.ranges = group.ranges[keptIndex:]
 		if len(group.ranges) == 0 {
 			s.groups = slices.Delete(s.groups, 0, 1)
 		} else if oldest := &group.ranges[0]; isSplit && oldest.First <= lastVoided {

@@ -95,7 +95,8 @@ func (o addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
 		if nearestPrefix != pivot.getPrefix() && entry.getPrefix() != nearestPrefix {
 			return false
 		}
-		nearestPrefix, indexes = entry.getPrefix(), append(indexes, entry.index)
+		nearestPrefix = entry.getPrefix()
+		indexes = append(indexes, entry.index)
 		return true
 	}
 	nearestPrefix = pivot.getPrefix()

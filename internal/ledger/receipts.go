@@ -35,20 +35,25 @@ func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Times
 			capacity++
 		}
 	}
-	l.accounts, l.blockTime, l.receipts, l.next = accounts, blockTime, make([]protocol.Receipt, 0, capacity), l.next[:0]
+	l.accounts = accounts
+	l.blockTime = blockTime
+	l.receipts = make([]protocol.Receipt, 0, capacity)
+	l.next = l.next[:0]
 }
 
 // appendReceipt adds an entry to the account at accountIndex. The result is valid until the next call.
 func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKind) *protocol.Receipt {
 	target := l.accounts.modifyRecord(accountIndex)
 	target.entryCount++
-	undo, receiptIndex := &l.accounts.undo.entries[target.undoIndex], int32(len(l.receipts))
+	undo := &l.accounts.undo.entries[target.undoIndex]
+	receiptIndex := int32(len(l.receipts))
 	if undo.lastReceipt == noReceipt {
 		l.chains = append(l.chains, receiptChain{accountIndex, receiptIndex})
 	} else {
 		l.next[undo.lastReceipt] = receiptIndex
 	}
-	l.next, undo.lastReceipt = append(l.next, noReceipt), receiptIndex
+	l.next = append(l.next, noReceipt)
+	undo.lastReceipt = receiptIndex
 	l.receipts = append(l.receipts, protocol.Receipt{
 		Kind: kind, Account: protocol.Address{Shard: l.accounts.shard, KeyHash: target.keyHash},
 		Sequence: target.entryCount, PreviousHash: target.entryHash, Time: l.blockTime,
@@ -67,10 +72,12 @@ func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 		l.chains = chains[:0]
 		for position, chain := range chains {
 			leaves[chain.receiptIndex] = digests[position]
-			if chain.receiptIndex = l.next[chain.receiptIndex]; chain.receiptIndex == noReceipt {
+			chain.receiptIndex = l.next[chain.receiptIndex]
+			if chain.receiptIndex == noReceipt {
 				l.accounts.getRecord(chain.accountIndex).entryHash = digests[position]
 			} else {
-				receipts[chain.receiptIndex].PreviousHash, l.chains = digests[position], append(l.chains, chain)
+				receipts[chain.receiptIndex].PreviousHash = digests[position]
+				l.chains = append(l.chains, chain)
 			}
 		}
 	}

@@ -88,7 +88,8 @@ func (s *recordStore) readExtension(index uint32) *extension {
 // setExtension must follow every assignment of a whole record.
 func (s *recordStore) setExtension(index uint32, value *extension) {
 	target := &s.pages[index/recordsPerPage]
-	if target.records[index%recordsPerPage].hasExtension = value != nil; target.extensions == nil {
+	target.records[index%recordsPerPage].hasExtension = value != nil
+	if target.extensions == nil {
 		if value == nil {
 			return
 		}

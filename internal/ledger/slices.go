@@ -32,7 +32,8 @@ func (e *execution) executeSlices(candidates []protocol.Slice, findInvalid batch
 	for _, index := range findInvalid(batch.items) {
 		source := batch.itemSources[index]
 		isForged[source] = true
-		e.version.Channels[source], e.version.Inboxes[source] = e.parent.Channels[source], e.parent.Inboxes[source]
+		e.version.Channels[source] = e.parent.Channels[source]
+		e.version.Inboxes[source] = e.parent.Inboxes[source]
 		e.version.PeerDocuments[source] = e.parent.PeerDocuments[source]
 	}
 	for index := range batch.slices {
@@ -56,7 +57,8 @@ func (e *execution) acceptSlice(batch *sliceBatch, slice *protocol.Slice) error 
 	if int(source) >= len(version.Channels) || source == version.Header.Shard {
 		return fmt.Errorf("%w: shard %d has no channel from it", protocol.ErrUnknownShard, version.Header.Shard)
 	}
-	if batch.candidateCounts[source]++; batch.candidateCounts[source] > protocol.MaxBlockSlicesPerSource {
+	batch.candidateCounts[source]++
+	if batch.candidateCounts[source] > protocol.MaxBlockSlicesPerSource {
 		return ErrBlockLimit
 	}
 	inbox, err := version.trimAndCheckSlice(slice)
@@ -70,7 +72,8 @@ func (e *execution) acceptSlice(batch *sliceBatch, slice *protocol.Slice) error 
 	for range len(items) - len(batch.items) {
 		batch.itemSources = append(batch.itemSources, source)
 	}
-	batch.slices, batch.items = append(batch.slices, *slice), items
+	batch.slices = append(batch.slices, *slice)
+	batch.items = items
 	version.advanceChannel(slice, inbox)
 	return nil
 }

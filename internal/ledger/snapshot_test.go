@@ -139,7 +139,8 @@ func TestSnapshotOfSeveralSpansIsReadableWhileBlocksExecute(t *testing.T) {
 	executeBlock := func() {
 		var body protocol.Body
 		for range 4 {
-			sender, recipient := chain.GetAccount(createdCount*37%accountCount), chain.GetAccount(accountCount+createdCount)
+			sender := chain.GetAccount(createdCount * 37 % accountCount)
+			recipient := chain.GetAccount(accountCount + createdCount)
 			body.Transactions = append(body.Transactions, chain.Network.SignTransfer(sender, recipient.Address, 1, 5, chain.Network.Genesis.Time.Add(time.Hour)))
 			createdCount++
 		}

@@ -17,7 +17,8 @@ func TestSkippedTransactionNamesItsReasonAndChangesNothing(t *testing.T) {
 	chain, other := newChains(t, ledgertest.Options{Fee: 2})
 	sender, unfunded, poor := chain.GetAccount(1), chain.GetAccount(100), chain.GetAccount(101)
 	chain.AppendTransactions(chain.SignTransfer(sender, poor.Address, 1))
-	valid, head := chain.SignTransfer(sender, poor.Address, 5).TransactionContent, chain.State.Head()
+	valid := chain.SignTransfer(sender, poor.Address, 5).TransactionContent
+	head := chain.State.Head()
 	blockTime := head.Header.Time + 1
 	for expected, alter := range map[error]func(*protocol.TransactionContent){
 		protocol.ErrWrongNetwork:   func(c *protocol.TransactionContent) { c.Network[0]++ },
@@ -122,7 +123,9 @@ func TestClosingBlockChainsTheNextDocumentOnTheGrid(t *testing.T) {
 	change := chain.BuildEpochChange(0)
 	require.NoError(t, change.Verify(chain.Network.ID, first))
 	expected := *first
-	expected.Epoch, expected.PreviousHash, expected.EndsAt = 1, protocol.HashValue(first), origin.Add(time.Minute)
+	expected.Epoch = 1
+	expected.PreviousHash = protocol.HashValue(first)
+	expected.EndsAt = origin.Add(time.Minute)
 	require.Equal(t, expected, change.Next.Document)
 
 	header := chain.AppendTransactions().Block.Header

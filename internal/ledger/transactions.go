@@ -30,7 +30,9 @@ func (t *accountTable) authorizeTransaction(parent *Version, transaction *protoc
 	if !isFound {
 		index = listHeadIndex // Its record has no used nonce.
 	}
-	sender, extended, nonce := t.getRecord(index), t.readExtension(index), transaction.Nonce
+	sender := t.getRecord(index)
+	extended := t.readExtension(index)
+	nonce := transaction.Nonce
 	switch {
 	case nonce <= sender.highestNonce && !extended.unusedNonces.contains(nonce):
 		return 0, ErrNonceUsed
@@ -99,7 +101,9 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 	e.fees += fee
 
 	receipt := e.receipts.appendReceipt(senderIndex, protocol.ReceiptDebit)
-	receipt.Operation, receipt.TransactionID, receipt.Counterparty = transaction.Kind, transaction.ID, transaction.Recipient
+	receipt.Operation = transaction.Kind
+	receipt.TransactionID = transaction.ID
+	receipt.Counterparty = transaction.Recipient
 	receipt.Nonce, receipt.Amount, receipt.Fee = transaction.Nonce, amount, fee
 	if transaction.Kind == protocol.KindTransfer {
 		receipt.Reference = transaction.Payload
@@ -148,6 +152,9 @@ func newOutboxEntry(transaction *protocol.Transaction) protocol.OutboxEntry {
 // creditTransfer pays a debited transfer to its recipient, and returns the new receipt.
 func (e *execution) creditTransfer(entry *protocol.OutboxEntry) *protocol.Receipt {
 	receipt := e.creditAccount(&entry.Recipient, protocol.ReceiptCredit, entry.Amount)
-	receipt.TransactionID, receipt.Counterparty, receipt.Nonce, receipt.Reference = entry.TransactionID, entry.Sender, entry.Nonce, entry.Reference
+	receipt.TransactionID = entry.TransactionID
+	receipt.Counterparty = entry.Sender
+	receipt.Nonce = entry.Nonce
+	receipt.Reference = entry.Reference
 	return receipt
 }

@@ -12,7 +12,9 @@ import (
 
 func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
 	f := newFixture()
-	presentID, consumedID, missingID := f.addBatch(t, 1, 0, signTransfer(1)), protocol.Hash{1}, protocol.Hash{2}
+	presentID := f.addBatch(t, 1, 0, signTransfer(1))
+	consumedID := protocol.Hash{1}
+	missingID := protocol.Hash{2}
 	f.Consume([]protocol.Hash{consumedID})
 	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
 	require.True(t, IsInventory(payload))

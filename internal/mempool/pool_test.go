@@ -132,7 +132,10 @@ func TestFullGatewayDoesNotBlockOthers(t *testing.T) {
 
 func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 	f := newFixture()
-	first, skipped, last, forged := signTransfer(1), signTransfer(2), signTransfer(3), corruptSignature(signTransfer(4))
+	first := signTransfer(1)
+	skipped := signTransfer(2)
+	last := signTransfer(3)
+	forged := corruptSignature(signTransfer(4))
 	body := &protocol.Body{BatchIDs: []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last, forged)}, Transactions: []*protocol.Transaction{first, last, forged}}
 	require.Len(t, f.ListUnverified(body), 3)
 	f.verifyAll()

@@ -44,7 +44,8 @@ func (p *Pool) Select(excludedIDs map[protocol.Hash]bool, transactionLimit int, 
 			if transactionCount > transactionLimit || byteCount > maxProposalBytes || len(ids) == protocol.MaxBlockBatches {
 				return ids
 			}
-			ids, hasProgress = append(ids, next.id), true
+			ids = append(ids, next.id)
+			hasProgress = true
 			*position++
 		}
 	}

@@ -19,7 +19,8 @@ const (
 func (p *Pool) hasFullVerifierJob() bool {
 	transactionCount := 0
 	for _, queued := range p.unverified {
-		if transactionCount += queued.transactionCount; transactionCount >= minVerifierJobTransactions {
+		transactionCount += queued.transactionCount
+		if transactionCount >= minVerifierJobTransactions {
 			return true
 		}
 	}

@@ -24,7 +24,8 @@ func NewTree(leaves []protocol.Hash) *Tree {
 	for children := leaves; len(children) > 1; {
 		parents := make([]protocol.Hash, len(children)/2, cap(children)/2)
 		digest.SumPairs(parents, children)
-		levels, children = append(levels, parents), parents
+		levels = append(levels, parents)
+		children = parents
 	}
 	return &Tree{levels: levels}
 }

@@ -26,7 +26,8 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 		tree := merkle.NewTree(slices.Clone(expected))
 		for round := 1; round <= 6; round++ {
 			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
-			size, stride := rapid.IntRange(0, 700).Draw(t, "size"), rapid.IntRange(1, 800).Draw(t, "stride")
+			size := rapid.IntRange(0, 700).Draw(t, "size")
+			stride := rapid.IntRange(1, 800).Draw(t, "stride")
 			replacements := makeLeaves(1000*round, size)
 			var indexes []uint32
 			var leaves []protocol.Hash
@@ -38,7 +39,8 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 				}
 			}
 			tree.Update(size, indexes, leaves)
-			if expected = replacements; size > 0 {
+			expected = replacements
+			if size > 0 {
 				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")
 				require.NoError(t, protocol.NewTree(expected).VerifyLeaf(index, expected[index], tree.ProveLeaves(index)))
 			}

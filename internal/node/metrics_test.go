@@ -27,7 +27,8 @@ func readGauge(t *testing.T, registry *prometheus.Registry, name string) float64
 
 func TestBacklogAgeGrowsOnlyWhileSampledEntriesAreUnacknowledged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		version, registry := &ledger.Version{Committee: &protocol.Committee{}, Channels: make([]protocol.Channel, 2)}, prometheus.NewRegistry()
+		version := &ledger.Version{Committee: &protocol.Committee{}, Channels: make([]protocol.Channel, 2)}
+		registry := prometheus.NewRegistry()
 		metrics := newChainMetrics(registry, func() *ledger.Version { return version }, func() error { return nil })
 		for _, step := range []struct{ outboxSize, acknowledged, expectedAge uint64 }{
 			{0, 0, 0}, {10, 0, 1}, {20, 0, 2}, {30, 9, 3}, {40, 10, 1}, {40, 40, 0}, {41, 40, 1},

@@ -24,7 +24,10 @@ import (
 func writeTestConfig(t *testing.T) *config.Node {
 	root, key, settings := t.TempDir(), protocol.NewPrivateKey([32]byte{1}), config.NewNode(0)
 	config.ResolvePaths(filepath.Join(root, "node.toml"), &settings.Genesis, &settings.DataDirectory, &settings.SignerDirectory)
-	settings.Listen, settings.AdminListen, settings.Advertise, settings.LogLevel = "127.0.0.1:0", "127.0.0.1:0", "node.invalid:7400", slog.LevelError
+	settings.Listen = "127.0.0.1:0"
+	settings.AdminListen = "127.0.0.1:0"
+	settings.Advertise = "node.invalid:7400"
+	settings.LogLevel = slog.LevelError
 	require.NoError(t, keys.CreateSigner(vfs.Default, settings.SignerDirectory, key, nil))
 	require.NoError(t, genesis.Write(settings.Genesis, &protocol.Genesis{
 		Parameters: protocol.Parameters{EpochDurationMicros: time.Hour.Microseconds()},

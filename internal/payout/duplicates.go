@@ -63,7 +63,8 @@ func (j *Journal) searchJournals(unpaidIndexes []int) (*duplicateFinder, error) 
 		finder.indexes = append(finder.indexes, index)
 		hasNewRows = hasNewRows || !j.isRecorded[index]
 		for _, key := range listMatchKeys(j.States[index].Payment) {
-			finder.matches[key], finder.isUnpaidFingerprint[computeFingerprint(key)] = nil, true
+			finder.matches[key] = nil
+			finder.isUnpaidFingerprint[computeFingerprint(key)] = true
 		}
 	}
 	if len(finder.indexes) == 0 {

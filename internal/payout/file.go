@@ -73,7 +73,8 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 		case row.Amount > protocol.MaxAmount-file.Total:
 			return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))
 		}
-		file.Rows, file.Total = append(file.Rows, row), file.Total+row.Amount
+		file.Rows = append(file.Rows, row)
+		file.Total = file.Total + row.Amount
 		return nil
 	})
 	if err != nil {

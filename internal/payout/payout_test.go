@@ -126,7 +126,9 @@ func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, ledger *fakeL
 	if err != nil {
 		return payout.Summary{}, err
 	}
-	options.ProgressTimeout, options.OnStart, options.OnProgress = time.Hour, func() error { return nil }, func() {}
+	options.ProgressTimeout = time.Hour
+	options.OnStart = func() error { return nil }
+	options.OnProgress = func() {}
 	err = payout.Run(t.Context(), journal, ledger, options)
 	require.NoError(t, journal.Close())
 	return journal.Summarize(), err
@@ -134,7 +136,9 @@ func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, ledger *fakeL
 
 func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 	for seed := range uint64(8) {
-		random, ledger, fileSystem := rand.New(rand.NewPCG(seed, 0)), newFakeLedger(), vfs.NewCrashableMem()
+		random := rand.New(rand.NewPCG(seed, 0))
+		ledger := newFakeLedger()
+		fileSystem := vfs.NewCrashableMem()
 		file := newFile("payout.csv", 5000)
 		outcomes := []client.Result{{Status: client.StatusNotExecuted}, newResult(client.StatusNotExecuted, protocol.ReceiptVoid), newResult(client.StatusRejected, protocol.ReceiptRejected)}
 		for range 30 {
@@ -146,7 +150,8 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 			random.Shuffle(len(file.Rows), func(i, j int) { file.Rows[i], file.Rows[j] = file.Rows[j], file.Rows[i] })
 			diskAfterRun, remainingReplies := fileSystem, 1+random.IntN(1000*(runIndex+1))
 			ledger.beforeReply = func() error {
-				if remainingReplies--; remainingReplies == 0 {
+				remainingReplies--
+				if remainingReplies == 0 {
 					diskAfterRun = fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
 				}
 				if remainingReplies <= 0 {
@@ -155,7 +160,8 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 				return nil
 			}
 			summary, err := runPayout(t, fileSystem, file, ledger, payout.Options{RetryRejected: true})
-			if fileSystem = diskAfterRun; !errors.Is(err, errCrash) {
+			fileSystem = diskAfterRun
+			if !errors.Is(err, errCrash) {
 				require.NoError(t, err)
 				settledCount = summary.StatusCounts[client.StatusSettled]
 			}

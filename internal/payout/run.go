@@ -229,7 +229,8 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 }
 
 func (r *runner) recordEvent(received *event) error {
-	state, view := r.journal.States[received.index], jsonview.NewResult(received.result)
+	state := r.journal.States[received.index]
+	view := jsonview.NewResult(received.result)
 	if received.isLast {
 		r.awaitedCount--
 	}

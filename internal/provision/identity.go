@@ -79,7 +79,8 @@ func NewNodeConfig(shard protocol.ShardID, address string) (*config.Node, error)
 		return nil, err
 	}
 	settings := config.NewNode(shard)
-	settings.Advertise, settings.Listen = address, config.DeriveListenAddress(address)
+	settings.Advertise = address
+	settings.Listen = config.DeriveListenAddress(address)
 	settings.Allocations = genesis.GetAllocationsFileName(shard)
 	return settings, nil
 }
@@ -98,7 +99,8 @@ func InitializeNode(directory string, settings *config.Node, owner *protocol.Add
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, err
 	}
-	nodeKey, consensusKey := protocol.GeneratePrivateKey(), protocol.GeneratePrivateKey()
+	nodeKey := protocol.GeneratePrivateKey()
+	consensusKey := protocol.GeneratePrivateKey()
 	identity := &Identity{Version: tagIdentity.Version, Shard: settings.Shard, Address: settings.Advertise, NodeKey: nodeKey.PublicKey()}
 	signerDirectory := filepath.Join(directory, settings.SignerDirectory)
 	var err error

@@ -28,7 +28,8 @@ func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) 
 	replacementPath := filepath.Join(settings.SignerDirectory, keys.ReplacementKeyFile)
 	consensusKey, err := keys.ReadFile(vfs.Default, replacementPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		if consensusKey, err = signer.StoredConsensusKey(), nil; consensusKey == nil || needsNewKey {
+		consensusKey, err = signer.StoredConsensusKey(), nil
+		if consensusKey == nil || needsNewKey {
 			consensusKey = protocol.GeneratePrivateKey()
 			err = keys.CreateFile(vfs.Default, replacementPath, consensusKey)
 		}

@@ -33,7 +33,8 @@ func newCeremony(t *testing.T) *ceremony {
 	for index, name := range []string{"alpha", "beta", "public"} {
 		settings, err := provision.NewNodeConfig(0, name+".example:7400")
 		require.NoError(t, err)
-		owner, entry := new(newAddress(0, byte(index))), fmt.Sprintf("[[validator]]\nstake = %d\n", 10+index)
+		owner := new(newAddress(0, byte(index)))
+		entry := fmt.Sprintf("[[validator]]\nstake = %d\n", 10+index)
 		if name == "public" {
 			owner, entry = nil, "[[gateway]]\nurl = 'http://public.example:8080'\noperator = 'union'\n"
 		}

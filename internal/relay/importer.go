@@ -103,13 +103,15 @@ func (m *importer) probeMembers(now time.Time, head *ledger.Version) {
 }
 
 func (m *importer) sendSubscription(to peer.ID, head *ledger.Version) {
-	m.sent.Position, m.sent.Acknowledged = m.getEnd(), head.Channels[m.source].Acknowledged
+	m.sent.Position = m.getEnd()
+	m.sent.Acknowledged = head.Channels[m.source].Acknowledged
 	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&message{Subscription: &m.sent}))
 }
 
 // restartStream derives the ID from the clock, so that it also differs from those of an earlier process.
 func (m *importer) restartStream(now time.Time) {
-	m.sent.StreamID, m.sentAt = max(m.sent.StreamID+1, uint64(now.UnixMicro())), time.Time{}
+	m.sent.StreamID = max(m.sent.StreamID+1, uint64(now.UnixMicro()))
+	m.sentAt = time.Time{}
 }
 
 // handleDelivery also accepts slices from a replaced member, whose stream runs until its lease ends.

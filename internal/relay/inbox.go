@@ -89,7 +89,8 @@ func trimSlice(slice protocol.Slice, index uint64) protocol.Slice {
 
 // joinSlices returns the entries of both under the proof of second, which must start at the end of first.
 func joinSlices(first, second protocol.Slice) protocol.Slice {
-	second.FirstIndex, second.Entries = first.FirstIndex, slices.Concat(first.Entries, second.Entries)
+	second.FirstIndex = first.FirstIndex
+	second.Entries = slices.Concat(first.Entries, second.Entries)
 	return second
 }
 
@@ -116,7 +117,8 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if err != nil {
 		return err
 	}
-	if b.frontier = frontier; slice.NextDocument != nil {
+	b.frontier = frontier
+	if slice.NextDocument != nil {
 		b.document = slice.NextDocument
 	}
 	if last >= 0 && b.segments[last].NextDocument == nil && len(b.segments[last].Entries)+len(slice.Entries) <= segmentEntries {

@@ -87,7 +87,8 @@ func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
 			continue
 		}
 		if known := getProgress(head, channel.source); len(known.dropKnownSegments(channel.segments)) > 0 {
-			creditCount, hasSlices = creditCount+int(channel.getEnd().Index-known.cursor.Index), true
+			creditCount = creditCount + int(channel.getEnd().Index-known.cursor.Index)
+			hasSlices = true
 		}
 	}
 	return creditCount, hasSlices
@@ -111,7 +112,8 @@ func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) 
 			known = progress{channel.offered.cursor, max(known.acknowledged, channel.offered.acknowledged)}
 		}
 		sliceCount := len(offer)
-		if offer = selected.appendSlices(offer, known); len(offer) > sliceCount {
+		offer = selected.appendSlices(offer, known)
+		if len(offer) > sliceCount {
 			last := &offer[len(offer)-1]
 			channel.offered = progress{getEnd(last), getAcknowledgement(last)}
 		}

@@ -52,5 +52,8 @@ func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
 	} else {
 		l.share = min(max(l.share, l.executedShare*min(slack, maxBlockGrowth)), 1)
 	}
-	l.epoch, l.view, l.enteredAt, l.executedShare = status.Epoch, status.View, now, 0
+	l.epoch = status.Epoch
+	l.view = status.View
+	l.enteredAt = now
+	l.executedShare = 0
 }

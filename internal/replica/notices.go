@@ -87,7 +87,8 @@ func (p *noticePool) listPending() (pending []protocol.Notice) {
 	var kept []pooledNotice
 	for _, entry := range p.entries {
 		if isUnchanged || state.CheckNotice(&entry.notice) == nil {
-			pending, kept = append(pending, entry.notice), append(kept, entry)
+			pending = append(pending, entry.notice)
+			kept = append(kept, entry)
 		}
 	}
 	if len(kept) == len(p.entries) || head.Registry == state.Committed().Registry {

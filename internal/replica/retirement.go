@@ -46,7 +46,8 @@ func (r *Replica) applyRetirement(now time.Time) {
 // eraseRetiredKeys erases the consensus keys that finalized state has superseded.
 func (r *Replica) eraseRetiredKeys(now time.Time) {
 	committed, signer := r.chain.State().Committed(), r.config.Signer
-	record, epoch := committed.Registry.FindValidator(r.self), committed.Committee.Document.Epoch
+	record := committed.Registry.FindValidator(r.self)
+	epoch := committed.Committee.Document.Epoch
 	if record == nil || record.NodeKey != r.self {
 		return
 	}

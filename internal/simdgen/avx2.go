@@ -35,7 +35,8 @@ func (k avx2) spreadSignBit(a *value) *value {
 func (k avx2) transpose(rows []*value) (columns []*value) {
 	bound := findMaxBound(rows...)
 	for _, half := range []int{0x20, 0x31} {
-		even, odd := k.apply("VPERM2I128", half, bound, rows[0], rows[2]), k.apply("VPERM2I128", half, bound, rows[1], rows[3])
+		even := k.apply("VPERM2I128", half, bound, rows[0], rows[2])
+		odd := k.apply("VPERM2I128", half, bound, rows[1], rows[3])
 		columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd), k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
 	}
 	return columns
@@ -74,7 +75,8 @@ func (k avx2) multiplyAdd(sum, a, b *value, isHigh bool) *value {
 func (k avx2) splitElement(a element) (low, high element) {
 	for _, limb := range a {
 		lowLimb, highLimb := k.splitLimb(limb)
-		low, high = append(low, lowLimb), append(high, highLimb)
+		low = append(low, lowLimb)
+		high = append(high, highLimb)
 	}
 	return low, high
 }

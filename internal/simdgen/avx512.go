@@ -44,7 +44,8 @@ func (k avx512) transpose(rows []*value) (columns []*value) {
 			pairs[index] = shuffleBlocks(half, rows[row], rows[row+2])
 		}
 		for _, quarter := range []int{0x88, 0xdd} {
-			even, odd := shuffleBlocks(quarter, pairs[0], pairs[1]), shuffleBlocks(quarter, pairs[2], pairs[3])
+			even := shuffleBlocks(quarter, pairs[0], pairs[1])
+			odd := shuffleBlocks(quarter, pairs[2], pairs[3])
 			columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd), k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
 		}
 	}
@@ -65,7 +66,8 @@ func (k avx512) multiplyAdd(sum, a, b *value, isHigh bool) *value {
 	high, low := bits.Mul64(a.bound, b.bound)
 	opcode, bound := "VPMADD52HUQ", high<<(64-factorBits)|low>>factorBits
 	if !isHigh {
-		if opcode = "VPMADD52LUQ"; bound > 0 {
+		opcode = "VPMADD52LUQ"
+		if bound > 0 {
 			low = maxFactor
 		}
 		bound = low
@@ -98,7 +100,8 @@ func (k avx512) multiplyElements(a, b element) element {
 // squareElement adds the partial products of weight 4, 2 and 1 by Horner's rule.
 func (k avx512) squareElement(a element) element {
 	var columns productColumns
-	isCross, isDiagonal := func(i, j int) bool { return i < j }, func(i, j int) bool { return i == j }
+	isCross := func(i, j int) bool { return i < j }
+	isDiagonal := func(i, j int) bool { return i == j }
 	k.accumulateProducts(&columns, a, a, true, isCross)
 	k.doubleColumns(&columns)
 	k.accumulateProducts(&columns, a, a, false, isCross)

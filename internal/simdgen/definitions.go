@@ -8,21 +8,27 @@ var kernelDefinitions = []struct {
 	{"hashBlocks", buildHashBlocks},
 	{"weighScalars", buildWeighScalars},
 	{"startDecoding", func(k *kernel) {
-		product, encoded := k.declarePointer("product"), k.loadEncodedPoint(k.declarePointer("encoded"))
+		product := k.declarePointer("product")
+		encoded := k.loadEncodedPoint(k.declarePointer("encoded"))
 		k.storeVectors(product, k.concatElements(k.multiplyAndCarry(encoded.u, encoded.v))...)
 	}},
 	{"squarePair", func(k *kernel) {
 		result, a := k.declarePointer("result"), k.declarePointer("a")
-		first, second := k.squareElement(k.loadElement(a, 0)), k.squareElement(k.loadElement(a, 1))
+		first := k.squareElement(k.loadElement(a, 0))
+		second := k.squareElement(k.loadElement(a, 1))
 		k.storeVectors(result, k.concatElements(k.carryElement(first), k.carryElement(second))...)
 	}},
 	{"multiplyPair", func(k *kernel) {
-		result, a, b := k.declarePointer("result"), k.declarePointer("a"), k.declarePointer("b")
-		first, second := k.multiplyElements(k.loadElement(a, 0), k.loadElement(b, 0)), k.multiplyElements(k.loadElement(a, 1), k.loadElement(b, 1))
+		result := k.declarePointer("result")
+		a := k.declarePointer("a")
+		b := k.declarePointer("b")
+		first := k.multiplyElements(k.loadElement(a, 0), k.loadElement(b, 0))
+		second := k.multiplyElements(k.loadElement(a, 1), k.loadElement(b, 1))
 		k.storeVectors(result, k.concatElements(k.carryElement(first), k.carryElement(second))...)
 	}},
 	{"finishDecoding", func(k *kernel) {
-		result, encoded := k.declarePointer("result"), k.loadEncodedPoint(k.declarePointer("encoded"))
+		result := k.declarePointer("result")
+		encoded := k.loadEncodedPoint(k.declarePointer("encoded"))
 		decoded, validMask := k.decodePoint(encoded, k.loadElement(k.declarePointer("power"), 0))
 		k.storeVectors(result, append(k.concatElements(decoded.sum, decoded.difference, decoded.scaledT), validMask)...)
 	}},
@@ -45,12 +51,14 @@ var kernelDefinitions = []struct {
 		k.scatterWords(lanes, k.concatElements(q.sum, q.difference, q.scaledT, q.twiceZ))
 	}},
 	{"addAddends", func(k *kernel) {
-		p, gathered := k.declarePointer("p"), k.gatherPoint(k.declareLanePointers("entries"))
+		p := k.declarePointer("p")
+		gathered := k.gatherPoint(k.declareLanePointers("entries"))
 		signed := k.negateLanes(addend{gathered.sum, gathered.difference, gathered.z, gathered.t}, k.declareLaneMask("negatedLanes"))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
 	}},
 	{"addToBuckets", func(k *kernel) {
-		lanes, q := k.declareLanePointers("buckets"), k.declareBroadcastPointer("firstLimb")
+		lanes := k.declareLanePointers("buckets")
+		q := k.declareBroadcastPointer("firstLimb")
 		broadcast := func(position int) element {
 			return mapLimbs(func(index int) *value {
 				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)
@@ -60,11 +68,13 @@ var kernelDefinitions = []struct {
 		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), signed)))
 	}},
 	{"addBuckets", func(k *kernel) {
-		p, q := k.declarePointer("p"), k.convertToAddend(k.gatherPoint(k.declareLanePointers("buckets")))
+		p := k.declarePointer("p")
+		q := k.convertToAddend(k.gatherPoint(k.declareLanePointers("buckets")))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
 	}},
 	{"addPoint", func(k *kernel) {
-		p, q := k.declarePointer("p"), k.convertToAddend(k.loadPoint(k.declarePointer("q")))
+		p := k.declarePointer("p")
+		q := k.convertToAddend(k.loadPoint(k.declarePointer("q")))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
 	}},
 	{"maskZeroX", func(k *kernel) {

@@ -170,9 +170,11 @@ func (a *allocator) freeRegister(reserved []int, mayReuseDead bool) int {
 			return len(a.uses[spilled]) == 0 && !slices.Contains(a.current.operands[:], spilled)
 		})
 		if slot < 0 {
-			slot, a.spillSlots = len(a.spillSlots), append(a.spillSlots, nil)
+			slot = len(a.spillSlots)
+			a.spillSlots = append(a.spillSlots, nil)
 		}
-		a.spillSlots[slot], held.home = held, pointer{spillRegister, a.getRegisterBytes() * slot}.String()
+		a.spillSlots[slot] = held
+		held.home = pointer{spillRegister, a.getRegisterBytes() * slot}.String()
 		a.emitLine("VMOVDQU64", evicted, held.home)
 	}
 	return evicted

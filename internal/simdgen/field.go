@@ -64,7 +64,8 @@ func (k *kernel) negateElement(a element) element {
 	shift := 0
 	for index, limb := range a {
 		for extractLimb(fieldPrime, fieldLimbBits, index)<<shift < limb.bound {
-			if shift++; fieldLimbBits+shift > 64 {
+			shift++
+			if fieldLimbBits+shift > 64 {
 				panic(k.functionName + ": a subtrahend is too large")
 			}
 		}
@@ -84,7 +85,8 @@ func (k *kernel) selectElement(mask *value, ifSet, ifClear element) element {
 // carryElement moves the excess bits of all limbs at once, which suffices for a multiplication's input.
 func (k *kernel) carryElement(a element) element {
 	return mapLimbs(func(index int) *value {
-		low, carry := k.keepLowBits(a[index], fieldLimbBits), k.shiftRight(a[(index+limbCount-1)%limbCount], fieldLimbBits)
+		low := k.keepLowBits(a[index], fieldLimbBits)
+		carry := k.shiftRight(a[(index+limbCount-1)%limbCount], fieldLimbBits)
 		if index == 0 {
 			return k.multiplyAdd(low, carry, k.loadConstant(19), false)
 		}

@@ -124,7 +124,8 @@ func (k *kernel) declareLanePointers(name string) (lanes []pointer) {
 func (k *kernel) declareLaneMask(name string) *value {
 	operand := k.declareArgument(name)
 	k.advancement = append(k.advancement, fmt.Sprintf("SHRQ $%d, %s", k.registerLanes, operand))
-	laneBits, shifts := k.loadOperand(operand, unbounded, true), k.loadConstantVector(63, 62, 61, 60, 59, 58, 57, 56)
+	laneBits := k.loadOperand(operand, unbounded, true)
+	shifts := k.loadConstantVector(63, 62, 61, 60, 59, 58, 57, 56)
 	return k.spreadSignBit(k.apply("VPSLLVQ", noImmediate, unbounded, laneBits, shifts))
 }
 
@@ -150,7 +151,8 @@ func (k *kernel) storeConstants(words ...uint64) (operand string) {
 		index += len(words)
 	}
 	if index+len(words) > len(*k.constants) {
-		index, *k.constants = len(*k.constants), append(*k.constants, words...)
+		index = len(*k.constants)
+		*k.constants = append(*k.constants, words...)
 	}
 	return fmt.Sprintf("%sConstants<>+%d(SB)", k.name, wordBytes*index)
 }

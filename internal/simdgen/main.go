@@ -35,7 +35,8 @@ func generateAssembly() string {
 	var output strings.Builder
 	output.WriteString(fileHeader)
 	for _, definition := range kernelDefinitions {
-		wide, narrow := newKernel(definition.name, &avx512Target, &wideConstants), newKernel(definition.name, &avx2Target, &narrowConstants)
+		wide := newKernel(definition.name, &avx512Target, &wideConstants)
+		narrow := newKernel(definition.name, &avx2Target, &narrowConstants)
 		definition.build(wide)
 		definition.build(narrow)
 		wideBody, wideFrameBytes := wide.emitBody()

@@ -38,9 +38,11 @@ func (k *kernel) negateLanes(q addend, mask *value) addend {
 
 // addPoints uses the complete formulas of Hisil, Wong, Carter and Dawson, so no input is a special case.
 func (k *kernel) addPoints(p point, q addend) point {
-	a, b := k.multiplyElements(p.difference, q.difference), k.multiplyElements(p.sum, q.sum)
+	a := k.multiplyElements(p.difference, q.difference)
+	b := k.multiplyElements(p.sum, q.sum)
 	c := k.multiplyElements(p.t, q.scaledT)
-	e, h := k.carryElement(k.subtractElements(b, a)), k.carryElement(k.addElements(b, a))
+	e := k.carryElement(k.subtractElements(b, a))
+	h := k.carryElement(k.addElements(b, a))
 	var d element
 	if q.twiceZ == nil {
 		d = k.addElements(p.z, p.z)
@@ -51,9 +53,11 @@ func (k *kernel) addPoints(p point, q addend) point {
 }
 
 func (k *kernel) doublePoint(p point) point {
-	sumSquared, differenceSquared := k.squareElement(p.sum), k.squareElement(p.difference)
+	sumSquared := k.squareElement(p.sum)
+	differenceSquared := k.squareElement(p.difference)
 	halfG, zSquared := k.multiplyElements(p.sum, p.difference), k.squareElement(p.z)
-	e, h := k.carryElement(k.subtractElements(sumSquared, differenceSquared)), k.carryElement(k.addElements(sumSquared, differenceSquared))
+	e := k.carryElement(k.subtractElements(sumSquared, differenceSquared))
+	h := k.carryElement(k.addElements(sumSquared, differenceSquared))
 	halfF := k.subtractElements(k.addElements(zSquared, zSquared), halfG)
 	return k.completePoint(e, k.addElements(halfF, halfF), k.addElements(halfG, halfG), h)
 }
@@ -75,7 +79,8 @@ type encodedPoint struct {
 }
 
 func (k *kernel) loadEncodedPoint(source pointer) encodedPoint {
-	words, one := k.loadVectors(source, 4, unbounded), k.loadConstantLimbs(big.NewInt(1), fieldLimbBits)
+	words := k.loadVectors(source, 4, unbounded)
+	one := k.loadConstantLimbs(big.NewInt(1), fieldLimbBits)
 	y := k.convertRadix(words, 64, fieldLimbBits, limbCount)
 	ySquared := k.carryElement(k.squareElement(y))
 	v := k.carryElement(k.addElements(k.multiplyElements(ySquared, k.loadConstantLimbs(curveD, fieldLimbBits)), one))
@@ -87,7 +92,8 @@ func (k *kernel) loadEncodedPoint(source pointer) encodedPoint {
 func (k *kernel) decodePoint(encoded encodedPoint, power element) (decoded addend, validMask *value) {
 	x := k.multiplyAndCarry(encoded.u, power)
 	actualU := k.multiplyElements(k.carryElement(k.squareElement(x)), encoded.v)
-	isRoot, isRootOfNegation := k.maskZeroLanes(k.subtractElements(actualU, encoded.u)), k.maskZeroLanes(k.addElements(actualU, encoded.u))
+	isRoot := k.maskZeroLanes(k.subtractElements(actualU, encoded.u))
+	isRootOfNegation := k.maskZeroLanes(k.addElements(actualU, encoded.u))
 	x = k.reduceElement(k.selectElement(isRoot, x, k.multiplyElements(x, k.loadConstantLimbs(sqrtMinusOne, fieldLimbBits))))
 	hasWrongSign := k.xor(k.spreadSignBit(k.shiftLeft(x[0], 63)), encoded.signMask)
 	x = k.carryElement(k.selectElement(hasWrongSign, k.negateElement(x), x))

@@ -17,7 +17,8 @@ func listRoundConstants() (constants []uint64) {
 		}
 		scaled, root := new(big.Int).Lsh(big.NewInt(prime), 3*64), new(big.Int)
 		for bit := 64 + 3; bit >= 0; bit-- {
-			if root.SetBit(root, bit, 1); new(big.Int).Exp(root, big.NewInt(3), nil).Cmp(scaled) > 0 {
+			root.SetBit(root, bit, 1)
+			if new(big.Int).Exp(root, big.NewInt(3), nil).Cmp(scaled) > 0 {
 				root.SetBit(root, bit, 0)
 			}
 		}
@@ -44,7 +45,14 @@ func buildHashBlocks(k *kernel) {
 		words[index] = k.swapBytes(word)
 	}
 	initial, add := k.loadVectors(statePointer, 8, unbounded), k.addWrapping
-	a, b, c, d, e, f, g, h := initial[0], initial[1], initial[2], initial[3], initial[4], initial[5], initial[6], initial[7]
+	a := initial[0]
+	b := initial[1]
+	c := initial[2]
+	d := initial[3]
+	e := initial[4]
+	f := initial[5]
+	g := initial[6]
+	h := initial[7]
 	for round, constant := range listRoundConstants() {
 		if round >= sha512BlockWords {
 			mixed := add(k.mixWord(words[round-15], 1, 8, 7), k.mixWord(words[round-2], 19, 61, 6))

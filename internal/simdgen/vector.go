@@ -100,7 +100,8 @@ func (k *kernel) normalizeLimbs(limbs []*value, limbBits int) (normalized []*val
 	var carry *value
 	for _, limb := range limbs {
 		limb = k.add(limb, carry)
-		normalized, carry = append(normalized, k.keepLowBits(limb, limbBits)), k.shiftRight(limb, limbBits)
+		normalized = append(normalized, k.keepLowBits(limb, limbBits))
+		carry = k.shiftRight(limb, limbBits)
 	}
 	return normalized
 }

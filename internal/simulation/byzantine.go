@@ -205,7 +205,8 @@ func (h *host) addForgedCertificate(message *consensus.Message) {
 func (p *process) addForgedSlice(view uint64, proposal *proposalPayload) {
 	state := &p.tampering
 	if state.forgedView != view {
-		state.forgedView, state.forgedSlice = view, p.host.shard.forgeSlice(p.replica.Chain().State().Head())
+		state.forgedView = view
+		state.forgedSlice = p.host.shard.forgeSlice(p.replica.Chain().State().Head())
 	}
 	if state.forgedSlice != nil {
 		proposal.body.Slices = slices.Insert(proposal.body.Slices, 0, *state.forgedSlice)

@@ -35,7 +35,8 @@ func newLedgerModel() ledgerModel {
 func (m *ledgerModel) recordSubmission(now time.Duration, transaction *protocol.Transaction) {
 	if m.submissions[transaction.ID] == nil {
 		submitted := &submission{Transaction: transaction, submittedAt: now}
-		m.submissions[transaction.ID], m.unsettled = submitted, append(m.unsettled, submitted)
+		m.submissions[transaction.ID] = submitted
+		m.unsettled = append(m.unsettled, submitted)
 	}
 }
 

@@ -42,7 +42,8 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 	latestTime := startTime.Add(s.Now() + s.plan.maxClockSkew + protocol.MaxClockDrift)
 	s.checkFact(TagFinality, !header.Time.Time().After(latestTime), "block %d of shard %d is %s ahead of what any clock allows",
 		header.Height, s.id, header.Time.Time().Sub(latestTime))
-	s.history, s.progress.committedAt = append(s.history, result), s.Now()
+	s.history = append(s.history, result)
+	s.progress.committedAt = s.Now()
 	if len(result.Receipts) > 0 || s.isFaultPeriod() {
 		s.progress.targetHeight = header.Height
 	}

@@ -48,7 +48,8 @@ func (s *shard) checkLightClient() {
 	}
 	expected := s.wallet.balances[tip.Header.Height-1]
 	s.checkFact(TagLightClient, err == nil && balance.Account.Balance == expected, "the wallet reads %+v from %s with error %v, expected the balance %d", balance, server, err, expected)
-	checkpoint.Height, checkpoint.HeaderHash = tip.Header.Height, protocol.HashValue(&tip.Header)
+	checkpoint.Height = tip.Header.Height
+	checkpoint.HeaderHash = protocol.HashValue(&tip.Header)
 }
 
 // fetchAccountView moves the wallet to the epoch of the server's tip, and returns the server's proof.

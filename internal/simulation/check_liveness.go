@@ -82,7 +82,8 @@ func (w *world) findUnconverged() (tag Tag, reason string) {
 			len(unsettled), unsettled[0].Sender.Shard, unsettled[0].Recipient.Shard, unsettled[0].isDebited)
 	}
 	for _, s := range w.shards {
-		if tag, reason = s.findLaggingNode(); reason != "" {
+		tag, reason = s.findLaggingNode()
+		if reason != "" {
 			return tag, reason
 		}
 	}

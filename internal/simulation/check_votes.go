@@ -42,7 +42,8 @@ func (v *voteHistory) addSigner(vote protocol.Vote, memberIndex int) {
 	key := viewKey{vote.Epoch, vote.View}
 	index := slices.IndexFunc(v.votes[key], func(known *signedVote) bool { return known.vote == vote })
 	if index < 0 {
-		index, v.votes[key] = len(v.votes[key]), append(v.votes[key], &signedVote{vote: vote})
+		index = len(v.votes[key])
+		v.votes[key] = append(v.votes[key], &signedVote{vote: vote})
 	}
 	v.votes[key][index].signerMask |= 1 << memberIndex
 }
@@ -105,7 +106,8 @@ func (p *process) observeVote(vote protocol.Vote) {
 		}
 	}
 	// Only a restart excuses both votes in one view.
-	nullify, finalize := &p.newestVotes[protocol.VoteNullify], &p.newestVotes[protocol.VoteFinalize]
+	nullify := &p.newestVotes[protocol.VoteNullify]
+	finalize := &p.newestVotes[protocol.VoteFinalize]
 	s.checkFact(TagFinality, nullify.View == 0 || nullify.Epoch != finalize.Epoch || nullify.View != finalize.View,
 		"%s signs nullify and finalize in view %d of epoch %d", h, vote.View, vote.Epoch)
 }

@@ -65,7 +65,8 @@ func (p *process) injectDiskFault(operation errorfs.Op) error {
 	h := p.host
 	isWrite := operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose
 	if isWrite && !p.isDead && h.disk.operationsUntilCrash > 0 {
-		if h.disk.operationsUntilCrash--; h.disk.operationsUntilCrash == 0 {
+		h.disk.operationsUntilCrash--
+		if h.disk.operationsUntilCrash == 0 {
 			unsynced := h.disk.memory
 			h.cutPower(h.shard.drawDowntime())
 			h.tearFile(unsynced, operation.Path)
@@ -118,7 +119,8 @@ func (h *host) tearFile(unsynced *vfs.MemFS, path string) {
 	if _, err := h.disk.memory.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return
 	}
-	syncedLength, written := len(readFile(h.disk.memory, path)), readFile(unsynced, path)
+	syncedLength := len(readFile(h.disk.memory, path))
+	written := readFile(unsynced, path)
 	if len(written) > syncedLength {
 		h.shard.countEvent("torn write")
 		writeSynced(h.disk.memory, path, syncedLength, written[syncedLength:syncedLength+1+h.shard.random.IntN(len(written)-syncedLength)])

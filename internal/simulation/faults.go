@@ -58,7 +58,8 @@ func (s *shard) startFaults() {
 	})
 	s.RunAt(s.plan.faultPeriod, func() {
 		for _, validator := range s.validators {
-			if validator.disk.operationsUntilCrash = 0; validator.process != nil {
+			validator.disk.operationsUntilCrash = 0
+			if validator.process != nil {
 				validator.process.sendsUntilCrash = 0
 			}
 		}
@@ -159,7 +160,8 @@ func (s *shard) injectPause(duration time.Duration) {
 		h.isPaused = true
 		s.impairHosts(duration, h)
 		s.RunAfter(duration, func() {
-			if h.isPaused = false; h.process != nil {
+			h.isPaused = false
+			if h.process != nil {
 				h.process.resumeLoop()
 			}
 		})

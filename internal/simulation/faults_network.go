@@ -19,7 +19,9 @@ func (s *shard) injectPartition(duration time.Duration, isSymmetric bool) {
 
 // injectBrokenLinks leaves one validator half connected.
 func (s *shard) injectBrokenLinks(duration time.Duration) {
-	h, unreachable, unheard := s.drawValidator(), s.drawValidators(), s.drawValidators()
+	h := s.drawValidator()
+	unreachable := s.drawValidators()
+	unheard := s.drawValidators()
 	s.impairHosts(duration, h)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
 		if from == h && slices.Contains(unreachable, to) || to == h && slices.Contains(unheard, from) {

@@ -17,7 +17,9 @@ func (s *shard) forgeCertificate(header protocol.Header, trusted *protocol.Stake
 		stakeLimit = signing.SumStake()
 		s.countEvent("forgery by a retired quorum")
 	}
-	header.Epoch, header.Time, header.NextDocumentHash = signing.Epoch, signing.EndsAt-1, protocol.Hash{}
+	header.Epoch = signing.Epoch
+	header.Time = signing.EndsAt - 1
+	header.NextDocumentHash = protocol.Hash{}
 	if signing != trusted && trusted.FindMember(signing.Members[0].ConsensusKey) < 0 && s.random.IntN(2) == 0 {
 		header.Epoch, header.Time = trusted.Epoch, trusted.EndsAt-1
 	}
@@ -56,7 +58,8 @@ func (s *shard) forgeSlice(head *ledger.Version) *protocol.Slice {
 		Sender: source.accounts[0].address, Recipient: s.accounts[0].address, Nonce: 1, Amount: 1000,
 	}}}
 	inbox.AppendLeaf(protocol.HashValue(&forged.Entries[0]))
-	channels, leaves := make([]protocol.Channel, len(s.shards)), make([]protocol.Hash, len(s.shards))
+	channels := make([]protocol.Channel, len(s.shards))
+	leaves := make([]protocol.Hash, len(s.shards))
 	channels[s.id].Outbox = inbox.ComputeTree()
 	for index := range channels {
 		leaves[index] = protocol.HashValue(&channels[index])

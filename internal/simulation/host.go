@@ -61,10 +61,12 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 		h.name = fmt.Sprintf("s%df", s.id)
 	} else {
 		for key := consensusKey; len(h.steppedKeys) < maxKeySteps; key = keys.DeriveNextKey(key) {
-			s.consensusKeys[key.PublicKey()], h.steppedKeys = key, append(h.steppedKeys, key)
+			s.consensusKeys[key.PublicKey()] = key
+			h.steppedKeys = append(h.steppedKeys, key)
 		}
 	}
-	s.hosts, s.hostsByID[h.id] = append(s.hosts, h), append(s.hostsByID[h.id], h)
+	s.hosts = append(s.hosts, h)
+	s.hostsByID[h.id] = append(s.hostsByID[h.id], h)
 	return h
 }
 

@@ -39,7 +39,8 @@ func (s *shard) createAccounts() {
 	for range accountCount + 1 {
 		key := s.generateKey()
 		created := &account{key: key, address: protocol.NewAddress(s.id, key.PublicKey())}
-		s.accounts, s.allocations = append(s.accounts, created), append(s.allocations, protocol.Allocation{Address: created.address, Balance: initialBalance})
+		s.accounts = append(s.accounts, created)
+		s.allocations = append(s.allocations, protocol.Allocation{Address: created.address, Balance: initialBalance})
 		s.ledger.balances[created.address] = initialBalance
 	}
 }
@@ -63,7 +64,8 @@ func (s *shard) startLoad() {
 
 // drawTransaction returns a transfer, an overdraft, a retry, a reused nonce or a bad signature.
 func (s *shard) drawTransaction() *protocol.Transaction {
-	sender, destination := s.accounts[s.random.IntN(accountCount)], drawElement(s.random, s.shards...)
+	sender := s.accounts[s.random.IntN(accountCount)]
+	destination := drawElement(s.random, s.shards...)
 	content := protocol.TransactionContent{
 		Network: s.networkID, Sender: sender.address, Key: sender.key.PublicKey(), Recipient: drawElement(s.random, destination.accounts...).address,
 		Amount: 1 + s.random.Uint64N(1000), Nonce: sender.lastNonce + 1, ValidUntil: s.getExpiry(),

@@ -75,7 +75,8 @@ func TestMutationsAreCaught(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			path, source := m.mutateSource(t)
 
-			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			mutatedPath := filepath.Join(t.TempDir(), "mutated.go")
+			overlayPath := filepath.Join(t.TempDir(), "overlay.json")
 			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))

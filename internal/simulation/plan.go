@@ -101,7 +101,8 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 		stakeSets = stakeSets[:3]
 	}
 	p.stakes = drawElement(random, stakeSets...)
-	p.behaviours, p.mayLoseDisk = make([]behaviour, len(p.stakes)), make([]bool, len(p.stakes))
+	p.behaviours = make([]behaviour, len(p.stakes))
+	p.mayLoseDisk = make([]bool, len(p.stakes))
 	var totalStake, faultyStake uint64
 	for _, stake := range p.stakes {
 		totalStake += stake
@@ -117,7 +118,8 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 		case profile == profileEmptyDisks && 3*stake < 2*totalStake:
 			p.mayLoseDisk[index], faultyStake = true, stake
 		case (profile == profileMixed || profile == profileIsolated) && 3*stake < totalStake:
-			if faultyStake = stake; random.IntN(3) == 0 {
+			faultyStake = stake
+			if random.IntN(3) == 0 {
 				p.mayLoseDisk[index] = true
 			} else {
 				p.behaviours[index] = drawElement(random, behaviours...)

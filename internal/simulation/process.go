@@ -90,7 +90,8 @@ func (p *process) runTick(now time.Time) {
 	if deadline := p.replica.Tick(now); !deadline.IsZero() {
 		delay = min(delay, deadline.Sub(now))
 	}
-	if p.idleTickCount++; delay > 0 {
+	p.idleTickCount++
+	if delay > 0 {
 		p.idleTickCount = 0
 	} else if p.idleTickCount > maxIdleTicks {
 		p.host.shard.reportViolation(TagRuntime, "%s is in a busy loop: Tick returns a time %s in the past", p.host, -delay)
@@ -121,7 +122,8 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 		p.host.shard.network.transmitMessage(p, to, topic, sent)
 	}
 	if p.sendsUntilCrash > 0 {
-		if p.sendsUntilCrash--; p.sendsUntilCrash == 0 {
+		p.sendsUntilCrash--
+		if p.sendsUntilCrash == 0 {
 			p.host.cutPower(p.host.shard.drawDowntime())
 		}
 	}

@@ -19,7 +19,8 @@ func (w *world) findInvalidSignatures(items []signature.Item) (invalidIndexes []
 	var unknown []signature.Item
 	for index := range items {
 		if _, isKnown := w.signatureValidity[getKey(&items[index])]; !isKnown {
-			unknown, w.signatureValidity[getKey(&items[index])] = append(unknown, items[index]), true
+			unknown = append(unknown, items[index])
+			w.signatureValidity[getKey(&items[index])] = true
 		}
 	}
 	for _, index := range signature.FindInvalid(unknown) {

@@ -43,7 +43,9 @@ func TestStakingScenarios(t *testing.T) {
 					p.shards = append(p.shards, drawShardPlan(random, profile))
 				}
 				if test.hasTwin {
-					p.shards[0].stakes, p.shards[0].behaviours, p.shards[0].mayLoseDisk = []uint64{25, 25, 25, 25}, []behaviour{behaviourTwin, "", "", ""}, make([]bool, 4)
+					p.shards[0].stakes = []uint64{25, 25, 25, 25}
+					p.shards[0].behaviours = []behaviour{behaviourTwin, "", "", ""}
+					p.shards[0].mayLoseDisk = make([]bool, 4)
 				}
 				result := runPlan(p, nil)
 				require.Nil(t, result.Violation, "seed %d", seed)

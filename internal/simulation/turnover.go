@@ -73,7 +73,8 @@ func (s *shard) admitCandidates() {
 		candidate := s.createHost(s.generateKey(), s.generateKey())
 		candidate.installSigner(s.random.IntN(2) == 0)
 		s.validators = append(s.validators, candidate)
-		state.leaving, state.joining = append(state.leaving, s.hostsByID[members[index]][0]), append(state.joining, candidate)
+		state.leaving = append(state.leaving, s.hostsByID[members[index]][0])
+		state.joining = append(state.joining, candidate)
 		resolution.Admissions = append(resolution.Admissions, protocol.Admission{Owner: s.getOwner().address, NodeKey: candidate.id})
 	}
 	s.logEvent("shard %d replaces %v by %v", s.id, state.leaving, state.joining)

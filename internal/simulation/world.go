@@ -102,7 +102,8 @@ func (w *world) createShard(id protocol.ShardID) *shard {
 	for _, validator := range s.validators {
 		if validator.behaviour == behaviourTwin {
 			twin := s.createHost(validator.nodeKey, validator.consensusKey)
-			twin.behaviour, s.validators = behaviourTwin, append(s.validators, twin)
+			twin.behaviour = behaviourTwin
+			s.validators = append(s.validators, twin)
 		}
 	}
 	s.follower = s.createHost(w.generateKey(), nil)
@@ -185,7 +186,8 @@ func (w *world) reportViolation(tag Tag, format string, arguments ...any) {
 
 // checkFact counts one check under tag, and reports a violation unless it holds.
 func (w *world) checkFact(tag Tag, isTrue bool, format string, arguments ...any) {
-	if w.countEvent(string(tag)); !isTrue {
+	w.countEvent(string(tag))
+	if !isTrue {
 		w.reportViolation(tag, format, arguments...)
 	}
 }

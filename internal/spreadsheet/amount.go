@@ -58,7 +58,8 @@ func (f AmountFormat) ParseAmount(text string) (uint64, error) {
 	if f.Decimals == 0 && fraction != "" {
 		return 0, fmt.Errorf("%w %.40q: amounts are whole minor units; for major units pass --decimals", protocol.ErrInvalidAmount, text)
 	}
-	if fraction = strings.TrimRight(fraction, "0"); len(fraction) > f.Decimals {
+	fraction = strings.TrimRight(fraction, "0")
+	if len(fraction) > f.Decimals {
 		return 0, fmt.Errorf("%w %.40q: more than %d decimals", protocol.ErrInvalidAmount, text, f.Decimals)
 	}
 	amount, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", f.Decimals-len(fraction)), 10, 63)

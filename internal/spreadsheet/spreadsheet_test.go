@@ -72,7 +72,8 @@ func TestReadStopsAtRowLimit(t *testing.T) {
 
 func TestParseAmount(t *testing.T) {
 	minor, major := spreadsheet.AmountFormat{}, spreadsheet.AmountFormat{Decimals: 2}
-	point, comma := spreadsheet.AmountFormat{Decimals: 2, DecimalSeparator: "."}, spreadsheet.AmountFormat{Decimals: 2, DecimalSeparator: ","}
+	point := spreadsheet.AmountFormat{Decimals: 2, DecimalSeparator: "."}
+	comma := spreadsheet.AmountFormat{Decimals: 2, DecimalSeparator: ","}
 	for _, test := range []struct {
 		format        spreadsheet.AmountFormat
 		text          string
@@ -104,7 +105,8 @@ func TestParseAmount(t *testing.T) {
 		{major, "92233720368547758.08", 0, "expected 1 to"},
 	} {
 		amount, err := test.format.ParseAmount(test.text)
-		if require.Equal(t, test.expected, amount, test.text); test.expectedError != "" {
+		require.Equal(t, test.expected, amount, test.text)
+		if test.expectedError != "" {
 			require.ErrorIs(t, err, protocol.ErrInvalidAmount)
 			require.ErrorContains(t, err, test.expectedError, test.text)
 		}

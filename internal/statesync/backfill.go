@@ -40,12 +40,14 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 		return b.nextAt
 	}
 	if b.source == (peer.ID{}) {
-		if b.source = s.selectBackfillSource(now); b.source == (peer.ID{}) {
+		b.source = s.selectBackfillSource(now)
+		if b.source == (peer.ID{}) {
 			return time.Time{}
 		}
 	}
 	// The oldest gap comes first, but one that no source can fill must not block the others.
-	if b.gap = gaps[0]; b.failureCount > 0 {
+	b.gap = gaps[0]
+	if b.failureCount > 0 {
 		b.gap = gaps[s.config.Random.IntN(len(gaps))]
 	}
 	if b.gap.NextHash < b.gap.End {
@@ -60,7 +62,8 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 // turnover every current source may have joined by snapshot too. It returns zero if there is none.
 func (s *Syncer) selectBackfillSource(now time.Time) (source peer.ID) {
 	b := &s.backfill
-	if b.hasTriedOffer = !b.hasTriedOffer && b.offeringSource != (peer.ID{}); b.hasTriedOffer {
+	b.hasTriedOffer = !b.hasTriedOffer && b.offeringSource != (peer.ID{})
+	if b.hasTriedOffer {
 		source, b.offeringSource = b.offeringSource, peer.ID{}
 		return source
 	}
@@ -71,7 +74,8 @@ func (s *Syncer) selectBackfillSource(now time.Time) (source peer.ID) {
 	if b.failureCount > 0 && s.config.ListFormerSources != nil {
 		formerSources = append(formerSources, s.config.ListFormerSources()...)
 	}
-	if b.selectionCount++; (b.failureCount == 0 || b.selectionCount%2 == 1) && len(formerSources) > 0 {
+	b.selectionCount++
+	if (b.failureCount == 0 || b.selectionCount%2 == 1) && len(formerSources) > 0 {
 		return formerSources[s.config.Random.IntN(len(formerSources))]
 	}
 	source, _ = s.sources.selectNext(now)
@@ -104,7 +108,8 @@ func (s *Syncer) finishBackfill(now time.Time, err error) {
 	b := &s.backfill
 	b.isBusy = false
 	if err != nil {
-		if b.failureCount++; b.failureCount == maxBackfillDoublings {
+		b.failureCount++
+		if b.failureCount == maxBackfillDoublings {
 			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock, "reason", err)
 		}
 		b.source = peer.ID{}

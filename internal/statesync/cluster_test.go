@@ -53,7 +53,9 @@ func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
 
 func (c *cluster) addNode(config Config) *testNode {
 	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chain.Config{}), id: peer.ID{byte(len(c.nodes) + 1)}}
-	config.Chain, config.Network, config.Executor = node.Chain, c.mailbox.NewNetwork(node.id), node.Executor
+	config.Chain = node.Chain
+	config.Network = c.mailbox.NewNetwork(node.id)
+	config.Executor = node.Executor
 	config.Random, config.Logger = c.random, slog.New(slog.NewTextHandler(&node.log, nil))
 	config.MayServe = func(id peer.ID) bool { return id[0] > 0 }
 	if config.ListSources == nil {
@@ -120,7 +122,8 @@ func (c *cluster) advanceStep() {
 	}
 	for _, node := range c.nodes {
 		if !node.isDown && !c.now.Before(node.tickAt) {
-			if node.Tick(c.now); !node.areJobsPaused {
+			node.Tick(c.now)
+			if !node.areJobsPaused {
 				node.Executor.RunAll(c.now)
 			}
 			node.tickAt = node.Tick(c.now)

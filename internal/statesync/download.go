@@ -98,7 +98,8 @@ func (s *Syncer) failDownload(now time.Time, cause error) {
 func (s *Syncer) retryDownload(now time.Time) {
 	d, open := &s.download, s.follower.claim
 	d.isStreaming = false
-	if d.attemptCount++; d.attemptCount >= maxDownloadAttempts {
+	d.attemptCount++
+	if d.attemptCount >= maxDownloadAttempts {
 		s.endDownload(now.Add(failedDownloadInterval))
 	} else if open != nil && open.source != d.source {
 		s.follower.claim = nil
@@ -114,7 +115,8 @@ func (s *Syncer) retryDownload(now time.Time) {
 // abandonRequest stops waiting for the outstanding answer.
 func (s *Syncer) abandonRequest(now time.Time) {
 	d := &s.download
-	if d.deadline = (time.Time{}); d.restore == nil {
+	d.deadline = (time.Time{})
+	if d.restore == nil {
 		d.lateRequests = append(d.lateRequests[max(0, len(d.lateRequests)-maxLateRequests+1):], d.request)
 	}
 	s.failDownload(now, errTimeout)

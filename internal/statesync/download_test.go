@@ -46,7 +46,8 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 	for partitionSteps := 10; partitionSteps < 30; partitionSteps++ {
 		c := newCluster(t, 2, 1)
 		c.appendBlocks(5)
-		empty, member := c.addNode(Config{ListSources: func() []peer.ID { return nil }}), c.addNode(Config{})
+		empty := c.addNode(Config{ListSources: func() []peer.ID { return nil }})
+		member := c.addNode(Config{})
 		c.sources = append(c.sources, empty)
 		c.filterMessage = func(message *peertest.Message, _ envelope) bool {
 			return message.From == empty.id || message.To == empty.id
@@ -179,7 +180,8 @@ func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
 func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.appendEpochs(3)
-	joiner, seenRequests := c.addFollower(Config{MaxCatchUpBytes: snapshotLag / 2}), map[uint64]bool{}
+	joiner := c.addFollower(Config{MaxCatchUpBytes: snapshotLag / 2})
+	seenRequests := map[uint64]bool{}
 	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
 		isRepeated := seenRequests[header.requestID]
 		seenRequests[header.requestID] = true

@@ -57,7 +57,8 @@ type confirmation struct {
 
 // SetFollowing starts or ends the subscription to a source's feed. It is cheap to repeat.
 func (s *Syncer) SetFollowing(isEnabled bool) {
-	if s.follower.isEnabled = isEnabled; !isEnabled {
+	s.follower.isEnabled = isEnabled
+	if !isEnabled {
 		s.setFeedSource(peer.ID{})
 	}
 }
@@ -111,7 +112,8 @@ func (s *Syncer) tickSubscription(now time.Time) time.Time {
 		source, _ := s.sources.selectNext(now)
 		s.setFeedSource(source)
 	}
-	if f.renewAt = now.Add(subscriptionInterval); f.source != (peer.ID{}) {
+	f.renewAt = now.Add(subscriptionInterval)
+	if f.source != (peer.ID{}) {
 		s.sendMessage(f.source, kindSubscribe, 0, nil)
 	}
 	return f.renewAt
@@ -140,7 +142,8 @@ func (s *Syncer) tickPolling(now time.Time) time.Time {
 		if source == s.follower.source { // It reports its height with each renewal.
 			source, isFound = s.sources.selectNext(now)
 		}
-		if s.follower.polledSource = source; isFound {
+		s.follower.polledSource = source
+		if isFound {
 			s.sendMessage(source, kindPoll, 0, nil)
 		}
 	}

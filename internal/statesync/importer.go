@@ -42,7 +42,8 @@ func (s *Syncer) enqueueRun(now time.Time, run *queuedRun, body []byte) error {
 	i := &s.importer
 	run.bytes = len(body)
 	err := codec.Decode(body, &run.Run)
-	if run.lastHeight = run.Last.Certified.Header.Height; run.Last.Ancestor != nil {
+	run.lastHeight = run.Last.Certified.Header.Height
+	if run.Last.Ancestor != nil {
 		run.lastHeight = run.Last.Ancestor.Height
 	}
 	if err != nil || len(i.queue) == maxQueuedRuns || i.queuedBytes+run.bytes > maxQueuedBytes {
@@ -62,7 +63,8 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 	run := i.queue[0]
 	i.queue = slices.Delete(i.queue, 0, 1)
 	i.queuedBytes -= run.bytes
-	if run.done(now, run, err); len(i.queue) > 0 {
+	run.done(now, run, err)
+	if len(i.queue) > 0 {
 		s.verifyRun(now, i.queue[0])
 	}
 }
@@ -116,7 +118,8 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 			return err
 		}
 	}
-	if run.isApplied = true; run.Last.Ancestor != nil {
+	run.isApplied = true
+	if run.Last.Ancestor != nil {
 		s.importer.provedHeight = run.lastHeight
 		return nil
 	}

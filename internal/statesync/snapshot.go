@@ -58,7 +58,8 @@ func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
 		s.requestPart(now)
 		return
 	}
-	if d.restore = nil; err != nil {
+	d.restore = nil
+	if err != nil {
 		s.failDownload(now, err)
 		return
 	}

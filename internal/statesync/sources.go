@@ -38,7 +38,8 @@ func (s *sources) selectNext(now time.Time) (id peer.ID, isFound bool) {
 	ids := s.list()
 	for attempt := 0; len(ids) > 0 && attempt <= len(ids); attempt++ {
 		s.cursor++
-		if id = ids[s.cursor%uint32(len(ids))]; !s.hasPenalty(now, id) {
+		id = ids[s.cursor%uint32(len(ids))]
+		if !s.hasPenalty(now, id) {
 			break
 		}
 	}

@@ -67,7 +67,8 @@ type Syncer struct {
 func New(config Config) *Syncer {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.MaxCatchUpBytes == 0 {
-		if config.MaxCatchUpBytes = defaultCatchUpBytes; config.ListUnverified != nil {
+		config.MaxCatchUpBytes = defaultCatchUpBytes
+		if config.ListUnverified != nil {
 			config.MaxCatchUpBytes = defaultCatchUpBytesWithSignatures
 		}
 	}

@@ -77,7 +77,8 @@ func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.Fil
 // closeOptional closes and clears *file, unless it is nil.
 func closeOptional(file *vfs.File) error {
 	open := *file
-	if *file = nil; open == nil {
+	*file = nil
+	if open == nil {
 		return nil
 	}
 	return open.Close()

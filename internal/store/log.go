@@ -69,7 +69,8 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 		if err != nil {
 			return nil, nil, fmt.Errorf("read %s: %w", path, err)
 		}
-		if groups = append(groups, group.records); group.isRewrite || base == 0 {
+		groups = append(groups, group.records)
+		if group.isRewrite || base == 0 {
 			slices.Reverse(groups)
 			return &Log{segments}, slices.Concat(groups...), nil
 		}

@@ -63,7 +63,8 @@ func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error)
 	if err != nil {
 		return err
 	}
-	segment, isNewest := extent{file, base, base + uint64(information.Size())}, index == len(s.bases)-1
+	segment := extent{file, base, base + uint64(information.Size())}
+	isNewest := index == len(s.bases)-1
 	if !isNewest {
 		segment.end = s.bases[index+1]
 	}
@@ -73,7 +74,8 @@ func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error)
 	if err != nil {
 		return err
 	}
-	s.open.begin, s.needsSegment = position, position != segment.end || position-base >= s.segmentBytes
+	s.open.begin = position
+	s.needsSegment = position != segment.end || position-base >= s.segmentBytes
 	if position == segment.end {
 		return nil
 	}

@@ -50,7 +50,8 @@ func (s *Segments) writeSealed() error {
 	if err := s.selectSegment(); err != nil {
 		return err
 	}
-	offset, markerOffset := s.sealed.begin-s.getNewestBase(), len(s.sealed.data)-recordHeaderBytes
+	offset := s.sealed.begin - s.getNewestBase()
+	markerOffset := len(s.sealed.data) - recordHeaderBytes
 	if _, err := s.file.WriteAt(s.sealed.data[:markerOffset], int64(offset)); err != nil {
 		return err
 	}

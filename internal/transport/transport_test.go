@@ -178,7 +178,8 @@ func TestBadFramesCloseTheConnectionWithASpecificError(t *testing.T) {
 }
 
 func TestNodeOfAnotherNetworkIsRefused(t *testing.T) {
-	dialer, acceptor := startNode(t, 1), startNode(t, 2, func(config *Config) { config.Network = protocol.NetworkID{1} })
+	dialer := startNode(t, 1)
+	acceptor := startNode(t, 2, func(config *Config) { config.Network = protocol.NetworkID{1} })
 	dialer.routeTo(acceptor)
 	dialer.sendText(acceptor, peer.TopicDirectory, "request")
 	acceptor.waitForLog(t, "unsupported application protocols")

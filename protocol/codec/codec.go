@@ -142,7 +142,8 @@ func (c *Codec) Int64(value *int64) {
 	unsigned := uint64(*value)
 	c.Uint64(&unsigned)
 	if c.decoding {
-		if *value = int64(unsigned); *value < 0 {
+		*value = int64(unsigned)
+		if *value < 0 {
 			c.Failf("integer %d exceeds 2^63-1", unsigned)
 		}
 	}

@@ -62,7 +62,8 @@ func TestDecodeOverwritesEveryField(t *testing.T) {
 		expected := rapid.Make[record]().Filter(func(r record) bool {
 			return r.Signed >= 0 && max(len(r.Data), len(r.Text), len(r.Numbers)) <= 200
 		}).Draw(t, "record")
-		expected.Data, expected.Numbers = append([]byte(nil), expected.Data...), append([]uint64(nil), expected.Numbers...)
+		expected.Data = append([]byte(nil), expected.Data...)
+		expected.Numbers = append([]uint64(nil), expected.Numbers...)
 		decoded := newSampleRecord()
 		require.NoError(t, codec.Decode(codec.Encode(&expected), decoded))
 		require.Equal(t, expected, *decoded)

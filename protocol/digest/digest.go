@@ -13,7 +13,8 @@ func SumPairs[Digest ~[32]byte](digests, children []Digest) {
 	children = children[:2*len(digests)]
 	var message [64]byte
 	for index := sumPairsInLanes(digests, children); index < len(digests); index++ {
-		*(*[32]byte)(message[:32]), *(*[32]byte)(message[32:]) = children[2*index], children[2*index+1]
+		*(*[32]byte)(message[:32]) = children[2*index]
+		*(*[32]byte)(message[32:]) = children[2*index+1]
 		digests[index] = sha256.Sum256(message[:])
 	}
 }

@@ -93,6 +93,7 @@ func (b *portableBatch) addItem(item Item, randomBytes []byte) bool {
 // addTerm reports whether encoded is a point.
 func (b *portableBatch) addTerm(factor *scalar.Scalar, encoded curve.CompressedEdwardsY) bool {
 	point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
-	b.scalars, b.points = append(b.scalars, factor), append(b.points, point)
+	b.scalars = append(b.scalars, factor)
+	b.points = append(b.points, point)
 	return err == nil
 }

@@ -146,9 +146,12 @@ func TestMixedOrderPointsAreValid(t *testing.T) {
 	var items []Item
 	for _, keyTorsion := range listTorsionPoints() {
 		for _, nonceTorsion := range slices.Repeat(listTorsionPoints(), 2) {
-			secret, nonceSecret := computeChallenge(nil, nil, []byte{0, byte(len(items) / 2)}), computeChallenge(nil, nil, []byte{1, byte(len(items))})
-			key, nonce := new(edwards25519.Point).ScalarBaseMult(secret), new(edwards25519.Point).ScalarBaseMult(nonceSecret)
-			encodedKey, encodedNonce := key.Add(key, keyTorsion).Bytes(), nonce.Add(nonce, nonceTorsion).Bytes()
+			secret := computeChallenge(nil, nil, []byte{0, byte(len(items) / 2)})
+			nonceSecret := computeChallenge(nil, nil, []byte{1, byte(len(items))})
+			key := new(edwards25519.Point).ScalarBaseMult(secret)
+			nonce := new(edwards25519.Point).ScalarBaseMult(nonceSecret)
+			encodedKey := key.Add(key, keyTorsion).Bytes()
+			encodedNonce := nonce.Add(nonce, nonceTorsion).Bytes()
 			response := new(edwards25519.Scalar).MultiplyAdd(computeChallenge(encodedNonce, encodedKey, nil), secret, nonceSecret)
 			items = append(items, newItem(encodedKey, encodedNonce, response.Bytes(), nil))
 			require.True(t, Verify(items[len(items)-1]))
@@ -226,7 +229,8 @@ func FuzzFindInvalid(f *testing.F) {
 		items := slices.Clone(valid[:int(lastIndex)+1])
 		for ; len(edits) >= 4; edits = edits[4:] {
 			item := &items[int(edits[0])%len(items)]
-			first, second := encodings[int(edits[2])%len(encodings)], encodings[int(edits[3])%len(encodings)]
+			first := encodings[int(edits[2])%len(encodings)]
+			second := encodings[int(edits[3])%len(encodings)]
 			switch edits[1] % 5 {
 			case 0:
 				*item = flipBit(*item, int(edits[2])<<8|int(edits[3]))

@@ -30,7 +30,9 @@ type Node struct {
 
 // NewNode opens an empty chain of reference's shard. Only the optional fields of config are used.
 func NewNode(t require.TestingT, reference *ledgertest.Chain, config chain.Config) *Node {
-	config.Directory, config.Genesis, config.Shard = Directory, reference.Network.Genesis, reference.Shard
+	config.Directory = Directory
+	config.Genesis = reference.Network.Genesis
+	config.Shard = reference.Shard
 	config.LoadAllocations = func() (protocol.Allocations, error) { return reference.Network.Allocations[reference.Shard], nil }
 	node := &Node{Config: config, Reference: reference, Now: config.Genesis.Time.Time(), t: t}
 	return node.OpenDisk(storetest.NewDisk())

@@ -57,7 +57,8 @@ func Open(config Config) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.FlushEntries, config.SegmentBytes = cmp.Or(config.FlushEntries, defaultFlushEntries), cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	a := &Archive{index: opened, config: config, queued: make(chan struct{}, 1)}
 	var point recoveryPoint
 	if encodedPoint != nil {

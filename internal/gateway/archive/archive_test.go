@@ -23,7 +23,8 @@ var updateSample = flag.Bool("update-sample", false, "write testdata/version1 ag
 
 // buildChain returns a chain with one block for each count of transfers.
 func buildChain(t testing.TB, transferCounts ...int) *ledgertest.Chain {
-	source, random := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0), rand.New(rand.NewPCG(1, 2))
+	source := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
+	random := rand.New(rand.NewPCG(1, 2))
 	for _, count := range transferCounts {
 		var transactions []*protocol.Transaction
 		for range count {
@@ -237,7 +238,8 @@ func fillArchive(b *testing.B, blockCount int) (target *Archive, ids []protocol.
 	target, err := Open(Config{FS: vfs.Default, Directory: b.TempDir()})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, target.Close()) })
-	random, tree := rand.NewChaCha8([32]byte{}), merkle.NewTree(make([]protocol.Hash, 2*blockTransfers))
+	random := rand.NewChaCha8([32]byte{})
+	tree := merkle.NewTree(make([]protocol.Hash, 2*blockTransfers))
 	for height := range uint64(blockCount) {
 		b.StopTimer()
 		receipts := generateBlock(random, height*blockTransfers, blockTransfers)

@@ -37,7 +37,8 @@ func (a *Archive) Sync() error {
 	}
 	a.storeMutex.Lock()
 	a.index.Freeze()
-	point, frozenCount := &recoveryPoint{position: a.log.GetEnd(), heights: a.heights.Load().removeBelow(firstHeight)}, a.unflushedCount
+	point := &recoveryPoint{position: a.log.GetEnd(), heights: a.heights.Load().removeBelow(firstHeight)}
+	frozenCount := a.unflushedCount
 	a.heights.Store(&point.heights)
 	a.storeMutex.Unlock()
 	if err := a.log.Sync(); err != nil {

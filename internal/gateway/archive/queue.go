@@ -52,7 +52,8 @@ func (a *Archive) storeQueued() error {
 			return err
 		}
 		a.queueMutex.Lock()
-		a.queue, a.queuedReceiptCount = slices.Delete(a.queue, 0, 1), a.queuedReceiptCount-len(block.receipts)
+		a.queue = slices.Delete(a.queue, 0, 1)
+		a.queuedReceiptCount = a.queuedReceiptCount - len(block.receipts)
 		a.queueMutex.Unlock()
 	}
 	return nil
@@ -63,7 +64,8 @@ func (a *Archive) FindMissingHeight(first uint64) uint64 {
 	// A block leaves the queue after it is stored, so reading in this order misses none.
 	queue := a.listQueued()
 	for heights := a.heights.Load(); ; first++ {
-		if first = heights.findMissing(first); !slices.ContainsFunc(queue, func(block queuedBlock) bool { return block.height == first }) {
+		first = heights.findMissing(first)
+		if !slices.ContainsFunc(queue, func(block queuedBlock) bool { return block.height == first }) {
 			return first
 		}
 	}

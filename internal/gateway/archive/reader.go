@@ -134,7 +134,8 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 	}
 	// One receipt voids nonces of one window, and later receipts void higher ones, so only the lowest
 	// ordinal from nonce on can cover it.
-	key, lowest := computeAccountKey(&sender)+listVoids, nonce+min(protocol.NonceWindow, math.MaxUint64-nonce)
+	key := computeAccountKey(&sender) + listVoids
+	lowest := nonce + min(protocol.NonceWindow, math.MaxUint64-nonce)
 	if err := r.archive.index.Scan(key, nonce, lowest, func(entry index.Entry) bool {
 		lowest = min(lowest, entry.Ordinal)
 		return true

@@ -57,8 +57,11 @@ type Follower struct {
 // New returns a follower that observes the commits of config.Chain.
 func New(now time.Time, config Config) *Follower {
 	f := &Follower{config: config, largeProofs: map[protocol.Address]protocol.AccountProof{}}
-	config.Pool.Publisher, config.Pool.CheckTransaction, config.Pool.ObserveLatency = &f.publisher, f.checkTransaction, f.recordLatency
-	f.pool, f.credits = pool.New(now, config.Pool), subscription.NewCreditWatcher(&f.publisher)
+	config.Pool.Publisher = &f.publisher
+	config.Pool.CheckTransaction = f.checkTransaction
+	config.Pool.ObserveLatency = f.recordLatency
+	f.pool = pool.New(now, config.Pool)
+	f.credits = subscription.NewCreditWatcher(&f.publisher)
 	f.pool.SetCommittee(config.Chain.State().Committed().Committee.Directory.NodeKeys)
 	f.poolStats.Store(&pool.Stats{})
 	config.Chain.OnCommit(f.handleCommit)

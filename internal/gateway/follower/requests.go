@@ -39,7 +39,8 @@ func (f *Follower) readState(ctx context.Context, read func()) (*View, error) {
 	var moveErr error
 	if err := f.config.Loop.Call(ctx, func(time.Time) {
 		// During a block sync the state can hold blocks whose certificate has not arrived.
-		if view = f.GetView(); f.config.Chain.State().Head().Hash != view.Version.Hash {
+		view = f.GetView()
+		if f.config.Chain.State().Head().Hash != view.Version.Hash {
 			moveErr = f.config.Chain.MoveHead(view.Version.Hash)
 		}
 		if moveErr == nil {

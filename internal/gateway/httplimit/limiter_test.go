@@ -67,7 +67,8 @@ func TestOneClientCannotExhaustABudget(t *testing.T) {
 		limiter, release := newLimiter(), make(chan struct{})
 		blocking := limiter.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-release }))
 		immediate := limiter.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-		busy, other := limiter.findClient(netip.MustParseAddr("10.0.0.1")), limiter.findClient(netip.MustParseAddr("10.0.0.1"))
+		busy := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
+		other := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
 		const path = api.GatewayServiceSubmitProcedure
 		for range 100 {
 			go serveRequest(blocking, newRequest(busy, path, api.MaxRequestBytes, nil))
@@ -87,7 +88,8 @@ func TestOversizeBodyIsRefusedWithOrWithoutALength(t *testing.T) {
 	limiter := newLimiter()
 	var readErr error
 	handler := limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, readErr = io.Copy(io.Discard, request.Body) }))
-	client, body := limiter.findClient(netip.MustParseAddr("10.0.0.1")), strings.NewReader(strings.Repeat("x", 2*maxBodyBytes))
+	client := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
+	body := strings.NewReader(strings.Repeat("x", 2*maxBodyBytes))
 	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(handler, newRequest(client, "/", body.Size(), body)))
 	require.Equal(t, 2*maxBodyBytes, body.Len(), "nothing is read")
 	serveRequest(handler, newRequest(client, "/", -1, body))
@@ -130,7 +132,8 @@ func TestOccasionalInvalidTransactionsDoNotMakeAClientSuspect(t *testing.T) {
 
 func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
 	limiter := New(Config{RequestsPerSecond: 1})
-	client, largestBytes := limiter.findClient(netip.MustParseAddr("10.0.0.1")), int(budgetBytes[classRead]/responseExpansion)
+	client := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
+	largestBytes := int(budgetBytes[classRead] / responseExpansion)
 	limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		require.NoError(t, ChargeResponse(request.Context(), largestBytes/4))
 		refusal := api.FindRefusal(ChargeResponse(request.Context(), largestBytes))

@@ -96,7 +96,8 @@ func mergeRuns(ctx context.Context, inputs []*runFile, writer *runWriter) error 
 		if err := writer.appendEntry(&input.unread[0]); err != nil {
 			return err
 		}
-		if input.unread = input.unread[1:]; len(input.unread) == 0 {
+		input.unread = input.unread[1:]
+		if len(input.unread) == 0 {
 			if err := input.readNextPage(ctx, buffer); err != nil {
 				return err
 			}

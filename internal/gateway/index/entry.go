@@ -55,9 +55,11 @@ func mergeEntries(left, right []Entry) []Entry {
 	merged := make([]Entry, 0, len(left)+len(right))
 	for len(left) > 0 && len(right) > 0 {
 		if right[0].isBefore(&left[0]) {
-			merged, right = append(merged, right[0]), right[1:]
+			merged = append(merged, right[0])
+			right = right[1:]
 		} else {
-			merged, left = append(merged, left[0]), left[1:]
+			merged = append(merged, left[0])
+			left = left[1:]
 		}
 	}
 	return append(append(merged, left...), right...)
@@ -78,7 +80,8 @@ func (q *query) scanEntries(entries []Entry) (canContinue bool) {
 		if entry.Key != q.key || entry.Ordinal > q.last {
 			return false
 		}
-		if q.isStopped = entry.Value >= q.minValue && !q.visit(entry); q.isStopped {
+		q.isStopped = entry.Value >= q.minValue && !q.visit(entry)
+		if q.isStopped {
 			return false
 		}
 	}

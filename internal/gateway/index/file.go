@@ -136,7 +136,8 @@ func (w *runWriter) appendEntry(entry *Entry) error {
 	binary.BigEndian.PutUint64(field[8:], entry.Ordinal)
 	binary.BigEndian.PutUint64(field[16:], entry.Value)
 	w.maxValue = max(w.maxValue, entry.Value)
-	if w.entryCount++; w.entryCount%pageEntries == 0 {
+	w.entryCount++
+	if w.entryCount%pageEntries == 0 {
 		return w.writePage()
 	}
 	return nil

@@ -80,7 +80,8 @@ func (x *Index) Scan(key, first, last uint64, visit func(Entry) bool) error {
 	x.mutex.Unlock()
 	for _, runs := range [...][][]Entry{active, frozen} {
 		for _, run := range slices.Backward(runs) {
-			if q.scanEntries(run); q.isStopped {
+			q.scanEntries(run)
+			if q.isStopped {
 				return nil
 			}
 		}

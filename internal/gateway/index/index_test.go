@@ -82,7 +82,8 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 				require.Equal(t, flushedPoint, point)
 			},
 			"": func(t *rapid.T) {
-				key, first := rapid.Uint64Range(0, 4).Draw(t, "key")*keyStride, rapid.Uint64Range(0, 100).Draw(t, "first")
+				key := rapid.Uint64Range(0, 4).Draw(t, "key") * keyStride
+				first := rapid.Uint64Range(0, 100).Draw(t, "first")
 				last := first + rapid.Uint64Range(0, 100).Draw(t, "extent")
 				expected := slices.DeleteFunc(slices.Clone(model), func(entry Entry) bool {
 					return entry.Key != key || entry.Ordinal < first || entry.Ordinal > last || entry.Value < minValue
@@ -110,7 +111,8 @@ func TestFailureOfEachFileOperationLosesNoFlushedEntry(t *testing.T) {
 	for failedOperation, hasFailed := 1, true; hasFailed; failedOperation++ {
 		memory, remaining := vfs.NewCrashableMem(), 0
 		x, _, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
-			if remaining--; remaining == 0 {
+			remaining--
+			if remaining == 0 {
 				return errorfs.ErrInjected
 			}
 			return nil

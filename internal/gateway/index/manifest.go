@@ -65,7 +65,8 @@ func (x *Index) openFiles(stored *manifest) error {
 		if err != nil {
 			return err
 		}
-		x.files, x.lastRunID = append(x.files, &runFile{runRecord: record, file: file}), max(x.lastRunID, record.id)
+		x.files = append(x.files, &runFile{runRecord: record, file: file})
+		x.lastRunID = max(x.lastRunID, record.id)
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, runSuffix) {

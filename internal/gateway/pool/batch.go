@@ -87,16 +87,21 @@ func (p *Pool) sendNewBatch(now time.Time) {
 	for len(created.entries) < limit && byteCount < batchBytesLimit && !p.queue.isEmpty() {
 		if entry := p.queue.popEntry(); !entry.isRemoved {
 			entry.batch = created
-			created.entries, content.Transactions = append(created.entries, entry), append(content.Transactions, entry.transaction)
+			created.entries = append(created.entries, entry)
+			content.Transactions = append(content.Transactions, entry.transaction)
 			byteCount += len(entry.transaction.Bytes())
 		}
 	}
-	if created.unansweredCount = len(created.entries); created.unansweredCount == 0 {
+	created.unansweredCount = len(created.entries)
+	if created.unansweredCount == 0 {
 		return
 	}
 	const headerBytes = 16
-	created.id, created.payload = content.ComputeID(), codec.Append(make([]byte, 0, headerBytes+byteCount), &content)
-	p.batches, p.nextSalt, p.nextBatchAt = append(p.batches, created), p.nextSalt+1, now.Add(p.computeBatchInterval(len(created.entries)))
+	created.id = content.ComputeID()
+	created.payload = codec.Append(make([]byte, 0, headerBytes+byteCount), &content)
+	p.batches = append(p.batches, created)
+	p.nextSalt = p.nextSalt + 1
+	p.nextBatchAt = now.Add(p.computeBatchInterval(len(created.entries)))
 	p.window.adjustUsage(created, 1)
 	if p.isForwarding() {
 		p.config.Network.Send(p.config.Upstreams[p.upstream], peer.TopicBatch, created.payload)
@@ -156,7 +161,8 @@ func (p *Pool) releaseBatches(isSelected func(*batch) bool) {
 		}
 		p.window.adjustUsage(outstanding, -1)
 		for _, entry := range outstanding.entries {
-			if entry.batch = nil; !entry.isRemoved {
+			entry.batch = nil
+			if !entry.isRemoved {
 				p.requeueEntry(entry)
 			}
 		}

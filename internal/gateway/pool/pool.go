@@ -122,7 +122,8 @@ func New(now time.Time, config Config) *Pool {
 // Add admits the transactions that are not nil. Their senders must be on this shard, and their
 // signatures need not be valid. Each gets one outcome in target.
 func (p *Pool) Add(now time.Time, target *subscription.Subscription, transactions []*protocol.Transaction) {
-	reserved, capacity := make([]*poolEntry, 0, len(transactions)), max(minCapacity, capacityWindows*p.window.limit)
+	reserved := make([]*poolEntry, 0, len(transactions))
+	capacity := max(minCapacity, capacityWindows*p.window.limit)
 	for index, transaction := range transactions {
 		if transaction == nil {
 			continue
@@ -181,7 +182,8 @@ func (p *Pool) ResolveReceipt(now time.Time, block *subscription.Block, receiptI
 	for entry := p.entries[nonceKey{receipt.Account.KeyHash, receipt.Nonce}]; entry != nil; entry = entry.nextVariant {
 		// Only the sender may read another transaction's receipt. An unverified entry gets it after the shard skips it.
 		if entry.isVerified || entry.transaction.ID == receipt.TransactionID {
-			if p.answeredCount++; p.answeredCount%latencySampleInterval == 1 {
+			p.answeredCount++
+			if p.answeredCount%latencySampleInterval == 1 {
 				p.config.ObserveLatency(now.Sub(p.origin) - entry.admittedAt)
 			}
 			p.removeEntry(entry, subscription.Outcome{Block: block, ReceiptIndex: uint32(receiptIndex)})

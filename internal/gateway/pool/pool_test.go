@@ -119,7 +119,8 @@ func (f *fixture) receiveBatch(payload []byte) {
 func (f *fixture) answerInventory(payload []byte) {
 	var inventory mempool.Inventory
 	require.NoError(f.t, codec.Decode(payload, &inventory))
-	if inventory.IDs = slices.DeleteFunc(inventory.IDs, f.isKnown); len(inventory.IDs) > 0 {
+	inventory.IDs = slices.DeleteFunc(inventory.IDs, f.isKnown)
+	if len(inventory.IDs) > 0 {
 		require.NoError(f.t, f.ResendMissing(f.now, firstMember, codec.Encode(&inventory)))
 	}
 	for _, message := range f.mailbox.TakeAll() {
@@ -318,7 +319,8 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		var transactions []*protocol.Transaction
 		var targets []*subscription.Subscription
 		submit := func(transaction *protocol.Transaction) {
-			transactions, targets = append(transactions, transaction), append(targets, f.submit(transaction))
+			transactions = append(transactions, transaction)
+			targets = append(targets, f.submit(transaction))
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": func(t *rapid.T) {

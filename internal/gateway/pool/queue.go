@@ -62,7 +62,8 @@ func (q *fairQueue) popEntry() *poolEntry {
 	sender := q.first
 	entry := sender.first
 	sender.first, entry.nextInQueue = entry.nextInQueue, nil
-	if q.servedCount++; sender.first == nil || q.servedCount == senderQuantum {
+	q.servedCount++
+	if sender.first == nil || q.servedCount == senderQuantum {
 		q.first, q.servedCount = sender.next, 0
 		if sender.first != nil {
 			q.appendSender(sender)

@@ -38,7 +38,8 @@ func (p *Pool) takeVerifierJob() (job []*poolEntry) {
 		request := p.unverified[0]
 		count := min(len(request), verifierJobEntries)
 		p.unverified[0] = nil
-		job, p.unverified = append(job, request[:count]...), p.unverified[1:]
+		job = append(job, request[:count]...)
+		p.unverified = p.unverified[1:]
 		if count < len(request) {
 			p.unverified = append(p.unverified, request[count:])
 		}

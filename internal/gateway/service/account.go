@@ -66,7 +66,10 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 	}
 	response := &api.GetAccountResponse{AccountView: encoded, Header: summarizeHeader(&tip.Header)}
 	if account := state.Proof.Account; account != nil {
-		response.Exists, response.Balance, response.HighestNonce, response.EntryCount = true, account.Balance, account.Nonces.Highest, account.EntryCount
+		response.Exists = true
+		response.Balance = account.Balance
+		response.HighestNonce = account.Nonces.Highest
+		response.EntryCount = account.EntryCount
 	}
 	return response, nil
 }

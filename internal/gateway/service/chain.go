@@ -43,7 +43,8 @@ func parsePathNumbers(request *http.Request, targets map[string]*uint64) (protoc
 	for name, target := range targets {
 		// Only the canonical form is accepted, so that a response has one cache key.
 		text := request.PathValue(name)
-		if *target, _ = strconv.ParseUint(text, 10, 63); strconv.FormatUint(*target, 10) != text {
+		*target, _ = strconv.ParseUint(text, 10, 63)
+		if strconv.FormatUint(*target, 10) != text {
 			return 0, fmt.Errorf("%w: %s %.30q in the path is not a decimal number", errMalformed, name, text)
 		}
 	}
@@ -113,7 +114,8 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 	}
 	var change *protocol.EpochChange
 	if shard != s.config.Shard {
-		if change = s.config.FindEpochChange(request.Context(), shard, epoch); change == nil {
+		change = s.config.FindEpochChange(request.Context(), shard, epoch)
+		if change == nil {
 			return nil, s.checkShard(shard)
 		}
 	} else if err = s.waitForClosing(request.Context(), epoch); err == nil {

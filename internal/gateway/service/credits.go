@@ -55,7 +55,8 @@ func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credi
 // findCredits answers the elements of outcomes, whose channel entries were credited before the request.
 func (s *Service) findCredits(reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome) {
 	view := s.config.Follower.GetView()
-	reader, matches := s.config.Archive.NewReader(view.Tip.Header.Height), map[uint32]archive.Match{}
+	reader := s.config.Archive.NewReader(view.Tip.Header.Height)
+	matches := map[uint32]archive.Match{}
 	for _, outcome := range outcomes {
 		credit := &credits[outcome.Index]
 		switch match, err := reader.FindByID(credit.TransactionID); {

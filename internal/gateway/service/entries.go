@@ -36,7 +36,8 @@ type entryStream struct {
 
 // StreamEntries implements api.GatewayServiceHandler.
 func (s *Service) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
-	startTime, endTime := protocol.Timestamp(request.GetStartTimeUs()), protocol.Timestamp(request.GetEndTimeUs())
+	startTime := protocol.Timestamp(request.GetStartTimeUs())
+	endTime := protocol.Timestamp(request.GetEndTimeUs())
 	if startTime < 0 || endTime < 0 || endTime != 0 && endTime < startTime {
 		return fmt.Errorf("%w: start_time_us %d and end_time_us %d are not a period", errMalformed, startTime, endTime)
 	}
@@ -107,7 +108,8 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 			return hasEnded, err
 		}
 	}
-	if hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime; !hasEnded && !isProofDue {
+	hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime
+	if !hasEnded && !isProofDue {
 		return false, nil
 	}
 	encoded, err := e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})

@@ -147,7 +147,8 @@ func (f *fixture) receiveBatches(transactionCount int) (body protocol.Body) {
 			var batch mempool.Batch
 			require.NoError(f.t, codec.Decode(payload, &batch))
 			if id := batch.ComputeID(); !slices.Contains(body.BatchIDs, id) {
-				body.BatchIDs, body.Transactions = append(body.BatchIDs, id), append(body.Transactions, batch.Transactions...)
+				body.BatchIDs = append(body.BatchIDs, id)
+				body.Transactions = append(body.Transactions, batch.Transactions...)
 			}
 		case <-f.ctx.Done():
 			f.t.Fatalf("received %d transactions, expected %d", len(body.Transactions), transactionCount)

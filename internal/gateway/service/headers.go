@@ -22,7 +22,8 @@ func (s *Service) WatchHeaders(ctx context.Context, request *api.WatchHeadersReq
 		waitCtx, cancel := context.WithTimeout(ctx, api.HeartbeatInterval)
 		s.config.Follower.WaitForView(waitCtx, func(view *follower.View) bool { return view.Tip.Header.Height > sentHeight })
 		cancel()
-		views, response := s.config.Follower.ListViews(sentHeight), &api.WatchHeadersResponse{}
+		views := s.config.Follower.ListViews(sentHeight)
+		response := &api.WatchHeadersResponse{}
 		for _, view := range views[:min(len(views), headersPerMessage)] {
 			sentHeight = view.Tip.Header.Height
 			response.Headers = append(response.Headers, &api.HeaderArrival{

@@ -38,9 +38,11 @@ func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.P
 	proven := &api.ProvenReceipts{Indexes: make([]uint32, count), ReceiptPositions: make([]uint32, count)}
 	for index, next := range block.answers {
 		if index == 0 || next.receiptIndex != block.answers[index-1].receiptIndex {
-			proof.Indexes, proof.Receipts = append(proof.Indexes, next.receiptIndex), append(proof.Receipts, *next.receipt)
+			proof.Indexes = append(proof.Indexes, next.receiptIndex)
+			proof.Receipts = append(proof.Receipts, *next.receipt)
 		}
-		proven.Indexes[index], proven.ReceiptPositions[index] = next.elementIndex, uint32(len(proof.Receipts)-1)
+		proven.Indexes[index] = next.elementIndex
+		proven.ReceiptPositions[index] = uint32(len(proof.Receipts) - 1)
 	}
 	proof.Proof = protocol.ProveLeaves(block.treeSize, proof.Indexes, block.readNode)
 	const headerBytesEstimate, receiptBytesEstimate = 4096, 176

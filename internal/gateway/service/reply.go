@@ -109,7 +109,9 @@ func (r *replyStream) flushAnswers() error {
 	if len(r.refusals)+len(r.results) == 0 {
 		return nil
 	}
-	refusals, results, resultCount := slices.Collect(maps.Values(r.refusals)), r.results, 0
+	refusals := slices.Collect(maps.Values(r.refusals))
+	results := r.results
+	resultCount := 0
 	r.refusals, r.results = nil, nil
 	for _, refusal := range refusals {
 		r.service.metrics.countRefusal(refusal.GetCode(), len(refusal.GetIndexes()))

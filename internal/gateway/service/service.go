@@ -75,7 +75,8 @@ func New(config Config) *Service {
 		suspectRate: rate.NewLimiter(suspectTransactionsPerSecond, api.MaxRequestElements),
 		chains:      newChainCache(config.Chain),
 	}
-	s.readLane, s.historyLane = newLane(width, s.isCongested), newLane(width, s.isCongested)
+	s.readLane = newLane(width, s.isCongested)
+	s.historyLane = newLane(width, s.isCongested)
 	return s
 }
 

@@ -31,13 +31,16 @@ func (s *Service) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetSta
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
 	if now, view := time.Now(), s.config.Follower.GetView(); view != s.status.view || now.Sub(s.status.builtAt) > statusLifetime {
-		s.status.view, s.status.builtAt, s.status.response = view, now, s.buildStatus(now, view)
+		s.status.view = view
+		s.status.builtAt = now
+		s.status.response = s.buildStatus(now, view)
 	}
 	return s.status.response, nil
 }
 
 func (s *Service) buildStatus(now time.Time, view *follower.View) *api.GetStatusResponse {
-	document, views := &view.Version.Committee.Document, s.config.Follower.ListViews(0)
+	document := &view.Version.Committee.Document
+	views := s.config.Follower.ListViews(0)
 	status := &api.GetStatusResponse{
 		NetworkId: s.network.String(), NetworkName: s.config.Genesis.Name, ShardCount: uint32(len(s.config.Genesis.Shards)),
 		Header: summarizeHeader(&view.Tip.Header), CertifiedHeader: codec.Encode(view.Tip), NowUs: now.UnixMicro(),
@@ -61,7 +64,8 @@ func selectViewsSince(views []*follower.View, since time.Time) []*follower.View 
 }
 
 func computeTransactionRate(views []*follower.View, now time.Time) float64 {
-	period, transactionCount := min(statisticsPeriod, max(time.Second, now.Sub(views[0].ArrivedAt))), 0
+	period := min(statisticsPeriod, max(time.Second, now.Sub(views[0].ArrivedAt)))
+	transactionCount := 0
 	for _, view := range selectViewsSince(views, now.Add(-period)) {
 		transactionCount += view.TransactionCount
 	}

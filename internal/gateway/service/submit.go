@@ -165,14 +165,16 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 			transaction, cause := r.transactions[outcome.Index], outcome.Err
 			var match archive.Match
 			if errors.Is(cause, ledger.ErrNonceUsed) {
-				if match, cause = reader.FindByNonce(transaction.Sender, transaction.Nonce); cause == nil {
+				match, cause = reader.FindByNonce(transaction.Sender, transaction.Nonce)
+				if cause == nil {
 					matches[outcome.Index] = match
 				} else if errors.Is(cause, archive.ErrNotFound) {
 					cause = errNonceUncertified
 				}
 			}
 			if cause != nil || match.Receipt.TransactionID != transaction.ID {
-				unproven, causes[outcome.Index] = append(unproven, outcome.Index), cause
+				unproven = append(unproven, outcome.Index)
+				causes[outcome.Index] = cause
 			}
 		}
 		r.refuseInvalidSignatures(unproven)

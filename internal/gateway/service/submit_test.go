@@ -113,7 +113,9 @@ func TestForgedVariantsDoNotDiscloseThatANonceIsUnused(t *testing.T) {
 func TestPendingTransfersThatCannotExecuteGetTheirProofs(t *testing.T) {
 	f := newFixture(t)
 	deadline := f.source.State.Head().Header.Time.Add(time.Second)
-	conflicting, voided, expiring := f.signTransfer(1, 1), f.signTransfer(2, 1), f.signTransfer(3, 1, func(c *content) { c.ValidUntil = deadline })
+	conflicting := f.signTransfer(1, 1)
+	voided := f.signTransfer(2, 1)
+	expiring := f.signTransfer(3, 1, func(c *content) { c.ValidUntil = deadline })
 	waitForAnswers := f.submit(conflicting, voided, expiring)
 	body := f.receiveBatches(3)
 	winner := f.signTransfer(1, 1, func(c *content) { c.Amount++ })

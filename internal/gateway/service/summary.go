@@ -31,7 +31,8 @@ func summarizeReceipt(receipt *protocol.Receipt) *api.ReceiptSummary {
 		summary.Reason = receipt.Reason.String()
 	}
 	if receipt.TransactionID != (protocol.Hash{}) {
-		summary.TransactionId, summary.Counterparty = receipt.TransactionID.String(), receipt.Counterparty.String()
+		summary.TransactionId = receipt.TransactionID.String()
+		summary.Counterparty = receipt.Counterparty.String()
 	}
 	return summary
 }

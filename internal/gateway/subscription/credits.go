@@ -73,7 +73,8 @@ func (w *CreditWatcher) AddWatch(watch *CreditWatch, channels []protocol.Channel
 			w.publisher.Stage(waiter.Waiter, Outcome{Err: ErrAlreadyCredited})
 			continue
 		}
-		if waiter.next = w.heads[entry]; waiter.next != nil {
+		waiter.next = w.heads[entry]
+		if waiter.next != nil {
 			waiter.next.previous = waiter
 		}
 		w.heads[entry], waiter.isLinked = waiter, true

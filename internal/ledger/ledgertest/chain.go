@@ -133,7 +133,8 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 	var entries []protocol.OutboxEntry
 	var leaves []protocol.Hash
 	for _, result := range c.Results[1 : height+1] {
-		entries, leaves = append(entries, result.Outbox[destination]...), append(leaves, result.OutboxLeaves[destination]...)
+		entries = append(entries, result.Outbox[destination]...)
+		leaves = append(leaves, result.OutboxLeaves[destination]...)
 	}
 	version, size := c.Results[height].Version, uint64(len(entries))
 	end := min(size, firstIndex+uint64(maxEntries))

@@ -80,7 +80,8 @@ func (n *Network) addShard(shard protocol.ShardID, options *Options) {
 		initial.Supply += allocations[index].Balance
 	}
 	initial.AllocationsHash = protocol.HashValue(&allocations)
-	n.Allocations, n.Genesis.Shards = append(n.Allocations, allocations), append(n.Genesis.Shards, initial)
+	n.Allocations = append(n.Allocations, allocations)
+	n.Genesis.Shards = append(n.Genesis.Shards, initial)
 }
 
 // DeriveKey returns the key that the printed values name, and remembers it for FindKey.

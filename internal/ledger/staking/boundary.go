@@ -18,8 +18,10 @@ type Payout struct {
 // payouts. The grid of boundaries starts at origin. The Transition accepts no further changes.
 func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol.Committee, []Payout) {
 	registry := t.modifyRegistry()
-	registry.Parameters, registry.PendingParameters = *cmp.Or(registry.PendingParameters, &registry.Parameters), nil
-	registry.Union, registry.PendingUnion = *cmp.Or(registry.PendingUnion, &registry.Union), nil
+	registry.Parameters = *cmp.Or(registry.PendingParameters, &registry.Parameters)
+	registry.PendingParameters = nil
+	registry.Union = *cmp.Or(registry.PendingUnion, &registry.Union)
+	registry.PendingUnion = nil
 	committee := &protocol.Committee{Document: protocol.StakeDocument{
 		Shard: t.document.Shard, Epoch: t.document.Epoch + 1, PreviousHash: registry.DocumentHash,
 		EndsAt: registry.Parameters.ComputeEpochEnd(origin, blockTime), ProtocolVersion: t.document.ProtocolVersion,
@@ -53,8 +55,10 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol
 // advanceValidator moves validator into epoch with stake, and returns the money that this releases or forfeits.
 func advanceValidator(validator *protocol.Validator, stake, epoch uint64) Payout {
 	validator.Stake, validator.ReadyVersion = stake, 0
-	validator.NodeKey, validator.PendingNodeKey = cmp.Or(validator.PendingNodeKey, validator.NodeKey), protocol.PublicKey{}
-	validator.ConsensusKey, validator.PendingConsensusKey = cmp.Or(validator.PendingConsensusKey, validator.ConsensusKey), protocol.PublicKey{}
+	validator.NodeKey = cmp.Or(validator.PendingNodeKey, validator.NodeKey)
+	validator.PendingNodeKey = protocol.PublicKey{}
+	validator.ConsensusKey = cmp.Or(validator.PendingConsensusKey, validator.ConsensusKey)
+	validator.PendingConsensusKey = protocol.PublicKey{}
 	payout := Payout{Owner: validator.Owner}
 	if validator.IsEjected {
 		if stake == 0 {

@@ -40,7 +40,8 @@ func (t *Transition) applyReady(ready *protocol.Ready) error {
 		return fmt.Errorf("%w: epoch %d awaits no ready from %s for epoch %d", ErrStaleNotice, t.document.Epoch, ready.NodeKey, ready.Epoch)
 	}
 	validator := t.registry.FindValidator(ready.NodeKey)
-	nextKey, isPinned := ready.NextConsensusKey, validator.PendingConsensusKey != protocol.PublicKey{}
+	nextKey := ready.NextConsensusKey
+	isPinned := validator.PendingConsensusKey != protocol.PublicKey{}
 	if isPinned && nextKey != validator.PendingConsensusKey || nextKey == (protocol.PublicKey{}) || t.isConsensusKeyTaken(nextKey, validator) {
 		return fmt.Errorf("%w: next consensus key %s is zero, in use, or not the key that the owner set", ErrInvalidNotice, nextKey)
 	}

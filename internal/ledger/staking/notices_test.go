@@ -30,7 +30,8 @@ func TestReadyAnnouncesTheNextConsensusKey(t *testing.T) {
 
 func TestOwnerOverridesAStolenConsensusKey(t *testing.T) {
 	f := newFixture(t)
-	content, replacement := f.SignReady(f.getNodeKey(0)).Ready.ReadyContent, f.Network.GetConsensusKey(0, 9)
+	content := f.SignReady(f.getNodeKey(0)).Ready.ReadyContent
+	replacement := f.Network.GetConsensusKey(0, 9)
 	byThief := content.Sign(f.Network.GetConsensusKey(0, 0), f.Network.DeriveKey("thief"))
 	f.applyNotice(&byThief)
 	f.applyOperation(protocol.NewChangeValidatorKeysOperation(f.getNodeKey(0), f.proveKeys(9, 9)))
@@ -84,7 +85,8 @@ func TestVotesThatAnHonestValidatorCanSignAreNoEvidence(t *testing.T) {
 
 func TestEvidenceLastsExactlyAsLongAsTheBond(t *testing.T) {
 	f := newFixture(t)
-	evidence, againstMember := f.signEquivocation(f.getDocument(), 0), f.signEquivocation(f.getDocument(), 1)
+	evidence := f.signEquivocation(f.getDocument(), 0)
+	againstMember := f.signEquivocation(f.getDocument(), 1)
 	f.applyOperation(protocol.NewChangeValidatorKeysOperation(f.getNodeKey(0), f.proveKeys(9, 9)))
 	f.ReplaceMembers(0)
 	for range protocol.UnbondingEpochs - 1 {

@@ -72,7 +72,9 @@ func (t *Transition) registerValidator(validator *protocol.Validator, proof *pro
 		return reason
 	}
 	validator = t.modifyValidator(validator)
-	validator.ConsensusKey, validator.PendingConsensusKey, validator.ReadyVersion = proof.ConsensusKey, protocol.PublicKey{}, 0
+	validator.ConsensusKey = proof.ConsensusKey
+	validator.PendingConsensusKey = protocol.PublicKey{}
+	validator.ReadyVersion = 0
 	return protocol.ReasonNone
 }
 
@@ -110,7 +112,9 @@ func (t *Transition) changeKeys(validator *protocol.Validator, proof *protocol.K
 		return reason
 	}
 	validator = t.modifyValidator(validator)
-	validator.PendingNodeKey, validator.PendingConsensusKey, validator.ReadyVersion = protocol.PublicKey{}, proof.ConsensusKey, 0
+	validator.PendingNodeKey = protocol.PublicKey{}
+	validator.PendingConsensusKey = proof.ConsensusKey
+	validator.ReadyVersion = 0
 	if proof.NodeKey != validator.NodeKey {
 		validator.PendingNodeKey = proof.NodeKey
 	}

@@ -12,7 +12,9 @@ import (
 )
 
 func (f *fixture) drawOperation(t *rapid.T) protocol.Operation {
-	index, other, amount := rapid.IntRange(0, 7).Draw(t, "validator"), rapid.IntRange(0, 9).Draw(t, "key"), rapid.Uint64Range(1, 25).Draw(t, "amount")
+	index := rapid.IntRange(0, 7).Draw(t, "validator")
+	other := rapid.IntRange(0, 9).Draw(t, "key")
+	amount := rapid.Uint64Range(1, 25).Draw(t, "amount")
 	switch nodeKey := f.getNodeKey(index); rapid.IntRange(0, 6).Draw(t, "kind") {
 	case 0:
 		f.submitOperation(f.owner, f.approveAdmission(index))

@@ -77,7 +77,8 @@ func TestProtocolVersionWaitsForAQuorumThatSupportsIt(t *testing.T) {
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{ProtocolVersion: protocol.Version + 1}))
 	closeWithUpgraded := func(indexes ...int) uint64 {
 		for _, index := range indexes {
-			content, key := f.SignReady(f.getNodeKey(index)).Ready.ReadyContent, f.Network.GetConsensusKey(0, index)
+			content := f.SignReady(f.getNodeKey(index)).Ready.ReadyContent
+			key := f.Network.GetConsensusKey(0, index)
 			content.MaxProtocolVersion++
 			f.applyNotice(new(content.Sign(key, key)))
 		}

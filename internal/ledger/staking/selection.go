@@ -47,7 +47,8 @@ func sumStakes(stakes []uint64) (totalStake uint64) {
 func (s *selection) applyIncreases() {
 	memberCount := 0
 	for index := range s.validators {
-		if s.stakes[index] = 0; s.validators[index].Stake > 0 && !s.validators[index].IsEjected {
+		s.stakes[index] = 0
+		if s.validators[index].Stake > 0 && !s.validators[index].IsEjected {
 			s.stakes[index] = s.validators[index].Stake
 			memberCount++
 		}
@@ -58,7 +59,8 @@ func (s *selection) applyIncreases() {
 			continue
 		}
 		if validator.Stake == 0 {
-			if memberCount++; memberCount > protocol.MaxCommitteeSize {
+			memberCount++
+			if memberCount > protocol.MaxCommitteeSize {
 				continue
 			}
 		}
@@ -83,7 +85,8 @@ func (s *selection) applyDecreases() {
 	hasCandidate := slices.ContainsFunc(s.validators, func(validator protocol.Validator) bool { return validator.IsCandidate() })
 	for index := range s.validators {
 		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
-			if s.stakes[index] = target; !hasReadyQuorum(s.validators, s.stakes, 1) || hasCandidate && s.isConcentrated() {
+			s.stakes[index] = target
+			if !hasReadyQuorum(s.validators, s.stakes, 1) || hasCandidate && s.isConcentrated() {
 				s.stakes[index] = stake
 			}
 		}

@@ -45,7 +45,8 @@ func (v *Verdict) fails(isTrue bool) bool {
 
 func (v *Verdict) addViolation(format string, arguments ...any) {
 	v.Held = false
-	if v.Violations++; len(v.Examples) < maxExamples {
+	v.Violations++
+	if len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
 	}
 }

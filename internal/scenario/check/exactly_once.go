@@ -58,7 +58,8 @@ func checkFinalBalances(h *history.History, ledger *ledger, verdict *Verdict) {
 	isRead := make([]bool, h.Scenario.Network.Accounts)
 	for _, read := range h.FinalBalances {
 		account := uint32(read.Account)
-		if isRead[account] = read.VerifiedMicros != record.Never; !isRead[account] {
+		isRead[account] = read.VerifiedMicros != record.Never
+		if !isRead[account] {
 			continue
 		}
 		if expected := ledger.getFinalChange(account); verdict.fails(ledger.canExplain(account, read.BalanceChange, expected)) {
@@ -95,7 +96,8 @@ func checkChannels(h *history.History, verdict *Verdict) {
 			}
 			key := route{source.Index, destination.Index}
 			debitCount := debitCounts[key]
-			sentCount, creditedCount := source.Channels.OutboxSizes[destination.Index], destination.Channels.InboxSizes[source.Index]
+			sentCount := source.Channels.OutboxSizes[destination.Index]
+			creditedCount := destination.Channels.InboxSizes[source.Index]
 			if verdict.fails(debitCount <= creditedCount && creditedCount <= sentCount && sentCount <= debitCount+unknownCounts[key]) {
 				verdict.addViolation("channel from shard %d to %d: clients verified %d debits, the outbox has %d entries, and %d were credited",
 					source.Index, destination.Index, debitCount, sentCount, creditedCount)

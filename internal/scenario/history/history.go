@@ -95,7 +95,8 @@ func (h *History) mergeLoads(schedule *workload.Schedule, host *record.Host) err
 		owner := partition.GetOwner(row.Sender)
 		rowIndexes[owner] = append(rowIndexes[owner], int32(index))
 	}
-	if h.IDs = h.Loads[0].GetIDs(); len(h.IDs) != len(h.Rows) {
+	h.IDs = h.Loads[0].GetIDs()
+	if len(h.IDs) != len(h.Rows) {
 		accounts := workload.DeriveAccounts(h.Scenario, &workload.Share{Rows: h.Rows})
 		h.IDs = workload.SignRows(h.Rows, accounts, host.Network, host.SetupTime).IDs
 	}
@@ -115,7 +116,8 @@ func (h *History) mergeLoads(schedule *workload.Schedule, host *record.Host) err
 		for _, recheck := range load.Rechecks {
 			h.Rechecks = append(h.Rechecks, record.Recheck{RowIndex: int(indexes[recheck.RowIndex]), Outcome: recheck.Outcome})
 		}
-		h.Reads, h.FinalBalances = append(h.Reads, load.Reads...), append(h.FinalBalances, load.FinalBalances...)
+		h.Reads = append(h.Reads, load.Reads...)
+		h.FinalBalances = append(h.FinalBalances, load.FinalBalances...)
 		h.EndMicros = max(h.EndMicros, load.DrainedMicros)
 		load.Outcomes, load.Reads, load.FinalBalances = nil, nil, nil
 	}

@@ -127,7 +127,8 @@ func ListDowntimes(node *record.Node) []Interval {
 	downtimes := []Interval{{-unbounded, unbounded}}
 	for _, event := range node.Events {
 		last := &downtimes[len(downtimes)-1]
-		isUp, wasUp := event.Kind == record.EventStarted || event.Kind == record.EventResumed, last.EndMicros != unbounded
+		isUp := event.Kind == record.EventStarted || event.Kind == record.EventResumed
+		wasUp := last.EndMicros != unbounded
 		if isUp && !wasUp {
 			last.EndMicros = event.Micros
 		} else if !isUp && wasUp {

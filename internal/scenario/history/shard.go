@@ -24,7 +24,9 @@ type Shard struct {
 
 func (h *History) buildShard(index int) *Shard {
 	shard := &Shard{Index: index}
-	blocks, committees, creditReporters := map[int64]record.Commit{}, map[int64]record.Committee{}, map[int64]*record.Node{}
+	blocks := map[int64]record.Commit{}
+	committees := map[int64]record.Committee{}
+	creditReporters := map[int64]*record.Node{}
 	for _, node := range h.Nodes {
 		if node.Process.Shard != index {
 			continue
@@ -39,7 +41,8 @@ func (h *History) buildShard(index int) *Shard {
 			committees[committee.Epoch] = committee
 		}
 		for _, credit := range node.Credits {
-			if creditReporters[credit.Height] = cmp.Or(creditReporters[credit.Height], node); creditReporters[credit.Height] == node {
+			creditReporters[credit.Height] = cmp.Or(creditReporters[credit.Height], node)
+			if creditReporters[credit.Height] == node {
 				shard.Credits = append(shard.Credits, credit)
 			}
 		}
@@ -95,7 +98,8 @@ func (s *Shard) ListCertificationGaps() (gaps []Interval) {
 		previous := period.BeginMicros
 		for _, block := range s.Blocks[s.SearchCertification(period.BeginMicros):s.SearchCertification(period.EndMicros)] {
 			if block.ObservedMicros > previous {
-				gaps, previous = append(gaps, Interval{previous, block.ObservedMicros}), block.ObservedMicros
+				gaps = append(gaps, Interval{previous, block.ObservedMicros})
+				previous = block.ObservedMicros
 			}
 		}
 		gaps = append(gaps, Interval{previous, period.EndMicros})

@@ -26,7 +26,8 @@ func (h *History) groupNonces() {
 			}
 		}
 	}
-	h.NonceGroups, h.roles = make([][]int, len(groupIndexes)), make([]rowRole, len(h.Rows))
+	h.NonceGroups = make([][]int, len(groupIndexes))
+	h.roles = make([]rowRole, len(h.Rows))
 	for index := range h.Rows {
 		if groupIndex, isShared := groupIndexes[getKey(&h.Rows[index])]; isShared {
 			h.NonceGroups[groupIndex] = append(h.NonceGroups[groupIndex], index)
@@ -42,7 +43,8 @@ func (h *History) groupNonces() {
 			}
 		}
 		for _, index := range representatives {
-			if h.roles[index] = roleDistinct; isUsed && !h.IsExecuted(index) {
+			h.roles[index] = roleDistinct
+			if isUsed && !h.IsExecuted(index) {
 				h.roles[index] = roleSuperseded
 			}
 		}

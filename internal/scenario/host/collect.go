@@ -60,13 +60,15 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 			continue
 		}
 		if entry.Event == "" {
-			cpuMicros, node.MaxRSSBytes = max(cpuMicros, entry.CPUMicros), max(node.MaxRSSBytes, entry.MaxRSSBytes)
+			cpuMicros = max(cpuMicros, entry.CPUMicros)
+			node.MaxRSSBytes = max(node.MaxRSSBytes, entry.MaxRSSBytes)
 			node.Samples = append(node.Samples, record.Sample{Micros: micros, CPUMicros: earlierCPUMicros + cpuMicros, RSSBytes: entry.RSSBytes})
 		} else {
 			node.Events = append(node.Events, record.Event{Micros: micros, Kind: entry.Event})
 			isRunning = entry.Event != record.EventStopped
 		}
-		if lastSeenMicros = micros; entry.Event == record.EventStarted {
+		lastSeenMicros = micros
+		if entry.Event == record.EventStarted {
 			earlierCPUMicros, cpuMicros = earlierCPUMicros+cpuMicros, 0
 		}
 	}

@@ -44,7 +44,8 @@ func TestJournalSampleYieldsTheOutage(t *testing.T) {
 func TestCommitLogSampleCountsReplayedCreditsOnce(t *testing.T) {
 	entries, err := commitlog.ReadFile("testdata/gateway-v1.commits")
 	require.NoError(t, err)
-	node, validator := &record.Node{Process: sampleGateway}, scenario.Process{Role: scenario.RoleValidator, Index: 3}
+	node := &record.Node{Process: sampleGateway}
+	validator := scenario.Process{Role: scenario.RoleValidator, Index: 3}
 	for index := range entries {
 		addCommit(node, &entries[index], sampleClock, map[protocol.PublicKey]scenario.Process{{1}: validator})
 	}

@@ -31,7 +31,8 @@ func (n *nodeRunner) getCoreLimit() int {
 // reserveCores gives each validator its own cores if the machine has enough that no other run holds.
 // Otherwise validators are limited only by GOMAXPROCS.
 func (r *runner) reserveCores() *coreReservation {
-	reservation, coresEach := &coreReservation{allowed: listAllowedCPUs()}, r.Scenario.Network.ValidatorCores
+	reservation := &coreReservation{allowed: listAllowedCPUs()}
+	coresEach := r.Scenario.Network.ValidatorCores
 	validators := slices.DeleteFunc(slices.Clone(r.nodes), func(n *nodeRunner) bool { return !n.process.IsValidator() })
 	requiredCount, spareCount := len(validators)*coresEach, 0
 	if len(r.host.Processes) > len(validators) {
@@ -48,7 +49,8 @@ func (r *runner) reserveCores() *coreReservation {
 			continue
 		}
 		if len(reserved) < requiredCount {
-			reserved, reservation.locks = append(reserved, cpu), append(reservation.locks, lock)
+			reserved = append(reserved, cpu)
+			reservation.locks = append(reservation.locks, lock)
 		} else {
 			reservation.remaining = append(reservation.remaining, cpu)
 			_ = lock.Close()

@@ -98,7 +98,8 @@ func Run(ctx context.Context, options Options) (*record.Host, error) {
 	if err := r.runProcesses(ctx, cores); err != nil {
 		return nil, err
 	}
-	r.record.Start, r.record.Network = protocol.NewTimestamp(r.clock.Start), r.environment.Network.ID
+	r.record.Start = protocol.NewTimestamp(r.clock.Start)
+	r.record.Network = r.environment.Network.ID
 	r.record.Nodes, err = r.collectNodes()
 	return r.record, err
 }

@@ -85,7 +85,8 @@ func (r *runner) createNetwork() (err error) {
 			continue
 		}
 		r.configureNode(node)
-		ownNodes, r.nodes = append(ownNodes, node), append(r.nodes, &nodeRunner{runner: r, node: node, process: getProcess(node)})
+		ownNodes = append(ownNodes, node)
+		r.nodes = append(r.nodes, &nodeRunner{runner: r, node: node, process: getProcess(node)})
 	}
 	err = errors.Join(os.MkdirAll(filepath.Join(r.OutputDirectory, logDirectoryName), 0o750), os.MkdirAll(r.JournalDirectory, 0o750))
 	if err = errors.Join(err, r.network.Write(ownNodes)); err != nil {

@@ -97,7 +97,8 @@ func (n *nodeRunner) reconcileState(offset time.Duration) error {
 	if shouldPause == n.isPaused {
 		return nil
 	}
-	if n.isPaused = shouldPause; shouldPause {
+	n.isPaused = shouldPause
+	if shouldPause {
 		defer n.journal.recordEvent(n.process, record.EventPaused)
 		return n.running.Pause()
 	}

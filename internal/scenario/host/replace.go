@@ -60,7 +60,8 @@ func (r *runner) submitReplacements(ctx context.Context, batch []scenario.Replac
 		return err
 	}
 	defer sdk.Close()
-	networkID, shard := r.environment.Network.ID, protocol.ShardID(batch[0].Leaving.Shard)
+	networkID := r.environment.Network.ID
+	shard := protocol.ShardID(batch[0].Leaving.Shard)
 	validUntil := protocol.NewTimestamp(time.Now().Add(operationValidity))
 	getOwner := func(keys devnet.ValidatorKeys) protocol.Address {
 		return protocol.NewAddress(shard, keys.Owner.PublicKey())

@@ -78,7 +78,8 @@ func (r *runner) startWallets(ctx context.Context, index int) error {
 		return err
 	}
 	process := &walletProcess{command: exec.CommandContext(ctx, executable, WalletsCommand), ready: make(chan struct{})}
-	process.command.Stderr, process.command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	process.command.Stderr = os.Stderr
+	process.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputErr := process.command.StdinPipe()
 	output, outputErr := process.command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr, process.command.Start()); err != nil {

@@ -41,7 +41,8 @@ func (f *forger) getDocuments(ctx context.Context, lastEpoch uint64) []*protocol
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.keys == nil {
-		f.keys, f.forks = map[protocol.PublicKey]*protocol.PrivateKey{forkKey.PublicKey(): forkKey}, map[forkID]*fork{}
+		f.keys = map[protocol.PublicKey]*protocol.PrivateKey{forkKey.PublicKey(): forkKey}
+		f.forks = map[forkID]*fork{}
 		for _, key := range f.ListConsensusKeys(f.Gateway.Shard) {
 			f.keys[key.PublicKey()] = key
 		}
@@ -56,7 +57,11 @@ func (f *forger) getDocuments(ctx context.Context, lastEpoch uint64) []*protocol
 // certifyHeader finalizes header with the keys of document: all that it has, or with isMinority as much
 // stake as stays short of a quorum.
 func (f *forger) certifyHeader(header protocol.Header, vote protocol.Vote, document *protocol.StakeDocument, isMinority bool) *protocol.CertifiedHeader {
-	vote.Kind, vote.Network, vote.Shard, vote.Epoch, vote.HeaderHash = protocol.VoteFinalize, header.Network, header.Shard, header.Epoch, protocol.HashValue(&header)
+	vote.Kind = protocol.VoteFinalize
+	vote.Network = header.Network
+	vote.Shard = header.Shard
+	vote.Epoch = header.Epoch
+	vote.HeaderHash = protocol.HashValue(&header)
 	certified := &protocol.CertifiedHeader{Header: header, Certificate: protocol.Certificate{Vote: vote}}
 	var signedStake uint64
 	for index, member := range document.Members {
@@ -120,7 +125,8 @@ func (f *forger) buildFork(documents []*protocol.StakeDocument, isMinority bool)
 	member := protocol.Member{ConsensusKey: forkKey.PublicKey(), Stake: 1}
 	for _, original := range documents[1:] {
 		signing, next := result.last, *original
-		next.PreviousHash, next.Members = protocol.HashValue(signing), []protocol.Member{member}
+		next.PreviousHash = protocol.HashValue(signing)
+		next.Members = []protocol.Member{member}
 		header := protocol.Header{
 			Network: f.Network.ID, Shard: next.Shard, Epoch: signing.Epoch, Height: next.Epoch, Time: signing.EndsAt, NextDocumentHash: protocol.HashValue(&next),
 		}

@@ -66,7 +66,9 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	p.forger = &forger{Config: &p.Config}
 	target, _ := url.Parse(config.Gateway.URL) // The test network generated it.
 	relay := httputil.NewSingleHostReverseProxy(target)
-	relay.Transport, relay.FlushInterval, relay.ErrorLog = load.DirectClient.Transport, -1, log.New(io.Discard, "", 0)
+	relay.Transport = load.DirectClient.Transport
+	relay.FlushInterval = -1
+	relay.ErrorLog = log.New(io.Discard, "", 0)
 	routes := http.NewServeMux()
 	routes.Handle("/", relay)
 	routes.Handle(api.GatewayServiceGetAccountProcedure, connect.NewUnaryHandlerSimple(api.GatewayServiceGetAccountProcedure, p.serveAccount))

@@ -67,7 +67,8 @@ func (p *Proxy) falsifyReceipts(ctx context.Context, mode scenario.LieMode, resu
 	leaves := make([]protocol.Hash, len(proof.Receipts))
 	for index := range proof.Receipts {
 		receipt := &proof.Receipts[index]
-		if receipt.Time--; receipt.Kind == protocol.ReceiptDebit {
+		receipt.Time--
+		if receipt.Kind == protocol.ReceiptDebit {
 			receipt.Kind, receipt.Reason = protocol.ReceiptRejected, protocol.ReasonInsufficientFunds
 		}
 		leaves[index] = protocol.HashValue(receipt)

@@ -64,7 +64,9 @@ func (e Environment) readBalance(ctx context.Context, sdk *client.Client, key *p
 	if err != nil {
 		return err
 	}
-	read.VerifiedMicros, read.Height, read.BlockMicros = clock.Now(), int64(balance.Header.Height), clock.Convert(balance.Header.Time)
+	read.VerifiedMicros = clock.Now()
+	read.Height = int64(balance.Header.Height)
+	read.BlockMicros = clock.Convert(balance.Header.Time)
 	read.BalanceChange = int64(balance.Account.Balance - e.Scenario.Network.GetInitialBalance(account))
 	return nil
 }

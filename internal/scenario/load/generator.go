@@ -70,11 +70,13 @@ func NewGenerator(environment Environment, index int, share *workload.Share, set
 // listRoutes returns, by home shard, the shards that its client will contact.
 func (g *Generator) listRoutes() [][]protocol.ShardID {
 	network := &g.Scenario.Network
-	routes, isListed := make([][]protocol.ShardID, network.Shards), make([]bool, network.Shards*network.Shards)
+	routes := make([][]protocol.ShardID, network.Shards)
+	isListed := make([]bool, network.Shards*network.Shards)
 	addRoute := func(account, counterparty uint32) {
 		home, shard := network.GetShard(account), network.GetShard(counterparty)
 		if !isListed[home*network.Shards+shard] {
-			isListed[home*network.Shards+shard], routes[home] = true, append(routes[home], protocol.ShardID(shard))
+			isListed[home*network.Shards+shard] = true
+			routes[home] = append(routes[home], protocol.ShardID(shard))
 		}
 	}
 	for _, row := range g.share.Rows {
@@ -157,7 +159,8 @@ func (g *Generator) submitRows(ctx context.Context) {
 	var nowMicros int64
 	for index := range g.share.Rows {
 		row := &g.share.Rows[index]
-		if nowMicros = g.clock.Now(); nowMicros < row.OffsetMicros && !g.clock.WaitUntil(ctx, row.OffsetMicros) {
+		nowMicros = g.clock.Now()
+		if nowMicros < row.OffsetMicros && !g.clock.WaitUntil(ctx, row.OffsetMicros) {
 			return
 		}
 		g.record.MaxSendLagMicros = max(g.record.MaxSendLagMicros, nowMicros-row.OffsetMicros)
@@ -176,7 +179,8 @@ func (g *Generator) submitRow(ctx context.Context, clients regionClients, index 
 		if result.Err != nil {
 			g.countCause(&result)
 		}
-		if g.recordResult(outcome, &result); result.Status != client.StatusDebited || result.Err != nil {
+		g.recordResult(outcome, &result)
+		if result.Status != client.StatusDebited || result.Err != nil {
 			onFinished()
 		}
 	}
@@ -200,7 +204,8 @@ func (g *Generator) countCause(result *client.Result) {
 func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result) {
 	nowMicros := g.clock.Now()
 	if (result.Status == client.StatusDebited || result.Status == client.StatusSettled) && outcome.DebitedMicros == record.Never {
-		outcome.DebitedMicros, outcome.SourceBlockMicros = nowMicros, g.clock.Convert(result.Receipt.Time)
+		outcome.DebitedMicros = nowMicros
+		outcome.SourceBlockMicros = g.clock.Convert(result.Receipt.Time)
 	}
 	switch result.Status {
 	case client.StatusSettled:
@@ -209,7 +214,9 @@ func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result)
 			outcome.CreditBlockMicros = g.clock.Convert(result.Credit.Time)
 		}
 	case client.StatusRejected:
-		outcome.Result, outcome.Reason, outcome.SourceBlockMicros = record.ResultRejected, int64(result.Receipt.Reason), g.clock.Convert(result.Receipt.Time)
+		outcome.Result = record.ResultRejected
+		outcome.Reason = int64(result.Receipt.Reason)
+		outcome.SourceBlockMicros = g.clock.Convert(result.Receipt.Time)
 	case client.StatusNotExecuted:
 		outcome.Result = record.ResultNotExecuted
 	case client.StatusRefused:

@@ -50,7 +50,8 @@ func NewWalletGroup(ctx context.Context, environment Environment, index, process
 		slices.SortStableFunc(wallets, func(a, b workload.Wallet) int { return cmp.Compare(a.OffsetMicros, b.OffsetMicros) })
 		sleeping := make([]sleepingWallet, len(wallets))
 		for position, wallet := range wallets {
-			shard, epoch := network.GetShard(wallet.Account), network.HistoryEpochs-wallet.SleepEpochs
+			shard := network.GetShard(wallet.Account)
+			epoch := network.HistoryEpochs - wallet.SleepEpochs
 			if epoch >= len(documents[shard]) {
 				lastEpoch := uint64(network.HistoryEpochs - environment.Scenario.Wakes[wakeIndex].MinSleepEpochs)
 				gateway := environment.Network.Gateways[shard*network.GatewaysPerShard+index%network.GatewaysPerShard]
@@ -106,7 +107,8 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 		})
 	}
 	_ = group.Wait() // No task fails.
-	result.CPUMicros, result.TransferBytes = measureProcessCPU()-startCPUMicros, byteCount.Load()
+	result.CPUMicros = measureProcessCPU() - startCPUMicros
+	result.TransferBytes = byteCount.Load()
 	for _, err := range failures {
 		if err != nil {
 			result.FailureCounts[g.classifyFailure(err)]++

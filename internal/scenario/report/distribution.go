@@ -73,7 +73,8 @@ func computeLatency(scheduledMicros, verifiedMicros int64) Number {
 func summarizeReads(reads []record.BalanceRead) (latency Distribution, verifiedCount int) {
 	values := make([]Number, len(reads))
 	for index, read := range reads {
-		if values[index] = computeLatency(read.ScheduledMicros, read.VerifiedMicros); read.VerifiedMicros != record.Never {
+		values[index] = computeLatency(read.ScheduledMicros, read.VerifiedMicros)
+		if read.VerifiedMicros != record.Never {
 			verifiedCount++
 		}
 	}
@@ -117,7 +118,8 @@ type Comparison struct {
 }
 
 func compareLatencies(h *history.History, event history.Interval, isIncluded func(source, destination int) bool) Comparison {
-	before, during := measureLatencies(h, getPrecedingInterval(event), isIncluded), measureLatencies(h, event, isIncluded)
+	before := measureLatencies(h, getPrecedingInterval(event), isIncluded)
+	during := measureLatencies(h, event, isIncluded)
 	return Comparison{before, during, divide(during.SameShard.P99, before.SameShard.P99), divide(during.CrossShard.P99, before.CrossShard.P99)}
 }
 

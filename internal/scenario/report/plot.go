@@ -103,7 +103,8 @@ func (d *plotDefinition) buildYAxis(timeline []TimelinePoint) axis {
 }
 
 func (d *plotDefinition) buildPlot(r *Report) plot {
-	xAxis, yAxis := newLinearAxis(float64(r.Timeline[len(r.Timeline)-1].Time)), d.buildYAxis(r.Timeline)
+	xAxis := newLinearAxis(float64(r.Timeline[len(r.Timeline)-1].Time))
+	yAxis := d.buildYAxis(r.Timeline)
 	computeX := func(seconds Number) float64 { return math.Round(xAxis.computePosition(seconds)*plotWidth*10) / 10 }
 	computeY := func(value Number) float64 { return math.Round((1-yAxis.computePosition(value))*plotHeight*10) / 10 }
 	result := plot{Title: d.title, Markers: buildMarkers(r, computeX)}

@@ -90,10 +90,12 @@ func buildResources(h *history.History, nodes []Node, settledCount int) Resource
 	r := Resources{ValidatorsPinned: true, ValidatorCPUPerTransfer: measureValidatorCores(h, loadPeriod) * Number(len(h.Shards)) * microsPerTransfer}
 	for index, node := range nodes {
 		if node.Name.IsValidator() {
-			r.ValidatorMaxCPUCores, r.ValidatorMaxRSSBytes = max(r.ValidatorMaxCPUCores, node.CPUCores), max(r.ValidatorMaxRSSBytes, node.MaxRSSBytes)
+			r.ValidatorMaxCPUCores = max(r.ValidatorMaxCPUCores, node.CPUCores)
+			r.ValidatorMaxRSSBytes = max(r.ValidatorMaxRSSBytes, node.MaxRSSBytes)
 			r.ValidatorsPinned = r.ValidatorsPinned && h.Nodes[index].IsPinned
 		} else {
-			r.GatewayMaxCPUCores, r.GatewayMaxRSSBytes = max(r.GatewayMaxCPUCores, node.CPUCores), max(r.GatewayMaxRSSBytes, node.MaxRSSBytes)
+			r.GatewayMaxCPUCores = max(r.GatewayMaxCPUCores, node.CPUCores)
+			r.GatewayMaxRSSBytes = max(r.GatewayMaxRSSBytes, node.MaxRSSBytes)
 			r.GatewayCPUPerTransfer += node.CPUCores * microsPerTransfer
 		}
 	}

@@ -58,7 +58,8 @@ func buildStall(h *history.History, shard *history.Shard, interval history.Inter
 			continue
 		}
 		stall.Backlog++
-		stall.Verified, lastCreditMicros = max(stall.Verified, computeLatency(interval.EndMicros, outcome.FinalMicros)), max(lastCreditMicros, outcome.CreditBlockMicros)
+		stall.Verified = max(stall.Verified, computeLatency(interval.EndMicros, outcome.FinalMicros))
+		lastCreditMicros = max(lastCreditMicros, outcome.CreditBlockMicros)
 	}
 	stall.ArrivalPerSecond = divide(Number(stall.Backlog), toSeconds(interval.ComputeLength()))
 	if last := shard.SearchBlockTime(lastCreditMicros); math.IsInf(float64(stall.Verified), 1) || last == len(shard.Blocks) {

@@ -53,7 +53,8 @@ func (w summaryWriter) printWake(wake *Wake) {
 func (w summaryWriter) printAgreement(r *Report) {
 	var maxGap, maxLoadedGap Number
 	for _, shard := range r.Shards {
-		maxGap, maxLoadedGap = max(maxGap, shard.MaxCertificationGap), max(maxLoadedGap, shard.MaxLoadedGap)
+		maxGap = max(maxGap, shard.MaxCertificationGap)
+		maxLoadedGap = max(maxLoadedGap, shard.MaxLoadedGap)
 	}
 	w.printLine("certification", "longest gap %s ms, %s ms under load", maxGap, maxLoadedGap)
 	for _, stall := range r.Stalls {

@@ -56,7 +56,8 @@ func buildTimeline(h *history.History) []TimelinePoint {
 	}
 	for index := range points {
 		point, beginMicros := &points[index], int64(index)*stepMicros
-		point.Time, point.Latencies = toSeconds(beginMicros), measureLatencies(h, history.Interval{BeginMicros: beginMicros, EndMicros: beginMicros + stepMicros}, nil)
+		point.Time = toSeconds(beginMicros)
+		point.Latencies = measureLatencies(h, history.Interval{BeginMicros: beginMicros, EndMicros: beginMicros + stepMicros}, nil)
 		point.ScheduledPerSecond /= toSeconds(stepMicros)
 		point.SettledPerSecond /= toSeconds(stepMicros)
 		if index > 0 {

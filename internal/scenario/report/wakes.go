@@ -61,7 +61,8 @@ func (w *Wake) addWalletTimes(observed *record.Wake) {
 			serviceTimes = append(serviceTimes, toMillis(read.VerifiedMicros-read.ScheduledMicros-turn.QueueMicros))
 		}
 	}
-	w.QueueTime, w.ServiceTime = newDistribution(queueTimes), newDistribution(serviceTimes)
+	w.QueueTime = newDistribution(queueTimes)
+	w.ServiceTime = newDistribution(serviceTimes)
 	w.CPUPerCore = divide(toMillis(observed.CPUMicros), Number(observed.CoreCount))
 }
 

@@ -87,7 +87,9 @@ func writeFile(path string, writeContent func(*bufio.Writer) error) error {
 func writeHistory(output *bufio.Writer, h *history.History) error {
 	_, err := output.WriteString("row,sender,recipient,amount,kind,nonce,id,scheduled_us,debited_us,final_us,result\n")
 	for index := 0; index < len(h.Rows) && err == nil; index++ {
-		row, outcome, line := &h.Rows[index], &h.Outcomes[index], output.AvailableBuffer()
+		row := &h.Rows[index]
+		outcome := &h.Outcomes[index]
+		line := output.AvailableBuffer()
 		for _, value := range [...]uint64{uint64(index), uint64(row.Sender), uint64(row.Recipient), row.Amount} {
 			line = append(strconv.AppendUint(line, value, 10), ',')
 		}

@@ -126,7 +126,8 @@ type Wallet struct {
 
 // ListWallets returns the wallets of the scenario's wake-up at wakeIndex, in order of time.
 func ListWallets(s *scenario.Scenario, wakeIndex int) []Wallet {
-	wake, random := &s.Wakes[wakeIndex], newPopulation(s, streamFirstWake+uint64(wakeIndex))
+	wake := &s.Wakes[wakeIndex]
+	random := newPopulation(s, streamFirstWake+uint64(wakeIndex))
 	wallets := make([]Wallet, wake.Wallets)
 	for index := range wallets {
 		offset := wake.At.Microseconds() + int64(index)*WakeSpread.Microseconds()/int64(wake.Wallets)

@@ -85,7 +85,8 @@ func SignRows(rows []Row, accounts *Accounts, network protocol.NetworkID, setupT
 		if rows[index].Kind == KindBadSignature {
 			signature[32] ^= 1 // The scalar stays canonical, so only the curve equation fails.
 		}
-		signed.signatures[index], signed.IDs[index] = signature, content.AttachSignature(signature).ID
+		signed.signatures[index] = signature
+		signed.IDs[index] = content.AttachSignature(signature).ID
 	})
 	return signed
 }

@@ -102,7 +102,10 @@ func assignNonces(parsed []traceRow) ([]Row, error) {
 		case previous.Nonce == 0:
 			return nil, fmt.Errorf("line %d: kind %s, but sender %d has no earlier signed transfer", parsed[index].line, row.Kind, row.Sender)
 		case row.Kind == KindRetry:
-			row.Recipient, row.Amount, row.Nonce, row.Variant = previous.Recipient, previous.Amount, previous.Nonce, previous.Variant
+			row.Recipient = previous.Recipient
+			row.Amount = previous.Amount
+			row.Nonce = previous.Nonce
+			row.Variant = previous.Variant
 		case previous.Variant == math.MaxUint16:
 			return nil, fmt.Errorf("line %d: more than %d conflicts for one nonce", parsed[index].line, math.MaxUint16)
 		default:

@@ -30,7 +30,8 @@ func TestGeneratedRowsFollowTheScenario(t *testing.T) {
 	var crossCount, firmCount, longGapCount float64
 	firmCounts, nonces := make([]float64, s.Network.Firms), map[uint32]uint32{}
 	for index, row := range rows {
-		if nonces[row.Sender]++; row.Nonce != nonces[row.Sender] || row.Sender == row.Recipient || row.Amount == 0 {
+		nonces[row.Sender]++
+		if row.Nonce != nonces[row.Sender] || row.Sender == row.Recipient || row.Amount == 0 {
 			require.Fail(t, "invalid row", "%+v", row)
 		}
 		if s.Network.GetShard(row.Sender) != s.Network.GetShard(row.Recipient) {
@@ -72,7 +73,9 @@ func TestSharesAreBalancedAndComplete(t *testing.T) {
 	for index := range processCount {
 		share := partition.BuildShare(index)
 		assert.InEpsilon(t, len(whole.Rows)/processCount, len(share.Rows), 0.25)
-		rowCount, readCount, accounts = rowCount+len(share.Rows), readCount+len(share.Reads), append(accounts, share.Accounts...)
+		rowCount = rowCount + len(share.Rows)
+		readCount = readCount + len(share.Reads)
+		accounts = append(accounts, share.Accounts...)
 	}
 	slices.Sort(accounts)
 	assert.Equal(t, []int{len(whole.Rows), len(whole.Reads)}, []int{rowCount, readCount})

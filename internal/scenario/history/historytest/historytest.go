@@ -101,24 +101,29 @@ func New(t testing.TB) *history.History {
 
 func buildOutcome(h *history.History, index int) record.Outcome {
 	source, destination := h.GetRoute(index)
-	outcome, blockMicros := record.NewOutcome(), findBlockTime(source, h.Rows[index].OffsetMicros)
+	outcome := record.NewOutcome()
+	blockMicros := findBlockTime(source, h.Rows[index].OffsetMicros)
 	switch index {
 	case RowBadSignature:
 		outcome.Result = record.ResultRefused
 	case RowConflict:
 		outcome.Result, outcome.FinalMicros = record.ResultNotExecuted, blockMicros+verifyDelay
 	case RowOverdraft:
-		outcome.Result, outcome.Reason = record.ResultRejected, int64(protocol.ReasonInsufficientFunds)
+		outcome.Result = record.ResultRejected
+		outcome.Reason = int64(protocol.ReasonInsufficientFunds)
 		outcome.SourceBlockMicros, outcome.FinalMicros = blockMicros, blockMicros+verifyDelay
 	case RowRetry:
 		outcome = h.Outcomes[index-1]
 		outcome.DebitedMicros, outcome.FinalMicros = blockMicros, blockMicros
 	default:
-		outcome.Result, outcome.SourceBlockMicros, outcome.CreditBlockMicros = record.ResultSettled, blockMicros, blockMicros
+		outcome.Result = record.ResultSettled
+		outcome.SourceBlockMicros = blockMicros
+		outcome.CreditBlockMicros = blockMicros
 		if source != destination {
 			outcome.CreditBlockMicros = findBlockTime(destination, blockMicros)
 		}
-		outcome.DebitedMicros, outcome.FinalMicros = blockMicros+verifyDelay, outcome.CreditBlockMicros+verifyDelay
+		outcome.DebitedMicros = blockMicros + verifyDelay
+		outcome.FinalMicros = outcome.CreditBlockMicros + verifyDelay
 	}
 	return outcome
 }

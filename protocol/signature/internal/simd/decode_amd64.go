@@ -41,7 +41,11 @@ func (w *workspace) decodePoints(count int) {
 
 // computeRootPowers raises the first pairCount pairs of powers[0] to (p-5)/8 = 2^252-3.
 func (w *workspace) computeRootPowers(pairCount int) *elementPairs {
-	x, a, b, c, square := &w.powers[0], &w.powers[1], &w.powers[2], &w.powers[3], &w.powers[4]
+	x := &w.powers[0]
+	a := &w.powers[1]
+	b := &w.powers[2]
+	c := &w.powers[3]
+	square := &w.powers[4]
 	// shiftAndMultiply sets result to base^(2^squaringCount) * factor.
 	shiftAndMultiply := func(result, base *elementPairs, squaringCount int, factor *elementPairs) {
 		for range squaringCount {

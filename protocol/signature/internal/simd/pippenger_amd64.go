@@ -85,7 +85,8 @@ func (v *verifier) checkSum(items []Item) bool {
 // weighItems draws the coefficients and sets v.recoded. It reports whether every s is canonical.
 func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool {
 	v.keySums = append(v.keySums[:0], make([]scalar, keyCount)...)
-	nonceBias, mask := repeatWord(plan.bias&plan.nonceMask), repeatWord(plan.nonceMask).w0
+	nonceBias := repeatWord(plan.bias & plan.nonceMask)
+	mask := repeatWord(plan.nonceMask).w0
 	for first := 0; first < len(items); first += laneCount {
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
@@ -151,7 +152,8 @@ func (v *verifier) fillBuckets(firstPoint, endPoint int, shift uint, digits *dig
 		words := &v.recoded[index]
 		for lane := laneCount - 1; lane >= 0; lane-- {
 			next := digits[uint8(words[lane]>>(shift%wordBits))]
-			buckets[lane], negatedLanes = &v.entries[laneCount*int(next.magnitude)+lane], 2*negatedLanes+uint64(next.signBit)
+			buckets[lane] = &v.entries[laneCount*int(next.magnitude)+lane]
+			negatedLanes = 2*negatedLanes + uint64(next.signBit)
 		}
 		addToBuckets(&buckets, &v.points[index/laneCount].coordinates[0][0][index%laneCount], negatedLanes)
 	}

@@ -22,7 +22,8 @@ func runWithEachInstructionSet(t *testing.T, test func(*testing.T, *verifier)) {
 	defer func() { UsesIFMA = hasIFMA }()
 	for _, name := range []string{"avx512", "avx2"} {
 		t.Run(name, func(t *testing.T) {
-			if UsesIFMA = name == "avx512"; !IsSupported || UsesIFMA && !hasIFMA {
+			UsesIFMA = name == "avx512"
+			if !IsSupported || UsesIFMA && !hasIFMA {
 				t.Skip("the processor lacks this instruction set")
 			}
 			test(t, newVerifier(rand.NewPCG(1, 2)))
@@ -32,7 +33,8 @@ func runWithEachInstructionSet(t *testing.T, test func(*testing.T, *verifier)) {
 
 func signItems(count, keyCount int) (items []Item) {
 	for index := range count {
-		key, message := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", index%keyCount)), fmt.Appendf(nil, "%*d", index%300, index)
+		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", index%keyCount))
+		message := fmt.Appendf(nil, "%*d", index%300, index)
 		items = append(items, Item{(*[32]byte)(key[32:]), (*[64]byte)(ed25519.Sign(key, message)), message})
 	}
 	return items
@@ -151,8 +153,11 @@ func TestScalarKernelAtTheBounds(t *testing.T) {
 			}
 			weighScalars(group)
 			for lane, digest := range digests {
-				coefficient, keyScalar, baseScalar := group.coefficient.getLane(lane).convertToInteger(), group.keyScalar.getLane(lane), group.baseScalar.getLane(lane)
-				expectedKey, expectedBase := digest.Mul(digest, coefficient), new(big.Int).Mul(coefficient, group.response.getLane(lane).convertToInteger())
+				coefficient := group.coefficient.getLane(lane).convertToInteger()
+				keyScalar := group.keyScalar.getLane(lane)
+				baseScalar := group.baseScalar.getLane(lane)
+				expectedKey := digest.Mul(digest, coefficient)
+				expectedBase := new(big.Int).Mul(coefficient, group.response.getLane(lane).convertToInteger())
 				for actual, expected := range map[scalar]*big.Int{
 					keyScalar: expectedKey, baseScalar: expectedBase, keyScalar.addModular(baseScalar): new(big.Int).Add(expectedKey, expectedBase),
 				} {

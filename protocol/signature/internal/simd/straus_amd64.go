@@ -106,7 +106,8 @@ func (v *verifier) checkLanes(items []Item) (failedLanes uint8) {
 	for index := range firstKey {
 		nonce, key := encodedIdentity, encodedIdentity
 		if index < len(items) {
-			nonce, key = parseScalar(items[index].Signature[:32]), parseScalar(items[index].PublicKey[:])
+			nonce = parseScalar(items[index].Signature[:32])
+			key = parseScalar(items[index].PublicKey[:])
 		}
 		v.setEncoding(index, nonce)
 		v.setEncoding(firstKey+index, key)
@@ -170,10 +171,12 @@ func (v *verifier) sumLanes(groupCount int) {
 func (v *verifier) addDigits(group, position, width int, tables []entry, laneStride int) {
 	var entries [laneCount]*entry
 	var negatedLanes uint64
-	scalars, digits := (*[laneCount]recodedScalar)(v.recoded[laneCount*group:]), &digitTablesByWidth[width]
+	scalars := (*[laneCount]recodedScalar)(v.recoded[laneCount*group:])
+	digits := &digitTablesByWidth[width]
 	for lane := laneCount - 1; lane >= 0; lane-- {
 		next := digits[uint8(scalars[lane][uint8(position)/wordBits]>>(uint8(position)%wordBits))]
-		entries[lane], negatedLanes = &tables[lane*laneStride+int(next.magnitude)], 2*negatedLanes+uint64(next.signBit)
+		entries[lane] = &tables[lane*laneStride+int(next.magnitude)]
+		negatedLanes = 2*negatedLanes + uint64(next.signBit)
 	}
 	addAddends(&v.sum, &entries, negatedLanes)
 }
