@@ -68,7 +68,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			failedRounds, isRefused = 0, false
 		}
 		err := errors.Join(errs...)
-		if isRefused || !r.isFollowing && failedRounds >= maxFailedRounds {
+		if isRefused || (!r.isFollowing && failedRounds >= maxFailedRounds) {
 			return err
 		}
 		if !failover.Sleep(ctx, failover.AddJitter(max(entryRetryDelay, failover.FindRetryAfter(err)))) {

@@ -236,7 +236,7 @@ func (g *mockGateway) buildPage(address protocol.Address, sequence *uint64, star
 	if fault.selectEntries != nil {
 		entries = fault.selectEntries(slices.Clone(entries))
 	}
-	for len(entries) > 0 && (entries[0].Sequence <= *sequence || len(entries) > 1 && entries[1].Time < start) {
+	for len(entries) > 0 && (entries[0].Sequence <= *sequence || (len(entries) > 1 && entries[1].Time < start)) {
 		entries = entries[1:]
 	}
 	if len(entries) == 0 || fault.isWithholding {

@@ -79,7 +79,7 @@ func NewNetwork(genesis *protocol.Genesis, gateways []Gateway) (*Network, error)
 	for index, gateway := range gateways {
 		parsed, err := url.Parse(gateway.URL)
 		switch {
-		case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		case err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https"):
 			return nil, fmt.Errorf(`gateway %d: key "url" is %q, expected an http or https URL`, index, gateway.URL)
 		case gateway.Operator == "":
 			return nil, fmt.Errorf(`gateway %d: key "operator" is missing`, index)

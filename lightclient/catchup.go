@@ -85,7 +85,7 @@ func (s *shardState) fetchPage(ctx context.Context, source *Gateway, trusted *pr
 	if err != nil {
 		return nil, fmt.Errorf("chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
 	}
-	return &page{chain, document, *closing}, nil
+	return &page{chain: chain, document: document, closing: *closing}, nil
 }
 
 // advancePage fetches the chain and asks the witnesses in the same round trip.

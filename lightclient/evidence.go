@@ -63,7 +63,7 @@ func (e *Evidence) Verify(network protocol.NetworkID) error {
 		return fmt.Errorf("second branch: %w", err)
 	}
 	closesSameEpoch := first.IsClosing() && second.IsClosing() && first.Epoch == second.Epoch
-	if *first == *second || first.Height != second.Height && !closesSameEpoch {
+	if *first == *second || (first.Height != second.Height && !closesSameEpoch) {
 		return fmt.Errorf("%w: the headers at heights %d and %d do not conflict", protocol.ErrInvalidProof, first.Height, second.Height)
 	}
 	return nil

@@ -51,7 +51,7 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 	header, checkpoint, now := &certified.Header, s.getCheckpoint(), s.config.Now()
 	document, cached := &checkpoint.Document, s.accepted[header.Height%maxCachedHeaders]
 	switch {
-	case checkpoint.Evidence != nil || cached != nil && cached.Header == *header:
+	case checkpoint.Evidence != nil || (cached != nil && cached.Header == *header):
 		return requirement{}, s.checkHalted()
 	case header.Shard != s.id || header.Network != s.config.Network:
 		return requirement{}, fmt.Errorf("%w: header of shard %d of %s, expected shard %d of %s",
@@ -60,7 +60,7 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 		return requirement{epoch: header.Epoch}, nil
 	case header.Epoch < document.Epoch:
 		// The closing header's parent is often still in transit when the client learns of the new epoch.
-		if closing := checkpoint.Closing; closing == nil || *closing != *header && closing.ParentHash != protocol.HashValue(header) {
+		if closing := checkpoint.Closing; closing == nil || (*closing != *header && closing.ParentHash != protocol.HashValue(header)) {
 			return requirement{}, fmt.Errorf("%w: epoch %d, the client is at epoch %d", ErrRetired, header.Epoch, document.Epoch)
 		}
 		s.highestHeight = max(s.highestHeight, header.Height)

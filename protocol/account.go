@@ -117,7 +117,7 @@ func (p *AccountProof) Verify(header *Header, address Address) (*Account, error)
 		}
 		accountHash = p.Account.ComputeHash()
 	} else if bytes.Compare(addressHash[:], p.Link.AddressHash[:]) <= 0 ||
-		p.Link.NextHash != (Hash{}) && bytes.Compare(addressHash[:], p.Link.NextHash[:]) >= 0 {
+		(p.Link.NextHash != (Hash{}) && bytes.Compare(addressHash[:], p.Link.NextHash[:]) >= 0) {
 		return nil, fmt.Errorf("%w: link does not exclude the account %s", ErrInvalidProof, address)
 	}
 	if err := header.Accounts.VerifyLeaf(p.Index, HashChildren(HashValue(&p.Link), accountHash), p.Proof); err != nil {

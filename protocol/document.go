@@ -12,7 +12,7 @@ import (
 func IsQuorum(stake, totalStake uint64) bool {
 	stakeHigh, stakeLow := bits.Mul64(3, stake)
 	totalHigh, totalLow := bits.Mul64(2, totalStake)
-	return stakeHigh > totalHigh || stakeHigh == totalHigh && stakeLow > totalLow
+	return stakeHigh > totalHigh || (stakeHigh == totalHigh && stakeLow > totalLow)
 }
 
 // IntersectsQuorums reports whether stake is at least 1/3 of totalStake, so that the rest is no quorum.

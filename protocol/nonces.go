@@ -25,7 +25,7 @@ func (r *NonceRanges) Code(c *codec.Codec) {
 		c.Varint(&extent)
 		if c.IsDecoding() {
 			*element = NonceRange{First: previous + 1 + distance, Last: previous + 1 + distance + extent}
-			if element.First <= previous || element.Last < element.First || previous > 0 && distance == 0 {
+			if element.First <= previous || element.Last < element.First || (previous > 0 && distance == 0) {
 				c.Failf("nonce range %d..%d overflows or touches its predecessor", element.First, element.Last)
 			}
 		}

@@ -184,7 +184,7 @@ func (t *ReadToken) CheckKey(account *Account) error {
 		key = t.Delegation.Key
 	}
 	isRecoveryKey := account.RecoveryKey != PublicKey{} && account.RecoveryKey == key
-	if account.Address != t.Address || !account.HasKey(key) && !isRecoveryKey {
+	if account.Address != t.Address || (!account.HasKey(key) && !isRecoveryKey) {
 		return fmt.Errorf("%w: %s is not the current key of %s", ErrInvalidToken, key, t.Address)
 	}
 	return nil

@@ -98,7 +98,7 @@ func (t Tree) VerifyLeaves(indexes []uint64, leaves []Hash, proof Proof) error {
 		return fmt.Errorf("%w: %d indexes for %d leaves in a tree of size %d", ErrInvalidProof, len(indexes), len(leaves), t.Size)
 	}
 	for position, index := range indexes {
-		if index >= t.Size || position > 0 && index <= indexes[position-1] {
+		if index >= t.Size || (position > 0 && index <= indexes[position-1]) {
 			return fmt.Errorf("%w: leaf index %d is out of order or not below the size %d", ErrInvalidProof, index, t.Size)
 		}
 	}

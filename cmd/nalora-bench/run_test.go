@@ -65,7 +65,7 @@ func requireConsistentOutput(t *testing.T, directory string) *report.Report {
 		if result != "settled" || isCounted[id] {
 			amount = 0
 		}
-		if result != "settled" && result != "rejected" || isCounted[id] {
+		if (result != "settled" && result != "rejected") || isCounted[id] {
 			cost = 0
 		}
 		changes[sender] -= amount + cost

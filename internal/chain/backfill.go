@@ -130,7 +130,7 @@ func (c *Chain) storeBlocks(gap Gap, run *Run) (firstHeight, end uint64, err err
 	}
 	firstHeight = blocks[0].Header.Height
 	maySkip := c.config.OnBackfill == nil && c.isExpired(&blocks[0].Header, &c.GetCommitted().Header)
-	if firstHeight < gap.NextBlock || firstHeight > gap.NextBlock && !maySkip {
+	if firstHeight < gap.NextBlock || (firstHeight > gap.NextBlock && !maySkip) {
 		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
 	}
 	firstHeight = min(firstHeight, gap.End)

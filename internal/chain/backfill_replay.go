@@ -30,7 +30,7 @@ func (c *Chain) startReplay(now time.Time) {
 	if r.state != nil && (stored.replayEnd == 0 || r.state.Committed().Header.Height < stored.replayBase.header.Height) {
 		r.state, r.unsavedCost = nil, 0 // Its range is finished, or has expired.
 	}
-	if stored.replayEnd == 0 || r.state != nil && !stored.hasBlock(r.state.Committed().Header.Height+1) {
+	if stored.replayEnd == 0 || (r.state != nil && !stored.hasBlock(r.state.Committed().Header.Height+1)) {
 		return
 	}
 	id, base := c.reserveID(), stored.replayBase

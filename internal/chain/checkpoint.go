@@ -128,7 +128,7 @@ func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {
 		return restorer.AddChunk(chunkCount-1, record)
 	})
 	// A checkpoint that a newer release wrote is not damaged, and must not be discarded.
-	if err != nil && !errors.Is(err, ledger.ErrInvalidSnapshot) || errors.Is(err, codec.ErrUnsupportedVersion) {
+	if (err != nil && !errors.Is(err, ledger.ErrInvalidSnapshot)) || errors.Is(err, codec.ErrUnsupportedVersion) {
 		return nil, err
 	}
 	if err != nil || restorer == nil || chunkCount < restorer.CountChunks() {

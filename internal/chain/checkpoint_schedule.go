@@ -39,7 +39,7 @@ func (c *Chain) beginCheckpoint() *unfinishedCheckpoint {
 // advanceCheckpoint starts the next step of the unfinished checkpoint, or the first step of one that is due.
 func (c *Chain) advanceCheckpoint(now time.Time) {
 	m := &c.maintenance
-	if !m.checkpoint.isIdle(now) || m.unfinished == nil && !c.isCheckpointDue() {
+	if !m.checkpoint.isIdle(now) || (m.unfinished == nil && !c.isCheckpointDue()) {
 		return
 	}
 	if m.unfinished == nil {

@@ -19,7 +19,7 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 	if tip := c.Tip(); tip != nil {
 		newest := &tip.Certificate.Vote
 		// A closing block can be finalized in several views.
-		if vote.HeaderHash == newest.HeaderHash || vote.Epoch < newest.Epoch || vote.Epoch == newest.Epoch && vote.View <= newest.View {
+		if vote.HeaderHash == newest.HeaderHash || vote.Epoch < newest.Epoch || (vote.Epoch == newest.Epoch && vote.View <= newest.View) {
 			return nil
 		}
 	}

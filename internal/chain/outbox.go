@@ -72,7 +72,7 @@ func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol
 		o.tail.entries = append(o.tail.entries, entry)
 		o.tail.leaves = append(o.tail.leaves, leaves[index])
 		if len(o.tail.entries) == outboxPageEntries {
-			o.resident = append(o.resident, &outboxPage{o.tail.entries, o.tail.leaves, protocol.NewTree(o.tail.leaves).Root})
+			o.resident = append(o.resident, &outboxPage{entries: o.tail.entries, leaves: o.tail.leaves, root: protocol.NewTree(o.tail.leaves).Root})
 			o.tail = outboxPage{entries: make([]protocol.OutboxEntry, 0, outboxPageEntries), leaves: make([]protocol.Hash, 0, outboxPageEntries)}
 		}
 	}

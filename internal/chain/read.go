@@ -92,7 +92,7 @@ func (c *Chain) ProveDocuments(epochs []uint64, treeSize uint64) (protocol.Proof
 		return nil, fmt.Errorf("%w: %d stake documents requested, %d are final", ErrUnavailable, treeSize, storedSize)
 	}
 	for index, epoch := range epochs {
-		if epoch >= treeSize || index > 0 && epoch <= epochs[index-1] {
+		if epoch >= treeSize || (index > 0 && epoch <= epochs[index-1]) {
 			return nil, fmt.Errorf("epoch %d is out of order or not below the tree size %d", epoch, treeSize)
 		}
 	}

@@ -183,7 +183,7 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 
 // reportSummary prints summary, and returns an error unless every row is settled.
 func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summary) error {
-	err := printResult(command, payoutOutput{o.batchName, summary, o.outputPath}, "%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
+	err := printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary, ResultsPath: o.outputPath}, "%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
 		formatCount(summary.RowCount, "row"), formatStatusCounts(summary), summary.SettledAmount, summary.Total, summary.Fees, o.outputPath)
 	rejectedCount := summary.StatusCounts[client.StatusRejected]
 	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount

@@ -54,7 +54,7 @@ The exit code is 0 only if the entries are proved to be all those of the period,
 }
 
 func (o *statementOptions) getDefaultFormat(command *cobra.Command) statement.Format {
-	if o.outputPath == "" && isJSON(command) || strings.EqualFold(filepath.Ext(o.outputPath), ".json") {
+	if (o.outputPath == "" && isJSON(command)) || strings.EqualFold(filepath.Ext(o.outputPath), ".json") {
 		return statement.FormatJSON
 	}
 	return statement.FormatCSV

@@ -123,7 +123,7 @@ func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(con
 		defer wallet.client.Close()
 		ctx, cancel := startTimeout()
 		defer cancel()
-		return runAction(ctx, walletRun{wallet, command, arguments})
+		return runAction(ctx, walletRun{openedWallet: wallet, command: command, arguments: arguments})
 	}
 	return command
 }

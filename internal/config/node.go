@@ -114,7 +114,7 @@ func (n *Node) Validate() error {
 	checkKeyError("advertise", CheckDialAddress(n.Advertise))
 	checkKeyError("admin_listen", checkListenAddress(n.AdminListen))
 	checkKeyError("api_listen", checkListenAddress(n.APIListen))
-	checkKey(n.RetentionDays == 0 || n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays, "retention_days",
+	checkKey(n.RetentionDays == 0 || (n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays), "retention_days",
 		"is %d, expected 0 or %d to %d", n.RetentionDays, minRetentionDays, maxRetentionDays)
 	checkPeers("seeds", n.Seeds)
 	checkPeers("upstreams", n.Upstreams)

@@ -113,7 +113,7 @@ func (h *testChain) Finalize(now time.Time, finalization *protocol.Certificate, 
 	}
 	for ancestor := hash; ancestor != h.tip.Hash; ancestor = h.headers[ancestor].ParentHash {
 		height := h.headers[ancestor].Height
-		if known, isKnown := c.finalizedHashes[height]; isKnown && known != ancestor || height == 0 {
+		if known, isKnown := c.finalizedHashes[height]; (isKnown && known != ancestor) || height == 0 {
 			c.t.Fatalf("conflicting blocks are finalized at height %d", height)
 		}
 		c.finalizedHashes[height] = ancestor

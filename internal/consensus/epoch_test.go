@@ -105,7 +105,7 @@ func TestVoteLogKeepsTheOnlyCopyOfAClosingCertificate(t *testing.T) {
 	// Only node 0 learns of the closing certificate, and it then loses its data directory.
 	c.dropMessages(func(from, _ *testNode, _ *Message) bool {
 		epoch := from.engine.epoch
-		return from.index == 0 && (epoch.number > 0 || epoch.finalizedView > 0 && epoch.views[epoch.finalizedView].isClosing)
+		return from.index == 0 && (epoch.number > 0 || (epoch.finalizedView > 0 && epoch.views[epoch.finalizedView].isClosing))
 	})
 	c.nodes[1].isStuck = true // Node 0 leads the closing view.
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return c.nodes[0].engine.log.signer.Epoch == 1 }))

@@ -157,7 +157,7 @@ func (e *Engine) isVotable(now time.Time, proposal *pendingProposal) bool {
 	for view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil {
 		view--
 	}
-	if view > proposal.ParentView || view > 0 && epoch.getBlockCertificate(view) == nil {
+	if view > proposal.ParentView || (view > 0 && epoch.getBlockCertificate(view) == nil) {
 		e.requestCertificates(now, view)
 		return false
 	}

@@ -28,7 +28,7 @@ func (e *Engine) advanceRecovery(now time.Time) {
 		return
 	}
 	// A candidate never nullifies, so it has no use for later probes.
-	if epoch.isMember() || recovery.phase == PhaseProbing && e.config.Application.IsValidator(e.config.Self) {
+	if epoch.isMember() || (recovery.phase == PhaseProbing && e.config.Application.IsValidator(e.config.Self)) {
 		e.sendProbe(now)
 		e.evaluateProbe(now)
 	}

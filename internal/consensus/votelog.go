@@ -112,8 +112,8 @@ func (l *voteLog) isMissingVote(vote *protocol.Vote) bool {
 func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
 	signer := &l.signer
 	if view < signer.View || signer.hasSigned(view, protocol.VoteFinalize) ||
-		kind == protocol.VoteNotarize && signer.hasSigned(view, protocol.VoteNotarize) ||
-		kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify) {
+		(kind == protocol.VoteNotarize && signer.hasSigned(view, protocol.VoteNotarize)) ||
+		(kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)) {
 		return false
 	}
 	if view > signer.View {
@@ -127,7 +127,7 @@ func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
 
 // sendAfterSync sends payload once the recorded votes are durable, and then runs onDurable on the loop.
 func (l *voteLog) sendAfterSync(recipients []peer.ID, payload []byte, onDurable func(now time.Time)) {
-	l.heldVotes = append(l.heldVotes, heldVote{recipients, payload, onDurable})
+	l.heldVotes = append(l.heldVotes, heldVote{recipients: recipients, payload: payload, onDurable: onDurable})
 }
 
 // flush starts a write if one is needed. listRetained returns the certificates that a rewrite keeps.

@@ -144,7 +144,7 @@ func (d *Directory) SetCandidates(ids []peer.ID) {
 	if slices.Equal(ids, d.candidates) {
 		return
 	}
-	d.shouldAnnounce = d.shouldAnnounce || slices.Contains(ids, d.self) && !d.IsCandidate(d.self)
+	d.shouldAnnounce = d.shouldAnnounce || (slices.Contains(ids, d.self) && !d.IsCandidate(d.self))
 	d.candidates, d.areRoutesStale = slices.Clone(ids), true
 	d.poller.resetInterval()
 }

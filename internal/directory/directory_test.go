@@ -46,7 +46,7 @@ func TestCandidatesKnowAllAddressesAndConnectBeforeTheBoundary(t *testing.T) {
 	require.True(t, c.isConverged())
 	for _, candidate := range candidates {
 		for _, node := range c.listRunningNodes(1) {
-			require.True(t, node == candidate || node.hasAddressOf(candidate) && node.routes[candidate.id].KeepControlOpen)
+			require.True(t, node == candidate || (node.hasAddressOf(candidate) && node.routes[candidate.id].KeepControlOpen))
 		}
 		_, isMember := c.committees[1][0].directory.FindShard(candidate.id)
 		require.False(t, isMember)

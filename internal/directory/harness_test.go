@@ -114,7 +114,7 @@ func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	require.LessOrEqual(c.t, len(payload), peer.MaxDirectoryPayloadBytes)
 	c.sentCount++
 	c.inFlight = append(c.inFlight, func() {
-		if sender == nil || recipient.directory == nil || !c.links[[2]*Directory{sender, recipient.directory}] && !n.hasAddressOf(recipient) {
+		if sender == nil || recipient.directory == nil || (!c.links[[2]*Directory{sender, recipient.directory}] && !n.hasAddressOf(recipient)) {
 			return
 		}
 		c.links[[2]*Directory{sender, recipient.directory}], c.links[[2]*Directory{recipient.directory, sender}] = true, true

@@ -74,7 +74,7 @@ func codeChanges(c *codec.Codec, changes *[]*protocol.EpochChange) {
 }
 
 func (m *message) validate(shardCount int) error {
-	if int(m.Shard) >= shardCount || len(m.Summaries) != 0 && len(m.Summaries) != shardCount {
+	if int(m.Shard) >= shardCount || (len(m.Summaries) != 0 && len(m.Summaries) != shardCount) {
 		return fmt.Errorf("%w: sender's shard is %d and it has %d summaries, but the network has %d shards",
 			ErrInvalidMessage, m.Shard, len(m.Summaries), shardCount)
 	}

@@ -145,7 +145,7 @@ func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *messa
 		isSenderAhead = isSenderAhead || isAhead(protocol.ShardID(shard), known.Epoch)
 	}
 	for _, offered := range received.Sections {
-		hasMore = hasMore || len(offered.Changes) > 0 && isAhead(offered.Shard, offered.Epoch)
+		hasMore = hasMore || (len(offered.Changes) > 0 && isAhead(offered.Shard, offered.Epoch))
 	}
 	switch {
 	case hasMore && hasUpdates:
@@ -167,7 +167,7 @@ func (d *Directory) sendRequest(targets ...peer.ID) {
 	for index := range d.shards {
 		state := &d.shards[index]
 		digest := d.computeDigest(d.listRecordOwners(protocol.ShardID(index), d.config.Shard))
-		request.Summaries = append(request.Summaries, summary{state.getNextClosedEpoch(), state.anchor != nil, digest})
+		request.Summaries = append(request.Summaries, summary{Epoch: state.getNextClosedEpoch(), LacksDocument: state.anchor != nil, Digest: digest})
 	}
 	recent := slices.DeleteFunc(d.poller.recentTargets, func(id peer.ID) bool { return slices.Contains(targets, id) })
 	d.poller.recentTargets = slices.Concat(recent[max(0, len(recent)-maxRecentTargets):], targets)

@@ -61,7 +61,7 @@ func (d *Directory) sendReply(to peer.ID, request *message, own section) {
 			next = d.shards[shard].buildSection(known)
 		}
 		owners := d.listRecordOwners(shard, request.Shard)
-		if known.Epoch > next.Epoch || known.Epoch == next.Epoch && (known.LacksDocument || known.Digest == d.computeDigest(owners)) {
+		if known.Epoch > next.Epoch || (known.Epoch == next.Epoch && (known.LacksDocument || known.Digest == d.computeDigest(owners))) {
 			continue
 		}
 		next.Records = d.listRecords(owners)

@@ -102,7 +102,7 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates
 	for _, received := range next.records {
 		if d.storeRecord(received) && d.isValidator(received.NodeKey) {
 			hasUpdates = true
-			if next.shard == d.config.Shard || isFromOtherShard && d.isContactFor(next.shard) {
+			if next.shard == d.config.Shard || (isFromOtherShard && d.isContactFor(next.shard)) {
 				d.queueRecordPush(next.shard, received.NodeKey)
 			}
 		}

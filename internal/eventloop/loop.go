@@ -70,7 +70,7 @@ func New(logger *slog.Logger, registerer prometheus.Registerer) *Loop {
 
 // Deliver queues a message for the component. It blocks while the queue of topic is full, until ctx ends.
 func (l *Loop) Deliver(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error {
-	delivered := message{from, topic, payload}
+	delivered := message{from: from, topic: topic, payload: payload}
 	if err := l.capacity[topic].Acquire(ctx, delivered.computeCost()); err != nil {
 		return err
 	}

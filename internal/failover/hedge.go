@@ -100,7 +100,7 @@ func (p Plan[E, T]) askEndpoint(ctx context.Context, index int, retries chan<- s
 			value, err = p.SendRequest(ctx, p.Endpoints[index])
 		}
 	}
-	return response[T]{index, value, err}
+	return response[T]{index: index, value: value, err: err}
 }
 
 func (p Plan[E, T]) handleResponse(ctx context.Context, received response[T]) error {

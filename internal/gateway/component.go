@@ -56,7 +56,7 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 // mayReadChain admits the configured followers, and the shard's validators, which may need old blocks after a turnover.
 func (c *component) mayReadChain(id peer.ID) bool {
 	shard, isMember := c.directory.FindShard(id)
-	return isMember && shard == c.process.Config.Shard || slices.Contains(c.process.Config.Followers, id)
+	return (isMember && shard == c.process.Config.Shard) || slices.Contains(c.process.Config.Followers, id)
 }
 
 // listSources returns the upstream gateways, or else the validators from which the chain can catch up.

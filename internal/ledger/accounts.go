@@ -58,7 +58,7 @@ func (t *accountTable) modifyRecord(index uint32) *record {
 	target := t.getRecord(index)
 	if int(target.undoIndex) >= len(t.undo.entries) || t.undo.entries[target.undoIndex].index != index {
 		target.undoIndex = uint32(len(t.undo.entries))
-		t.undo.entries = append(t.undo.entries, undoEntry{t.getExtension(index), index, noReceipt, *target})
+		t.undo.entries = append(t.undo.entries, undoEntry{extension: t.getExtension(index), index: index, lastReceipt: noReceipt, record: *target})
 	}
 	return target
 }
@@ -72,7 +72,7 @@ func (t *accountTable) modifyExtension(index uint32) *extension {
 	}
 	copied := new(extension)
 	if current != nil {
-		*copied = extension{current.key, current.recoveryKey, current.unusedNonces.clone()}
+		*copied = extension{key: current.key, recoveryKey: current.recoveryKey, unusedNonces: current.unusedNonces.clone()}
 	}
 	t.setExtension(index, copied)
 	return copied

@@ -54,7 +54,7 @@ func computeWindowStart(highest uint64) uint64 {
 
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	sender := m.findAccount(transaction.Sender)
-	if sender == nil || sender.Balance < m.fee || transaction.Kind == protocol.KindTransfer && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount) {
+	if sender == nil || sender.Balance < m.fee || (transaction.Kind == protocol.KindTransfer && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
 		return false
 	}
 	hasKey := sender.HasKey(transaction.Key)

@@ -20,13 +20,13 @@ type orderEntry struct {
 }
 
 func newOrderEntry(addressHash *protocol.Hash, index uint32) orderEntry {
-	return orderEntry{binary.BigEndian.Uint32(addressHash[:]), binary.BigEndian.Uint32(addressHash[4:]), index}
+	return orderEntry{prefixHigh: binary.BigEndian.Uint32(addressHash[:]), prefixLow: binary.BigEndian.Uint32(addressHash[4:]), index: index}
 }
 
 func (e orderEntry) getPrefix() uint64 { return uint64(e.prefixHigh)<<32 | uint64(e.prefixLow) }
 
 func (e orderEntry) isBefore(other orderEntry) bool {
-	return e.getPrefix() < other.getPrefix() || e.getPrefix() == other.getPrefix() && e.index < other.index
+	return e.getPrefix() < other.getPrefix() || (e.getPrefix() == other.getPrefix() && e.index < other.index)
 }
 
 // hashAddresses returns the address hash of every record of store, which is zero for the list head.

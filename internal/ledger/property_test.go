@@ -121,7 +121,7 @@ func (m *modelMachine) commitBlock(t *rapid.T) {
 // hasFinalResult applies a client's rules to the receipts and the header of a committed block.
 func (m *modelMachine) hasFinalResult(transaction *protocol.Transaction, result *ledger.Result) bool {
 	return result.Block.Header.Time > transaction.ValidUntil || slices.ContainsFunc(result.Receipts, func(receipt protocol.Receipt) bool {
-		return receipt.Account == transaction.Sender && (receipt.UsesNonce() && receipt.Nonce == transaction.Nonce || receipt.Voided.Contains(transaction.Nonce))
+		return receipt.Account == transaction.Sender && ((receipt.UsesNonce() && receipt.Nonce == transaction.Nonce) || receipt.Voided.Contains(transaction.Nonce))
 	})
 }
 

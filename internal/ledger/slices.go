@@ -91,7 +91,7 @@ func (v *Version) trimAndCheckSlice(slice *protocol.Slice) (protocol.Frontier, e
 		slice.FirstIndex, slice.Entries = channel.Inbox.Size, slice.Entries[creditedCount:]
 	}
 	acknowledged := slice.Channel.Channel.Inbox.Size
-	if slice.Source.Header.Epoch < channel.PeerEpoch || len(slice.Entries) == 0 && acknowledged <= channel.Acknowledged && slice.NextDocument == nil {
+	if slice.Source.Header.Epoch < channel.PeerEpoch || (len(slice.Entries) == 0 && acknowledged <= channel.Acknowledged && slice.NextDocument == nil) {
 		return protocol.Frontier{}, ErrStaleSlice
 	}
 	// Only a source beyond the fault model certifies these two; they must not corrupt this shard's state.

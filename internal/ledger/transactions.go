@@ -64,8 +64,8 @@ func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
 
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
-	return e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking() ||
-		e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce)
+	return (e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking()) ||
+		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {

@@ -126,7 +126,7 @@ func (f *duplicateFinder) searchBatch(batchName string) error {
 		return err
 	}
 	for _, state := range states {
-		f.addEarlierPayment(earlierPayment{state.Payment, batchName, state.Nonce})
+		f.addEarlierPayment(earlierPayment{Payment: state.Payment, batchName: batchName, nonce: state.Nonce})
 	}
 	return log.Close()
 }
@@ -147,7 +147,7 @@ func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCo
 		onEntry()
 		isPayment := entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer
 		if isPayment && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
-			f.addEarlierPayment(earlierPayment{Payment: Payment{entry.Counterparty, entry.Amount, string(entry.Reference)}, nonce: entry.Nonce})
+			f.addEarlierPayment(earlierPayment{Payment: Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)}, nonce: entry.Nonce})
 		}
 		if entry.Sequence >= entryCount {
 			return errSearchComplete
@@ -165,7 +165,7 @@ func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCo
 func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
 	for _, key := range listMatchKeys(f.journal.States[index].Payment) {
 		if own := f.ownMatches[key]; own != nil && !f.journal.isRecorded[index] {
-			return &earlierPayment{own.Payment, f.journal.batchName, own.Nonce}
+			return &earlierPayment{Payment: own.Payment, batchName: f.journal.batchName, nonce: own.Nonce}
 		}
 		if match := f.matches[key]; match != nil {
 			return match

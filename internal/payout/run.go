@@ -195,7 +195,9 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 				payment := client.Payment{
 					Recipient: state.Recipient, Amount: state.Amount, Reference: []byte(state.Reference), Nonce: state.Nonce, ValidUntil: state.validUntil.Time(),
 				}
-				queueEvent := func(result client.Result, isLast bool) { events <- &event{index, result, isLast} }
+				queueEvent := func(result client.Result, isLast bool) {
+					events <- &event{index: index, result: result, isLast: isLast}
+				}
 				if err := r.payer.SendPayment(ctx, payment, queueEvent); err != nil {
 					return fmt.Errorf("line %d: %w", r.journal.File.Rows[index].Line, err)
 				}

@@ -105,7 +105,7 @@ func (v *InventoryValidator) validate() error {
 
 func (g *InventoryGateway) applyDefaults() error {
 	parsed, err := url.Parse(g.URL)
-	if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || g.Operator == "" {
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") || g.Operator == "" {
 		return fmt.Errorf(`expected an "operator" and an http or https "url", got %q`, g.URL)
 	}
 	if g.APIListen == "" && parsed.Scheme == "http" && parsed.Port() != "" {

@@ -77,7 +77,7 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 		return 0, nil, err
 	}
 	if stored.Recipient != payment.Recipient || stored.Amount != payment.Amount || string(stored.Reference) != string(payment.Reference) {
-		return 0, nil, &requestError{http.StatusConflict, "idempotency_conflict", errors.New("this Idempotency-Key was used for another payment")}
+		return 0, nil, &requestError{status: http.StatusConflict, code: "idempotency_conflict", error: errors.New("this Idempotency-Key was used for another payment")}
 	}
 	result, err := s.Account.Pay(ctx, *stored)
 	if result.ID == (protocol.Hash{}) {

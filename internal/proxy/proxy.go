@@ -40,7 +40,7 @@ type requestError struct {
 }
 
 func newInvalidRequestError(err error) error {
-	return &requestError{http.StatusBadRequest, "invalid_request", err}
+	return &requestError{status: http.StatusBadRequest, code: "invalid_request", error: err}
 }
 
 // endpointHandler writes a response, or returns the error that becomes the response.
@@ -80,14 +80,14 @@ func NewHandler(config Config) http.Handler {
 }
 
 func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
-	return &requestError{http.StatusNotFound, "unknown_endpoint", fmt.Errorf("the proxy has no endpoint %s %.100q", request.Method, request.URL.Path)}
+	return &requestError{status: http.StatusNotFound, code: "unknown_endpoint", error: fmt.Errorf("the proxy has no endpoint %s %.100q", request.Method, request.URL.Path)}
 }
 
 // admitRequest requires the token even on loopback, which other users and web pages can reach.
 func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle endpointHandler) error {
 	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return &requestError{http.StatusUnauthorized, "unauthorized", errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`)}
+		return &requestError{status: http.StatusUnauthorized, code: "unauthorized", error: errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`)}
 	}
 	select {
 	case s.slots <- struct{}{}:
@@ -95,7 +95,7 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 		return handle(writer, request)
 	default:
 		writer.Header().Set("Retry-After", "1")
-		return &requestError{http.StatusTooManyRequests, "overloaded", fmt.Errorf("%d requests are in progress", maxConcurrentRequests)}
+		return &requestError{status: http.StatusTooManyRequests, code: "overloaded", error: fmt.Errorf("%d requests are in progress", maxConcurrentRequests)}
 	}
 }
 
@@ -142,11 +142,11 @@ func writeError(writer http.ResponseWriter, err error) {
 	switch {
 	case isClassified:
 	case errors.Is(err, client.ErrNotFound):
-		failure = &requestError{http.StatusNotFound, "not_found", client.ErrNotFound}
+		failure = &requestError{status: http.StatusNotFound, code: "not_found", error: client.ErrNotFound}
 	case errors.Is(err, client.ErrReadOnly):
-		failure = &requestError{http.StatusForbidden, "read_only", err}
+		failure = &requestError{status: http.StatusForbidden, code: "read_only", error: err}
 	default:
-		failure = &requestError{http.StatusServiceUnavailable, "unavailable", err}
+		failure = &requestError{status: http.StatusServiceUnavailable, code: "unavailable", error: err}
 	}
 	writeResponse(writer, failure.status, map[string]string{"code": failure.code, "error": failure.Error()})
 }

@@ -50,7 +50,7 @@ func getProgress(version *ledger.Version, source protocol.ShardID) progress {
 func (p progress) isAdvancedBy(slice *protocol.Slice) bool {
 	end := getEnd(slice)
 	return p.cursor.isBefore(end) ||
-		end == p.cursor && getStart(slice).Epoch == p.cursor.Epoch && getAcknowledgement(slice) > p.acknowledged
+		(end == p.cursor && getStart(slice).Epoch == p.cursor.Epoch && getAcknowledgement(slice) > p.acknowledged)
 }
 
 // dropKnownSegments returns the suffix of the consecutive segments that advances p.

@@ -20,7 +20,7 @@ func (p *position) Code(c *codec.Codec) {
 }
 
 func (p position) isBefore(other position) bool {
-	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Index < other.Index
+	return p.Epoch < other.Epoch || (p.Epoch == other.Epoch && p.Index < other.Index)
 }
 
 func getStart(slice *protocol.Slice) position {

@@ -11,7 +11,7 @@ import (
 // isLocalValidator reports whether id is a member of this shard's newest or previous committee, or a candidate.
 func (r *Replica) isLocalValidator(id peer.ID) bool {
 	shard, isMember := r.directory.FindShard(id)
-	return isMember && shard == r.config.Chain.Shard || r.directory.IsCandidate(id)
+	return (isMember && shard == r.config.Chain.Shard) || r.directory.IsCandidate(id)
 }
 
 // mayReadChain reports whether id may read blocks and snapshots, which hold account data.

@@ -89,7 +89,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 	status.CanPause = !engine.IsMember || protocol.IsQuorum(otherActiveStake, engine.TotalStake)
 	if engine.IsMember {
 		status.Role = RoleMember
-	} else if r.directory.IsCandidate(r.self) || status.Registration != nil && status.Registration.IsCandidate() {
+	} else if r.directory.IsCandidate(r.self) || (status.Registration != nil && status.Registration.IsCandidate()) {
 		status.Role = RoleCandidate
 	}
 	if committed.Committee.Document.Epoch == engine.Epoch {

@@ -25,8 +25,8 @@ func (s *Scenario) ListReplacements() (replacements []Replacement) {
 	for _, fault := range faults {
 		for _, original := range fault.listValidators(RoleValidator) {
 			leaving := cmp.Or(holders[original], original)
-			holders[original] = Process{RoleCandidate, original.Shard, original.Index, leaving.Generation + 1}
-			replacements = append(replacements, Replacement{fault, leaving, holders[original]})
+			holders[original] = Process{Role: RoleCandidate, Shard: original.Shard, Index: original.Index, Generation: leaving.Generation + 1}
+			replacements = append(replacements, Replacement{Fault: fault, Leaving: leaving, Candidate: holders[original]})
 		}
 	}
 	return replacements

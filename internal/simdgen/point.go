@@ -9,7 +9,7 @@ type point struct{ sum, difference, z, t element }
 type addend struct{ sum, difference, scaledT, twiceZ element }
 
 func splitPoint(limbs []*value) point {
-	return point{limbs[:limbCount], limbs[limbCount : 2*limbCount], limbs[2*limbCount : 3*limbCount], limbs[3*limbCount:]}
+	return point{sum: limbs[:limbCount], difference: limbs[limbCount : 2*limbCount], z: limbs[2*limbCount : 3*limbCount], t: limbs[3*limbCount:]}
 }
 
 func (k *kernel) loadPoint(source pointer) point {
@@ -25,14 +25,14 @@ func (k *kernel) concatPoint(p point) []*value {
 }
 
 func (k *kernel) convertToAddend(p point) addend {
-	return addend{p.sum, p.difference, k.multiplyAndCarry(p.t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)), k.carryElement(k.addElements(p.z, p.z))}
+	return addend{sum: p.sum, difference: p.difference, scaledT: k.multiplyAndCarry(p.t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)), twiceZ: k.carryElement(k.addElements(p.z, p.z))}
 }
 
 // negateLanes negates q in the lanes where mask is set.
 func (k *kernel) negateLanes(q addend, mask *value) addend {
 	return addend{
-		k.selectElement(mask, q.difference, q.sum), k.selectElement(mask, q.sum, q.difference),
-		k.selectElement(mask, k.negateElement(q.scaledT), q.scaledT), q.twiceZ,
+		sum: k.selectElement(mask, q.difference, q.sum), difference: k.selectElement(mask, q.sum, q.difference),
+		scaledT: k.selectElement(mask, k.negateElement(q.scaledT), q.scaledT), twiceZ: q.twiceZ,
 	}
 }
 
@@ -69,7 +69,7 @@ func (k *kernel) completePoint(e, f, g, h element) point {
 	x, y := k.multiplyElements(e, f), k.multiplyElements(g, h)
 	t = k.carryElement(t)
 	z := k.multiplyElements(f, g)
-	return point{k.carryElement(k.addElements(y, x)), k.carryElement(k.subtractElements(y, x)), k.carryElement(z), t}
+	return point{sum: k.carryElement(k.addElements(y, x)), difference: k.carryElement(k.subtractElements(y, x)), z: k.carryElement(z), t: t}
 }
 
 // encodedPoint holds the terms of the curve equation x^2 = u/v, and the sign bit of x as a mask.
@@ -84,7 +84,7 @@ func (k *kernel) loadEncodedPoint(source pointer) encodedPoint {
 	y := k.convertRadix(words, 64, fieldLimbBits, limbCount)
 	ySquared := k.carryElement(k.squareElement(y))
 	v := k.carryElement(k.addElements(k.multiplyElements(ySquared, k.loadConstantLimbs(curveD, fieldLimbBits)), one))
-	return encodedPoint{y, k.carryElement(k.subtractElements(ySquared, one)), v, k.spreadSignBit(words[3])}
+	return encodedPoint{y: y, u: k.carryElement(k.subtractElements(ySquared, one)), v: v, signMask: k.spreadSignBit(words[3])}
 }
 
 // decodePoint takes power = (uv)^((p-5)/8), so that u*power is a square root of u/v or of -u/v if there is any.

@@ -67,7 +67,7 @@ func (s *shard) canCertify(since time.Duration) bool {
 
 // needsToFollow reports whether h is entitled to the chain: the follower, the members and the candidates.
 func (s *shard) needsToFollow(h *host) bool {
-	return h == s.follower || !h.isRetired && (s.isMember(h) || slices.Contains(s.turnover.joining, h))
+	return h == s.follower || (!h.isRetired && (s.isMember(h) || slices.Contains(s.turnover.joining, h)))
 }
 
 // findUnconverged describes something that is still to happen after the faults, or returns an empty reason.

@@ -161,7 +161,7 @@ func (h *host) loseDisk(loss diskLoss) {
 	s.logEvent("%s disk: %s", h, loss)
 	s.countEvent("disk " + string(loss))
 	d.isIntact, h.newestVotes = false, sentVotes{}
-	h.mayEquivocate = h.mayEquivocate || loss != diskEmptyData && (s.profile == profileMixed || s.profile == profileIsolated)
+	h.mayEquivocate = h.mayEquivocate || (loss != diskEmptyData && (s.profile == profileMixed || s.profile == profileIsolated))
 	switch loss {
 	case diskEmpty:
 		h.installSigner(false)

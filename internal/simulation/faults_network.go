@@ -24,7 +24,7 @@ func (s *shard) injectBrokenLinks(duration time.Duration) {
 	unheard := s.drawValidators()
 	s.impairHosts(duration, h)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
-		if from == h && slices.Contains(unreachable, to) || to == h && slices.Contains(unheard, from) {
+		if (from == h && slices.Contains(unreachable, to)) || (to == h && slices.Contains(unheard, from)) {
 			return dropMessage
 		}
 		return 0

@@ -47,7 +47,7 @@ func (n *network) transmitMessage(from *process, to peer.ID, topic peer.Topic, p
 			continue
 		}
 		route := receiver.process.routes[from.host.id]
-		if len(from.routes[to].Addresses) > 0 || from.inboundPeers[to] || route.KeepControlOpen && len(route.Addresses) > 0 {
+		if len(from.routes[to].Addresses) > 0 || from.inboundPeers[to] || (route.KeepControlOpen && len(route.Addresses) > 0) {
 			n.deliverMessage(from.host, receiver, topic, payload)
 		}
 	}
@@ -66,7 +66,7 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 		}
 		delay += extraDelay
 	}
-	key := channelKey{from.process, receiver, topic}
+	key := channelKey{from: from.process, to: receiver, topic: topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
 	n.updateTraceHash(uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli)))

@@ -14,7 +14,7 @@ type signatureKey struct {
 // findInvalidSignatures verifies each distinct signature once per run, for all validators.
 func (w *world) findInvalidSignatures(items []signature.Item) (invalidIndexes []int) {
 	getKey := func(item *signature.Item) signatureKey {
-		return signatureKey{*item.PublicKey, *item.Signature, string(item.Message)}
+		return signatureKey{publicKey: *item.PublicKey, signature: *item.Signature, message: string(item.Message)}
 	}
 	var unknown []signature.Item
 	for index := range items {

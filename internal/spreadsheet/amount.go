@@ -85,7 +85,7 @@ func (f AmountFormat) splitNumber(text string) (whole, fraction string, err erro
 	}
 	for separator, pattern := range numberPatterns {
 		match := pattern.FindStringSubmatch(text)
-		if match == nil || f.DecimalSeparator != "" && f.DecimalSeparator != separator {
+		if match == nil || (f.DecimalSeparator != "" && f.DecimalSeparator != separator) {
 			continue
 		}
 		if whole != "" && fraction != match[2] {

@@ -113,7 +113,7 @@ func (c *cluster) advanceStep() {
 		header, _, err := decodeMessage(message.Topic, message.Payload)
 		require.NoError(c.t, err)
 		target, original := c.findNode(message.To), message.Payload
-		if target.isDown || c.filterMessage != nil && !c.filterMessage(&message, header) {
+		if target.isDown || (c.filterMessage != nil && !c.filterMessage(&message, header)) {
 			continue
 		}
 		err = target.Handle(c.now, message.From, message.Topic, message.Payload)

@@ -241,7 +241,7 @@ func TestBackfillFallsBackToFormerSources(t *testing.T) {
 	c.appendEpochs(3)
 	isBackfillBlocked := true
 	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		return header.kind != kindGetBackfill || !isBackfillBlocked && message.From != c.sources[0].id
+		return header.kind != kindGetBackfill || (!isBackfillBlocked && message.From != c.sources[0].id)
 	}
 	successor := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
 	c.waitForTip(successor, time.Second)

@@ -70,7 +70,7 @@ func (s *Syncer) GetFeedSource() peer.ID { return s.follower.source }
 // stalled shard, whether several sources have just reported the node's own height. It is false at height 0.
 func (s *Syncer) IsCaughtUp(now time.Time) bool {
 	tip := s.chain.Tip()
-	return tip != nil && (s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < maxTipAge || s.isHeightConfirmed(now))
+	return tip != nil && ((s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < maxTipAge) || s.isHeightConfirmed(now))
 }
 
 func (s *Syncer) isHeightConfirmed(now time.Time) bool {
@@ -78,7 +78,7 @@ func (s *Syncer) isHeightConfirmed(now time.Time) bool {
 		return now.Sub(entry.at) > confirmationLifetime
 	})
 	count := len(s.follower.confirmations)
-	return count >= requiredConfirmations || count > 0 && count > len(s.sources.list())/3
+	return count >= requiredConfirmations || (count > 0 && count > len(s.sources.list())/3)
 }
 
 func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
@@ -88,7 +88,7 @@ func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 		s.download.isStreaming = false // Consensus committed them, whatever height the source claims.
 	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
-	f.hasReachedTip = f.hasReachedTip || hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isAtTip)
+	f.hasReachedTip = f.hasReachedTip || (hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isAtTip))
 }
 
 func (s *Syncer) setFeedSource(source peer.ID) {
@@ -179,7 +179,7 @@ func (s *Syncer) recordClaim(now time.Time, from peer.ID, height uint64) {
 	if s.download.isBusy && from == s.download.source {
 		return
 	}
-	s.follower.claim = &claim{from, height, now.Add(claimGracePeriod)}
+	s.follower.claim = &claim{source: from, height: height, dueAt: now.Add(claimGracePeriod)}
 	if from == s.follower.source && !s.sources.hasPenalty(now, from) {
 		s.follower.claim.dueAt = now // Its blocks would have arrived before its report.
 	}

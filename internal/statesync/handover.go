@@ -79,7 +79,7 @@ func (s *Syncer) tickHandover(now time.Time) time.Time {
 // failing, or the follower has newer blocks, which no source has supplied.
 func (s *Syncer) needsOffer(now time.Time, followerHeight uint64) bool {
 	isStuck := !s.download.isBusy && now.Sub(s.follower.progressAt) > memberQuietPeriod
-	return s.backfill.failureCount > 0 || isStuck && followerHeight > s.getHeight()
+	return s.backfill.failureCount > 0 || (isStuck && followerHeight > s.getHeight())
 }
 
 func (s *Syncer) handleOffer(now time.Time, from peer.ID, height uint64) {

@@ -75,7 +75,7 @@ func decodeMessage(topic peer.Topic, payload []byte) (header envelope, body []by
 // isLagging ignores a mere request of a node that has reached the tip, because any peer's false height causes one.
 func (s *Syncer) isLagging() bool {
 	d, f := &s.download, &s.follower
-	return d.isStreaming || d.restore != nil || !f.hasReachedTip && (d.isBusy || f.isEnabled)
+	return d.isStreaming || d.restore != nil || (!f.hasReachedTip && (d.isBusy || f.isEnabled))
 }
 
 func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {

@@ -36,7 +36,7 @@ func (s *Segments) ReadAll(positions []Position) (records [][]byte, err error) {
 	records = make([][]byte, len(positions))
 	for index, position := range positions {
 		records[index], err = reader.readRecord(position)
-		if errors.Is(err, errInvalidRecord) || err == nil && records[index] == nil {
+		if errors.Is(err, errInvalidRecord) || (err == nil && records[index] == nil) {
 			err = fmt.Errorf("%w: no valid record at position %d of %s", ErrDamaged, position, s.directory)
 		}
 		if err != nil {
@@ -60,7 +60,7 @@ func (r *segmentReader) readRecord(position Position) ([]byte, error) {
 	for _, buffered := range [...]buffer{s.sealed, s.open} {
 		if position >= buffered.begin && position < buffered.getEnd() {
 			defer s.mutex.Unlock()
-			return extent{bytes.NewReader(buffered.data), buffered.begin, buffered.getEnd()}.readRecord(position)
+			return extent{reader: bytes.NewReader(buffered.data), begin: buffered.begin, end: buffered.getEnd()}.readRecord(position)
 		}
 	}
 	bases, index, end := s.bases, s.findSegment(position), s.open.begin
@@ -74,7 +74,7 @@ func (r *segmentReader) readRecord(position Position) ([]byte, error) {
 	if err := r.openFile(bases[index]); err != nil {
 		return nil, err
 	}
-	return extent{r.file, r.base, end}.readRecord(position)
+	return extent{reader: r.file, begin: r.base, end: end}.readRecord(position)
 }
 
 func (r *segmentReader) openFile(base Position) error {

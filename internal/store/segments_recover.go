@@ -63,7 +63,7 @@ func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error)
 	if err != nil {
 		return err
 	}
-	segment := extent{file, base, base + uint64(information.Size())}
+	segment := extent{reader: file, begin: base, end: base + uint64(information.Size())}
 	isNewest := index == len(s.bases)-1
 	if !isNewest {
 		segment.end = s.bases[index+1]

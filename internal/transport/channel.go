@@ -48,7 +48,7 @@ func (t *Transport) enqueueFrame(target *channel, sent frame) {
 		if fault.DropOutbound {
 			continue
 		}
-		delayed := frame{sent.topic, sent.payload, sent.time.Add(candidate.delay + fault.Delay)}
+		delayed := frame{topic: sent.topic, payload: sent.payload, time: sent.time.Add(candidate.delay + fault.Delay)}
 		if earliest := candidate.usableAt.Add(candidate.delay); delayed.time.Before(earliest) {
 			delayed.time = earliest
 		}
@@ -136,7 +136,7 @@ func (t *Transport) closeIdleLinks(now time.Time) {
 		}
 		for _, candidate := range slices.Clone(target.links) {
 			// The dialer decides about a link to a known peer: only it knows whether its route keeps the link open.
-			isKept := key.class.isKeptOpen(route) || candidate.isInbound && route.IsKnown
+			isKept := key.class.isKeptOpen(route) || (candidate.isInbound && route.IsKnown)
 			if !isKept && len(candidate.queue.frames) == 0 && now.Sub(time.Unix(0, candidate.usedAt.Load())) > timeout {
 				t.detachLink(candidate)
 			}

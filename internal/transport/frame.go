@@ -78,7 +78,7 @@ type frameQueue struct {
 }
 
 func (q *frameQueue) pushFrame(next frame, maxBytes int) (isQueued bool) {
-	if len(q.frames) >= maxQueueFrames || len(q.frames) > 0 && q.byteCount+len(next.payload) > maxBytes {
+	if len(q.frames) >= maxQueueFrames || (len(q.frames) > 0 && q.byteCount+len(next.payload) > maxBytes) {
 		return false
 	}
 	q.frames = append(q.frames, next)

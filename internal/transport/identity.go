@@ -54,7 +54,7 @@ func parseIdentity(certificate *x509.Certificate) (identity, error) {
 		return identity{}, fmt.Errorf("shard in certificate: %w", err)
 	}
 	region, err := latency.ParseRegion(subject.Locality[0])
-	return identity{peer.ID(key), subject.SerialNumber, protocol.ShardID(shard), region}, err
+	return identity{id: peer.ID(key), instance: subject.SerialNumber, shard: protocol.ShardID(shard), region: region}, err
 }
 
 // listProtocols returns the ALPN protocol names by class. Nodes of different networks share none.

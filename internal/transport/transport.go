@@ -126,7 +126,7 @@ func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
 		t.config.Logger.Error("outbound message exceeds the payload limit", "topic", topic.String(), "bytes", len(payload), "limit", getPayloadLimit(topic))
 		return
 	}
-	sent := frame{topic, payload, time.Now()}
+	sent := frame{topic: topic, payload: payload, time: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target := t.ensureChannel(channelKey{to, classifyTopic(topic)})

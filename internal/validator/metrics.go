@@ -20,7 +20,7 @@ type statusMetric struct {
 }
 
 func newGauge(name, help string, getValue func(*replica.Status) float64) statusMetric {
-	return statusMetric{prometheus.NewDesc("nalora_validator_"+name, help, nil, nil), prometheus.GaugeValue, getValue}
+	return statusMetric{description: prometheus.NewDesc("nalora_validator_"+name, help, nil, nil), valueType: prometheus.GaugeValue, getValue: getValue}
 }
 
 func convertBoolToFloat(value bool) float64 {

@@ -171,7 +171,7 @@ func (c *Codec) Varint(value *uint64) {
 		return
 	}
 	decoded, length := binary.Uvarint(c.buffer)
-	if length <= 0 || length > 1 && c.buffer[length-1] == 0 {
+	if length <= 0 || (length > 1 && c.buffer[length-1] == 0) {
 		c.Failf("varint is truncated, too large or not minimal")
 		return
 	}

@@ -23,7 +23,7 @@ type queuedBlock struct {
 // Reader and Sync includes them. Add fails only while a failing disk has let the write buffer fill up.
 func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) error {
 	a.queueMutex.Lock()
-	a.queue = append(a.queue, queuedBlock{height, receipts, readNode})
+	a.queue = append(a.queue, queuedBlock{height: height, receipts: receipts, readNode: readNode})
 	a.queuedReceiptCount += len(receipts)
 	isFull := len(a.queue) > maxQueuedBlocks || a.queuedReceiptCount > maxQueuedReceipts
 	a.queueMutex.Unlock()

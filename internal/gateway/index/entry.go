@@ -11,7 +11,7 @@ type Entry struct {
 }
 
 func (e *Entry) isBefore(other *Entry) bool {
-	return e.Key < other.Key || e.Key == other.Key && e.Ordinal < other.Ordinal
+	return e.Key < other.Key || (e.Key == other.Key && e.Ordinal < other.Ordinal)
 }
 
 func compareEntries(left, right Entry) int {

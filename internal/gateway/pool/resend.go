@@ -60,7 +60,7 @@ func (p *Pool) ResendMissing(now time.Time, member peer.ID, payload []byte) erro
 func (p *Pool) releaseForwarded(now time.Time) {
 	p.releaseBatches(func(outstanding *batch) bool {
 		age := now.Sub(outstanding.sentAt)
-		if age < resendInterval || age < stalledResendInterval && !p.committedAt.After(outstanding.sentAt) {
+		if age < resendInterval || (age < stalledResendInterval && !p.committedAt.After(outstanding.sentAt)) {
 			return false
 		}
 		if outstanding.upstream == p.upstream {

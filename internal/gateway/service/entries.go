@@ -38,7 +38,7 @@ type entryStream struct {
 func (s *Service) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
 	startTime := protocol.Timestamp(request.GetStartTimeUs())
 	endTime := protocol.Timestamp(request.GetEndTimeUs())
-	if startTime < 0 || endTime < 0 || endTime != 0 && endTime < startTime {
+	if startTime < 0 || endTime < 0 || (endTime != 0 && endTime < startTime) {
 		return fmt.Errorf("%w: start_time_us %d and end_time_us %d are not a period", errMalformed, startTime, endTime)
 	}
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
@@ -158,7 +158,7 @@ func (e *entryStream) waitForState(ctx context.Context, previous *follower.View)
 	case <-previous.Replaced():
 	case <-time.After(time.Until(e.sentAt.Add(api.HeartbeatInterval))):
 	}
-	if now := protocol.NewTimestamp(time.Now()); now >= e.token.ExpiresAt || e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt {
+	if now := protocol.NewTimestamp(time.Now()); now >= e.token.ExpiresAt || (e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt) {
 		return nil, fmt.Errorf("%w: it has expired", protocol.ErrInvalidToken)
 	}
 	return e.service.config.Follower.ProveAccount(ctx, e.token)

@@ -58,7 +58,7 @@ func (s *Service) proveMatches(view *follower.View, reader *archive.Reader, matc
 		return nil, err
 	}
 	for index, match := range matches {
-		block.answers = append(block.answers, answer{elementIndexes[index], match.Index, match.Receipt})
+		block.answers = append(block.answers, answer{elementIndex: elementIndexes[index], receiptIndex: match.Index, receipt: match.Receipt})
 	}
 	return s.proveAnswers(view, &block)
 }

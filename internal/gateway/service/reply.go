@@ -97,7 +97,7 @@ func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	block := blockAnswers{height: source.Height, treeSize: uint64(len(source.Receipts)), readNode: source.ReadNode, answers: make([]answer, len(outcomes))}
 	indexes := make([]uint32, len(outcomes))
 	for position, outcome := range outcomes {
-		block.answers[position] = answer{outcome.Index, uint64(outcome.ReceiptIndex), &source.Receipts[outcome.ReceiptIndex]}
+		block.answers[position] = answer{elementIndex: outcome.Index, receiptIndex: uint64(outcome.ReceiptIndex), receipt: &source.Receipts[outcome.ReceiptIndex]}
 		indexes[position] = outcome.Index
 	}
 	proven, err := r.service.proveAnswers(r.service.config.Follower.GetView(), &block)

@@ -42,11 +42,11 @@ func (t *Transition) applyReady(ready *protocol.Ready) error {
 	validator := t.registry.FindValidator(ready.NodeKey)
 	nextKey := ready.NextConsensusKey
 	isPinned := validator.PendingConsensusKey != protocol.PublicKey{}
-	if isPinned && nextKey != validator.PendingConsensusKey || nextKey == (protocol.PublicKey{}) || t.isConsensusKeyTaken(nextKey, validator) {
+	if (isPinned && nextKey != validator.PendingConsensusKey) || nextKey == (protocol.PublicKey{}) || t.isConsensusKeyTaken(nextKey, validator) {
 		return fmt.Errorf("%w: next consensus key %s is zero, in use, or not the key that the owner set", ErrInvalidNotice, nextKey)
 	}
 	message := codec.Encode(&ready.ReadyContent)
-	isSigned := validator.ConsensusKey.Verify(message, &ready.Signature) || isPinned && nextKey.Verify(message, &ready.Signature)
+	isSigned := validator.ConsensusKey.Verify(message, &ready.Signature) || (isPinned && nextKey.Verify(message, &ready.Signature))
 	if !isSigned || !nextKey.Verify(message, &ready.NextSignature) {
 		return fmt.Errorf("%w: %w in the ready of %s", ErrInvalidNotice, protocol.ErrInvalidSignature, ready.NodeKey)
 	}

@@ -96,7 +96,7 @@ func (t *Transition) increaseBond(validator *protocol.Validator, amount uint64) 
 }
 
 func (t *Transition) checkKeyProof(validator *protocol.Validator, proof *protocol.KeyProof) protocol.RejectionReason {
-	if holder := t.registry.FindValidator(proof.NodeKey); holder != nil && holder.ID != validator.ID || t.isConsensusKeyTaken(proof.ConsensusKey, validator) {
+	if holder := t.registry.FindValidator(proof.NodeKey); (holder != nil && holder.ID != validator.ID) || t.isConsensusKeyTaken(proof.ConsensusKey, validator) {
 		return protocol.ReasonKeyInUse
 	}
 	if !proof.Verify(t.network, validator.Owner) {

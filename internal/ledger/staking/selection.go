@@ -86,7 +86,7 @@ func (s *selection) applyDecreases() {
 	for index := range s.validators {
 		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
 			s.stakes[index] = target
-			if !hasReadyQuorum(s.validators, s.stakes, 1) || hasCandidate && s.isConcentrated() {
+			if !hasReadyQuorum(s.validators, s.stakes, 1) || (hasCandidate && s.isConcentrated()) {
 				s.stakes[index] = stake
 			}
 		}

@@ -36,7 +36,7 @@ func checkStall(h *history.History, shard *history.Shard, stall history.Interval
 	for index := range h.Rows {
 		row, outcome := &h.Rows[index], &h.Outcomes[index]
 		source, destination := h.GetRoute(index)
-		if !stall.Contains(row.OffsetMicros) || row.Kind == workload.KindRetry || source != shard.Index && destination != shard.Index {
+		if !stall.Contains(row.OffsetMicros) || row.Kind == workload.KindRetry || (source != shard.Index && destination != shard.Index) {
 			continue
 		}
 		isSettled := outcome.Result == record.ResultSettled && outcome.FinalMicros < stall.EndMicros

@@ -59,7 +59,7 @@ func (h *History) buildPeriods(shard *Shard) (periods []Period) {
 // GetMembers returns the committee in office at micros. Without any log it is the scenario's.
 func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Member) {
 	for _, committee := range shard.Committees {
-		if closing := shard.FindClosingBlock(committee.Epoch - 1); members == nil || closing != nil && closing.ObservedMicros <= micros {
+		if closing := shard.FindClosingBlock(committee.Epoch - 1); members == nil || (closing != nil && closing.ObservedMicros <= micros) {
 			members = committee.Members
 		}
 	}
@@ -93,7 +93,7 @@ func (h *History) findSide(process scenario.Process, micros int64) (side string,
 			continue
 		}
 		stopsProcess := fault.Type == scenario.FaultKill || fault.Type == scenario.FaultPause
-		if fault.Type == scenario.FaultDropInbound || stopsProcess && fault.External {
+		if fault.Type == scenario.FaultDropInbound || (stopsProcess && fault.External) {
 			return "", false
 		}
 		if fault.Type == scenario.FaultPartition {

@@ -38,7 +38,7 @@ func (h *History) groupNonces() {
 		for _, index := range group {
 			h.roles[index], isUsed = roleDuplicate, isUsed || h.IsExecuted(index)
 			previous, isKnown := representatives[h.Rows[index].Variant]
-			if !isKnown || h.Outcomes[index].Result.IsVerified() && !h.Outcomes[previous].Result.IsVerified() {
+			if !isKnown || (h.Outcomes[index].Result.IsVerified() && !h.Outcomes[previous].Result.IsVerified()) {
 				representatives[h.Rows[index].Variant] = index
 			}
 		}
@@ -71,6 +71,6 @@ func (h *History) IsWellFormed(index int) bool {
 func (h *History) IsValid(index int) bool {
 	outcome := &h.Outcomes[index]
 	lacksFunds := outcome.Reason == int64(protocol.ReasonInsufficientFunds) ||
-		outcome.Result != record.ResultSettled && h.Rows[index].Kind == workload.KindOverdraft
+		(outcome.Result != record.ResultSettled && h.Rows[index].Kind == workload.KindOverdraft)
 	return h.roles[index] == roleDistinct && h.IsWellFormed(index) && !lacksFunds
 }

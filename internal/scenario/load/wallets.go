@@ -63,7 +63,7 @@ func NewWalletGroup(ctx context.Context, environment Environment, index, process
 				}
 			}
 			key, _ := workload.DeriveAccount(environment.Scenario, wallet.Account)
-			sleeping[position] = sleepingWallet{wallet, key, documents[shard][epoch]}
+			sleeping[position] = sleepingWallet{Wallet: wallet, key: key, document: documents[shard][epoch]}
 		}
 		group.wakes = append(group.wakes, sleeping)
 	}

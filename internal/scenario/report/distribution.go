@@ -60,7 +60,7 @@ func newDistribution(values []Number) Distribution {
 	}
 	slices.Sort(values)
 	getPercentile := func(percent int) Number { return values[(len(values)*percent+99)/100-1] }
-	return Distribution{getPercentile(50), getPercentile(99), getPercentile(100), len(values)}
+	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
 }
 
 func computeLatency(scheduledMicros, verifiedMicros int64) Number {
@@ -93,7 +93,7 @@ func measureLatencies(h *history.History, interval history.Interval, isIncluded 
 	var sameShard, crossShard []Number
 	for index, end := h.SearchRow(interval.BeginMicros), h.SearchRow(interval.EndMicros); index < end; index++ {
 		source, destination := h.GetRoute(index)
-		if !h.IsValid(index) || isIncluded != nil && !isIncluded(source, destination) {
+		if !h.IsValid(index) || (isIncluded != nil && !isIncluded(source, destination)) {
 			continue
 		}
 		latency := Number(math.Inf(1))
@@ -120,7 +120,7 @@ type Comparison struct {
 func compareLatencies(h *history.History, event history.Interval, isIncluded func(source, destination int) bool) Comparison {
 	before := measureLatencies(h, getPrecedingInterval(event), isIncluded)
 	during := measureLatencies(h, event, isIncluded)
-	return Comparison{before, during, divide(during.SameShard.P99, before.SameShard.P99), divide(during.CrossShard.P99, before.CrossShard.P99)}
+	return Comparison{Before: before, During: during, SameShardP99Ratio: divide(during.SameShard.P99, before.SameShard.P99), CrossShardP99Ratio: divide(during.CrossShard.P99, before.CrossShard.P99)}
 }
 
 // getPrecedingInterval is the baseline for event. It is short enough to leave out an earlier event.

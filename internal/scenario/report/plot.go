@@ -121,7 +121,7 @@ func (d *plotDefinition) buildPlot(r *Report) plot {
 				points = append(points, fmt.Sprint(computeX(r.Timeline[index].Time), computeY(value)))
 			}
 		}
-		result.Lines = append(result.Lines, line{current.name, lineColors[seriesIndex], strings.Join(points, ","), seriesIndex * legendColumnWidth})
+		result.Lines = append(result.Lines, line{Name: current.name, Color: lineColors[seriesIndex], Points: strings.Join(points, ","), LegendX: seriesIndex * legendColumnWidth})
 	}
 	return result
 }

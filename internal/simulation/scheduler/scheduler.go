@@ -20,7 +20,7 @@ func (s *Scheduler) Now() time.Duration { return s.now }
 // RunAt schedules callback for instant, or for the current time if that is later.
 func (s *Scheduler) RunAt(instant time.Duration, callback func()) {
 	s.sequence++
-	heap.Push(&s.events, &event{max(instant, s.now), s.sequence, callback})
+	heap.Push(&s.events, &event{instant: max(instant, s.now), sequence: s.sequence, callback: callback})
 }
 
 // RunAfter schedules callback for delay after the current time.
@@ -57,7 +57,7 @@ type eventHeap []*event
 func (h eventHeap) Len() int { return len(h) }
 
 func (h eventHeap) Less(i, j int) bool {
-	return h[i].instant < h[j].instant || h[i].instant == h[j].instant && h[i].sequence < h[j].sequence
+	return h[i].instant < h[j].instant || (h[i].instant == h[j].instant && h[i].sequence < h[j].sequence)
 }
 
 func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }

@@ -9,7 +9,7 @@ const decodingPairs = 4
 // Encodings of the identity, which fills unused lanes, and of the negated base point.
 var (
 	encodedIdentity    = scalar{w0: 1}
-	encodedNegatedBase = scalar{0x6666666666666658, 0x6666666666666666, 0x6666666666666666, 0xe666666666666666}
+	encodedNegatedBase = scalar{w0: 0x6666666666666658, w1: 0x6666666666666666, w2: 0x6666666666666666, w3: 0xe666666666666666}
 )
 
 type elementPairs [decodingPairs][2]element

@@ -90,7 +90,7 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 	for first := 0; first < len(items); first += laneCount {
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
-			windows := scalar{v.random.Uint64() & mask, v.random.Uint64() & mask, v.random.Uint64() & mask, v.random.Uint64() & mask}
+			windows := scalar{w0: v.random.Uint64() & mask, w1: v.random.Uint64() & mask, w2: v.random.Uint64() & mask, w3: v.random.Uint64() & mask}
 			v.recoded[first+lane].setSum(windows, scalar{})
 			v.scalars.coefficient.setLane(lane, buildCoefficient(windows, nonceBias))
 		}

@@ -15,15 +15,15 @@ type scalar struct{ w0, w1, w2, w3 uint64 }
 // plus 2^(n-1), so no digit depends on a carry from another.
 type recodedScalar [laneCount]uint32
 
-var groupOrder = scalar{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
+var groupOrder = scalar{w0: 0x5812631a5cf5d3ed, w1: 0x14def9dea2f79cd6, w2: 0, w3: 1 << 60}
 
 func parseScalar(encoded []byte) scalar {
 	order := binary.LittleEndian
-	return scalar{order.Uint64(encoded), order.Uint64(encoded[8:]), order.Uint64(encoded[16:]), order.Uint64(encoded[24:])}
+	return scalar{w0: order.Uint64(encoded), w1: order.Uint64(encoded[8:]), w2: order.Uint64(encoded[16:]), w3: order.Uint64(encoded[24:])}
 }
 
 func (v *wordVectors) getLane(lane int) scalar {
-	return scalar{v[0][lane], v[1][lane], v[2][lane], v[3][lane]}
+	return scalar{w0: v[0][lane], w1: v[1][lane], w2: v[2][lane], w3: v[3][lane]}
 }
 
 func (v *wordVectors) setLane(lane int, s scalar) {
@@ -36,7 +36,7 @@ func (s scalar) add(other scalar) scalar {
 	w1, carry := bits.Add64(s.w1, other.w1, carry)
 	w2, carry := bits.Add64(s.w2, other.w2, carry)
 	w3, _ := bits.Add64(s.w3, other.w3, carry)
-	return scalar{w0, w1, w2, w3}
+	return scalar{w0: w0, w1: w1, w2: w2, w3: w3}
 }
 
 // subtract returns the difference modulo 2^256, and 1 if other is greater than s.
@@ -45,7 +45,7 @@ func (s scalar) subtract(other scalar) (_ scalar, borrow uint64) {
 	w1, borrow := bits.Sub64(s.w1, other.w1, borrow)
 	w2, borrow := bits.Sub64(s.w2, other.w2, borrow)
 	w3, borrow := bits.Sub64(s.w3, other.w3, borrow)
-	return scalar{w0, w1, w2, w3}, borrow
+	return scalar{w0: w0, w1: w1, w2: w2, w3: w3}, borrow
 }
 
 func (s scalar) isCanonical() bool {
@@ -78,7 +78,7 @@ func buildCoefficient(positive, negative scalar) scalar {
 // repeatWord returns the scalar whose eight 32-bit words are word.
 func repeatWord(word uint32) scalar {
 	pair := uint64(word)<<32 | uint64(word)
-	return scalar{pair, pair, pair, pair}
+	return scalar{w0: pair, w1: pair, w2: pair, w3: pair}
 }
 
 // setSum stores s plus bias, which holds the top bit of each window.

@@ -23,7 +23,7 @@ func runWithEachInstructionSet(t *testing.T, test func(*testing.T, *verifier)) {
 	for _, name := range []string{"avx512", "avx2"} {
 		t.Run(name, func(t *testing.T) {
 			UsesIFMA = name == "avx512"
-			if !IsSupported || UsesIFMA && !hasIFMA {
+			if !IsSupported || (UsesIFMA && !hasIFMA) {
 				t.Skip("the processor lacks this instruction set")
 			}
 			test(t, newVerifier(rand.NewPCG(1, 2)))
