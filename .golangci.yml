@@ -20,18 +20,23 @@ linters:
     - bodyclose
     - copyloopvar
     - depguard
+    - dupl
     - durationcheck
     - errname
     - errorlint
     - forbidigo
+    - funlen
+    - gocognit
     - gocritic
     - intrange
+    - lll
     - misspell
     - nilnesserr
     - nolintlint
     - predeclared
     - revive
     - unconvert
+    - unparam
     - usestdlibvars
     - wastedassign
   settings:
@@ -64,6 +69,14 @@ linters:
             - {pkg: net, desc: use peer.Network}
             - {pkg: os, desc: use vfs.FS}
             - {pkg: crypto/rand, desc: use the configured *rand.Rand}
+        product:
+          files:
+            - "**/*.go"
+            - "!**/{cmd/nalora-bench,internal/scenario,internal/simulation}/**"
+            - "!$test"
+          deny:
+            - {pkg: github.com/nalora/nalora/internal/scenario, desc: only nalora-bench links the benchmark}
+            - {pkg: github.com/nalora/nalora/internal/simulation, desc: only nalora-bench links the simulator}
         consensus:
           files: ["**/internal/consensus/**", "!$test"]
           deny:
@@ -81,6 +94,9 @@ linters:
           msg: deterministic code receives the time as an argument
         - pattern: ^rand\.(N|Int|IntN|Int32|Int32N|Int64|Int64N|Uint|UintN|Uint32|Uint32N|Uint64|Uint64N|Float32|Float64|ExpFloat64|NormFloat64|Perm|Shuffle)$
           msg: deterministic code uses the configured *rand.Rand
+    funlen: {lines: 60, statements: 50}
+    gocognit: {min-complexity: 30}
+    lll: {line-length: 140, tab-width: 4}
     revive:
       rules:
         - name: context-as-argument
@@ -102,4 +118,6 @@ linters:
       - linters: [forbidigo]
         path-except: ^(protocol|internal/(chain|consensus|directory|ledger|mempool|merkle|relay|replica|statesync))/
       - linters: [forbidigo]
+        path: _test\.go$
+      - linters: [funlen, gocognit]
         path: _test\.go$

@@ -109,7 +109,8 @@ func (a *Account) signContent(ctx context.Context, content protocol.TransactionC
 		return nil, err
 	}
 	if content.ValidUntil < 0 || time.Until(content.ValidUntil.Time()) > protocol.MaxValidity {
-		return nil, fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now", content.ValidUntil.Time().Format(time.RFC3339), protocol.MaxValidity)
+		return nil, fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now",
+			content.ValidUntil.Time().Format(time.RFC3339), protocol.MaxValidity)
 	}
 	if content.Nonce == 0 {
 		if content.Nonce, err = a.ReserveNonces(ctx, 1); err != nil {

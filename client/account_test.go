@@ -23,7 +23,11 @@ import (
 // payEachSecond makes entries 1 to count of account, with those amounts, and returns their times.
 func payEachSecond(t *testing.T, n *mockNetwork, account *client.Account, count uint64) (times []time.Time) {
 	for amount := range count {
-		result, err := account.Pay(t.Context(), client.Payment{Recipient: n.GetAccount(1, 2).Address, Amount: amount + 1, Reference: []byte("invoice")})
+		result, err := account.Pay(t.Context(), client.Payment{
+			Recipient: n.GetAccount(1, 2).Address,
+			Amount:    amount + 1,
+			Reference: []byte("invoice"),
+		})
 		require.NoError(t, err)
 		times = append(times, result.Receipt.Time.Time())
 		time.Sleep(time.Second)
@@ -81,7 +85,9 @@ func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 		period := client.Period{Start: payEachSecond(t, n, account, 18)[2]}
 		for omitted := 2; omitted < 18; omitted++ {
 			for _, gateway := range gateways {
-				gateway.fault.Store(&gatewayFault{selectEntries: func(entries []receiptLocation) []receiptLocation { return slices.Delete(entries, omitted, omitted+1) }})
+				gateway.fault.Store(&gatewayFault{
+					selectEntries: func(entries []receiptLocation) []receiptLocation { return slices.Delete(entries, omitted, omitted+1) },
+				})
 			}
 			_, err := readAmounts(t, account, period)
 			require.ErrorIs(t, err, lightclient.ErrIncomplete, "entry %d", omitted+1)
@@ -185,7 +191,11 @@ func TestDelegationRotationAndRecovery(t *testing.T) {
 		owner, auditorKey := openAccount(connected, n.GetAccount(0, 1)), n.DeriveKey("auditor")
 		delegation, err := owner.SignDelegation(t.Context(), auditorKey.PublicKey(), protocol.ScopeBalance, time.Now().Add(time.Hour))
 		require.NoError(t, err)
-		auditor := connected.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(auditorKey), Delegation: delegation})
+		auditor := connected.OpenAccount(client.AccountConfig{
+			Address:    address,
+			Signer:     client.NewKeySigner(auditorKey),
+			Delegation: delegation,
+		})
 		payEachSecond(t, n, owner, 1)
 		_, err = auditor.GetBalance(t.Context())
 		require.NoError(t, err)

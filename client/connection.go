@@ -111,8 +111,14 @@ func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardI
 	return hash, err
 }
 
-func (n *connection) FetchAccount(ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64) (*protocol.AccountView, error) {
-	response, err := n.getService().GetAccount(ctx, &api.GetAccountRequest{Token: codec.Encode(token), CheckpointHeight: checkpointHeight, MinHeight: minHeight})
+func (n *connection) FetchAccount(
+	ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64,
+) (*protocol.AccountView, error) {
+	response, err := n.getService().GetAccount(ctx, &api.GetAccountRequest{
+		Token:            codec.Encode(token),
+		CheckpointHeight: checkpointHeight,
+		MinHeight:        minHeight,
+	})
 	return decodeResponse[protocol.AccountView](response.GetAccountView(), err)
 }
 

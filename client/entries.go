@@ -88,7 +88,12 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 	defer cancel(nil)
 	watchdog := time.AfterFunc(entryTimeout, func() { cancel(errNoProgress) })
 	defer watchdog.Stop()
-	request := &api.StreamEntriesRequest{Token: codec.Encode(token), AfterSequence: r.sequence, EndTimeUs: int64(r.end), Follow: r.isFollowing}
+	request := &api.StreamEntriesRequest{
+		Token:         codec.Encode(token),
+		AfterSequence: r.sequence,
+		EndTimeUs:     int64(r.end),
+		Follow:        r.isFollowing,
+	}
 	if r.sequence == 0 {
 		request.StartTimeUs = int64(r.start)
 	}

@@ -31,7 +31,11 @@ type RefusalError struct {
 
 func newRefusalError(refusal *api.Refusal) *RefusalError {
 	message := refusal.GetMessage()
-	return &RefusalError{Code: refusal.GetCode(), Message: message[:min(len(message), maxMessageBytes)], RetryAfter: refusal.GetRetryAfter()}
+	return &RefusalError{
+		Code:       refusal.GetCode(),
+		Message:    message[:min(len(message), maxMessageBytes)],
+		RetryAfter: refusal.GetRetryAfter(),
+	}
 }
 
 // GetCodeName returns the code in lower case without its prefix, such as "unknown_sender".

@@ -22,9 +22,14 @@ var (
 	sampleKey        = protocol.NewPrivateKey([32]byte{2})
 	sampleAddress    = protocol.NewAddress(3, sampleKey.PublicKey())
 	sampleCheckpoint = &lightclient.Checkpoint{
-		Network:  sampleNetwork,
-		Document: protocol.StakeDocument{Shard: 3, Epoch: 4, EndsAt: 5, Members: []protocol.Member{{ConsensusKey: sampleKey.PublicKey(), Stake: 6}}},
-		Closing:  &protocol.Header{Shard: 3, Epoch: 3, Height: 7}, Height: 8, HeaderHash: protocol.Hash{9},
+		Network: sampleNetwork,
+		Document: protocol.StakeDocument{
+			Shard:   3,
+			Epoch:   4,
+			EndsAt:  5,
+			Members: []protocol.Member{{ConsensusKey: sampleKey.PublicKey(), Stake: 6}},
+		},
+		Closing: &protocol.Header{Shard: 3, Epoch: 3, Height: 7}, Height: 8, HeaderHash: protocol.Hash{9},
 	}
 )
 

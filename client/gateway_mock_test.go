@@ -82,7 +82,9 @@ func (g *mockGateway) streamAnswers(ctx context.Context, count int, send func([]
 		time.Sleep(100 * time.Millisecond)
 	}
 	if fault.refusal != nil {
-		return send([]*api.Refusal{{Code: fault.refusal.GetCode(), RetryAfterMs: fault.refusal.GetRetryAfterMs(), Indexes: unanswered}}, nil)
+		return send([]*api.Refusal{
+			{Code: fault.refusal.GetCode(), RetryAfterMs: fault.refusal.GetRetryAfterMs(), Indexes: unanswered},
+		}, nil)
 	}
 	for len(unanswered) > 0 && !fault.isWithholding {
 		var refusals []*api.Refusal
@@ -163,7 +165,9 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 	})
 }
 
-func (g *mockGateway) WatchCredits(ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse]) error {
+func (g *mockGateway) WatchCredits(
+	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
+) error {
 	return g.streamAnswers(ctx, len(request.GetCredits()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
 	}, func(index uint32) (receiptLocation, *api.Refusal) {
@@ -190,7 +194,9 @@ func (g *mockGateway) GetReceipt(ctx context.Context, request *api.GetReceiptReq
 }
 
 // authorizeToken returns the account of a valid token.
-func (g *mockGateway) authorizeToken(ctx context.Context, encoded []byte, scope protocol.Scope, checkpointHeight uint64) (*protocol.ReadToken, *protocol.AccountView, error) {
+func (g *mockGateway) authorizeToken(
+	ctx context.Context, encoded []byte, scope protocol.Scope, checkpointHeight uint64,
+) (*protocol.ReadToken, *protocol.AccountView, error) {
 	token := &protocol.ReadToken{}
 	if codec.Decode(encoded, token) == nil && token.Verify(g.shard.Chain.Network.ID, time.Now(), scope) == nil {
 		if view, err := g.shard.FetchAccount(ctx, token, checkpointHeight, 0); err == nil {
@@ -252,7 +258,9 @@ func (g *mockGateway) buildPage(address protocol.Address, sequence *uint64, star
 	return page
 }
 
-func (g *mockGateway) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
+func (g *mockGateway) StreamEntries(
+	ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse],
+) error {
 	for sequence := request.GetAfterSequence(); ; {
 		token, view, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
 		if err != nil {

@@ -33,7 +33,12 @@ type walletFile struct {
 // CreateWalletFile durably writes wallet to a new file of mode 0600. It never replaces a file.
 func CreateWalletFile(path string, wallet WalletKey) error {
 	seed := wallet.Key.Seed()
-	data, err := json.Marshal(walletFile{Version: walletFileVersion, Address: &wallet.Address, PublicKey: wallet.Key.PublicKey(), Seed: hex.EncodeToString(seed[:])})
+	data, err := json.Marshal(walletFile{
+		Version:   walletFileVersion,
+		Address:   &wallet.Address,
+		PublicKey: wallet.Key.PublicKey(),
+		Seed:      hex.EncodeToString(seed[:]),
+	})
 	if err != nil {
 		return err
 	}

@@ -55,8 +55,12 @@ type lane struct {
 
 func newLane(client *Client, shard protocol.ShardID, operation *operation) *lane {
 	l := &lane{
-		client: client, operation: operation, wakeUp: make(chan struct{}, 1), batchLimiter: rate.NewLimiter(operation.batchRate, batchBurst),
-		senders: senderWindows{}, laneProgress: laneProgress{latency: initialLatency},
+		client:       client,
+		operation:    operation,
+		wakeUp:       make(chan struct{}, 1),
+		batchLimiter: rate.NewLimiter(operation.batchRate, batchBurst),
+		senders:      senderWindows{},
+		laneProgress: laneProgress{latency: initialLatency},
 	}
 	for index, opened := range client.connections[shard] {
 		l.routes = append(l.routes, &route{connection: opened, bit: 1 << index, window: maxRouteWindow})
@@ -202,7 +206,7 @@ func (l *lane) takeBatch(now time.Time, selected *route) (batch []*transfer) {
 			skipped = append(skipped, pending)
 		} else {
 			batch = append(batch, pending)
-			byteCount = byteCount + len(pending.Transaction.Bytes())
+			byteCount += len(pending.Transaction.Bytes())
 		}
 	}
 	consumedCount := takenCount - len(skipped)

@@ -36,10 +36,11 @@ func (a *Account) LookUpNonce(ctx context.Context, nonce uint64) (Result, error)
 	var receipt *protocol.Receipt
 	token, err := a.IssueToken(ctx, protocol.ScopeHistory)
 	if err == nil {
-		receipt, err = a.client.queryReceipt(ctx, token.Address.Shard, func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
-			response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: nonce})
-			return response.GetReceiptProof(), err
-		}, func(receipt *protocol.Receipt) bool { return lightclient.ConsumesNonce(receipt, token.Address, nonce) })
+		receipt, err = a.client.queryReceipt(ctx, token.Address.Shard,
+			func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
+				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: nonce})
+				return response.GetReceiptProof(), err
+			}, func(receipt *protocol.Receipt) bool { return lightclient.ConsumesNonce(receipt, token.Address, nonce) })
 	}
 	switch {
 	case err != nil:

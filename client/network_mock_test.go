@@ -55,12 +55,15 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 		body := protocol.Body{Transactions: s.pool[:count]}
 		for _, peer := range peers {
 			channel, peerHead := head.Channels[peer.Chain.Shard], peer.Chain.State.Head()
-			if peer != s && (peerHead.Channels[chain.Shard].Outbox.Size > channel.Inbox.Size || peerHead.Committee.Document.Epoch > channel.PeerEpoch) {
-				body.Slices = append(body.Slices, peer.Chain.BuildSlice(chain.Shard, channel.PeerEpoch, channel.Inbox.Size, protocol.MaxBlockCredits))
+			if peer != s &&
+				(peerHead.Channels[chain.Shard].Outbox.Size > channel.Inbox.Size || peerHead.Committee.Document.Epoch > channel.PeerEpoch) {
+				body.Slices = append(body.Slices,
+					peer.Chain.BuildSlice(chain.Shard, channel.PeerEpoch, channel.Inbox.Size, protocol.MaxBlockCredits))
 			}
 		}
 		s.pool = s.pool[count:]
-		if count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval && protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
+		if count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval &&
+			protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
 			return
 		}
 		result := chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), body)
@@ -113,7 +116,11 @@ func runOnNetwork(t *testing.T, options ledgertest.Options, test func(*testing.T
 			})
 			for index := range gatewaysPerShard {
 				gateway := n.startGateway(n.shards[id], fmt.Sprintf("gateway-%d-%d.test", id, index))
-				gateways = append(gateways, client.Gateway{Shard: protocol.ShardID(id), URL: "http://" + gateway.name, Operator: gateway.name})
+				gateways = append(gateways, client.Gateway{
+					Shard:    protocol.ShardID(id),
+					URL:      "http://" + gateway.name,
+					Operator: gateway.name,
+				})
 			}
 		}
 		var err error
@@ -127,7 +134,11 @@ func runOnNetwork(t *testing.T, options ledgertest.Options, test func(*testing.T
 func (n *mockNetwork) startGateway(shard *mockShard, name string) *mockGateway {
 	gateway := &mockGateway{shard: shard, name: name, listener: &pipeListener{make(chan net.Conn), make(chan struct{})}}
 	shard.gateways = append(shard.gateways, gateway)
-	gateway.server = &http.Server{Handler: gateway.newHandler(), Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1000}}
+	gateway.server = &http.Server{
+		Handler:   gateway.newHandler(),
+		Protocols: new(http.Protocols),
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 1000},
+	}
 	gateway.server.Protocols.SetHTTP1(true)
 	gateway.server.Protocols.SetUnencryptedHTTP2(true)
 	go func() { _ = gateway.server.Serve(gateway.listener) }()
@@ -182,7 +193,8 @@ func openAccount(connected *client.Client, account ledgertest.Account) *client.A
 
 // signTransfer pays 1 from account 1 of shard 0 to account 2 of destination.
 func (n *mockNetwork) signTransfer(destination protocol.ShardID, nonce uint64) *protocol.Transaction {
-	return n.SignTransfer(n.GetAccount(0, 1), n.GetAccount(destination, 2).Address, 1, nonce, protocol.NewTimestamp(time.Now().Add(2*time.Hour)))
+	return n.SignTransfer(n.GetAccount(0, 1), n.GetAccount(destination, 2).Address,
+		1, nonce, protocol.NewTimestamp(time.Now().Add(2*time.Hour)))
 }
 
 // resultRecorder collects the callbacks of many submissions.

@@ -26,7 +26,8 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 	isPermanent := delay == 0 && l.operation == submitOperation
 	hasBadSignature := make([]bool, len(refused))
 	for index, pending := range refused {
-		hasBadSignature[index] = refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE && !signature.Verify(pending.Transaction.NewBatchItem())
+		hasBadSignature[index] = refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE &&
+			!signature.Verify(pending.Transaction.NewBatchItem())
 	}
 	var retried, delayed, ended []*transfer
 	l.mutex.Lock()

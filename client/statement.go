@@ -39,7 +39,8 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 		end = protocol.NewTimestamp(period.End)
 	}
 	if end <= start {
-		return nil, fmt.Errorf("period ends at %s, expected a time after its start %s", end.Time().Format(time.RFC3339), start.Time().Format(time.RFC3339))
+		return nil, fmt.Errorf("period ends at %s, expected a time after its start %s",
+			end.Time().Format(time.RFC3339), start.Time().Format(time.RFC3339))
 	}
 	current, err := a.GetBalance(ctx)
 	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale && stale.Balance.Header.Time+1 >= end {
@@ -53,18 +54,23 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 	if current.Account.EntryCount == 0 {
 		return statement, nil
 	}
-	reader := &entryReader{account: a, start: min(start, end), end: end, handleEntry: func(entry *protocol.Receipt) (isDone bool, err error) {
-		if entry.Time >= end {
-			return true, nil
-		}
-		statement.LastSequence = entry.Sequence
-		if entry.Time >= start {
-			statement.EntryCount++
-			statement.BalanceChange += entry.ComputeBalanceChange()
-			err = visitEntry(entry)
-		}
-		return entry.Sequence == current.Account.EntryCount, err
-	}}
+	reader := &entryReader{
+		account: a,
+		start:   min(start, end),
+		end:     end,
+		handleEntry: func(entry *protocol.Receipt) (isDone bool, err error) {
+			if entry.Time >= end {
+				return true, nil
+			}
+			statement.LastSequence = entry.Sequence
+			if entry.Time >= start {
+				statement.EntryCount++
+				statement.BalanceChange += entry.ComputeBalanceChange()
+				err = visitEntry(entry)
+			}
+			return entry.Sequence == current.Account.EntryCount, err
+		},
+	}
 	if err := reader.readEntries(ctx); err != nil {
 		return nil, err
 	}
@@ -81,9 +87,14 @@ func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visit
 			return err
 		}
 	}
-	reader := &entryReader{account: a, sequence: afterSequence, isFollowing: true, handleEntry: func(entry *protocol.Receipt) (bool, error) {
-		return false, visitEntry(entry)
-	}}
+	reader := &entryReader{
+		account:     a,
+		sequence:    afterSequence,
+		isFollowing: true,
+		handleEntry: func(entry *protocol.Receipt) (bool, error) {
+			return false, visitEntry(entry)
+		},
+	}
 	return reader.readEntries(ctx)
 }
 

@@ -41,7 +41,9 @@ func TestEachFinalResult(t *testing.T) {
 
 		result := executeTransaction(t, connected, remote)
 		require.Equal(t, client.StatusSettled, result.Status)
-		require.Equal(t, []protocol.Address{remote.Sender, remote.Recipient}, []protocol.Address{result.Receipt.Account, result.Credit.Account})
+		require.Equal(t, []protocol.Address{remote.Sender, remote.Recipient}, []protocol.Address{
+			result.Receipt.Account, result.Credit.Account,
+		})
 
 		result = executeTransaction(t, connected, n.signTransfer(1, 1))
 		require.Equal(t, client.StatusNotExecuted, result.Status)
@@ -53,7 +55,11 @@ func TestEachFinalResult(t *testing.T) {
 		require.Equal(t, client.StatusRejected, result.Status)
 		require.EqualValues(t, 3, result.Nonce)
 
-		result, err = account.Pay(t.Context(), client.Payment{Recipient: remote.Recipient, Amount: 1, ValidUntil: time.Now().Add(-100 * time.Millisecond)})
+		result, err = account.Pay(t.Context(), client.Payment{
+			Recipient:  remote.Recipient,
+			Amount:     1,
+			ValidUntil: time.Now().Add(-100 * time.Millisecond),
+		})
 		require.NoError(t, err)
 		require.Equal(t, client.StatusNotExecuted, result.Status)
 
@@ -145,7 +151,9 @@ func TestTransfersSettleWhileTwoOfThreeGatewaysFail(t *testing.T) {
 		"malformed":      {alterProof: func(proven *api.ProvenReceipts) { proven.ReceiptProof = proven.GetReceiptProof()[1:] }},
 		"bad positions":  {alterProof: func(proven *api.ProvenReceipts) { proven.ReceiptPositions[0] = 1 << 30 }},
 		"other receipts": {alterProof: func(proven *api.ProvenReceipts) { slices.Reverse(proven.GetIndexes()) }},
-		"altered":        {alterProof: alterReceipts(func(proof *protocol.ReceiptProof) { proof.Receipts[0].Kind = protocol.ReceiptRejected })},
+		"altered": {
+			alterProof: alterReceipts(func(proof *protocol.ReceiptProof) { proof.Receipts[0].Kind = protocol.ReceiptRejected }),
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
@@ -217,8 +225,8 @@ func TestEpochChangesAddNoLatency(t *testing.T) {
 
 func (s *mockShard) countRequests() (streamCount, elementCount int64) {
 	for _, gateway := range s.gateways {
-		streamCount = streamCount + gateway.streamCount.Load()
-		elementCount = elementCount + gateway.elementCount.Load()
+		streamCount += gateway.streamCount.Load()
+		elementCount += gateway.elementCount.Load()
 	}
 	return streamCount, elementCount
 }

@@ -32,7 +32,9 @@ func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protoc
 }
 
 // SignDelegation lets the holder of delegate read the account until expiresAt or the next key rotation.
-func (a *Account) SignDelegation(ctx context.Context, delegate protocol.PublicKey, scope protocol.Scope, expiresAt time.Time) (_ *protocol.Delegation, err error) {
+func (a *Account) SignDelegation(
+	ctx context.Context, delegate protocol.PublicKey, scope protocol.Scope, expiresAt time.Time,
+) (_ *protocol.Delegation, err error) {
 	if a.config.Delegation != nil {
 		return nil, ErrReadOnly
 	}
@@ -42,7 +44,12 @@ func (a *Account) SignDelegation(ctx context.Context, delegate protocol.PublicKe
 }
 
 func (a *Account) newGrant(scope protocol.Scope, expiresAt time.Time) protocol.ReadGrant {
-	return protocol.ReadGrant{Network: a.client.network.ID, Address: a.config.Address, Scope: scope, ExpiresAt: protocol.NewTimestamp(expiresAt)}
+	return protocol.ReadGrant{
+		Network:   a.client.network.ID,
+		Address:   a.config.Address,
+		Scope:     scope,
+		ExpiresAt: protocol.NewTimestamp(expiresAt),
+	}
 }
 
 // TokenSource issues read tokens for one account. Account implements it.

@@ -29,7 +29,9 @@ type senderWindow struct {
 }
 
 func (w *senderWindow) findGroup(nonce uint64) (int, bool) {
-	return slices.BinarySearchFunc(w.groups, nonce/nonceGroupSize, func(group nonceGroup, index uint64) int { return int(int64(group.index - index)) })
+	return slices.BinarySearchFunc(w.groups, nonce/nonceGroupSize, func(group nonceGroup, index uint64) int {
+		return int(int64(group.index - index))
+	})
 }
 
 // reserveNonce counts nonce as in flight if the window has room for it.

@@ -20,7 +20,9 @@ type Balance struct {
 
 // VerifyBalance checks view for address, except for its header's certificate. The header must extend
 // checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
-func VerifyBalance(view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration) (*Balance, error) {
+func VerifyBalance(
+	view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration,
+) (*Balance, error) {
 	header := &view.Header.Header
 	switch {
 	case header.Height < checkpoint.Height:

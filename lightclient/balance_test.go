@@ -20,7 +20,9 @@ func (f *fixture) appendBlockAfter(delay time.Duration) {
 	f.shards[0].Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(f.getTip().Time.Add(delay), protocol.Body{}) })
 }
 
-func (f *fixture) fetchView(t testing.TB, shard *clienttest.Shard, account ledgertest.Account, checkpointHeight uint64) *protocol.AccountView {
+func (f *fixture) fetchView(
+	t testing.TB, shard *clienttest.Shard, account ledgertest.Account, checkpointHeight uint64,
+) *protocol.AccountView {
 	view, err := shard.FetchAccount(t.Context(), f.newToken(account), checkpointHeight, 0)
 	require.NoError(t, err)
 	return view

@@ -32,14 +32,24 @@ func (h *handmadeHistory) ProveDocuments(epochs []uint64, treeSize uint64) (prot
 	return protocol.ProveLeaves(treeSize, epochs, protocol.NewLeafReader(h.hashes)), nil
 }
 
-func (h *handmadeHistory) closeEpoch(network *ledgertest.Network, document *protocol.StakeDocument, members []protocol.Member) *protocol.StakeDocument {
-	next := protocol.StakeDocument{Epoch: document.Epoch + 1, PreviousHash: protocol.HashValue(document), EndsAt: document.EndsAt + 10, Members: members}
+func (h *handmadeHistory) closeEpoch(
+	network *ledgertest.Network, document *protocol.StakeDocument, members []protocol.Member,
+) *protocol.StakeDocument {
+	next := protocol.StakeDocument{
+		Epoch:        document.Epoch + 1,
+		PreviousHash: protocol.HashValue(document),
+		EndsAt:       document.EndsAt + 10,
+		Members:      members,
+	}
 	h.hashes = append(h.hashes[:document.Epoch], next.PreviousHash, protocol.HashValue(&next))
 	header := &protocol.Header{
 		Network: network.ID, Epoch: document.Epoch, Height: next.Epoch, Time: document.EndsAt,
 		Documents: protocol.NewTree(h.hashes), NextDocumentHash: protocol.HashValue(&next),
 	}
-	h.changes = append(h.changes, &protocol.EpochChange{Closing: *network.CertifyHeader(header, document), Next: protocol.Committee{Document: next}})
+	h.changes = append(h.changes, &protocol.EpochChange{
+		Closing: *network.CertifyHeader(header, document),
+		Next:    protocol.Committee{Document: next},
+	})
 	return &next
 }
 

@@ -105,7 +105,9 @@ func (c *Client) VerifyHeader(ctx context.Context, source *Gateway, certified *p
 
 // Query returns the first result that sendRequest obtains from a gateway of shard. sendRequest must
 // verify what it fetches, and may run concurrently for several gateways.
-func Query[T any](ctx context.Context, c *Client, shard protocol.ShardID, sendRequest func(context.Context, *Gateway) (T, error)) (result T, err error) {
+func Query[T any](
+	ctx context.Context, c *Client, shard protocol.ShardID, sendRequest func(context.Context, *Gateway) (T, error),
+) (result T, err error) {
 	state, err := c.openShard(shard)
 	if err != nil {
 		return result, err

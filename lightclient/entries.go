@@ -36,7 +36,9 @@ func VerifyEntries(address protocol.Address, encoded [][]byte, last *protocol.Re
 }
 
 // VerifyEntryCount checks that address has exactly entryCount entries under a current header.
-func (c *Client) VerifyEntryCount(ctx context.Context, source *Gateway, view *protocol.AccountView, address protocol.Address, entryCount uint64) error {
+func (c *Client) VerifyEntryCount(
+	ctx context.Context, source *Gateway, view *protocol.AccountView, address protocol.Address, entryCount uint64,
+) error {
 	if err := c.VerifyHeader(ctx, source, &view.Header); err != nil {
 		return err
 	}

@@ -37,5 +37,6 @@ type ConflictError struct {
 }
 
 func (e *ConflictError) Error() string {
-	return fmt.Sprintf("halted: shard %d has two conflicting certified histories from epoch %d on", e.Evidence.Trusted.Shard, e.Evidence.Trusted.Epoch)
+	return fmt.Sprintf("halted: shard %d has two conflicting certified histories from epoch %d on",
+		e.Evidence.Trusted.Shard, e.Evidence.Trusted.Epoch)
 }

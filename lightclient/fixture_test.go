@@ -37,7 +37,8 @@ func newFixture(t testing.TB, options ledgertest.Options) *fixture {
 func (f *fixture) getTip() *protocol.Header { return &f.shards[0].Chain.State.Head().Header }
 
 func (f *fixture) newToken(account ledgertest.Account) *protocol.ReadToken {
-	return protocol.NewReadToken(protocol.ReadGrant{Network: f.network.ID, Address: account.Address, Scope: protocol.ScopeBalance}, account.Key)
+	return protocol.NewReadToken(protocol.ReadGrant{Network: f.network.ID, Address: account.Address, Scope: protocol.ScopeBalance},
+		account.Key)
 }
 
 // newGateways gives each provider its own operator.
@@ -122,7 +123,9 @@ func (p *mockProvider) awaitRoundTrip(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (p *mockProvider) FetchAccount(ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64) (*protocol.AccountView, error) {
+func (p *mockProvider) FetchAccount(
+	ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64,
+) (*protocol.AccountView, error) {
 	if err := p.awaitRoundTrip(ctx); err != nil {
 		return nil, err
 	}

@@ -29,7 +29,8 @@ func TestReceiptAnswersOnlyItsOwnQuestion(t *testing.T) {
 		"payee's": f.network.SignTransfer(payee, payer.Address, 5, 1, validUntil),
 	}
 	sliding := f.network.SignTransfer(payer, payee.Address, 1, 4+protocol.NonceWindow, validUntil)
-	receipts := slices.Concat(source.AppendTransactions(local, remote, overdraft, sliding).Receipts, destination.ReceiveFrom(source).Receipts)
+	receipts := slices.Concat(source.AppendTransactions(local, remote, overdraft, sliding).Receipts,
+		destination.ReceiveFrom(source).Receipts)
 	proved := map[string][]lightclient.Status{}
 	for name, transaction := range transactions {
 		for index := range receipts {

@@ -78,7 +78,11 @@ func TestBalanceThatAgesDuringTheCatchUpIsReadAgain(t *testing.T) {
 			f.appendBlockAfter(lightclient.DefaultMaxHeaderAge)
 			return f.shards[0].FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
 		}}
-		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: newGateways(0, slow), Witnesses: lightclient.NoWitnesses})
+		client, err := lightclient.New(lightclient.Config{
+			Genesis:   f.network.Genesis,
+			Gateways:  newGateways(0, slow),
+			Witnesses: lightclient.NoWitnesses,
+		})
 		require.NoError(t, err)
 		balance, err := client.GetBalance(t.Context(), f.newToken(f.owner))
 		require.NoError(t, err)

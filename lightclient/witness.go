@@ -27,7 +27,9 @@ const (
 // closingKnown is closed once the caller has a proof that the epoch has closed. From then on, a witness
 // that failed or had not seen that yet is asked again. If closingKnown is nil, checkAnswer instead gets
 // a nil hash from a gateway of the shard that says that the epoch is open.
-func (s *shardState) gatherWitnesses(ctx context.Context, source *Gateway, epoch uint64, closingKnown <-chan struct{}, checkAnswer func(*Gateway, *protocol.Hash) error) error {
+func (s *shardState) gatherWitnesses(
+	ctx context.Context, source *Gateway, epoch uint64, closingKnown <-chan struct{}, checkAnswer func(*Gateway, *protocol.Hash) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	awaitClosing := func(delay time.Duration) bool {

@@ -23,9 +23,12 @@ func BuildChain(source ChainSource, first *StakeDocument, lastEpoch uint64, mode
 }
 
 // AssembleChain is BuildChain with the steps that getStep returns, so that the caller can cache them.
-func AssembleChain(first *StakeDocument, lastEpoch uint64, mode ChainMode, getStep func(trusted *StakeDocument, maxEpoch uint64) (*BuiltStep, error)) (*Chain, error) {
+func AssembleChain(
+	first *StakeDocument, lastEpoch uint64, mode ChainMode, getStep func(trusted *StakeDocument, maxEpoch uint64) (*BuiltStep, error),
+) (*Chain, error) {
 	if lastEpoch <= first.Epoch || lastEpoch-first.Epoch > mode.PageEpochs() {
-		return nil, fmt.Errorf("chain from epoch %d to %d in mode %q: expected a span of 1 to %d epochs", first.Epoch, lastEpoch, mode, mode.PageEpochs())
+		return nil, fmt.Errorf("chain from epoch %d to %d in mode %q: expected a span of 1 to %d epochs",
+			first.Epoch, lastEpoch, mode, mode.PageEpochs())
 	}
 	chain := &Chain{}
 	for trusted := first; trusted.Epoch < lastEpoch; {
@@ -56,12 +59,20 @@ func BuildStep(source ChainSource, trusted *StakeDocument, maxEpoch uint64) (*Bu
 		return nil, err
 	}
 	step := ChainStep{
-		Closing: CertifiedHeader{Header: change.Closing.Header, Certificate: trimCertificate(&change.Closing.Certificate, trusted, signing)},
-		Next:    newDocumentDelta(signing, &change.Next.Document),
+		Closing: CertifiedHeader{
+			Header:      change.Closing.Header,
+			Certificate: trimCertificate(&change.Closing.Certificate, trusted, signing),
+		},
+		Next: newDocumentDelta(signing, &change.Next.Document),
 	}
 	if signing != trusted {
-		step.Hop = &ChainHop{SkippedEpochs: signing.Epoch - trusted.Epoch, PreviousHash: signing.PreviousHash, Document: newDocumentDelta(trusted, signing)}
-		if step.Hop.Proof, err = source.ProveDocuments([]uint64{trusted.Epoch, signing.Epoch}, change.Closing.Header.Documents.Size); err != nil {
+		step.Hop = &ChainHop{
+			SkippedEpochs: signing.Epoch - trusted.Epoch,
+			PreviousHash:  signing.PreviousHash,
+			Document:      newDocumentDelta(trusted, signing),
+		}
+		step.Hop.Proof, err = source.ProveDocuments([]uint64{trusted.Epoch, signing.Epoch}, change.Closing.Header.Documents.Size)
+		if err != nil {
 			return nil, err
 		}
 	}

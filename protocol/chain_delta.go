@@ -30,7 +30,11 @@ type DocumentDelta struct {
 }
 
 func newDocumentDelta(base, document *StakeDocument) DocumentDelta {
-	delta := DocumentDelta{EndsAt: document.EndsAt, ProtocolVersion: document.ProtocolVersion, Members: make([]MemberDelta, len(document.Members))}
+	delta := DocumentDelta{
+		EndsAt:          document.EndsAt,
+		ProtocolVersion: document.ProtocolVersion,
+		Members:         make([]MemberDelta, len(document.Members)),
+	}
 	for index, member := range document.Members {
 		if baseIndex := slices.Index(base.Members, member); baseIndex >= 0 {
 			delta.Members[index].BaseNumber = uint64(baseIndex) + 1

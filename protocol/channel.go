@@ -18,6 +18,9 @@ type Channel struct {
 	PeerDocumentHash Hash
 }
 
+// CountBacklog returns the number of outbox entries that the peer has not acknowledged.
+func (h *Channel) CountBacklog() uint64 { return h.Outbox.Size - h.Acknowledged }
+
 // Code implements codec.Value.
 func (h *Channel) Code(c *codec.Codec) {
 	c.Tag(tagChannel)

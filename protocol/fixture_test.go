@@ -69,12 +69,17 @@ func newSampleGenesis(stakes ...uint64) *protocol.Genesis {
 		Union:      protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{deriveSampleKey("union").PublicKey()}},
 	}
 	for shard := range protocol.ShardID(2) {
-		entry := protocol.GenesisShard{UnionAccount: deriveSampleAddress(shard, "union"), AllocationsHash: protocol.HashValue(&protocol.Allocations{})}
+		entry := protocol.GenesisShard{
+			UnionAccount:    deriveSampleAddress(shard, "union"),
+			AllocationsHash: protocol.HashValue(&protocol.Allocations{}),
+		}
 		for index, stake := range stakes {
 			entry.Supply += stake
 			entry.Validators = append(entry.Validators, protocol.GenesisValidator{
-				Owner: deriveSampleAddress(shard, fmt.Sprint("owner ", index)), Stake: stake,
-				ConsensusKey: deriveConsensusKey(shard, index).PublicKey(), NodeKey: deriveSampleKey(fmt.Sprintf("node %d %d", shard, index)).PublicKey(),
+				Owner:        deriveSampleAddress(shard, fmt.Sprint("owner ", index)),
+				Stake:        stake,
+				ConsensusKey: deriveConsensusKey(shard, index).PublicKey(),
+				NodeKey:      deriveSampleKey(fmt.Sprintf("node %d %d", shard, index)).PublicKey(),
 			})
 		}
 		genesis.Shards = append(genesis.Shards, entry)
@@ -97,7 +102,14 @@ func newSampleChain(stakes ...uint64) *sampleChain {
 	sender, recipient := deriveSampleAddress(0, "sender"), deriveSampleAddress(1, "recipient")
 	for index, id := range deriveSampleLeaves(7) {
 		nonce := uint64(index + 1)
-		s.outbox = append(s.outbox, protocol.OutboxEntry{TransactionID: id, Sender: sender, Recipient: recipient, Nonce: nonce, Amount: 200, Reference: []byte("invoice")})
+		s.outbox = append(s.outbox, protocol.OutboxEntry{
+			TransactionID: id,
+			Sender:        sender,
+			Recipient:     recipient,
+			Nonce:         nonce,
+			Amount:        200,
+			Reference:     []byte("invoice"),
+		})
 		s.receipts = append(s.receipts, protocol.Receipt{
 			Kind: protocol.ReceiptDebit, Account: sender, Sequence: nonce, Time: sampleGenesisTime + 2, TransactionID: id,
 			Counterparty: recipient, Nonce: nonce, Amount: 200, Fee: 1, OutboxIndex: uint64(index), Reference: []byte("invoice"),
@@ -107,17 +119,31 @@ func newSampleChain(stakes ...uint64) *sampleChain {
 		}
 	}
 	s.channels = []protocol.Channel{{}, {
-		Outbox: protocol.NewTree(hashValues(s.outbox)), Acknowledged: 1, SentAmount: 1400, PeerDocumentHash: protocol.HashValue(&s.genesis.BuildCommittee(1).Document),
+		Outbox:           protocol.NewTree(hashValues(s.outbox)),
+		Acknowledged:     1,
+		SentAmount:       1400,
+		PeerDocumentHash: protocol.HashValue(&s.genesis.BuildCommittee(1).Document),
 	}}
 	s.ancestor = protocol.Header{
-		Network: s.network, Height: 2, ParentHash: s.history[1], Time: sampleGenesisTime + 2,
-		Receipts: protocol.NewTree(hashValues(s.receipts)), Channels: protocol.NewTree(hashValues(s.channels)), History: protocol.NewTree(s.history[:2]),
+		Network:    s.network,
+		Height:     2,
+		ParentHash: s.history[1],
+		Time:       sampleGenesisTime + 2,
+		Receipts:   protocol.NewTree(hashValues(s.receipts)),
+		Channels:   protocol.NewTree(hashValues(s.channels)),
+		History:    protocol.NewTree(s.history[:2]),
 	}
 	s.history[2] = protocol.HashValue(&s.ancestor)
 	s.closing = protocol.Header{
-		Network: s.network, Height: 5, ParentHash: s.history[4], Time: s.committee.Document.EndsAt, BodyHash: new(protocol.Body).ComputeHash(),
-		Channels: s.ancestor.Channels, History: protocol.NewTree(s.history), NextDocumentHash: protocol.HashValue(next),
-		Documents: protocol.NewTree([]protocol.Hash{next.PreviousHash, protocol.HashValue(next)}),
+		Network:          s.network,
+		Height:           5,
+		ParentHash:       s.history[4],
+		Time:             s.committee.Document.EndsAt,
+		BodyHash:         new(protocol.Body).ComputeHash(),
+		Channels:         s.ancestor.Channels,
+		History:          protocol.NewTree(s.history),
+		NextDocumentHash: protocol.HashValue(next),
+		Documents:        protocol.NewTree([]protocol.Hash{next.PreviousHash, protocol.HashValue(next)}),
 	}
 	return s
 }
@@ -132,7 +158,13 @@ func (s *sampleChain) signVote(vote protocol.Vote) protocol.Certificate {
 
 func (s *sampleChain) certifyHeader(header protocol.Header) *protocol.CertifiedHeader {
 	return &protocol.CertifiedHeader{Header: header, Certificate: s.signVote(protocol.Vote{
-		Network: header.Network, Shard: header.Shard, Epoch: header.Epoch, View: 300, Kind: protocol.VoteFinalize, ParentView: 298, HeaderHash: protocol.HashValue(&header),
+		Network:    header.Network,
+		Shard:      header.Shard,
+		Epoch:      header.Epoch,
+		View:       300,
+		Kind:       protocol.VoteFinalize,
+		ParentView: 298,
+		HeaderHash: protocol.HashValue(&header),
 	})}
 }
 
@@ -151,8 +183,14 @@ func (s *sampleChain) buildSlice(begin, end uint64) (*protocol.Slice, *protocol.
 
 func (s *sampleChain) buildReceiptProof() *protocol.ReceiptProof {
 	return &protocol.ReceiptProof{
-		Header:  protocol.HeaderProof{Certified: *s.certifyHeader(s.closing), Ancestor: &s.ancestor, Proof: proveSampleLeaves(s.history, 2)},
-		Indexes: []uint64{1, 4}, Receipts: []protocol.Receipt{s.receipts[1], s.receipts[4]}, Proof: proveSampleLeaves(hashValues(s.receipts), 1, 4),
+		Header: protocol.HeaderProof{
+			Certified: *s.certifyHeader(s.closing),
+			Ancestor:  &s.ancestor,
+			Proof:     proveSampleLeaves(s.history, 2),
+		},
+		Indexes:  []uint64{1, 4},
+		Receipts: []protocol.Receipt{s.receipts[1], s.receipts[4]},
+		Proof:    proveSampleLeaves(hashValues(s.receipts), 1, 4),
 	}
 }
 
@@ -190,7 +228,12 @@ func (s *sampleChain) buildHopChain() *protocol.Chain {
 
 	unchanged := s.buildStrictChain().Steps[0].Next.Members
 	hop := &protocol.ChainHop{SkippedEpochs: 2, PreviousHash: signing.PreviousHash, Proof: proveSampleLeaves(documentHashes, 0, 2)}
-	hop.Document = protocol.DocumentDelta{EndsAt: signing.EndsAt, ProtocolVersion: 1, Members: slices.Clone(unchanged), DirectoryHash: &signing.DirectoryHash}
+	hop.Document = protocol.DocumentDelta{
+		EndsAt:          signing.EndsAt,
+		ProtocolVersion: 1,
+		Members:         slices.Clone(unchanged),
+		DirectoryHash:   &signing.DirectoryHash,
+	}
 	hop.Document.Members[2] = protocol.MemberDelta{Literal: signing.Members[2]}
 	next := protocol.DocumentDelta{EndsAt: last.EndsAt, ProtocolVersion: 1, Members: unchanged}
 	return &protocol.Chain{Steps: []protocol.ChainStep{{Hop: hop, Closing: *s.certifyHeader(closing), Next: next}}}

@@ -164,7 +164,8 @@ func (g *Genesis) BuildCommittee(shard ShardID) *Committee {
 // Validate checks everything except the allocations. Errors wrap ErrInvalidGenesis.
 func (g *Genesis) Validate() error {
 	if len(g.Name) > maxNetworkNameBytes || g.Time < 0 || g.Time >= MaxBlockTime || len(g.Shards) == 0 || len(g.Shards) > MaxShards {
-		return fmt.Errorf("%w: expected a name of at most %d bytes, a time_us from 0 to 2^62-1 and 1 to %d shards", ErrInvalidGenesis, maxNetworkNameBytes, MaxShards)
+		return fmt.Errorf("%w: expected a name of at most %d bytes, a time_us from 0 to 2^62-1 and 1 to %d shards",
+			ErrInvalidGenesis, maxNetworkNameBytes, MaxShards)
 	}
 	for _, err := range []error{g.Parameters.Validate(), g.Union.Validate()} {
 		if err != nil {

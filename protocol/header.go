@@ -64,7 +64,8 @@ func (h *CertifiedHeader) CheckVote() error {
 	header, vote := &h.Header, &h.Certificate.Vote
 	if vote.Kind != VoteFinalize || vote.Network != header.Network || vote.Shard != header.Shard ||
 		vote.Epoch != header.Epoch || vote.HeaderHash != HashValue(header) {
-		return fmt.Errorf("%w: it does not finalize the header of shard %d at height %d", ErrInvalidCertificate, header.Shard, header.Height)
+		return fmt.Errorf("%w: it does not finalize the header of shard %d at height %d",
+			ErrInvalidCertificate, header.Shard, header.Height)
 	}
 	return nil
 }
@@ -146,7 +147,8 @@ func (e *EpochChange) Verify(network NetworkID, document *StakeDocument) error {
 	if err := e.Closing.Verify(network, document); err != nil {
 		return err
 	}
-	if next := &e.Next; HashValue(&next.Directory) != next.Document.DirectoryHash || len(next.Directory.NodeKeys) != len(next.Document.Members) {
+	next := &e.Next
+	if HashValue(&next.Directory) != next.Document.DirectoryHash || len(next.Directory.NodeKeys) != len(next.Document.Members) {
 		return fmt.Errorf("%w: the directory does not belong to epoch %d", ErrInvalidDocument, next.Document.Epoch)
 	}
 	return e.Closing.Header.VerifySuccessor(&e.Next.Document)

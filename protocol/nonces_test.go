@@ -32,7 +32,9 @@ func (m *nonceModel) canUse(nonce uint64) bool {
 // drawNonce prefers the neighbours of used nonces and of both ends of the window.
 func (m *nonceModel) drawNonce(t *rapid.T, usedNonces []uint64) uint64 {
 	anchor := rapid.OneOf(
-		rapid.SampledFrom([]uint64{m.highest, m.highest + protocol.NonceWindow, m.computeWindowStart(), m.highest + protocol.NonceWindow/2}),
+		rapid.SampledFrom([]uint64{
+			m.highest, m.highest + protocol.NonceWindow, m.computeWindowStart(), m.highest + protocol.NonceWindow/2,
+		}),
 		rapid.SampledFrom(usedNonces),
 	).Draw(t, "anchor")
 	return anchor + uint64(rapid.IntRange(-4, 4).Draw(t, "offset"))

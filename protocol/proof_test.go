@@ -18,11 +18,21 @@ func newSampleState(count int) (*protocol.Header, []protocol.AccountProof) {
 	sortedHashes := []protocol.Hash{{}}
 	for index := 1; index <= count; index++ {
 		account := &protocol.Account{
-			Address: deriveSampleAddress(0, fmt.Sprint("account ", index)), RecoveryKey: deriveSampleKey("recovery").PublicKey(), Balance: 1000,
-			Nonces:     protocol.Nonces{Highest: 3000, Unused: protocol.NonceRanges{{First: 2, Last: 3}, {First: 7, Last: 7}, {First: 1000, Last: 2999}}},
-			EntryCount: 6, EntryHash: protocol.Hash{6},
+			Address:     deriveSampleAddress(0, fmt.Sprint("account ", index)),
+			RecoveryKey: deriveSampleKey("recovery").PublicKey(),
+			Balance:     1000,
+			Nonces: protocol.Nonces{
+				Highest: 3000,
+				Unused:  protocol.NonceRanges{{First: 2, Last: 3}, {First: 7, Last: 7}, {First: 1000, Last: 2999}},
+			},
+			EntryCount: 6,
+			EntryHash:  protocol.Hash{6},
 		}
-		proofs[index] = protocol.AccountProof{Index: uint64(index), Account: account, Link: protocol.AccountLink{AddressHash: protocol.HashValue(&account.Address)}}
+		proofs[index] = protocol.AccountProof{
+			Index:   uint64(index),
+			Account: account,
+			Link:    protocol.AccountLink{AddressHash: protocol.HashValue(&account.Address)},
+		}
 		sortedHashes = append(sortedHashes, proofs[index].Link.AddressHash)
 	}
 	slices.SortFunc(sortedHashes, func(left, right protocol.Hash) int { return bytes.Compare(left[:], right[:]) })

@@ -61,13 +61,17 @@ func TestCertificateRejectsMalformedSigners(t *testing.T) {
 		modify   func(c *protocol.Certificate)
 		expected error
 	}{
-		"padding byte":           {func(c *protocol.Certificate) { c.Signers = append(c.Signers, 0) }, protocol.ErrInvalidCertificate},
-		"signer past the end":    {func(c *protocol.Certificate) { c.AddSignature(4, c.Signatures[0]) }, protocol.ErrInvalidCertificate},
-		"bit without signature":  {func(c *protocol.Certificate) { c.Signers[0] |= 8 }, protocol.ErrInvalidCertificate},
-		"signature without bit":  {func(c *protocol.Certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) }, protocol.ErrInvalidCertificate},
-		"duplicated signature":   {func(c *protocol.Certificate) { c.Signatures[2] = c.Signatures[1] }, protocol.ErrInvalidSignature},
-		"reordered signatures":   {func(c *protocol.Certificate) { slices.Reverse(c.Signatures) }, protocol.ErrInvalidSignature},
-		"invalid past a quorum":  {func(c *protocol.Certificate) { c.AddSignature(3, protocol.Signature{1}) }, protocol.ErrInvalidSignature},
+		"padding byte":          {func(c *protocol.Certificate) { c.Signers = append(c.Signers, 0) }, protocol.ErrInvalidCertificate},
+		"signer past the end":   {func(c *protocol.Certificate) { c.AddSignature(4, c.Signatures[0]) }, protocol.ErrInvalidCertificate},
+		"bit without signature": {func(c *protocol.Certificate) { c.Signers[0] |= 8 }, protocol.ErrInvalidCertificate},
+		"signature without bit": {
+			func(c *protocol.Certificate) { c.Signatures = append(c.Signatures, c.Signatures[0]) }, protocol.ErrInvalidCertificate,
+		},
+		"duplicated signature": {func(c *protocol.Certificate) { c.Signatures[2] = c.Signatures[1] }, protocol.ErrInvalidSignature},
+		"reordered signatures": {func(c *protocol.Certificate) { slices.Reverse(c.Signatures) }, protocol.ErrInvalidSignature},
+		"invalid past a quorum": {
+			func(c *protocol.Certificate) { c.AddSignature(3, protocol.Signature{1}) }, protocol.ErrInvalidSignature,
+		},
 		"relabelled as notarize": {func(c *protocol.Certificate) { c.Vote.Kind = protocol.VoteNotarize }, protocol.ErrInvalidSignature},
 	} {
 		certificate := chain.certifyHeader(chain.closing).Certificate

@@ -108,7 +108,8 @@ func (r *Resolution) Approve(key *PrivateKey) {
 // approval is valid. Errors wrap ErrInvalidSignature.
 func (r *Resolution) VerifyApprovals(union *Union) error {
 	if uint64(len(r.Approvals)) < union.Threshold {
-		return fmt.Errorf("%w: resolution has %d approvals, the union's threshold is %d", ErrInvalidSignature, len(r.Approvals), union.Threshold)
+		return fmt.Errorf("%w: resolution has %d approvals, the union's threshold is %d",
+			ErrInvalidSignature, len(r.Approvals), union.Threshold)
 	}
 	message := codec.Encode(&r.ResolutionContent)
 	unusedKeys := slices.Clone(union.Keys)

@@ -35,13 +35,19 @@ func listSamples() []sample {
 	stateHeader, accountProofs := newSampleState(6)
 	nullification := chain.signVote(protocol.Vote{Network: chain.network, View: 300, Kind: protocol.VoteNullify})
 	ready := protocol.Ready{ReadyContent: protocol.ReadyContent{
-		Network: chain.network, NodeKey: chain.committee.Directory.NodeKeys[0], NextConsensusKey: deriveSampleKey("next").PublicKey(), MaxProtocolVersion: 1,
+		Network:            chain.network,
+		NodeKey:            chain.committee.Directory.NodeKeys[0],
+		NextConsensusKey:   deriveSampleKey("next").PublicKey(),
+		MaxProtocolVersion: 1,
 	}}
 	ready.Signature = deriveConsensusKey(0, 0).Sign(codec.Encode(&ready.ReadyContent))
 	ready.NextSignature = deriveSampleKey("next").Sign(codec.Encode(&ready.ReadyContent))
 	notices := []protocol.Notice{{Ready: &ready}, {Evidence: &protocol.Evidence{First: certified.Certificate, Second: nullification}}}
 	block := &protocol.Block{Header: chain.ancestor, Body: protocol.Body{
-		BatchIDs: deriveSampleLeaves(1), Slices: []protocol.Slice{*partialSlice}, Notices: notices, Transactions: []*protocol.Transaction{transfer},
+		BatchIDs:     deriveSampleLeaves(1),
+		Slices:       []protocol.Slice{*partialSlice},
+		Notices:      notices,
+		Transactions: []*protocol.Transaction{transfer},
 	}}
 	block.Header.BodyHash = block.Body.ComputeHash()
 	return append([]sample{
@@ -59,7 +65,14 @@ func listSamples() []sample {
 		{"account_proof", &accountProofs[3]},
 		{"absence_proof", hideAccount(accountProofs[3])},
 		{"receipt", &chain.receipts[1]},
-		{"void_receipt", &protocol.Receipt{Kind: protocol.ReceiptVoid, Account: transfer.Sender, Sequence: 8, Voided: protocol.NonceRanges{{First: 1, Last: 200}}}},
+		{
+			"void_receipt", &protocol.Receipt{
+				Kind:     protocol.ReceiptVoid,
+				Account:  transfer.Sender,
+				Sequence: 8,
+				Voided:   protocol.NonceRanges{{First: 1, Last: 200}},
+			},
+		},
 		{"receipt_proof", chain.buildReceiptProof()},
 		{"inbox", inbox},
 		{"partial_slice", partialSlice},
@@ -86,8 +99,14 @@ func listServiceSamples(chain *sampleChain) []sample {
 	viewHeader.Accounts = stateHeader.Accounts
 	proof := protocol.NewKeyProof(chain.network, sender, deriveSampleKey("node"), deriveSampleKey("consensus"))
 	resolution := &protocol.Resolution{ResolutionContent: protocol.ResolutionContent{
-		Network: chain.network, Nonce: 1, ValidUntil: validUntil, Admissions: []protocol.Admission{{Owner: sender, NodeKey: proof.NodeKey}},
-		Removals: chain.committee.Directory.NodeKeys[:1], Parameters: &chain.genesis.Parameters, Union: &chain.genesis.Union, ProtocolVersion: 1,
+		Network:         chain.network,
+		Nonce:           1,
+		ValidUntil:      validUntil,
+		Admissions:      []protocol.Admission{{Owner: sender, NodeKey: proof.NodeKey}},
+		Removals:        chain.committee.Directory.NodeKeys[:1],
+		Parameters:      &chain.genesis.Parameters,
+		Union:           &chain.genesis.Union,
+		ProtocolVersion: 1,
 	}}
 	resolution.Approve(deriveSampleKey("union"))
 	return []sample{
@@ -95,18 +114,36 @@ func listServiceSamples(chain *sampleChain) []sample {
 		{"delegated_token", delegatedToken},
 		{"strict_chain", chain.buildStrictChain()},
 		{"hop_chain", chain.buildHopChain()},
-		{"account_view", &protocol.AccountView{Header: *chain.certifyHeader(viewHeader), History: proveSampleLeaves(chain.history, 2), Account: accountProofs[3]}},
+		{
+			"account_view", &protocol.AccountView{
+				Header:  *chain.certifyHeader(viewHeader),
+				History: proveSampleLeaves(chain.history, 2),
+				Account: accountProofs[3],
+			},
+		},
 		{"peer_committee_proof", &protocol.PeerCommitteeProof{
-			Header: *chain.certifyHeader(chain.closing), Channel: protocol.ProveChannel(chain.channels, 1), Document: chain.genesis.BuildCommittee(1).Document,
+			Header:   *chain.certifyHeader(chain.closing),
+			Channel:  protocol.ProveChannel(chain.channels, 1),
+			Document: chain.genesis.BuildCommittee(1).Document,
 		}},
 		{"account_keys", &protocol.AccountKeys{Key: key.PublicKey(), RecoveryKey: deriveSampleKey("recovery").PublicKey()}},
 		{"register_transaction", protocol.NewRegisterOperation(proof, 3).NewContent(chain.network, sender, 2, validUntil).Sign(key)},
 		{"key_change", &protocol.KeyChange{NodeKey: chain.committee.Directory.NodeKeys[0], Next: proof}},
 		{"resolution", resolution},
 		{"registry", &protocol.Registry{
-			DocumentHash: protocol.HashValue(&chain.committee.Document), Parameters: chain.genesis.Parameters, Union: chain.genesis.Union, TargetVersion: 1, NextValidatorID: 1,
+			DocumentHash:    protocol.HashValue(&chain.committee.Document),
+			Parameters:      chain.genesis.Parameters,
+			Union:           chain.genesis.Union,
+			TargetVersion:   1,
+			NextValidatorID: 1,
 			Validators: []protocol.Validator{{
-				Owner: sender, NodeKey: proof.NodeKey, ConsensusKey: proof.ConsensusKey, Stake: 4, Bond: 5, IsAdmitted: true, Withdrawals: []protocol.Withdrawal{{Amount: 1, ReleaseEpoch: 65}},
+				Owner:        sender,
+				NodeKey:      proof.NodeKey,
+				ConsensusKey: proof.ConsensusKey,
+				Stake:        4,
+				Bond:         5,
+				IsAdmitted:   true,
+				Withdrawals:  []protocol.Withdrawal{{Amount: 1, ReleaseEpoch: 65}},
 			}},
 			Terms: []protocol.Term{{Members: chain.committee.Document.Members[:1], ValidatorIDs: []uint64{0}}},
 		}},
@@ -128,7 +165,11 @@ type vector struct {
 func TestCommittedVectors(t *testing.T) {
 	computed := map[string]vector{}
 	for _, sample := range listSamples() {
-		entry := vector{Type: reflect.TypeOf(sample.value).Elem().Name(), Encoding: hex.EncodeToString(codec.Encode(sample.value)), Hash: protocol.HashValue(sample.value)}
+		entry := vector{
+			Type:     reflect.TypeOf(sample.value).Elem().Name(),
+			Encoding: hex.EncodeToString(codec.Encode(sample.value)),
+			Hash:     protocol.HashValue(sample.value),
+		}
 		switch value := sample.value.(type) {
 		case *protocol.Address:
 			entry.Text = value.String()
@@ -200,7 +241,8 @@ func FuzzVerify(f *testing.F) {
 		if proof := new(protocol.ReceiptProof); codec.Decode(data, proof) == nil && chain.verifyReceiptProof(proof) == nil {
 			require.Subset(t, chain.receipts, proof.Receipts)
 		}
-		if change := new(protocol.EpochChange); codec.Decode(data, change) == nil && change.Verify(chain.network, &chain.committee.Document) == nil {
+		change := new(protocol.EpochChange)
+		if codec.Decode(data, change) == nil && change.Verify(chain.network, &chain.committee.Document) == nil {
 			require.Equal(t, chain.nextCommittee, change.Next)
 		}
 		if proof := new(protocol.AccountProof); codec.Decode(data, proof) == nil {

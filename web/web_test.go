@@ -90,7 +90,9 @@ func TestPageWakesAfterEighteenMonths(t *testing.T) {
 	honestURL := historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
 	require.Contains(t, readVerdict(honestURL), "Verified to have no account yet at epoch 548")
 	require.Contains(t, readVerdict(honestURL+"?strict"), "Verified to have no account yet at epoch 548")
-	lyingURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) { view.Header.Certificate.Signatures[0][0]++ }}.servePage(t)
+	lyingURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) {
+		view.Header.Certificate.Signatures[0][0]++
+	}}.servePage(t)
 	require.Regexp(t, "^Not verified: .*invalid signature", readVerdict(lyingURL))
 }
 

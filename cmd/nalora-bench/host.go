@@ -59,8 +59,10 @@ func newHostCommand() *cobra.Command {
 	addRequiredFlag(command, &options.HostName, "name", "the `HOST`'s name in the inventory")
 	addRequiredFlag(command, &startText, "start", "the common start `TIME`, in RFC 3339 or Unix seconds")
 	addRequiredFlag(command, &options.DataDirectory, "data", "`DIRECTORY` for the nodes' disks")
-	command.Flags().StringVar(&options.HistoryPath, "history", "", "the `FILE` from the history command, which a scenario with history_epochs requires")
-	command.Flags().StringVar(&options.JournalDirectory, "journal", "", "`DIRECTORY` for commit logs and process events, if the data disk is under test (default: --data)")
+	command.Flags().StringVar(&options.HistoryPath, "history", "",
+		"the `FILE` from the history command, which a scenario with history_epochs requires")
+	command.Flags().StringVar(&options.JournalDirectory, "journal", "",
+		"`DIRECTORY` for commit logs and process events, if the data disk is under test (default: --data)")
 	return command
 }
 

@@ -41,7 +41,8 @@ func newInventoryCommand() *cobra.Command {
 			spec := host.NewSpec(s, time.Now())
 			inventory.AllocationsHashes = spec.ComputeAllocationsHashes()
 			command.Printf("%d nodes, %d load and %d wallet processes on %d hosts\n",
-				len(s.ListNodes()), inventory.CountProcesses(scenario.RoleLoad), inventory.CountProcesses(scenario.RoleWallets), len(machines))
+				len(s.ListNodes()), inventory.CountProcesses(scenario.RoleLoad),
+				inventory.CountProcesses(scenario.RoleWallets), len(machines))
 			return config.EncodeFile(outputPath, inventory)
 		},
 	}

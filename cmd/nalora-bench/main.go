@@ -33,7 +33,8 @@ func newRootCommand() *cobra.Command {
 type scenarioFlags struct{ overrides []string }
 
 func (f *scenarioFlags) register(command *cobra.Command) {
-	command.Flags().StringArrayVar(&f.overrides, "set", nil, "override a scenario `KEY=VALUE`, such as load.rate=30000 or fault.0.disk=empty")
+	command.Flags().StringArrayVar(&f.overrides, "set", nil,
+		"override a scenario `KEY=VALUE`, such as load.rate=30000 or fault.0.disk=empty")
 }
 
 func (f *scenarioFlags) readScenario(path string) (*scenario.Scenario, *workload.Schedule, error) {

@@ -73,7 +73,10 @@ func readRecords(paths []string, fingerprint string) (hosts []*record.Host, err 
 }
 
 // checkRecords writes the output files and the summary. It returns an error unless the run passed.
-func checkRecords(command *cobra.Command, s *scenario.Scenario, schedule *workload.Schedule, inventory *scenario.Inventory, hosts []*record.Host, outputDirectory string) error {
+func checkRecords(
+	command *cobra.Command, s *scenario.Scenario, schedule *workload.Schedule,
+	inventory *scenario.Inventory, hosts []*record.Host, outputDirectory string,
+) error {
 	merged, err := history.Merge(s, schedule, hosts, inventory.CountProcesses(scenario.RoleLoad))
 	if err != nil {
 		return err

@@ -25,7 +25,8 @@ type hostFlags struct {
 func (f *hostFlags) register(command *cobra.Command) {
 	f.scenarioFlags.register(command)
 	addRequiredFlag(command, &f.options.OutputDirectory, "output", "`DIRECTORY` for the output files and the nodes' logs")
-	command.Flags().StringSliceVar(&f.profiles, "profile", nil, "write CPU profiles of these `PROCESSES`, such as validator-0-1,gateway-0-0,load-0")
+	command.Flags().StringSliceVar(&f.profiles, "profile", nil,
+		"write CPU profiles of these `PROCESSES`, such as validator-0-1,gateway-0-0,load-0")
 	command.Flags().BoolVar(&f.options.PinValidators, "pin", true, "pin each validator to its own cores if the machine has enough")
 }
 
@@ -84,7 +85,8 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return checkRecords(command, options.Scenario, options.Schedule, options.Inventory, []*record.Host{hostRecord}, options.OutputDirectory)
+			return checkRecords(command, options.Scenario, options.Schedule,
+				options.Inventory, []*record.Host{hostRecord}, options.OutputDirectory)
 		},
 	}
 	flags.register(command)

@@ -196,7 +196,8 @@ func TestHostsRunSeparatelyAndMerge(t *testing.T) {
 name = "host%[1]d"
 address = "127.0.0.1"
 first_port = %[2]d
-processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "validator-%[1]d-3", "gateway-%[1]d-0", "gateway-%[1]d-1", "load-%[1]d"]
+processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "validator-%[1]d-3",
+  "gateway-%[1]d-0", "gateway-%[1]d-1", "load-%[1]d"]
 `, shard, firstPort)
 	}
 	// The scenario does not start this host's node, so its record can be missing without any other effect.
@@ -216,7 +217,8 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	var hosts errgroup.Group
 	for _, name := range []string{"host0", "host1"} {
 		hosts.Go(func() error {
-			return execute("host", "--name", name, "--start", start, "--history", historyPath, "--pin=false", "--data", filepath.Join(directory, name))
+			return execute("host", "--name", name, "--start", start, "--history",
+				historyPath, "--pin=false", "--data", filepath.Join(directory, name))
 		})
 	}
 	require.NoError(t, hosts.Wait())
@@ -241,7 +243,8 @@ func TestInvalidInputStartsNothing(t *testing.T) {
 		"no node or load":      {"--profile", "validator-9-0"},
 		"unknown key load.rat": {"--set", "load.rat=1"},
 	} {
-		assert.ErrorContains(t, executeCommand(t, append([]string{"run", "testdata/small.toml", "--output", directory}, arguments...)...), expectedText)
+		assert.ErrorContains(t, executeCommand(t, append([]string{"run", "testdata/small.toml", "--output", directory}, arguments...)...),
+			expectedText)
 		assert.NoDirExists(t, directory)
 	}
 }

@@ -67,7 +67,8 @@ func newSimulateCommand() *cobra.Command {
 				err = simulation.RunSeeds(command.Context(), first, last, workerCount, addResult)
 			}
 			if summary.FailureCount > 0 {
-				err = errors.Join(err, fmt.Errorf("%d of %d seeds failed; replay one with --seeds %d --trace", summary.FailureCount, summary.SeedCount, summary.Failures[0].Seed))
+				err = errors.Join(err, fmt.Errorf("%d of %d seeds failed; replay one with --seeds %d --trace",
+					summary.FailureCount, summary.SeedCount, summary.Failures[0].Seed))
 			}
 			return errors.Join(err, summary.writeSummary(command.OutOrStdout(), isJSON))
 		},

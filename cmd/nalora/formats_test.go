@@ -26,7 +26,8 @@ func TestTagsAreUniqueAndInChangelog(t *testing.T) {
 		for _, match := range tagPattern.FindAllStringSubmatch(string(source), -1) {
 			domain, version := match[1], match[2]
 			require.Empty(t, pathsByDomain[domain], "%s also uses the tag %s", path, domain)
-			require.True(t, strings.Contains(string(changelog), "`"+domain+version+"`"), "CHANGELOG.md lacks `%s%s` of %s", domain, version, path)
+			require.True(t, strings.Contains(string(changelog), "`"+domain+version+"`"),
+				"CHANGELOG.md lacks `%s%s` of %s", domain, version, path)
 			pathsByDomain[domain] = path
 		}
 		return err

@@ -53,7 +53,9 @@ type ShardReport struct {
 
 // VerifyChains audits one chain.Config per shard, all of one network. It only reads. Concurrent calls
 // of reportProgress tell how many of all blocks have been verified since the previous call.
-func VerifyChains(ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64)) (report *Report, err error) {
+func VerifyChains(
+	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64),
+) (report *Report, err error) {
 	configs = slices.SortedFunc(slices.Values(configs), func(a, b chain.Config) int { return cmp.Compare(a.Shard, b.Shard) })
 	if err := checkConfigs(configs); err != nil {
 		return nil, err
@@ -106,7 +108,8 @@ func checkConfigs(sorted []chain.Config) error {
 			return fmt.Errorf("%w: %s and %s have different genesis files", protocol.ErrWrongNetwork, sorted[0].Directory, config.Directory)
 		}
 		if index > 0 && config.Shard == sorted[index-1].Shard {
-			return fmt.Errorf("%s and %s both hold shard %d; give one node per shard", sorted[index-1].Directory, config.Directory, config.Shard)
+			return fmt.Errorf("%s and %s both hold shard %d; give one node per shard",
+				sorted[index-1].Directory, config.Directory, config.Shard)
 		}
 	}
 	return nil

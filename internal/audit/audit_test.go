@@ -68,8 +68,12 @@ func TestShardsAddUpAtAnyPairOfHeights(t *testing.T) {
 		report, err := auditNodes(t, storeChain(t, destination, test.destinationHeight, 0), storeChain(t, source, test.sourceHeight, 0))
 		require.NoError(t, err)
 		require.Equal(t, &audit.Report{
-			Shards: report.Shards, IsComplete: true, Supply: 2 * supplyPerShard, Held: 2*supplyPerShard - test.inFlight + test.creditedLater,
-			InFlight: test.inFlight, CreditedLater: test.creditedLater,
+			Shards:        report.Shards,
+			IsComplete:    true,
+			Supply:        2 * supplyPerShard,
+			Held:          2*supplyPerShard - test.inFlight + test.creditedLater,
+			InFlight:      test.inFlight,
+			CreditedLater: test.creditedLater,
 		}, report)
 		require.Equal(t, test.sourceHeight, report.Shards[0].BlockCount)
 		require.Zero(t, report.Shards[0].ExecutedFrom)
@@ -115,7 +119,8 @@ func TestInvalidSignatureAndCertificateAreCaught(t *testing.T) {
 	node := chaintest.NewNode(t, source, chain.Config{})
 	first := source.Results[1]
 	require.NoError(t, node.Import(first.Block))
-	require.NoError(t, node.Finalize(node.Now, &source.Network.CertifyHeader(&first.Version.Header, &first.Version.Committee.Document, 0, 1).Certificate))
+	require.NoError(t,
+		node.Finalize(node.Now, &source.Network.CertifyHeader(&first.Version.Header, &first.Version.Committee.Document, 0, 1).Certificate))
 	node.AdvanceTo(1)
 	require.NoError(t, node.Sync())
 	_, err = auditNodes(t, node)

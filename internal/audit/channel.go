@@ -29,7 +29,8 @@ func pairChannels(auditors []*shardAuditor) (channels []*channel) {
 				continue
 			}
 			paired := &channel{source: source.config.Shard, destination: destination.config.Shard}
-			paired.sent.commonSize = min(source.tip.Channels[paired.destination].Outbox.Size, destination.tip.Channels[paired.source].Inbox.Size)
+			paired.sent.commonSize = min(source.tip.Channels[paired.destination].Outbox.Size,
+				destination.tip.Channels[paired.source].Inbox.Size)
 			paired.received.commonSize = paired.sent.commonSize
 			source.outboxes[paired.destination] = &paired.sent
 			destination.inboxes[paired.source] = &paired.received
@@ -59,12 +60,16 @@ func (e *channelEnd) addEntries(entries []protocol.OutboxEntry) {
 
 func (c *channel) compareEnds() error {
 	if max(c.sent.common.Size, c.received.common.Size) > c.sent.commonSize {
-		return fmt.Errorf("cannot compare the channel from shard %d to shard %d: one shard's checkpoint is newer than the other's last block, "+
-			"and its earlier blocks are not stored; audit newer data, or nodes that keep all blocks", c.source, c.destination)
+		return fmt.Errorf(
+			"cannot compare the channel from shard %d to shard %d: one shard's checkpoint is newer than the other's last block, "+
+				"and its earlier blocks are not stored; audit newer data, or nodes that keep all blocks", c.source, c.destination,
+		)
 	}
 	if c.sent.common.ComputeTree() != c.received.common.ComputeTree() || c.sent.commonAmount != c.received.commonAmount {
-		return fmt.Errorf("%w: the first %d transfers that shard %d credited from shard %d (amount %d) are not the ones that were debited (amount %d)",
-			ErrViolation, c.sent.commonSize, c.destination, c.source, c.received.commonAmount, c.sent.commonAmount)
+		return fmt.Errorf(
+			"%w: the first %d transfers that shard %d credited from shard %d (amount %d) are not the ones that were debited (amount %d)",
+			ErrViolation, c.sent.commonSize, c.destination, c.source, c.received.commonAmount, c.sent.commonAmount,
+		)
 	}
 	return nil
 }

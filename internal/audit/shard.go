@@ -66,7 +66,8 @@ func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(block
 		return err
 	}
 	if reached := a.state.Committed(); reached.Hash != a.tip.Hash {
-		return fmt.Errorf("%w: re-execution ends at height %d with the header %s, expected %s", ErrViolation, reached.Header.Height, reached.Hash, a.tip.Hash)
+		return fmt.Errorf("%w: re-execution ends at height %d with the header %s, expected %s",
+			ErrViolation, reached.Header.Height, reached.Hash, a.tip.Hash)
 	}
 	a.report.Held = a.state.SumHoldings()
 	for _, record := range a.tip.Channels {
@@ -92,7 +93,9 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 }
 
 // verifyBlocks verifies every stored block, and starts the checks of their signatures in signatures.
-func (a *shardAuditor) verifyBlocks(ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64)) error {
+func (a *shardAuditor) verifyBlocks(
+	ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64),
+) error {
 	for height := a.chain.FindStoredHeight(1); height <= a.tip.Header.Height; height = a.chain.FindStoredHeight(height) {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -110,7 +113,8 @@ func (a *shardAuditor) verifyBlocks(ctx context.Context, documents []*protocol.S
 		}
 		signatures.Go(func() error {
 			if invalidIndexes := protocol.FindInvalidSignatures(transactions); len(invalidIndexes) > 0 {
-				return fmt.Errorf("%w: %w of the finalized transaction %s", ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
+				return fmt.Errorf("%w: %w of the finalized transaction %s",
+					ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
 			}
 			return nil
 		})

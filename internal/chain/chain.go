@@ -137,7 +137,8 @@ func (c *Chain) checkRead(err error) error {
 	switch {
 	case errors.Is(err, store.ErrDamaged):
 		if c.damageErr.CompareAndSwap(nil, &err) && c.lock != nil {
-			c.config.Logger.Error("stored data is damaged; this node must resynchronize", "error", err, "marker_error", c.files.markDamaged())
+			c.config.Logger.Error("stored data is damaged; this node must resynchronize",
+				"error", err, "marker_error", c.files.markDamaged())
 		}
 	case errors.Is(err, store.ErrNotFound):
 		return errors.Join(ErrUnavailable, err)

@@ -40,7 +40,8 @@ func buildReference(t testing.TB, epochCount, transferCount int) *ledgertest.Cha
 func executeTransfer(t *testing.T, node *chaintest.Node, parent *ledger.Version, amount uint64) *ledger.Result {
 	t.Helper()
 	reference, blockTime := node.Reference, parent.Header.Time.Add(time.Millisecond)
-	transfer := reference.Network.SignTransfer(reference.GetAccount(1), reference.GetAccount(2).Address, amount, parent.Header.Height+1, blockTime)
+	transfer := reference.Network.SignTransfer(reference.GetAccount(1),
+		reference.GetAccount(2).Address, amount, parent.Header.Height+1, blockTime)
 	result, err := node.Execute(parent.Hash, blockTime, &protocol.Body{Transactions: []*protocol.Transaction{transfer}})
 	require.NoError(t, err)
 	require.Empty(t, result.Skipped)

@@ -23,7 +23,10 @@ func FuzzOutboxPage(f *testing.F) {
 }
 
 func FuzzRun(f *testing.F) {
-	codectest.Fuzz(f, &Run{Last: protocol.HeaderProof{Certified: protocol.CertifiedHeader{Certificate: sampleCertificate}}, Blocks: [][]byte{{1}}})
+	codectest.Fuzz(f, &Run{
+		Last:   protocol.HeaderProof{Certified: protocol.CertifiedHeader{Certificate: sampleCertificate}},
+		Blocks: [][]byte{{1}},
+	})
 }
 
 func FuzzHashRun(f *testing.F) { codectest.Fuzz(f, &HashRun{Hashes: make([]protocol.Hash, 2)}) }

@@ -72,8 +72,15 @@ func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol
 		o.tail.entries = append(o.tail.entries, entry)
 		o.tail.leaves = append(o.tail.leaves, leaves[index])
 		if len(o.tail.entries) == outboxPageEntries {
-			o.resident = append(o.resident, &outboxPage{entries: o.tail.entries, leaves: o.tail.leaves, root: protocol.NewTree(o.tail.leaves).Root})
-			o.tail = outboxPage{entries: make([]protocol.OutboxEntry, 0, outboxPageEntries), leaves: make([]protocol.Hash, 0, outboxPageEntries)}
+			o.resident = append(o.resident, &outboxPage{
+				entries: o.tail.entries,
+				leaves:  o.tail.leaves,
+				root:    protocol.NewTree(o.tail.leaves).Root,
+			})
+			o.tail = outboxPage{
+				entries: make([]protocol.OutboxEntry, 0, outboxPageEntries),
+				leaves:  make([]protocol.Hash, 0, outboxPageEntries),
+			}
 		}
 	}
 }
@@ -131,7 +138,9 @@ func (o *outbox) loadPage(log *store.Segments, index uint64) (*outboxPage, error
 }
 
 // readRange returns up to maxEntries entries from firstIndex, and the proof of the rest of the first size entries.
-func (o *outbox) readRange(log *store.Segments, firstIndex uint64, maxEntries int, size uint64) ([]protocol.OutboxEntry, protocol.Proof, error) {
+func (o *outbox) readRange(
+	log *store.Segments, firstIndex uint64, maxEntries int, size uint64,
+) ([]protocol.OutboxEntry, protocol.Proof, error) {
 	if firstIndex < o.base.Size || firstIndex > size {
 		return nil, nil, fmt.Errorf("%w: outbox entry %d is outside the range from %d to %d", ErrUnavailable, firstIndex, o.base.Size, size)
 	}

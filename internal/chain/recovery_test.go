@@ -42,7 +42,9 @@ func advanceUntilFailure(node *chaintest.Node) (syncedHeight uint64) {
 func TestCrashAtEveryOperationLosesNoSyncedBlock(t *testing.T) {
 	reference := buildReference(t, 1, 180)
 	for writeCount := 0; ; writeCount++ {
-		node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{SegmentBytes: 64 << 10, CheckpointBlocks: 3, ResidentOutboxPages: 1}})
+		node := chaintest.NewNode(t, reference, chain.Config{
+			Limits: chain.Limits{SegmentBytes: 64 << 10, CheckpointBlocks: 3, ResidentOutboxPages: 1},
+		})
 		node.Disk.FailAfter(writeCount)
 		syncedHeight := advanceUntilFailure(node)
 		if !node.Disk.HasFailed() {
@@ -102,7 +104,10 @@ func TestRestartReplaysOnlyBlocksAfterCheckpoint(t *testing.T) {
 func TestLargeCheckpointIsWrittenInStepsWhileBlocksCommit(t *testing.T) {
 	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 30_000, Balance: 1 << 40}).NewChain(t, 0)
 	replayedCount := 0
-	node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4}, OnReplay: func(*ledger.Result) { replayedCount++ }})
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits:   chain.Limits{CheckpointBlocks: 4},
+		OnReplay: func(*ledger.Result) { replayedCount++ },
+	})
 	commitBlock := func() {
 		chaintest.AppendTransfers(reference, 1, 3)
 		node.AdvanceToTip()

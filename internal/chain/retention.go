@@ -37,7 +37,7 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 		if record, log, err = c.readCommitRecord(height); err != nil || !c.isExpired(&record.header, newest) {
 			return true
 		}
-		boundary = (retentionBoundary{height: height})
+		boundary = retentionBoundary{height: height}
 		if log == c.files.blocks {
 			boundary.position = record.blockPosition
 		}

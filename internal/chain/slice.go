@@ -25,12 +25,17 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 		source, channels, next = &record.change.Closing, record.channels, &record.change.Next
 	}
 	size := channels[destination].Outbox.Size
-	entries, remainder, err := current.outboxes[destination].readRange(c.files.outbox, firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
+	entries, remainder, err := current.outboxes[destination].readRange(c.files.outbox,
+		firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
 	if err != nil {
 		return nil, c.checkRead(err)
 	}
 	slice := &protocol.Slice{
-		Source: *source, Channel: protocol.ProveChannel(channels, destination), FirstIndex: firstIndex, Entries: entries, Remainder: remainder,
+		Source:     *source,
+		Channel:    protocol.ProveChannel(channels, destination),
+		FirstIndex: firstIndex,
+		Entries:    entries,
+		Remainder:  remainder,
 	}
 	if source.Header.IsClosing() && firstIndex+uint64(len(entries)) == size {
 		slice.NextDocument = &next.Document

@@ -103,7 +103,7 @@ func (r *Restore) getFinalEpoch() uint64 {
 // selectEpoch verifies the header once its committee is known, and selects the next part.
 func (r *Restore) selectEpoch() error {
 	document := &r.committee.Document
-	r.next = (PartID{Kind: PartManifest, Height: r.tip.Header.Height})
+	r.next = PartID{Kind: PartManifest, Height: r.tip.Header.Height}
 	if document.Epoch < r.getFinalEpoch() {
 		r.next.Kind, r.next.Index = PartEpochs, document.Epoch
 	}
@@ -215,7 +215,8 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	if box.getSize() == 0 {
 		box.base, r.verified = part.base, part.base.Clone()
 	}
-	if expected := min(tree.Size-r.next.Index, outboxEntriesPerPart); r.verified.Size != r.next.Index || uint64(len(part.entries)) != expected {
+	expected := min(tree.Size-r.next.Index, outboxEntriesPerPart)
+	if r.verified.Size != r.next.Index || uint64(len(part.entries)) != expected {
 		return fmt.Errorf("%w: %d outbox entries from index %d, expected %d from %d",
 			ledger.ErrInvalidSnapshot, len(part.entries), r.verified.Size, expected, r.next.Index)
 	}

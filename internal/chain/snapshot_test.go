@@ -31,7 +31,9 @@ func readPart(t testing.TB, source *chaintest.Node, id chain.PartID) (encoded []
 func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) (err error) {
 	restore := node.BeginRestore()
 	for isFinished := false; !isFinished; {
-		restore.AddPart(getPart(restore.GetNextPart()), func(_ time.Time, hasEnded bool, partErr error) { isFinished, err = hasEnded, partErr })
+		restore.AddPart(getPart(restore.GetNextPart()), func(_ time.Time, hasEnded bool, partErr error) {
+			isFinished, err = hasEnded, partErr
+		})
 		node.Executor.RunAll(node.Now)
 	}
 	return err
@@ -105,7 +107,9 @@ func TestRestoreInMiddleOfBacklogCreditsNothingTwice(t *testing.T) {
 	reference.ReceiveFrom(destination)
 
 	var restored []*chaintest.Node
-	for _, source := range []*chaintest.Node{chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, destination, chain.Config{})} {
+	for _, source := range []*chaintest.Node{
+		chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, destination, chain.Config{}),
+	} {
 		source.AdvanceToTip()
 		node := chaintest.NewNode(t, source.Reference, chain.Config{Limits: smallLimits})
 		require.NoError(t, restoreFrom(t, node, source))
@@ -212,12 +216,16 @@ func TestOnBackfillReceivesEverySkippedBlockAcrossRestarts(t *testing.T) {
 	reference := buildReference(t, 4, 2)
 	source := chaintest.NewNode(t, reference, chain.Config{})
 	receipts, deliveryErr := map[uint64][]protocol.Receipt{}, errors.New("the archive is full")
-	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 30 * time.Hour, OnBackfill: func(result *ledger.Result) error {
-		if deliveryErr == nil {
-			receipts[result.Version.Header.Height] = result.Receipts
-		}
-		return deliveryErr
-	}})
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits:    smallLimits,
+		Retention: 30 * time.Hour,
+		OnBackfill: func(result *ledger.Result) error {
+			if deliveryErr == nil {
+				receipts[result.Version.Header.Height] = result.Receipts
+			}
+			return deliveryErr
+		},
+	})
 	node.AdvanceTo(5)
 	for _, heights := range [][2]uint64{{9, 11}, {15, 19}} { // Two gaps, each followed by ordinary blocks.
 		source.AdvanceTo(heights[0])
@@ -242,9 +250,13 @@ func TestRetentionGivesUpOnceAllOwedBlocksHaveExpired(t *testing.T) {
 	reference := buildReference(t, 6, 1)
 	source := chaintest.NewNode(t, reference, chain.Config{})
 	source.AdvanceTo(6)
-	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 36 * time.Hour, OnBackfill: func(*ledger.Result) error {
-		return errors.New("no block was backfilled")
-	}})
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits:    smallLimits,
+		Retention: 36 * time.Hour,
+		OnBackfill: func(*ledger.Result) error {
+			return errors.New("no block was backfilled")
+		},
+	})
 	require.NoError(t, restoreFrom(t, node, source))
 	require.NoError(t, backfillOnce(t, node, source), "header hashes")
 	node.AdvanceTo(11)
@@ -275,7 +287,11 @@ func TestBackfillSkipsOnlyExpiredBlocks(t *testing.T) {
 	reference := buildReference(t, 6, 1)
 	source := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: 36 * time.Hour})
 	source.AdvanceToTip()
-	for retention, expectedErr := range map[time.Duration]error{0: chain.ErrUnavailable, 100 * time.Hour: chain.ErrUnavailable, 36 * time.Hour: nil} {
+	for retention, expectedErr := range map[time.Duration]error{
+		0:               chain.ErrUnavailable,
+		100 * time.Hour: chain.ErrUnavailable,
+		36 * time.Hour:  nil,
+	} {
 		node := chaintest.NewNode(t, reference, chain.Config{Retention: retention})
 		require.NoError(t, restoreFrom(t, node, source))
 		require.NoError(t, backfillOnce(t, node, source), "header hashes")

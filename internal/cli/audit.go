@@ -69,8 +69,12 @@ func formatAuditReport(report *audit.Report) string {
 	if report.IsComplete {
 		fmt.Fprintf(&text, " = supply %d\nThe audit passed.", report.Supply)
 	} else {
-		fmt.Fprintf(&text, " + net exports %d = genesis supply of these shards %d\nThese shards passed. Give one node of every shard to prove the whole supply.",
-			report.NetExported, report.Supply)
+		fmt.Fprintf(
+			&text,
+			" + net exports %d = genesis supply of these shards %d\n"+
+				"These shards passed. Give one node of every shard to prove the whole supply.",
+			report.NetExported, report.Supply,
+		)
 	}
 	return text.String()
 }

@@ -48,7 +48,8 @@ func newDevnetCommand() *cobra.Command {
 	options.shapeFlags.DurationVar(&options.shape.EpochDuration, "epoch-duration", 24*time.Hour, "the duration of an epoch")
 	options.shapeFlags.BoolVar(&options.shape.InjectLatency, "latency", false, "delay peer links as if each shard were in its own region")
 	command.Flags().AddFlagSet(options.shapeFlags)
-	command.Flags().StringVar(&options.directory, "dir", "", "keep the network in this directory, and reopen it from there (default: a temporary directory)")
+	command.Flags().StringVar(&options.directory, "dir", "",
+		"keep the network in this directory, and reopen it from there (default: a temporary directory)")
 	command.Flags().BoolVar(&options.exitsEarly, "exit", false, "stop after the first transfers and balance are verified")
 	return command
 }
@@ -88,7 +89,8 @@ func (o *devnetOptions) runDevnet(command *cobra.Command) (err error) {
 	}
 	if !isJSON(command) {
 		command.Printf("Starting %s, each with %s and %s, in %s\n",
-			formatCount(spec.ShardCount, "shard"), formatCount(len(spec.Stakes), "validator"), formatCount(spec.GatewaysPerShard, "gateway"), directory)
+			formatCount(spec.ShardCount, "shard"), formatCount(len(spec.Stakes), "validator"),
+			formatCount(spec.GatewaysPerShard, "gateway"), directory)
 	}
 	startContext, failStart := context.WithCancelCause(command.Context())
 	defer failStart(nil)
@@ -161,7 +163,8 @@ func formatNextSteps(local *devnet.Local) string {
 
 Live network page: %[6]s/
 Wallet page:       %[8]s
-Faucet:            %[7]s`, program, quoteForShell(network.ClientConfigPath()), quoteForShell(filepath.Join(network.Directory, devnetWalletFile)), recipient,
+Faucet:            %[7]s`, program, quoteForShell(network.ClientConfigPath()),
+		quoteForShell(filepath.Join(network.Directory, devnetWalletFile)), recipient,
 		quoteForShell(network.Nodes[0].ConfigPath()), network.ListNodes(devnet.RoleGateway)[0].APIURL(), network.FaucetURL, local.WalletURL)
 }
 
@@ -181,12 +184,22 @@ func (o *devnetOptions) printDevnet(command *cobra.Command, local *devnet.Local,
 	var nodes []map[string]any
 	for _, node := range network.Nodes {
 		if process := local.Supervisor.GetProcess(node); process != nil {
-			nodes = append(nodes, map[string]any{"name": node.Name, "pid": process.PID(), "admin_url": node.AdminURL(), "config": node.ConfigPath()})
+			nodes = append(nodes, map[string]any{
+				"name":      node.Name,
+				"pid":       process.PID(),
+				"admin_url": node.AdminURL(),
+				"config":    node.ConfigPath(),
+			})
 		}
 	}
 	return printResult(command, map[string]any{
-		"directory": network.Directory, "network": network.ClientConfigPath(), "wallet": filepath.Join(network.Directory, devnetWalletFile),
-		"faucet": network.FaucetURL, "network_page": network.ListNodes(devnet.RoleGateway)[0].APIURL() + "/", "wallet_page": local.WalletURL,
-		"check": check, "nodes": nodes,
+		"directory":    network.Directory,
+		"network":      network.ClientConfigPath(),
+		"wallet":       filepath.Join(network.Directory, devnetWalletFile),
+		"faucet":       network.FaucetURL,
+		"network_page": network.ListNodes(devnet.RoleGateway)[0].APIURL() + "/",
+		"wallet_page":  local.WalletURL,
+		"check":        check,
+		"nodes":        nodes,
 	}, "%s", text.String())
 }

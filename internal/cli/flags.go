@@ -60,7 +60,8 @@ func addDurationFlag(command *cobra.Command, target *time.Duration, name string,
 func parseMinorUnits(text string) (uint64, error) {
 	amount, err := strconv.ParseUint(text, 10, 63)
 	if err != nil || amount == 0 {
-		return 0, fmt.Errorf("%w %.40q: expected a whole number of minor units from 1 to %d", protocol.ErrInvalidAmount, text, uint64(protocol.MaxAmount))
+		return 0, fmt.Errorf("%w %.40q: expected a whole number of minor units from 1 to %d",
+			protocol.ErrInvalidAmount, text, uint64(protocol.MaxAmount))
 	}
 	return amount, nil
 }

@@ -34,7 +34,13 @@ shard and an address instead, this command generates the keys.`,
 				}
 			}
 			network := created.ComputeNetworkID()
-			return printResult(command, map[string]any{"network": network, "shards": len(created.Shards), "output": outputDirectory, "warnings": created.Warnings},
+			result := map[string]any{
+				"network":  network,
+				"shards":   len(created.Shards),
+				"output":   outputDirectory,
+				"warnings": created.Warnings,
+			}
+			return printResult(command, result,
 				"Wrote network %s with %s to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
 				network, formatCount(len(created.Shards), "shard"), outputDirectory)
 		},
@@ -56,6 +62,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 		if validator := result.Validator; validator != nil {
 			role = fmt.Sprintf("a validator with stake %d of %d, owned by %s,", validator.Stake, result.TotalStake, validator.Owner)
 		}
-		return printResult(command, result, "Network %s: compare this id with the other operators.\nThis node is %s on shard %d.", result.Network, role, result.Shard)
+		return printResult(command, result, "Network %s: compare this id with the other operators.\nThis node is %s on shard %d.",
+			result.Network, role, result.Shard)
 	})
 }

@@ -22,7 +22,8 @@ type networkFlags struct {
 
 func (f *networkFlags) addFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName), "`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
+	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName),
+		"`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
 	flags.BoolVar(&f.isStrict, "strict", false, "verify every stake document instead of hops")
 }
 

@@ -12,12 +12,14 @@ import (
 // NewNodeCommand returns the command that runs a validator.
 func NewNodeCommand() *cobra.Command {
 	var options validator.Options
-	command := setNodeAction(&cobra.Command{Use: "node", Short: "Run a validator"}, func(command *cobra.Command, settings *config.Node) error {
+	command := &cobra.Command{Use: "node", Short: "Run a validator"}
+	setNodeAction(command, func(command *cobra.Command, settings *config.Node) error {
 		if settings.Gateway.Network != "" || settings.Gateway.TLSCertificate != "" || len(settings.Upstreams) > 0 {
 			return errors.New("the configuration has gateway settings; run it with 'nalora gateway'")
 		}
 		return validator.Run(command.Context(), settings, options)
 	})
-	command.Flags().BoolVar(&options.Restored, "restored", false, "declare that the signer directory came from a backup, so its vote log may lack votes")
+	command.Flags().BoolVar(&options.Restored, "restored", false,
+		"declare that the signer directory came from a backup, so its vote log may lack votes")
 	return command
 }

@@ -54,12 +54,14 @@ func newInitCommand(isValidator bool) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, identity, "Created node %s on shard %d.\n%s is public. %s never leaves this machine.", identity.NodeKey, identity.Shard,
+			return printResult(command, identity, "Created node %s on shard %d.\n%s is public. %s never leaves this machine.",
+				identity.NodeKey, identity.Shard,
 				filepath.Join(arguments[0], provision.IdentityFileName), filepath.Join(arguments[0], settings.SignerDirectory))
 		},
 	}
 	command.Flags().StringVar(&address, "address", "", "the HOST:PORT at which peers dial this node")
-	command.Flags().StringVar(&templatePath, "template", "", "to join a running network: take the genesis, allocations, seeds and followers from this configuration `file` of the same shard")
+	command.Flags().StringVar(&templatePath, "template", "",
+		"to join a running network: take the genesis, allocations, seeds and followers from this configuration `file` of the same shard")
 	if isValidator {
 		addTextFlag(command, "owner", &owner, "the `address` of the account that owns the stake; its shard is the validator's")
 		requireFlags(command, "address", "owner")

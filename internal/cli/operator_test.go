@@ -38,7 +38,8 @@ func (s *terminal) waitForStatus(configPath, description string, isExpected func
 
 // initializeJoiner creates the directory joiner for a new validator of shard 0 of the devnet.
 func (s *terminal) initializeJoiner(owner string) {
-	s.runCommand("validator", "init", "joiner", "--owner", owner, "--address", reserveAddress(s.t), "--template", "net/validator-0-0/config.toml")
+	s.runCommand("validator", "init", "joiner", "--owner", owner, "--address",
+		reserveAddress(s.t), "--template", "net/validator-0-0/config.toml")
 	var settings config.Node
 	require.NoError(s.t, config.DecodeFile(s.joinPath("joiner", "config.toml"), &settings))
 	settings.AdminListen = reserveAddress(s.t)
@@ -49,8 +50,10 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	user := newTerminal(t)
 	owner, apiAddress := user.createWallet("owner.key", "0"), reserveAddress(t)
 	user.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,1000\n", owner))
-	inventory := fmt.Sprintf("name = 'test'\ntime = %s\nallocations = 'accounts.csv'\n[union]\nthreshold = 1\nkeys = [%q]\naccounts = [%q]\n",
-		time.Now().UTC().Format(time.RFC3339), user.runJSON("union", "new-key", "union.key")["public_key"], owner)
+	inventory := fmt.Sprintf(
+		"name = 'test'\ntime = %s\nallocations = 'accounts.csv'\n[union]\nthreshold = 1\nkeys = [%q]\naccounts = [%q]\n",
+		time.Now().UTC().Format(time.RFC3339), user.runJSON("union", "new-key", "union.key")["public_key"], owner,
+	)
 	commandNames := map[string]string{"first": "node", "second": "node", "public": "gateway"}
 	for name, commandName := range commandNames {
 		if commandName == "node" {
@@ -99,7 +102,8 @@ func TestValidatorLifecycle(t *testing.T) {
 	}
 	user.requireFailure("rejected (unknown_validator): the union has not admitted", asOwner("join", "500000")...)
 
-	user.runCommand("union", "propose", "first.json", "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1", "--admit", "joiner/identity.toml")
+	user.runCommand("union", "propose", "first.json", "--genesis", "net/genesis.json",
+		"--shard", "0", "--nonce", "1", "--admit", "joiner/identity.toml")
 	proposal, err := os.ReadFile(user.joinPath("first.json"))
 	require.NoError(t, err)
 	user.writeFile("second.json", string(proposal))
@@ -110,7 +114,9 @@ func TestValidatorLifecycle(t *testing.T) {
 
 	user.writeFile("proof.json", user.runCommand("validator", "prove-keys", "--owner", owner, "--config", configPath))
 	user.runCommand(asOwner("join", "500000", "--proof", "proof.json")...)
-	user.waitForStatus(configPath, "it is a member", func(status replica.Status) bool { return status.OwnStake == 500000 && status.CanPause })
+	user.waitForStatus(configPath, "it is a member", func(status replica.Status) bool {
+		return status.OwnStake == 500000 && status.CanPause
+	})
 	user.requireFailure("may not stop for good", "validator", "status", "--can-stop", "--config", configPath)
 
 	user.runCommand(asOwner("bond", "300")...)
@@ -153,7 +159,8 @@ func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait())
 	user.waitUntil("another member names it as offline", func() bool {
-		return strings.Contains(user.runCommand("validator", "status", "--config", "net/validator-0-1/config.toml"), newNodeKey+", stake 1000000")
+		return strings.Contains(user.runCommand("validator", "status", "--config", "net/validator-0-1/config.toml"),
+			newNodeKey+", stake 1000000")
 	})
 	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "data")))
 	require.NoError(t, os.RemoveAll(user.joinPath("joiner", "signer", "votes.log")))

@@ -54,11 +54,15 @@ A file that repeats recent payments is refused. The exit code is 0 only if every
 	options.wallet.addFlags(command)
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
-	flags.IntVar(&options.format.Decimals, "decimals", 0, "read amounts as major units with this many decimals (default: whole minor units)")
-	flags.StringVar(&options.format.DecimalSeparator, "decimal-separator", "", `"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
-	flags.StringVar(&options.batchName, "batch", "", "the `name` of this payout; a batch pays each of its rows once (default: the absolute path of FILE)")
+	flags.IntVar(&options.format.Decimals, "decimals", 0,
+		"read amounts as major units with this many decimals (default: whole minor units)")
+	flags.StringVar(&options.format.DecimalSeparator, "decimal-separator", "",
+		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
+	flags.StringVar(&options.batchName, "batch", "",
+		"the `name` of this payout; a batch pays each of its rows once (default: the absolute path of FILE)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the file and print its totals, without using the network")
-	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false, "pay this batch's unpaid rows even if they resemble recent payments")
+	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false,
+		"pay this batch's unpaid rows even if they resemble recent payments")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
 	addDurationFlag(command, &options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
 	return command
@@ -138,7 +142,8 @@ func (o *payOptions) printDryRun(command *cobra.Command, journal *payout.Journal
 	}
 	summary := journal.Summarize()
 	o.printNotices(command, summary)
-	return printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary}, "The file is valid: %s for %d minor units (%s). This run paid nothing.",
+	return printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary},
+		"The file is valid: %s for %d minor units (%s). This run paid nothing.",
 		formatCount(summary.RowCount, "row"), summary.Total, formatStatusCounts(summary))
 }
 
@@ -147,7 +152,8 @@ func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary
 		return
 	}
 	if summary.IdenticalRowCount > 0 {
-		command.PrintErrf("The file has %s identical to an earlier row. Each is a separate payment.\n", formatCount(summary.IdenticalRowCount, "row"))
+		command.PrintErrf("The file has %s identical to an earlier row. Each is a separate payment.\n",
+			formatCount(summary.IdenticalRowCount, "row"))
 	}
 	if settledCount := summary.StatusCounts[client.StatusSettled]; settledCount > 0 {
 		command.PrintErrf("Skipping %s that batch %q had settled by %s. A new payout needs a new --batch name.\n",
@@ -183,7 +189,8 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 
 // reportSummary prints summary, and returns an error unless every row is settled.
 func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summary) error {
-	err := printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary, ResultsPath: o.outputPath}, "%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
+	err := printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary, ResultsPath: o.outputPath},
+		"%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
 		formatCount(summary.RowCount, "row"), formatStatusCounts(summary), summary.SettledAmount, summary.Total, summary.Fees, o.outputPath)
 	rejectedCount := summary.StatusCounts[client.StatusRejected]
 	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount
@@ -191,7 +198,8 @@ func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summar
 	case openCount > 0:
 		return fmt.Errorf("no final result for %s; run the same command again, which pays no row twice", formatCount(openCount, "row"))
 	case rejectedCount > 0:
-		return fmt.Errorf("the ledger rejected %s; see %s, and then run again with --retry-rejected", formatCount(rejectedCount, "row"), o.outputPath)
+		return fmt.Errorf("the ledger rejected %s; see %s, and then run again with --retry-rejected",
+			formatCount(rejectedCount, "row"), o.outputPath)
 	}
 	return err
 }

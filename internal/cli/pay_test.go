@@ -114,7 +114,8 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 
 	user.requireFailure("--allow-duplicates", "pay", "may.csv", "--wallet", nextWallet, "--batch", "june")
 	for range 2 {
-		require.Equal(t, "june.results.csv", user.runJSON("pay", "may.csv", "--wallet", nextWallet, "--batch", "june", "--allow-duplicates")["results"])
+		require.Equal(t, "june.results.csv",
+			user.runJSON("pay", "may.csv", "--wallet", nextWallet, "--batch", "june", "--allow-duplicates")["results"])
 	}
 	require.Equal(t, "222", user.readBalance("payee.key"))
 

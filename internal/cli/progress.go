@@ -35,6 +35,7 @@ func newProgressBar(command *cobra.Command, total int, description string) *prog
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
 		output, interval = lineWriter{output}, logProgressInterval
 	}
-	return progressbar.NewOptions(max(1, total), progressbar.OptionSetWriter(output), progressbar.OptionThrottle(interval), progressbar.OptionShowCount(),
+	return progressbar.NewOptions(max(1, total), progressbar.OptionSetWriter(output),
+		progressbar.OptionThrottle(interval), progressbar.OptionShowCount(),
 		progressbar.OptionSetDescription(description), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(!isJSON(command)))
 }

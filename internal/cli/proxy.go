@@ -47,7 +47,8 @@ Every request carries "Authorization: Bearer TOKEN". Whoever has the token can s
 	}
 	options.wallet.addFlags(command)
 	command.Flags().StringVar(&options.listenAddress, "listen", defaultProxyListen, "the loopback `address` to listen on")
-	command.Flags().StringVar(&options.tokenPath, "token-file", "", "the `file` with the bearer token, created if absent (default: proxy.token in the state directory)")
+	command.Flags().StringVar(&options.tokenPath, "token-file", "",
+		"the `file` with the bearer token, created if absent (default: proxy.token in the state directory)")
 	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
 	return command
 }
@@ -115,7 +116,11 @@ func loadOrCreateToken(path string) (string, error) {
 
 // serveUntilDone cancels the requests in progress when ctx ends, and waits for their responses.
 func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: proxyReadTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: proxyReadTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
 	failure := make(chan error, 1)
 	go func() { failure <- server.Serve(listener) }()
 	select {

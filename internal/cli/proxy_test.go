@@ -66,7 +66,8 @@ func TestProxy(t *testing.T) {
 	proxy = user.startProxy()
 	settled := proxy.sendRequest(t, "/v1/payments", "first", payment)
 	require.Subset(t, settled, map[string]any{"http": http.StatusOK, "status": "settled", "iso20022": "ACCC", "reference": "<invoice>"})
-	for _, result := range append(results, proxy.sendRequest(t, "/v1/nonces/1", "", ""), proxy.sendRequest(t, fmt.Sprint("/v1/payments/", settled["id"]), "", "")) {
+	for _, result := range append(results, proxy.sendRequest(t, "/v1/nonces/1", "", ""),
+		proxy.sendRequest(t, fmt.Sprint("/v1/payments/", settled["id"]), "", "")) {
 		require.Equal(t, settled, result)
 	}
 	require.Equal(t, "25", user.readBalance("payee.key"))
@@ -79,9 +80,15 @@ func TestProxy(t *testing.T) {
 	wallet, err := client.LoadWalletFile(user.joinPath("payee.key"))
 	require.NoError(t, err)
 	overdraft := protocol.TransactionContent{
-		Network: loaded.ID, Sender: wallet.Address, Recipient: protocol.Address{}, Amount: 26, Nonce: 1, ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Hour)),
+		Network:    loaded.ID,
+		Sender:     wallet.Address,
+		Recipient:  protocol.Address{},
+		Amount:     26,
+		Nonce:      1,
+		ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Hour)),
 	}.Sign(wallet.Key)
-	require.Subset(t, proxy.sendRequest(t, "/v1/transactions", "", fmt.Sprintf(`{"transaction":%q}`, base64.StdEncoding.EncodeToString(overdraft.Bytes()))),
+	require.Subset(t, proxy.sendRequest(t, "/v1/transactions", "",
+		fmt.Sprintf(`{"transaction":%q}`, base64.StdEncoding.EncodeToString(overdraft.Bytes()))),
 		map[string]any{"http": http.StatusOK, "status": "rejected", "reason": "insufficient_funds"})
 
 	for _, test := range []struct{ path, key, body, expectedCode string }{

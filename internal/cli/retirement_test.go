@@ -15,7 +15,8 @@ const joinerConfigPath = "joiner/config.toml"
 // joinAsValidator has the union admit the joiner with the resolution of nonce, and bonds its stake.
 func (s *terminal) joinAsValidator(nonce string) {
 	path := "admit-" + nonce + ".json"
-	s.runCommand("union", "propose", path, "--genesis", "net/genesis.json", "--shard", "0", "--nonce", nonce, "--admit", "joiner/identity.toml")
+	s.runCommand("union", "propose", path, "--genesis", "net/genesis.json",
+		"--shard", "0", "--nonce", nonce, "--admit", "joiner/identity.toml")
 	s.runCommand("union", "approve", path, "--key", "net/union-0.key")
 	s.runCommand("union", "approve", path, "--key", "net/union-1.key")
 	s.runCommand("union", "submit", path)

@@ -28,7 +28,8 @@ func NewRootCommand() *cobra.Command {
 	root.Version = getBuildVersion()
 	root.Example = "  nalora devnet    # starts a local network, and prints the commands to try next"
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
-	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(), newStatementCommand(), newProxyCommand(), newStatusCommand())
+	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(),
+		newStatementCommand(), newProxyCommand(), newStatusCommand())
 	addHelpSection(root, "Commands for operators:",
 		newGenesisCommand(), NewNodeCommand(), NewGatewayCommand(), newValidatorCommand(), newUnionCommand(), newAuditCommand())
 	return root
@@ -90,7 +91,8 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 				return command.Help()
 			}
 			if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
-				return fmt.Errorf("unknown command %q; did you mean '%s %s'?", arguments[0], command.CommandPath(), strings.Join(suggestions, "' or '"))
+				return fmt.Errorf("unknown command %q; did you mean '%s %s'?",
+					arguments[0], command.CommandPath(), strings.Join(suggestions, "' or '"))
 			}
 			return fmt.Errorf("unknown command %q; see '%s --help'", arguments[0], command.CommandPath())
 		},

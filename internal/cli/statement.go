@@ -42,8 +42,10 @@ The exit code is 0 only if the entries are proved to be all those of the period,
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "", "the start of the period: a UTC `date` such as 2027-01-01, or an RFC 3339 time")
 	flags.StringVar(&options.before, "before", "", "the first `date` or time after the period")
-	flags.BoolVar(&options.request.NeedsBalances, "balances", false, "also verify all later entries, to prove the opening and closing balances of a past period")
-	flags.StringVar((*string)(&options.request.Format), "format", "", `"csv" or "json" (default: json for a .json output, or for standard output with --json)`)
+	flags.BoolVar(&options.request.NeedsBalances, "balances", false,
+		"also verify all later entries, to prove the opening and closing balances of a past period")
+	flags.StringVar((*string)(&options.request.Format), "format", "",
+		`"csv" or "json" (default: json for a .json output, or for standard output with --json)`)
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the `file` to write (default: standard output)")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep writing new entries; JSON then has one entry per line")
 	flags.Uint64Var(&options.afterSequence, "after", 0, "with --follow: resume after the entry with this `sequence` number")

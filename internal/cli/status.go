@@ -124,7 +124,8 @@ func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, sta
 			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake)
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
-	err := printResult(command, map[string]any{"network": network, "shards": statuses}, "Network %s\n%s", network, strings.TrimSpace(text.String()))
+	err := printResult(command, map[string]any{"network": network, "shards": statuses},
+		"Network %s\n%s", network, strings.TrimSpace(text.String()))
 	return errors.Join(append(failures, err)...)
 }
 

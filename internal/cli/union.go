@@ -39,7 +39,8 @@ func loadResolution(path string) (*protocol.Resolution, error) {
 	message := codec.Encode(&file.ResolutionContent)
 	for _, approval := range file.Approvals {
 		if !approval.Key.Verify(message, &approval.Signature) {
-			return nil, fmt.Errorf("%s: %w: the resolution was edited after %s approved it", path, protocol.ErrInvalidSignature, approval.Key)
+			return nil, fmt.Errorf("%s: %w: the resolution was edited after %s approved it",
+				path, protocol.ErrInvalidSignature, approval.Key)
 		}
 	}
 	return &file.Resolution, nil
@@ -64,7 +65,8 @@ func printResolution(command *cobra.Command, resolution *protocol.Resolution) er
 		fmt.Fprintf(&text, "\n  remove validator %s", nodeKey)
 	}
 	if parameters := resolution.Parameters; parameters != nil {
-		fmt.Fprintf(&text, "\n  set the fee to %d and the epoch duration to %s", parameters.Fee, time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
+		fmt.Fprintf(&text, "\n  set the fee to %d and the epoch duration to %s",
+			parameters.Fee, time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
 	}
 	if union := resolution.Union; union != nil {
 		fmt.Fprintf(&text, "\n  set the union to %d of the keys %v", union.Threshold, union.Keys)
@@ -105,7 +107,11 @@ func newUnionShowCommand() *cobra.Command {
 }
 
 func newUnionApproveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "approve FILE", Short: "Add one union key's signature to a resolution, offline", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "approve FILE",
+		Short: "Add one union key's signature to a resolution, offline",
+		Args:  cobra.ExactArgs(1),
+	}
 	keyPath := command.Flags().String("key", "", "the union key `file`")
 	requireFlags(command, "key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -49,8 +49,11 @@ var stakingActions = []stakingAction{{
 		return protocol.NewUnbondOperation(request.nodeKey, request.amount), nil
 	},
 }, {
-	name: "rotate-keys", summary: "Replace the consensus key, or with --node-key move that validator to the node of --config", takesNodeKey: true, needsKeyProof: true,
-	nextStep: "The keys change at the next epoch boundary. Replace the backups of the signer directory then.",
+	name:          "rotate-keys",
+	summary:       "Replace the consensus key, or with --node-key move that validator to the node of --config",
+	takesNodeKey:  true,
+	needsKeyProof: true,
+	nextStep:      "The keys change at the next epoch boundary. Replace the backups of the signer directory then.",
 	buildOperation: func(request *stakingRequest) (protocol.Operation, error) {
 		proof, err := request.getKeyProof(request.nodeKey == request.localNodeKey)
 		return protocol.NewChangeValidatorKeysOperation(request.nodeKey, proof), err

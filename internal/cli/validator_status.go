@@ -69,7 +69,8 @@ func formatStatus(status *replica.Status) string {
 	addLine("Epoch", "%d, ends at %s", status.Epoch, status.EpochEndsAt.Format(time.RFC3339))
 	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
-		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked", record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
+		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked",
+			record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
 	} else {
 		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}

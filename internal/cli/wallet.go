@@ -32,10 +32,13 @@ type walletFlags struct {
 func (f *walletFlags) addFlags(command *cobra.Command) {
 	f.networkFlags.addFlags(command)
 	flags := command.PersistentFlags()
-	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"), "`file` with the address and its key ($NALORA_WALLET)")
+	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"),
+		"`file` with the address and its key ($NALORA_WALLET)")
 	flags.StringVar(&f.stateDirectory, "state", os.Getenv("NALORA_STATE"),
-		"`directory` of the account's checkpoints, nonces, payouts and idempotency keys ($NALORA_STATE, or ADDRESS.state beside the wallet file)")
-	flags.StringVar(&f.delegation, "delegation", "", "read the account that signed this `text` of 'nalora wallet delegate' for the wallet's key")
+		"`directory` of the account's checkpoints, nonces, payouts and idempotency keys "+
+			"($NALORA_STATE, or ADDRESS.state beside the wallet file)")
+	flags.StringVar(&f.delegation, "delegation", "",
+		"read the account that signed this `text` of 'nalora wallet delegate' for the wallet's key")
 }
 
 // getStateDirectory names the default after the address, so that it outlasts a key rotation and a renamed wallet file.
@@ -71,7 +74,9 @@ func (f *walletFlags) openWallet() (*openedWallet, error) {
 	}
 	wallet := &openedWallet{publicKey: key.Key.PublicKey(), stateDirectory: f.getStateDirectory(f.walletPath, key.Address)}
 	config := client.AccountConfig{
-		Address: key.Address, Signer: client.NewKeySigner(key.Key), Nonces: client.NewFileAllocator(wallet.stateDirectory, network.ID, key.Address),
+		Address: key.Address,
+		Signer:  client.NewKeySigner(key.Key),
+		Nonces:  client.NewFileAllocator(wallet.stateDirectory, network.ID, key.Address),
 	}
 	if f.delegation != "" {
 		config.Delegation = &protocol.Delegation{}
@@ -134,7 +139,8 @@ func newWalletCommand() *cobra.Command {
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletSignCommand(flags), newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
-	command.Long = command.Short + ".\n\nEvery result is verified against the signatures of the shard's committee. Amounts are in minor units."
+	command.Long = command.Short +
+		".\n\nEvery result is verified against the signatures of the shard's committee. Amounts are in minor units."
 	flags.addFlags(command)
 	return command
 }

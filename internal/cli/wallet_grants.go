@@ -45,7 +45,11 @@ func newWalletTokenCommand(flags *walletFlags) *cobra.Command {
 }
 
 func newWalletDelegateCommand(flags *walletFlags) *cobra.Command {
-	command := &cobra.Command{Use: "delegate PUBLIC_KEY", Short: "Let the holder of another key read this account", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "delegate PUBLIC_KEY",
+		Short: "Let the holder of another key read this account",
+		Args:  cobra.ExactArgs(1),
+	}
 	parseGrant := addGrantFlags(command, 30*24*time.Hour, protocol.MaxDelegationLifetime)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		var delegate protocol.PublicKey

@@ -11,13 +11,18 @@ import (
 )
 
 func printWalletKey(command *cobra.Command, wallet client.WalletKey) error {
-	return printResult(command, map[string]any{"address": wallet.Address, "shard": wallet.Address.Shard, "public_key": wallet.Key.PublicKey()}, "%s", wallet.Address)
+	return printResult(command, map[string]any{
+		"address":    wallet.Address,
+		"shard":      wallet.Address.Shard,
+		"public_key": wallet.Key.PublicKey(),
+	}, "%s", wallet.Address)
 }
 
 func newWalletNewCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{Use: "new", Short: "Create a wallet file and print its address", Args: cobra.NoArgs}
 	shard := command.Flags().Uint16("shard", 0, "`index` of the shard of the account")
-	address := command.Flags().String("address", "", "make a further key for this existing `address`, for rotate-key or as its recovery key")
+	address := command.Flags().String("address", "",
+		"make a further key for this existing `address`, for rotate-key or as its recovery key")
 	command.MarkFlagsMutuallyExclusive("shard", "address")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		wallet := client.WalletKey{Key: protocol.GeneratePrivateKey()}
@@ -67,7 +72,8 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 			return err
 		}
 		if next.Address != run.account.GetAddress() {
-			return fmt.Errorf("%s is for %s, expected %s; create it with 'nalora wallet new --address'", run.arguments[0], next.Address, run.account.GetAddress())
+			return fmt.Errorf("%s is for %s, expected %s; create it with 'nalora wallet new --address'",
+				run.arguments[0], next.Address, run.account.GetAddress())
 		}
 		current, err := run.account.GetBalance(ctx)
 		if err != nil {
@@ -86,7 +92,8 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 		}
 		nextStep := fmt.Sprintf("Pay with --wallet %s from now on.", run.arguments[0])
 		if flags.getStateDirectory(run.arguments[0], next.Address) != run.stateDirectory {
-			nextStep = fmt.Sprintf("Pay with --wallet %s --state %s from now on, so that no payout or idempotency key is forgotten.", run.arguments[0], run.stateDirectory)
+			nextStep = fmt.Sprintf("Pay with --wallet %s --state %s from now on, so that no payout or idempotency key is forgotten.",
+				run.arguments[0], run.stateDirectory)
 		}
 		return executeOperation(ctx, run, protocol.NewSetAccountKeysOperation(keys), nextStep)
 	})

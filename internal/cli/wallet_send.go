@@ -22,7 +22,8 @@ func printTransferResult(command *cobra.Command, result client.Result) error {
 		text += " (" + output.Reason + ")"
 	}
 	if output.Amount > 0 {
-		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q", output.Amount, output.Sender, output.Recipient, output.Fee, cmp.Or(output.Text, output.Hex))
+		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q",
+			output.Amount, output.Sender, output.Recipient, output.Fee, cmp.Or(output.Text, output.Hex))
 	}
 	if output.ID != (protocol.Hash{}) {
 		text += "\nid " + output.ID.String()
@@ -40,7 +41,10 @@ func reportSettlement(command *cobra.Command, result client.Result) error {
 	}
 	switch {
 	case result.Status == client.StatusDebited:
-		return fmt.Errorf("debited, and the recipient's shard will credit it; do not send it again, and check 'nalora wallet status %s': %w", result.ID, result.Err)
+		return fmt.Errorf(
+			"debited, and the recipient's shard will credit it; do not send it again, and check 'nalora wallet status %s': %w",
+			result.ID, result.Err,
+		)
 	case result.Status.IsFinal():
 		return fmt.Errorf("final result is %s (%s)", result.Status, jsonview.NewResult(result).Reason)
 	}
@@ -49,11 +53,13 @@ func reportSettlement(command *cobra.Command, result client.Result) error {
 
 // addPaymentFlags returns the function that parses the arguments ADDRESS AMOUNT and the flags that it adds.
 func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Payment, error) {
-	reference := command.Flags().String("reference", "", fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
+	reference := command.Flags().String("reference", "",
+		fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
 	var nonce uint64
 	var validity time.Duration
 	addNonceFlag(command, &nonce, "repeat a payment under its earlier `nonce`; at most one of the two executes")
-	addDurationFlag(command, &validity, "valid-for", client.DefaultValidity, "time after which the payment can no longer execute, at most 24h")
+	addDurationFlag(command, &validity, "valid-for", client.DefaultValidity,
+		"time after which the payment can no longer execute, at most 24h")
 	return func(arguments []string) (payment client.Payment, err error) {
 		payment = client.Payment{Reference: []byte(*reference), Nonce: nonce, ValidUntil: time.Now().Add(validity)}
 		if payment.Recipient, err = protocol.ParseAddress(arguments[0]); err == nil {
@@ -81,8 +87,10 @@ func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 
 func newWalletSignCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use: "sign ADDRESS AMOUNT", Short: "Print a signed payment as base64 for the gateway API, without sending it", Args: cobra.ExactArgs(2),
-		Long: "With --nonce it contacts no gateway.",
+		Use:   "sign ADDRESS AMOUNT",
+		Short: "Print a signed payment as base64 for the gateway API, without sending it",
+		Args:  cobra.ExactArgs(2),
+		Long:  "With --nonce it contacts no gateway.",
 	}
 	parsePayment := addPaymentFlags(command)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
@@ -95,12 +103,17 @@ func newWalletSignCommand(flags *walletFlags) *cobra.Command {
 			return err
 		}
 		encoded := base64.StdEncoding.EncodeToString(transaction.Bytes())
-		return printResult(run.command, map[string]any{"id": transaction.ID, "nonce": transaction.Nonce, "transaction": encoded}, "%s", encoded)
+		return printResult(run.command, map[string]any{"id": transaction.ID, "nonce": transaction.Nonce, "transaction": encoded},
+			"%s", encoded)
 	})
 }
 
 func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
-	command := &cobra.Command{Use: "status [ID]", Short: "Print the verified result of a payment from or to this wallet", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{
+		Use:   "status [ID]",
+		Short: "Print the verified result of a payment from or to this wallet",
+		Args:  cobra.MaximumNArgs(1),
+	}
 	var nonce uint64
 	addNonceFlag(command, &nonce, "look up this wallet's payment with this `nonce` instead of an ID")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
@@ -117,7 +130,8 @@ func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 			result, err = run.client.LookUpID(ctx, run.account.GetAddress().Shard, result.ID)
 		}
 		if errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("%w on shard %d; a payment that has not expired may still execute", client.ErrNotFound, run.account.GetAddress().Shard)
+			return fmt.Errorf("%w on shard %d; a payment that has not expired may still execute",
+				client.ErrNotFound, run.account.GetAddress().Shard)
 		} else if err != nil {
 			return err
 		}

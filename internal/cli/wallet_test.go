@@ -49,7 +49,9 @@ func TestWalletCommands(t *testing.T) {
 
 	// A key rotation revokes a delegation.
 	bobKey := user.runJSON("wallet", "address", "--wallet", "bob.key")["public_key"].(string)
-	readAsBob := []string{"wallet", "balance", "--wallet", "bob.key", "--delegation", strings.TrimSpace(user.runCommand(asAlice("delegate", bobKey)...))}
+	readAsBob := []string{
+		"wallet", "balance", "--wallet", "bob.key", "--delegation", strings.TrimSpace(user.runCommand(asAlice("delegate", bobKey)...)),
+	}
 	require.Equal(t, alice, user.runJSON(readAsBob...)["address"])
 	user.requireFailure("expected "+alice, asAlice("rotate-key", "bob.key")...)
 	user.runCommand("wallet", "new", "--wallet", "next.key", "--address", alice)

@@ -28,9 +28,10 @@ func (s *Shard) RegisterChainHandlers(mux *http.ServeMux) {
 			}
 		})
 	}
-	handleGet("/v1/shards/{shard}/chain/{mode}/{first}/{last}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
-		return s.FetchChain(request.Context(), protocol.ChainMode(request.PathValue("mode")), parseNumber("first"), parseNumber("last"))
-	})
+	handleGet("/v1/shards/{shard}/chain/{mode}/{first}/{last}",
+		func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
+			return s.FetchChain(request.Context(), protocol.ChainMode(request.PathValue("mode")), parseNumber("first"), parseNumber("last"))
+		})
 	handleGet("/v1/shards/{shard}/closing/{epoch}", func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {
 		hash, err := s.FetchClosingHash(request.Context(), protocol.ShardID(parseNumber("shard")), parseNumber("epoch"))
 		return &hash, err

@@ -167,7 +167,11 @@ func (s *Shard) FetchPeerCommittee(_ context.Context, peer protocol.ShardID) (*p
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	head := s.Chain.State.Head()
-	return CloneValue(&protocol.PeerCommitteeProof{Header: *s.tip, Channel: protocol.ProveChannel(head.Channels, peer), Document: *head.PeerDocuments[peer]}), nil
+	return CloneValue(&protocol.PeerCommitteeProof{
+		Header:   *s.tip,
+		Channel:  protocol.ProveChannel(head.Channels, peer),
+		Document: *head.PeerDocuments[peer],
+	}), nil
 }
 
 // Turnover describes how a committee changes while epochs pass.

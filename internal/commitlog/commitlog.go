@@ -106,7 +106,11 @@ func newEntry(result *ledger.Result, observedAt protocol.Timestamp) *Entry {
 	}
 	for index := range body.Slices {
 		if slice := &body.Slices[index]; len(slice.Entries) > 0 {
-			entry.Credits = append(entry.Credits, Credit{Source: slice.Source.Header.Shard, Epoch: slice.Source.Header.Epoch, Count: len(slice.Entries)})
+			entry.Credits = append(entry.Credits, Credit{
+				Source: slice.Source.Header.Shard,
+				Epoch:  slice.Source.Header.Epoch,
+				Count:  len(slice.Entries),
+			})
 		}
 	}
 	for index := range result.Version.Channels {

@@ -40,7 +40,8 @@ func (g *Gateway) validate() error {
 		return errors.New(`keys "gateway.tls_certificate" and "gateway.tls_key" must be set together`)
 	}
 	if g.ClientRequestsPerSecond < 0 || g.ClientRequestsPerSecond > maxClientRequestsPerSecond {
-		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 1 and %d`, g.ClientRequestsPerSecond, maxClientRequestsPerSecond)
+		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 1 and %d`,
+			g.ClientRequestsPerSecond, maxClientRequestsPerSecond)
 	}
 	return nil
 }

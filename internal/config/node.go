@@ -31,17 +31,18 @@ type Peer struct {
 // Node is the configuration of one validator or gateway. Load makes its paths usable from any
 // working directory.
 type Node struct {
-	Version         int              `toml:"version"`
-	Shard           protocol.ShardID `toml:"shard"`
-	Genesis         string           `toml:"genesis"`               // Path of the genesis file.
-	Allocations     string           `toml:"allocations,omitempty"` // Path of the shard's allocations; read while the data directory is empty.
-	DataDirectory   string           `toml:"data_directory"`        // Blocks and state, which peers can replace.
-	SignerDirectory string           `toml:"signer_directory"`      // Keys and the vote log.
-	Listen          string           `toml:"listen"`                // Accepts peer links.
-	Advertise       string           `toml:"advertise,omitempty"`   // The address that peers dial. The default is Listen.
-	AdminListen     string           `toml:"admin_listen"`          // Metrics, health, status and profiles.
-	APIListen       string           `toml:"api_listen,omitempty"`  // The public API of a gateway.
-	LogLevel        slog.Level       `toml:"log_level"`
+	Version int              `toml:"version"`
+	Shard   protocol.ShardID `toml:"shard"`
+	Genesis string           `toml:"genesis"` // Path of the genesis file.
+	// Path of the shard's allocations; read while the data directory is empty.
+	Allocations     string     `toml:"allocations,omitempty"`
+	DataDirectory   string     `toml:"data_directory"`       // Blocks and state, which peers can replace.
+	SignerDirectory string     `toml:"signer_directory"`     // Keys and the vote log.
+	Listen          string     `toml:"listen"`               // Accepts peer links.
+	Advertise       string     `toml:"advertise,omitempty"`  // The address that peers dial. The default is Listen.
+	AdminListen     string     `toml:"admin_listen"`         // Metrics, health, status and profiles.
+	APIListen       string     `toml:"api_listen,omitempty"` // The public API of a gateway.
+	LogLevel        slog.Level `toml:"log_level"`
 	// RetentionDays is how long blocks are kept; 0 keeps all. At least 2, because a transfer stays valid for a day.
 	RetentionDays int `toml:"retention_days,omitempty"`
 	// Followers are the node keys that may read this node's feed and send it batches.
@@ -81,7 +82,8 @@ func Load(path string) (*Node, error) {
 	if node.Advertise == "" {
 		node.Advertise = node.Listen
 	}
-	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory, &node.SignerDirectory, &node.Testing.LinkFaults, &node.Testing.CommitLog)
+	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory,
+		&node.SignerDirectory, &node.Testing.LinkFaults, &node.Testing.CommitLog)
 	node.Gateway.resolvePaths(path)
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -31,7 +31,11 @@ type testChain struct {
 func newTestChain(node *testNode) testChain {
 	genesis := &protocol.Header{}
 	hash := protocol.HashValue(genesis)
-	return testChain{node: node, headers: map[protocol.Hash]*protocol.Header{hash: genesis}, tip: Tip{Hash: hash, Committee: node.cluster.buildCommittee(0)}}
+	return testChain{
+		node:    node,
+		headers: map[protocol.Hash]*protocol.Header{hash: genesis},
+		tip:     Tip{Hash: hash, Committee: node.cluster.buildCommittee(0)},
+	}
 }
 
 func (h *testChain) GetTip() Tip              { return h.tip }

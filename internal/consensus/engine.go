@@ -112,7 +112,8 @@ func (e *Engine) validateMessage(memberIndex int, message *Message) error {
 	}
 	view, proposal := message.Sender.View, message.Proposal
 	if proposal != nil && (proposal.ParentView >= view || e.epoch.getLeaderIndex(view) != memberIndex) {
-		return fmt.Errorf("%w: member %d may not propose in view %d with parent view %d", ErrInvalidMessage, memberIndex, view, proposal.ParentView)
+		return fmt.Errorf("%w: member %d may not propose in view %d with parent view %d",
+			ErrInvalidMessage, memberIndex, view, proposal.ParentView)
 	}
 	return nil
 }

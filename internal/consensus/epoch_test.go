@@ -34,7 +34,8 @@ func TestMessagesOfTheNextEpochAreKept(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.epochDuration = time.Second
 	c.getDelay = func(_, to *testNode, message *Message) time.Duration {
-		if to.index > 2 && message.Proposal == nil && len(message.Certificates) == 1 && message.Certificates[0].Vote.Kind == protocol.VoteFinalize {
+		if to.index > 2 && message.Proposal == nil && len(message.Certificates) == 1 &&
+			message.Certificates[0].Vote.Kind == protocol.VoteFinalize {
 			return 80 * time.Millisecond
 		}
 		return time.Millisecond

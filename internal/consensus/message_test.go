@@ -54,10 +54,13 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		expected error
 	}{
 		"signatures of another kind": {Message{Certificates: []*protocol.Certificate{forged}}, protocol.ErrInvalidSignature},
-		"no quorum":                  {Message{Certificates: []*protocol.Certificate{buildCertificate(c.nodes[2:], 1, protocol.VoteNullify, protocol.Hash{})}}, protocol.ErrNoQuorum},
-		"vote of another epoch":      {Message{Votes: []SignedVote{otherEpoch}}, ErrInvalidMessage},
-		"proposal of a non-leader":   {Message{Sender: SenderStatus{View: 1}, Proposal: &Proposal{}}, ErrInvalidMessage},
-		"proposal in view 0":         {Message{Proposal: &Proposal{}}, ErrInvalidMessage},
+		"no quorum": {
+			Message{Certificates: []*protocol.Certificate{buildCertificate(c.nodes[2:], 1, protocol.VoteNullify, protocol.Hash{})}},
+			protocol.ErrNoQuorum,
+		},
+		"vote of another epoch":    {Message{Votes: []SignedVote{otherEpoch}}, ErrInvalidMessage},
+		"proposal of a non-leader": {Message{Sender: SenderStatus{View: 1}, Proposal: &Proposal{}}, ErrInvalidMessage},
+		"proposal in view 0":       {Message{Proposal: &Proposal{}}, ErrInvalidMessage},
 	} {
 		require.ErrorIs(t, node.receiveMessage(c.nodes[1], &test.message), test.expected, name)
 	}
@@ -95,7 +98,9 @@ func TestEvidenceIsReportedOnlyForProvableConflicts(t *testing.T) {
 		messages      []Message
 		expectedCount int
 	}{
-		"two votes":                  {[]Message{vote(signer, notarize, first), vote(signer, notarize, second), vote(signer, notarize, second)}, 1},
+		"two votes": {
+			[]Message{vote(signer, notarize, first), vote(signer, notarize, second), vote(signer, notarize, second)}, 1,
+		},
 		"vote, then certificate":     {[]Message{vote(signer, notarize, first), certificate(notarize, second)}, 1},
 		"certificate, then vote":     {[]Message{certificate(notarize, second), vote(signer, notarize, first)}, 1},
 		"two notarizations":          {[]Message{certificate(notarize, first), certificate(notarize, second)}, 1},

@@ -48,7 +48,7 @@ func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCoun
 	}
 	if senderMessageCount < maxEarlyMessagesPerSender && b.byteCount+byteCount <= maxEarlyMessageBytes {
 		b.messages = append(b.messages, earlyMessage{from, message})
-		b.byteCount = b.byteCount + byteCount
+		b.byteCount += byteCount
 	}
 }
 

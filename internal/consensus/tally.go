@@ -43,7 +43,8 @@ func (s *epochState) isNullifiedByThird(view uint64) bool {
 // hasNullifyVote reports whether the member at memberIndex has voted nullify in the current view.
 func (s *epochState) hasNullifyVote(memberIndex int) bool {
 	state := s.views[s.view]
-	return state != nil && state.tallies[protocol.VoteNullify] != nil && state.tallies[protocol.VoteNullify].entries[memberIndex].vote != nil
+	return state != nil && state.tallies[protocol.VoteNullify] != nil &&
+		state.tallies[protocol.VoteNullify].entries[memberIndex].vote != nil
 }
 
 // isAbandonedByLeader reports whether the current leader has nullified its view without proposing.

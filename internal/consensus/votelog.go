@@ -73,7 +73,9 @@ func (l *voteLog) isAheadOf(epoch uint64) bool { return l.signer.Epoch > epoch }
 
 // startEpoch returns the stored certificates of epoch.
 func (l *voteLog) startEpoch(epoch uint64) (certificates []*protocol.Certificate) {
-	certificates = slices.DeleteFunc(slices.Clone(l.loaded), func(certificate *protocol.Certificate) bool { return certificate.Vote.Epoch != epoch })
+	certificates = slices.DeleteFunc(slices.Clone(l.loaded), func(certificate *protocol.Certificate) bool {
+		return certificate.Vote.Epoch != epoch
+	})
 	if l.isAheadOf(epoch) {
 		return certificates
 	}

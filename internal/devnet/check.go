@@ -36,7 +36,11 @@ func (l *Local) RunCheck(ctx context.Context) (*Check, error) {
 		if err != nil {
 			return nil, fmt.Errorf("transfer from shard %d to shard 0: %w", source, err)
 		}
-		check.Transfers = append(check.Transfers, CheckedTransfer{ID: result.ID, Source: source, LatencyMillis: time.Since(startTime).Milliseconds()})
+		check.Transfers = append(check.Transfers, CheckedTransfer{
+			ID:            result.ID,
+			Source:        source,
+			LatencyMillis: time.Since(startTime).Milliseconds(),
+		})
 	}
 	balance, err := l.Client.OpenAccount(client.AccountConfig{Address: check.Recipient, Signer: client.NewKeySigner(key)}).GetBalance(ctx)
 	if err != nil {

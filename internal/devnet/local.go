@@ -46,8 +46,10 @@ func NewLocalSpec(options LocalOptions) (Spec, error) {
 	shards := options.ShardCount
 	validators := options.ValidatorsPerShard
 	gateways := options.GatewaysPerShard
-	if min(shards, validators, gateways) < 1 || max(shards, validators, gateways) > maxLocalNodes || shards*(validators+gateways) > maxLocalNodes {
-		return Spec{}, fmt.Errorf("%d shards of %d validators and %d gateways: expected at least 1 of each and at most %d nodes", shards, validators, gateways, maxLocalNodes)
+	if min(shards, validators, gateways) < 1 || max(shards, validators, gateways) > maxLocalNodes ||
+		shards*(validators+gateways) > maxLocalNodes {
+		return Spec{}, fmt.Errorf("%d shards of %d validators and %d gateways: expected at least 1 of each and at most %d nodes",
+			shards, validators, gateways, maxLocalNodes)
 	}
 	spec := Spec{
 		Seed: uint64(rand.Int64()), GenesisTime: time.Now().UTC().Truncate(time.Second),

@@ -99,7 +99,9 @@ func New(directory string, spec Spec) (*Network, error) {
 			network.addNode(role, id, spec.DeriveKeys(id))
 		}
 		for index := range spec.GatewaysPerShard {
-			network.addNode(RoleGateway, ValidatorID{Shard: shard, Slot: index}, ValidatorKeys{Node: deriveKey(spec.Seed, "gateway", int(shard), index)})
+			network.addNode(RoleGateway, ValidatorID{Shard: shard, Slot: index}, ValidatorKeys{
+				Node: deriveKey(spec.Seed, "gateway", int(shard), index),
+			})
 		}
 	}
 	for _, id := range spec.Twins {
@@ -120,7 +122,14 @@ func FormatNodeName(role Role, id ValidatorID) string {
 func (n *Network) addNode(role Role, id ValidatorID, keys ValidatorKeys) {
 	name := FormatNodeName(role, id)
 	directory := filepath.Join(n.Directory, name)
-	n.Nodes = append(n.Nodes, &Node{ValidatorID: id, Name: name, Role: role, Keys: keys, Directory: directory, LogPath: filepath.Join(directory, "node.log")})
+	n.Nodes = append(n.Nodes, &Node{
+		ValidatorID: id,
+		Name:        name,
+		Role:        role,
+		Keys:        keys,
+		Directory:   directory,
+		LogPath:     filepath.Join(directory, "node.log"),
+	})
 }
 
 // FindNode returns the node with role and id, or nil.
@@ -179,7 +188,10 @@ func (n *Network) Place(getPlacement func(*Node) (Placement, error)) error {
 			return fmt.Errorf("place %s: %w", node.Name, err)
 		}
 		endpoints = append(endpoints, provision.Endpoint{
-			NodeKey: node.Keys.Node.PublicKey(), Config: node.Config, IsGateway: node.Role == RoleGateway, IsSeed: node.Role == RoleValidator,
+			NodeKey:   node.Keys.Node.PublicKey(),
+			Config:    node.Config,
+			IsGateway: node.Role == RoleGateway,
+			IsSeed:    node.Role == RoleValidator,
 		})
 	}
 	provision.LinkEndpoints(endpoints)
@@ -205,7 +217,11 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 		}
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
-		settings.Testing = config.Testing{Region: latency.GetShardRegion(node.Shard).String(), InjectLatency: n.Spec.InjectLatency, AllowFaults: n.Spec.AllowFaults}
+		settings.Testing = config.Testing{
+			Region:        latency.GetShardRegion(node.Shard).String(),
+			InjectLatency: n.Spec.InjectLatency,
+			AllowFaults:   n.Spec.AllowFaults,
+		}
 	}
 	return settings, nil
 }

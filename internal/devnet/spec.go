@@ -70,7 +70,8 @@ func (s *Spec) Validate() error {
 	case s.GatewaysPerShard < 1 || s.GatewaysPerShard > maxGatewaysPerShard:
 		return fmt.Errorf("gateways_per_shard is %d, expected 1 to %d", s.GatewaysPerShard, maxGatewaysPerShard)
 	case s.FirmCount < 0 || s.FirmCount > s.AccountCount || s.AccountCount > maxAccountCount:
-		return fmt.Errorf("firms is %d and accounts is %d, expected 0 <= firms <= accounts <= %d", s.FirmCount, s.AccountCount, maxAccountCount)
+		return fmt.Errorf("firms is %d and accounts is %d, expected 0 <= firms <= accounts <= %d",
+			s.FirmCount, s.AccountCount, maxAccountCount)
 	case len(s.AllocationsHashes) != 0 && len(s.AllocationsHashes) != s.ShardCount:
 		return fmt.Errorf("allocations_hashes has %d entries for %d shards", len(s.AllocationsHashes), s.ShardCount)
 	}
@@ -182,7 +183,10 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 		for slot, stake := range s.Stakes {
 			keys := s.deriveHistoryKeys(shard, slot, generations[slot])
 			validators = append(validators, protocol.GenesisValidator{
-				Owner: protocol.NewAddress(shard, keys.Owner.PublicKey()), ConsensusKey: keys.Consensus.PublicKey(), NodeKey: keys.Node.PublicKey(), Stake: stake,
+				Owner:        protocol.NewAddress(shard, keys.Owner.PublicKey()),
+				ConsensusKey: keys.Consensus.PublicKey(),
+				NodeKey:      keys.Node.PublicKey(),
+				Stake:        stake,
 			})
 		}
 		allocations := s.buildAllocations(shard, len(s.AllocationsHashes) == 0)

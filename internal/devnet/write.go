@@ -99,7 +99,9 @@ func (n *Node) createSigner() error {
 // WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.
 func (n *Node) WriteConfig() error {
 	portable := *n.Config
-	for _, path := range []*string{&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory, &portable.Gateway.Network} {
+	for _, path := range []*string{
+		&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory, &portable.Gateway.Network,
+	} {
 		if relativePath, err := filepath.Rel(n.Directory, *path); err == nil {
 			*path = relativePath
 		}

@@ -76,7 +76,11 @@ func (d *Directory) loadFile() error {
 	}
 	for index := range loaded.Shards {
 		shard := &loaded.Shards[index]
-		d.shards[index] = shardState{committee: &shard.Committee, previousMembers: shard.PreviousMembers.NodeKeys, recentChanges: shard.Changes}
+		d.shards[index] = shardState{
+			committee:       &shard.Committee,
+			previousMembers: shard.PreviousMembers.NodeKeys,
+			recentChanges:   shard.Changes,
+		}
 		for _, stored := range shard.Records {
 			d.records[stored.NodeKey] = &stored
 		}

@@ -176,7 +176,11 @@ func TestInvalidMessageChangesNothing(t *testing.T) {
 	target, source := c.committees[0][0], c.committees[1][0]
 	change := c.certifyChange(1, c.committees[1][:3])
 	source.directory.signRecord(source.directory.getSequence(source.id) + 1)
-	valid := codec.Encode(&message{Sections: []section{{Shard: 1, Changes: []*protocol.EpochChange{change}, Records: source.directory.buildOwnRecordSections()[0].Records}}})
+	valid := codec.Encode(&message{
+		Sections: []section{
+			{Shard: 1, Changes: []*protocol.EpochChange{change}, Records: source.directory.buildOwnRecordSections()[0].Records},
+		},
+	})
 	for _, test := range []struct {
 		expected error
 		corrupt  func(*message, *section)
@@ -235,7 +239,9 @@ func FuzzHandle(f *testing.F) {
 	c := startCluster(f, 2, 2)
 	target, source := c.committees[0][0], c.committees[1][0]
 	f.Add(codec.Encode(&message{Summaries: make([]summary, 2), Sections: source.directory.buildOwnRecordSections()}))
-	f.Add(codec.Encode(&message{Sections: []section{{Shard: 1, Epoch: 9, Changes: []*protocol.EpochChange{c.certifyChange(1, c.committees[1])}}}}))
+	f.Add(codec.Encode(&message{
+		Sections: []section{{Shard: 1, Epoch: 9, Changes: []*protocol.EpochChange{c.certifyChange(1, c.committees[1])}}},
+	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c.t, c.inFlight = t, nil
 		_ = target.directory.Handle(c.now, source.id, peer.TopicDirectory, payload)

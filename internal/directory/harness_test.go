@@ -60,7 +60,11 @@ func newCluster(t testing.TB, shardCount, memberCount int) *cluster {
 		c.gateways = append(c.gateways, c.addNodes(shard, 1)...)
 		c.committees[shard] = c.addNodes(shard, memberCount)
 		for _, member := range c.committees[shard] {
-			c.genesis.Shards[shard].Validators = append(c.genesis.Shards[shard].Validators, protocol.GenesisValidator{ConsensusKey: member.id, NodeKey: member.id, Stake: 1})
+			c.genesis.Shards[shard].Validators = append(c.genesis.Shards[shard].Validators, protocol.GenesisValidator{
+				ConsensusKey: member.id,
+				NodeKey:      member.id,
+				Stake:        1,
+			})
 		}
 	}
 	for _, node := range c.nodes {
@@ -74,10 +78,18 @@ func (c *cluster) addNodes(shard, count int) (added []*testNode) {
 		index := len(c.nodes)
 		node := &testNode{cluster: c}
 		node.config = Config{
-			Genesis: c.genesis, Shard: protocol.ShardID(shard), Key: protocol.NewPrivateKey([32]byte{byte(index), byte(index >> 8)}),
-			Address: fmt.Sprintf("node%d.invalid:7400", index), FS: vfs.NewMem(), Path: testCachePath, Archive: node, Network: node, Executor: node,
-			Random: rand.New(rand.NewPCG(1, uint64(index))), Logger: slog.New(slog.DiscardHandler),
-			Publish: func(routes peer.Routes) { node.routes = routes },
+			Genesis:  c.genesis,
+			Shard:    protocol.ShardID(shard),
+			Key:      protocol.NewPrivateKey([32]byte{byte(index), byte(index >> 8)}),
+			Address:  fmt.Sprintf("node%d.invalid:7400", index),
+			FS:       vfs.NewMem(),
+			Path:     testCachePath,
+			Archive:  node,
+			Network:  node,
+			Executor: node,
+			Random:   rand.New(rand.NewPCG(1, uint64(index))),
+			Logger:   slog.New(slog.DiscardHandler),
+			Publish:  func(routes peer.Routes) { node.routes = routes },
 		}
 		node.id = node.config.Key.PublicKey()
 		c.nodes, c.nodesByID[node.id], added = append(c.nodes, node), node, append(added, node)
@@ -114,7 +126,8 @@ func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	require.LessOrEqual(c.t, len(payload), peer.MaxDirectoryPayloadBytes)
 	c.sentCount++
 	c.inFlight = append(c.inFlight, func() {
-		if sender == nil || recipient.directory == nil || (!c.links[[2]*Directory{sender, recipient.directory}] && !n.hasAddressOf(recipient)) {
+		if sender == nil || recipient.directory == nil ||
+			(!c.links[[2]*Directory{sender, recipient.directory}] && !n.hasAddressOf(recipient)) {
 			return
 		}
 		c.links[[2]*Directory{sender, recipient.directory}], c.links[[2]*Directory{recipient.directory, sender}] = true, true
@@ -150,8 +163,11 @@ func (c *cluster) runFor(duration time.Duration) {
 func (c *cluster) isConverged() bool {
 	for _, node := range c.nodes {
 		for shard, members := range c.committees {
-			if node.directory != nil && (node.directory.GetCommittee(protocol.ShardID(shard)).Document.Epoch != uint64(len(c.changes[shard])) ||
-				slices.ContainsFunc(members, func(member *testNode) bool { return !node.hasAddressOf(member) || !node.routes[member.id].IsKnown })) {
+			if node.directory != nil &&
+				(node.directory.GetCommittee(protocol.ShardID(shard)).Document.Epoch != uint64(len(c.changes[shard])) ||
+					slices.ContainsFunc(members, func(member *testNode) bool {
+						return !node.hasAddressOf(member) || !node.routes[member.id].IsKnown
+					})) {
 				return false
 			}
 		}
@@ -177,7 +193,9 @@ func listIDs(nodes []*testNode) (ids []peer.ID) {
 }
 
 func (c *cluster) listRunningNodes(shard int) []*testNode {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.directory == nil || int(node.config.Shard) != shard })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool {
+		return node.directory == nil || int(node.config.Shard) != shard
+	})
 }
 
 // addCandidates starts count nodes and registers them as the candidates of shard.
@@ -207,10 +225,19 @@ func (c *cluster) certifyChange(shard int, members []*testNode) *protocol.EpochC
 		next.Document.Members = append(next.Document.Members, protocol.Member{ConsensusKey: member.id, Stake: 1})
 	}
 	header := protocol.Header{
-		Network: c.genesis.ComputeNetworkID(), Shard: closed.Shard, Epoch: closed.Epoch, Time: closed.EndsAt, NextDocumentHash: protocol.HashValue(&next.Document),
+		Network:          c.genesis.ComputeNetworkID(),
+		Shard:            closed.Shard,
+		Epoch:            closed.Epoch,
+		Time:             closed.EndsAt,
+		NextDocumentHash: protocol.HashValue(&next.Document),
 	}
 	certificate := protocol.Certificate{Vote: protocol.Vote{
-		Network: header.Network, Shard: header.Shard, Epoch: header.Epoch, View: 1, Kind: protocol.VoteFinalize, HeaderHash: protocol.HashValue(&header),
+		Network:    header.Network,
+		Shard:      header.Shard,
+		Epoch:      header.Epoch,
+		View:       1,
+		Kind:       protocol.VoteFinalize,
+		HeaderHash: protocol.HashValue(&header),
 	}}
 	for index, signer := range c.committees[shard] {
 		certificate.AddSignature(index, signer.config.Key.Sign(codec.Encode(&certificate.Vote)))

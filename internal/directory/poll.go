@@ -99,7 +99,7 @@ func (d *Directory) choosePollTargets(now time.Time) []peer.ID {
 			return targets
 		}
 		shards = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards))))
-		turn = turn / remotePollPeriod
+		turn /= remotePollPeriod
 	}
 	if turn%2 == 1 && len(d.config.Upstreams) == 0 {
 		shard := shards[d.config.Random.IntN(len(shards))]
@@ -167,7 +167,11 @@ func (d *Directory) sendRequest(targets ...peer.ID) {
 	for index := range d.shards {
 		state := &d.shards[index]
 		digest := d.computeDigest(d.listRecordOwners(protocol.ShardID(index), d.config.Shard))
-		request.Summaries = append(request.Summaries, summary{Epoch: state.getNextClosedEpoch(), LacksDocument: state.anchor != nil, Digest: digest})
+		request.Summaries = append(request.Summaries, summary{
+			Epoch:         state.getNextClosedEpoch(),
+			LacksDocument: state.anchor != nil,
+			Digest:        digest,
+		})
 	}
 	recent := slices.DeleteFunc(d.poller.recentTargets, func(id peer.ID) bool { return slices.Contains(targets, id) })
 	d.poller.recentTargets = slices.Concat(recent[max(0, len(recent)-maxRecentTargets):], targets)

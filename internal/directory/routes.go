@@ -46,14 +46,15 @@ func (d *Directory) publishRoutes() {
 	keepAddresses := func(*peer.Route) {}
 	for index := range d.shards {
 		state := &d.shards[index]
-		updateRoutes(slices.Concat(state.listMembers(), state.previousMembers), func(route *peer.Route) { route.IsKnown, route.IsRelayOnly = true, true })
+		updateRoutes(slices.Concat(state.listMembers(), state.previousMembers), func(route *peer.Route) {
+			route.IsKnown, route.IsRelayOnly = true, true
+		})
 		updateRoutes(state.referrals, keepAddresses)
 	}
 	own := &d.shards[d.config.Shard]
 	configuredPeers := slices.Concat(d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams))
-	updateRoutes(slices.Concat(own.listMembers(), own.previousMembers, d.candidates, d.formerMembers, configuredPeers), func(route *peer.Route) {
-		route.IsKnown, route.IsRelayOnly = true, false
-	})
+	localPeers := slices.Concat(own.listMembers(), own.previousMembers, d.candidates, d.formerMembers, configuredPeers)
+	updateRoutes(localPeers, func(route *peer.Route) { route.IsKnown, route.IsRelayOnly = true, false })
 	updateRoutes(d.poller.recentTargets, keepAddresses)
 	updateRoutes(d.relayPeers, func(route *peer.Route) { route.KeepBulkOpen = true })
 	if len(d.config.Upstreams) == 0 {

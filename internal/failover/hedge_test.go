@@ -47,7 +47,11 @@ func TestHedgesAgainstSlowEndpointsBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		slow := &mockEndpoint{latency: 7 * time.Second}
 		endpoints := slices.Repeat([]*mockEndpoint{slow}, 10)
-		_, err := Plan[*mockEndpoint, *mockEndpoint]{Endpoints: endpoints, HedgeDelay: time.Second, SendRequest: sendMockRequest}.RequestFirst(t.Context())
+		_, err := Plan[*mockEndpoint, *mockEndpoint]{
+			Endpoints:   endpoints,
+			HedgeDelay:  time.Second,
+			SendRequest: sendMockRequest,
+		}.RequestFirst(t.Context())
 		require.NoError(t, err)
 		require.EqualValues(t, 4, slow.requestCount.Load(), "at 0, 1, 2 and 4 s")
 	})
@@ -74,7 +78,11 @@ func TestSilentEndpointDelaysFewRequests(t *testing.T) {
 func TestEqualCausesAreReportedOnce(t *testing.T) {
 	refused := errors.New("refused")
 	endpoints := []*mockEndpoint{{err: refused}, {err: refused}}
-	_, err := Plan[*mockEndpoint, *mockEndpoint]{Endpoints: endpoints, HedgeDelay: time.Hour, SendRequest: sendMockRequest}.RequestFirst(t.Context())
+	_, err := Plan[*mockEndpoint, *mockEndpoint]{
+		Endpoints:   endpoints,
+		HedgeDelay:  time.Hour,
+		SendRequest: sendMockRequest,
+	}.RequestFirst(t.Context())
 	require.ErrorIs(t, err, refused)
 	require.EqualError(t, err, "refused (endpoint, endpoint)")
 }
@@ -87,5 +95,6 @@ func (e delayError) GetRetryAfter() time.Duration { return time.Duration(e) }
 func TestFindRetryAfterReturnsTheShortestBoundedDelay(t *testing.T) {
 	require.Zero(t, FindRetryAfter(errors.Join(errors.New("refused"), delayError(0))))
 	require.Equal(t, maxRetryAfter, FindRetryAfter(delayError(time.Hour)))
-	require.Equal(t, time.Second, FindRetryAfter(errors.Join(delayError(0), delayError(time.Hour), fmt.Errorf("wrapped: %w", delayError(time.Second)))))
+	require.Equal(t, time.Second,
+		FindRetryAfter(errors.Join(delayError(0), delayError(time.Hour), fmt.Errorf("wrapped: %w", delayError(time.Second)))))
 }

@@ -80,7 +80,9 @@ func BenchmarkEndpoints(b *testing.B) {
 	c := startCluster(b, 10*time.Minute, func(*cluster) {})
 	remote := c.ListNodes(devnet.RoleGateway)[3]
 	c.startNodes(append(c.ListNodes(devnet.RoleValidator)[4:], c.gateways[0], remote)...)
-	network, err := client.NewNetwork(c.Genesis, []client.Gateway{{URL: c.gateways[0].APIURL(), Operator: "a"}, {Shard: 1, URL: remote.APIURL(), Operator: "b"}})
+	network, err := client.NewNetwork(c.Genesis, []client.Gateway{
+		{URL: c.gateways[0].APIURL(), Operator: "a"}, {Shard: 1, URL: remote.APIURL(), Operator: "b"},
+	})
 	require.NoError(b, err)
 	connected, err := client.New(network, client.Options{Witnesses: lightclient.NoWitnesses})
 	require.NoError(b, err)
@@ -109,12 +111,17 @@ func BenchmarkEndpoints(b *testing.B) {
 	})
 	for name, account := range map[string]*benchmarkAccount{"small": small, "large": large, "sparse": sparse} {
 		drawTransaction := func() *protocol.Transaction { return account.transactions[random.IntN(len(account.transactions))] }
-		runRequest("GetAccount/"+name, func() error { return discard(gateway.GetAccount(c.ctx, &api.GetAccountRequest{Token: account.token})) })
+		runRequest("GetAccount/"+name, func() error {
+			return discard(gateway.GetAccount(c.ctx, &api.GetAccountRequest{Token: account.token}))
+		})
 		runRequest("GetReceipt/"+name, func() error {
 			return discard(gateway.GetReceipt(c.ctx, &api.GetReceiptRequest{TransactionId: drawTransaction().ID.String()}))
 		})
 		runRequest("GetNonceReceipt/"+name, func() error {
-			return discard(gateway.GetNonceReceipt(c.ctx, &api.GetNonceReceiptRequest{Token: account.token, Nonce: drawTransaction().Nonce}))
+			return discard(gateway.GetNonceReceipt(c.ctx, &api.GetNonceReceiptRequest{
+				Token: account.token,
+				Nonce: drawTransaction().Nonce,
+			}))
 		})
 		runRequest("VerifiedBalance/"+name, func() error { return discard(account.GetBalance(c.ctx)) })
 		runRequest("VerifiedStatement/"+name, func() error {
@@ -123,7 +130,8 @@ func BenchmarkEndpoints(b *testing.B) {
 	}
 	runRequest("VerifiedStatement/one_block_of_large", func() error {
 		start := large.results[random.IntN(largeEntryCount)].Receipt.Time.Time()
-		return discard(large.ReadStatement(c.ctx, client.Period{Start: start, End: start.Add(time.Microsecond)}, func(*protocol.Receipt) error { return nil }))
+		return discard(large.ReadStatement(c.ctx, client.Period{Start: start, End: start.Add(time.Microsecond)},
+			func(*protocol.Receipt) error { return nil }))
 	})
 	for _, count := range []int{1, api.MaxRequestElements} {
 		runRequest(fmt.Sprint("SubmitRetries/", count), func() error {
@@ -137,7 +145,11 @@ func BenchmarkEndpoints(b *testing.B) {
 			request := &api.WatchCreditsRequest{}
 			for range count {
 				result := &foreign.results[random.IntN(creditCount)]
-				request.Credits = append(request.Credits, &api.CreditQuery{SourceShard: 1, OutboxIndex: result.Receipt.OutboxIndex, TransactionId: result.ID[:]})
+				request.Credits = append(request.Credits, &api.CreditQuery{
+					SourceShard:   1,
+					OutboxIndex:   result.Receipt.OutboxIndex,
+					TransactionId: result.ID[:],
+				})
 			}
 			return drainStream(gateway.WatchCredits(c.ctx, request))
 		})

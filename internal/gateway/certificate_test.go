@@ -26,13 +26,19 @@ func encodeKeyPair(t *testing.T, serialNumber int64) (certificatePEM, keyPEM []b
 	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
 	require.NoError(t, err)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
+	return pem.EncodeToMemory(&pem.Block{
+		Type:  "CERTIFICATE",
+		Bytes: certificate,
+	}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})
 }
 
 func TestRenewedCertificateIsServedOnceBothFilesMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
-		settings := &config.Gateway{TLSCertificate: filepath.Join(directory, "certificate.pem"), TLSKey: filepath.Join(directory, "key.pem")}
+		settings := &config.Gateway{
+			TLSCertificate: filepath.Join(directory, "certificate.pem"),
+			TLSKey:         filepath.Join(directory, "key.pem"),
+		}
 		_, err := newTLSConfig(settings, logger)
 		require.ErrorContains(t, err, "gateway.tls_certificate")
 

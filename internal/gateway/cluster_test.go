@@ -41,7 +41,12 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 
 // startCluster starts the validators of shard 0, after configure has edited the nodes' settings.
 func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster)) *cluster {
-	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 3, EpochDuration: time.Hour})
+	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
+		ShardCount:         2,
+		ValidatorsPerShard: 4,
+		GatewaysPerShard:   3,
+		EpochDuration:      time.Hour,
+	})
 	require.NoError(t, err)
 	network, err := devnet.New(t.TempDir(), spec)
 	require.NoError(t, err)
@@ -49,7 +54,13 @@ func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster))
 	require.NoError(t, network.PlaceLocally())
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	c := &cluster{Network: network, t: t, ctx: ctx, gateways: network.ListNodes(devnet.RoleGateway)[:3], stoppers: map[*devnet.Node]func(){}}
+	c := &cluster{
+		Network:  network,
+		t:        t,
+		ctx:      ctx,
+		gateways: network.ListNodes(devnet.RoleGateway)[:3],
+		stoppers: map[*devnet.Node]func(){},
+	}
 	for _, node := range network.Nodes {
 		node.Config.LogLevel = slog.LevelError
 	}

@@ -27,7 +27,9 @@ type component struct {
 	follower  *follower.Follower
 }
 
-func newComponent(now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc, maxCatchUpBytes uint64) (_ *component, err error) {
+func newComponent(
+	now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc, maxCatchUpBytes uint64,
+) (_ *component, err error) {
 	c := &component{process: process, data: data, stop: stop}
 	for _, upstream := range process.Config.Upstreams {
 		c.upstreams = append(c.upstreams, upstream.NodeKey)
@@ -42,11 +44,21 @@ func newComponent(now time.Time, process *node.Node, data *storage, stop context
 	})
 	c.syncer.SetFollowing(true)
 	c.follower = follower.New(now, follower.Config{
-		Chain: data.chain, Archive: data.archive, Loop: process.Loop, Logger: process.Logger,
+		Chain:   data.chain,
+		Archive: data.archive,
+		Loop:    process.Loop,
+		Logger:  process.Logger,
 		Pool: pool.Config{
-			Network: process.Network, Executor: process.Compute, VerifierCount: process.ComputeWorkers, Upstreams: c.upstreams, FirstSalt: process.Random.Uint64(),
+			Network:       process.Network,
+			Executor:      process.Compute,
+			VerifierCount: process.ComputeWorkers,
+			Upstreams:     c.upstreams,
+			FirstSalt:     process.Random.Uint64(),
 		},
-		Followers: process.Config.Followers, IsCaughtUp: c.syncer.IsCaughtUp, ObserveLatency: newLatencyObserver(process.Metrics), Fail: stop,
+		Followers:      process.Config.Followers,
+		IsCaughtUp:     c.syncer.IsCaughtUp,
+		ObserveLatency: newLatencyObserver(process.Metrics),
+		Fail:           stop,
 	})
 	c.updateDirectory()
 	data.chain.OnCommit(func(time.Time, []*ledger.Result, *protocol.CertifiedHeader) { c.updateDirectory() })

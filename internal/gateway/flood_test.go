@@ -47,7 +47,8 @@ func (f flooder) listFloods(transactionCount int) map[string]func(context.Contex
 		valid.Transactions = append(valid.Transactions, transaction.Bytes())
 		content = transaction.TransactionContent
 		content.Nonce += uint64(transactionCount)
-		forged.Transactions = append(forged.Transactions, content.AttachSignature(*(*protocol.Signature)(transaction.NewBatchItem().Signature)).Bytes())
+		forged.Transactions = append(forged.Transactions,
+			content.AttachSignature(*(*protocol.Signature)(transaction.NewBatchItem().Signature)).Bytes())
 	}
 	token := codec.Encode(protocol.NewReadToken(protocol.ReadGrant{
 		Network: f.content.Network, Address: f.content.Sender, Scope: protocol.ScopeHistory, ExpiresAt: f.content.ValidUntil,

@@ -31,12 +31,17 @@ func TestSecondTierSettlesWithoutValidatorsKnowingItAndFailsOver(t *testing.T) {
 		follower := c.gateways[2]
 		followerKey := follower.Keys.Node.PublicKey()
 		for _, node := range c.Nodes {
-			node.Config.Followers = slices.DeleteFunc(slices.Clone(node.Config.Followers), func(key protocol.PublicKey) bool { return key == followerKey })
+			node.Config.Followers = slices.DeleteFunc(slices.Clone(node.Config.Followers), func(key protocol.PublicKey) bool {
+				return key == followerKey
+			})
 		}
 		follower.Config.Seeds = nil
 		for _, upstream := range c.gateways[:2] {
 			upstream.Config.Followers = []protocol.PublicKey{followerKey}
-			follower.Config.Upstreams = append(follower.Config.Upstreams, config.Peer{NodeKey: upstream.Keys.Node.PublicKey(), Address: upstream.Config.Advertise})
+			follower.Config.Upstreams = append(follower.Config.Upstreams, config.Peer{
+				NodeKey: upstream.Keys.Node.PublicKey(),
+				Address: upstream.Config.Advertise,
+			})
 		}
 	})
 	c.startNodes(c.gateways[0], c.gateways[2])
@@ -124,7 +129,8 @@ func writeCertificate(t *testing.T, settings *config.Gateway) *x509.CertPool {
 	require.NoError(t, err)
 	settings.TLSCertificate = filepath.Join(t.TempDir(), "certificate.pem")
 	settings.TLSKey = filepath.Join(t.TempDir(), "key.pem")
-	require.NoError(t, os.WriteFile(settings.TLSCertificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	require.NoError(t,
+		os.WriteFile(settings.TLSCertificate, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	require.NoError(t, os.WriteFile(settings.TLSKey, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
@@ -156,5 +162,7 @@ func TestPublicGatewayServesTLSToBrowsersAndLimitsTheRate(t *testing.T) {
 	response, err := httpClient.Do(preflight)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	require.Equal(t, []string{"*", "*"}, []string{response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Access-Control-Allow-Headers")})
+	require.Equal(t, []string{"*", "*"}, []string{
+		response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Access-Control-Allow-Headers"),
+	})
 }

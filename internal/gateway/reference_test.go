@@ -86,7 +86,8 @@ func TestReferenceListsEveryMethodRefusalAndRejection(t *testing.T) {
 		if refusal.GetRetryAfter() > 0 {
 			delay = regexp.MustCompile("m?s").ReplaceAllString(refusal.GetRetryAfter().String(), " $0 ")
 		}
-		require.Contains(t, reference, fmt.Sprintf("| `%s` | `%s` | %s|", strings.TrimPrefix(code.String(), "REFUSAL_CODE_"), refusal.BuildError().Code(), delay))
+		require.Contains(t, reference,
+			fmt.Sprintf("| `%s` | `%s` | %s|", strings.TrimPrefix(code.String(), "REFUSAL_CODE_"), refusal.BuildError().Code(), delay))
 	}
 	staking, err := os.ReadFile("../../docs/internals/staking.md")
 	require.NoError(t, err)

@@ -44,9 +44,13 @@ func listenAPI(ctx context.Context, process *node.Node, handlers *service.Servic
 	})
 	s := &apiServer{}
 	s.server = &http.Server{
-		Handler: s.trackRequests(allowAnyOrigin(limiter.WrapHandler(mux))), ConnContext: limiter.AttachClient, Protocols: new(http.Protocols),
-		ReadTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		Handler:        s.trackRequests(allowAnyOrigin(limiter.WrapHandler(mux))),
+		ConnContext:    limiter.AttachClient,
+		Protocols:      new(http.Protocols),
+		ReadTimeout:    requestReadTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: httplimit.WriteTimeout,
 			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: api.MaxRequestBytes,

@@ -30,7 +30,8 @@ type adminStatus struct {
 
 func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 	histogram := promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
-		Name: metricPrefix + "receipt_latency_seconds", Help: "Time from admission to the sender's receipt, for a sample of the transactions.",
+		Name:    metricPrefix + "receipt_latency_seconds",
+		Help:    "Time from admission to the sender's receipt, for a sample of the transactions.",
 		Buckets: prometheus.ExponentialBuckets(0.0125, 2, 11),
 	})
 	return func(latency time.Duration) { histogram.Observe(latency.Seconds()) }
@@ -63,12 +64,32 @@ func registerStatus(process *node.Node, data *storage, source *follower.Follower
 		getValue   func() float64
 	}{
 		{"pool_transactions", "Admitted transactions without a result.", func() float64 { return float64(source.GetPoolStats().Size) }},
-		{"outstanding_transactions", "Transactions in batches that no block has consumed.", func() float64 { return float64(source.GetPoolStats().Outstanding) }},
-		{"window_transactions", "The current limit on outstanding transactions.", func() float64 { return float64(source.GetPoolStats().Window) }},
-		{"verify_delay_seconds", "Queueing delay of signature checks.", func() float64 { return source.GetPoolStats().VerifyDelay.Seconds() }},
-		{"online_stake", "Stake of the members that are linked or signed recently.", func() float64 { return float64(getStatus().GetOnlineStake()) }},
+		{
+			"outstanding_transactions", "Transactions in batches that no block has consumed.", func() float64 {
+				return float64(source.GetPoolStats().Outstanding)
+			},
+		},
+		{
+			"window_transactions", "The current limit on outstanding transactions.", func() float64 {
+				return float64(source.GetPoolStats().Window)
+			},
+		},
+		{
+			"verify_delay_seconds", "Queueing delay of signature checks.", func() float64 {
+				return source.GetPoolStats().VerifyDelay.Seconds()
+			},
+		},
+		{
+			"online_stake", "Stake of the members that are linked or signed recently.", func() float64 {
+				return float64(getStatus().GetOnlineStake())
+			},
+		},
 		{"total_stake", "Stake of the committee.", func() float64 { return float64(getStatus().GetTotalStake()) }},
-		{"indexed_height", "The height up to which all receipts are indexed.", func() float64 { return float64(data.archive.FindMissingHeight(1) - 1) }},
+		{
+			"indexed_height", "The height up to which all receipts are indexed.", func() float64 {
+				return float64(data.archive.FindMissingHeight(1) - 1)
+			},
+		},
 	} {
 		promauto.With(process.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + gauge.name, Help: gauge.help}, gauge.getValue)
 	}

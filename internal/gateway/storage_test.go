@@ -24,8 +24,13 @@ func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 	executor := &peertest.Executor{}
 	open := func(fileSystem vfs.FS) *storage {
 		opened, err := openStorage(chain.Config{
-			FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
-			LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil }, Limits: chain.Limits{CheckpointBlocks: 4},
+			FS:              fileSystem,
+			Directory:       "data",
+			Genesis:         network.Genesis,
+			Executor:        executor,
+			Logger:          slog.New(slog.DiscardHandler),
+			LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
+			Limits:          chain.Limits{CheckpointBlocks: 4},
 		})
 		require.NoError(t, err)
 		return opened

@@ -7,7 +7,9 @@ import (
 )
 
 // BuildShard returns the genesis entry of the shard of unionAccount, with its supply and allocations hash.
-func BuildShard(unionAccount protocol.Address, validators []protocol.GenesisValidator, allocations protocol.Allocations) (protocol.GenesisShard, error) {
+func BuildShard(
+	unionAccount protocol.Address, validators []protocol.GenesisValidator, allocations protocol.Allocations,
+) (protocol.GenesisShard, error) {
 	shard := protocol.GenesisShard{UnionAccount: unionAccount, Validators: validators, AllocationsHash: protocol.HashValue(&allocations)}
 	isOverflowing := false
 	addSupply := func(amount uint64) {
@@ -21,7 +23,8 @@ func BuildShard(unionAccount protocol.Address, validators []protocol.GenesisVali
 		addSupply(allocation.Balance)
 	}
 	if isOverflowing {
-		return shard, fmt.Errorf("%w: the balances and stakes of shard %d exceed %d", protocol.ErrInvalidGenesis, unionAccount.Shard, uint64(protocol.MaxAmount))
+		return shard, fmt.Errorf("%w: the balances and stakes of shard %d exceed %d",
+			protocol.ErrInvalidGenesis, unionAccount.Shard, uint64(protocol.MaxAmount))
 	}
 	return shard, nil
 }

@@ -31,7 +31,9 @@ func newPlan(schedule history.Schedule, stakes ...uint64) (*history.Plan, *ledge
 			for generation := first; generation <= 0; generation++ {
 				index := slot + (generation-first)*len(stakes)
 				derived[identity{shard, slot, generation}] = history.Keys{
-					Owner: network.GetAccount(shard, 0).Key, Node: network.GetNodeKey(shard, index), Consensus: network.GetConsensusKey(shard, index),
+					Owner:     network.GetAccount(shard, 0).Key,
+					Node:      network.GetNodeKey(shard, index),
+					Consensus: network.GetConsensusKey(shard, index),
 				}
 			}
 		}
@@ -144,7 +146,9 @@ func TestOneShardIsGeneratedFromSlices(t *testing.T) {
 func TestImpossibleHistoryIsAnError(t *testing.T) {
 	plan, network := newPlan(history.Schedule{Epochs: 2, Turnover: 0.3, TurnoverInterval: 1}, 1, 1, 1)
 	require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), history.Targets{}), "1/3 of the stake")
-	for _, plan.Schedule = range []history.Schedule{{Epochs: -1}, {Epochs: history.MaxEpochs + 1}, {Turnover: 2, TurnoverInterval: 1}, {Turnover: 0.1}} {
+	for _, plan.Schedule = range []history.Schedule{
+		{Epochs: -1}, {Epochs: history.MaxEpochs + 1}, {Turnover: 2, TurnoverInterval: 1}, {Turnover: 0.1},
+	} {
 		require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), history.Targets{}), "expected")
 	}
 }

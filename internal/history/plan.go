@@ -40,7 +40,11 @@ type Epoch struct {
 func (p *Plan) ListEpochs(shard protocol.ShardID) []Epoch {
 	first := Epoch{Committee: *p.Genesis.BuildCommittee(shard)}
 	for slot, generation := range p.Schedule.ListFirstGenerations(shard, len(first.Committee.Document.Members)) {
-		first.Validators = append(first.Validators, Validator{Keys: p.DeriveKeys(shard, slot, generation), Slot: slot, Generation: generation})
+		first.Validators = append(first.Validators, Validator{
+			Keys:       p.DeriveKeys(shard, slot, generation),
+			Slot:       slot,
+			Generation: generation,
+		})
 	}
 	epochs := append(make([]Epoch, 0, p.Schedule.Epochs+1), first)
 	for number := range p.Schedule.Epochs {
@@ -55,7 +59,11 @@ func (p *Plan) listNextValidators(shard protocol.ShardID, epoch int, current []V
 	for _, slot := range p.Schedule.listReplacedSlots(shard, epoch, len(current)) {
 		index := findSlot(next, slot)
 		generation := next[index].Generation + 1
-		next = append(slices.Delete(next, index, index+1), Validator{Keys: p.DeriveKeys(shard, slot, generation), Slot: slot, Generation: generation})
+		next = append(slices.Delete(next, index, index+1), Validator{
+			Keys:       p.DeriveKeys(shard, slot, generation),
+			Slot:       slot,
+			Generation: generation,
+		})
 	}
 	if isKeyStep(epoch) {
 		for index := range next {

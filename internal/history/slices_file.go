@@ -55,7 +55,9 @@ func (p *Plan) WriteSlices(loadAllocations AllocationsLoader, output io.Writer) 
 
 // GenerateFromSlices has the result of Generate, but builds only the shards that have targets. It reads their
 // slices from the output of WriteSlices, and the ledger verifies each.
-func (p *Plan) GenerateFromSlices(input io.Reader, loadAllocations AllocationsLoader, fileSystem vfs.FS, targets map[protocol.ShardID]Targets) error {
+func (p *Plan) GenerateFromSlices(
+	input io.Reader, loadAllocations AllocationsLoader, fileSystem vfs.FS, targets map[protocol.ShardID]Targets,
+) error {
 	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
@@ -72,9 +74,10 @@ func (p *Plan) GenerateFromSlices(input io.Reader, loadAllocations AllocationsLo
 	if header != p.newSlicesFileHeader() {
 		return errors.New("the history was generated for another scenario, inventory or start time")
 	}
-	builders, err := p.buildShards(slices.Sorted(maps.Keys(targets)), loadAllocations, func(builders shardBuilders, _ int) ([][]protocol.Slice, error) {
-		return p.decodeSlices(decoder, builders)
-	})
+	builders, err := p.buildShards(slices.Sorted(maps.Keys(targets)),
+		loadAllocations, func(builders shardBuilders, _ int) ([][]protocol.Slice, error) {
+			return p.decodeSlices(decoder, builders)
+		})
 	if err != nil {
 		return err
 	}

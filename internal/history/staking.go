@@ -21,7 +21,10 @@ func (b *shardBuilder) addStaking(body *protocol.Body, epoch int) {
 			currentKeys[index] = b.plan.DeriveKeys(b.shard, validator.Slot, validator.Generation)
 			joinerIndexes = append(joinerIndexes, index)
 			resolution.Removals = append(resolution.Removals, predecessor.Node.PublicKey())
-			resolution.Admissions = append(resolution.Admissions, protocol.Admission{Owner: b.getAddress(validator.Owner), NodeKey: validator.Node.PublicKey()})
+			resolution.Admissions = append(resolution.Admissions, protocol.Admission{
+				Owner:   b.getAddress(validator.Owner),
+				NodeKey: validator.Node.PublicKey(),
+			})
 		}
 	}
 	if len(joinerIndexes) > 0 {
@@ -35,11 +38,16 @@ func (b *shardBuilder) addStaking(body *protocol.Body, epoch int) {
 	for _, index := range joinerIndexes {
 		joiner := currentKeys[index]
 		proof := protocol.NewKeyProof(b.network, b.getAddress(joiner.Owner), joiner.Node, joiner.Consensus)
-		b.addOperation(body, joiner.Owner, protocol.NewRegisterOperation(proof, next.Committee.Document.Members[index].Stake), resolution.ValidUntil)
+		b.addOperation(body, joiner.Owner, protocol.NewRegisterOperation(proof, next.Committee.Document.Members[index].Stake),
+			resolution.ValidUntil)
 	}
 	for index, validator := range next.Validators {
 		ready := protocol.ReadyContent{
-			Network: b.network, Shard: b.shard, Epoch: uint64(epoch), NodeKey: validator.Node.PublicKey(), MaxProtocolVersion: protocol.Version,
+			Network:            b.network,
+			Shard:              b.shard,
+			Epoch:              uint64(epoch),
+			NodeKey:            validator.Node.PublicKey(),
+			MaxProtocolVersion: protocol.Version,
 		}
 		body.Notices = append(body.Notices, ready.Sign(currentKeys[index].Consensus, validator.Consensus))
 	}
@@ -49,7 +57,9 @@ func (b *shardBuilder) getAddress(key *protocol.PrivateKey) protocol.Address {
 	return protocol.NewAddress(b.shard, key.PublicKey())
 }
 
-func (b *shardBuilder) addOperation(body *protocol.Body, key *protocol.PrivateKey, operation protocol.Operation, validUntil protocol.Timestamp) {
+func (b *shardBuilder) addOperation(
+	body *protocol.Body, key *protocol.PrivateKey, operation protocol.Operation, validUntil protocol.Timestamp,
+) {
 	sender := b.getAddress(key)
 	b.nonces[sender]++
 	body.Transactions = append(body.Transactions, operation.NewContent(b.network, sender, b.nonces[sender], validUntil).Sign(key))

@@ -48,7 +48,13 @@ type Result struct {
 
 // NewResult converts result.
 func NewResult(result client.Result) Result {
-	output := Result{ID: result.ID, Nonce: result.Nonce, Status: result.Status, IsFinal: result.Status.IsFinal(), ISO20022: result.Status.GetISO20022Code()}
+	output := Result{
+		ID:       result.ID,
+		Nonce:    result.Nonce,
+		Status:   result.Status,
+		IsFinal:  result.Status.IsFinal(),
+		ISO20022: result.Status.GetISO20022Code(),
+	}
 	switch receipt := cmp.Or(result.Receipt, result.Credit); {
 	case result.Status == client.StatusNotExecuted && receipt == nil:
 		output.Reason = ReasonExpired

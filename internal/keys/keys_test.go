@@ -39,7 +39,10 @@ func createSigner(t *testing.T) *vfs.MemFS {
 }
 
 func newDocument(epoch uint64, key *protocol.PrivateKey) *protocol.StakeDocument {
-	return &protocol.StakeDocument{Epoch: epoch, Members: []protocol.Member{{ConsensusKey: protocol.PublicKey{9}}, {ConsensusKey: key.PublicKey()}}}
+	return &protocol.StakeDocument{
+		Epoch:   epoch,
+		Members: []protocol.Member{{ConsensusKey: protocol.PublicKey{9}}, {ConsensusKey: key.PublicKey()}},
+	}
 }
 
 func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {

@@ -112,7 +112,7 @@ func (q *delayQueue) pushChunk(data []byte) bool {
 	}
 	if !q.isClosed && len(data) > 0 {
 		q.chunks = append(q.chunks, chunk{bytes.Clone(data), time.Now().Add(q.delay)})
-		q.byteCount = q.byteCount + len(data)
+		q.byteCount += len(data)
 		q.changed.Broadcast()
 	}
 	return !q.isClosed

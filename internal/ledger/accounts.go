@@ -58,7 +58,12 @@ func (t *accountTable) modifyRecord(index uint32) *record {
 	target := t.getRecord(index)
 	if int(target.undoIndex) >= len(t.undo.entries) || t.undo.entries[target.undoIndex].index != index {
 		target.undoIndex = uint32(len(t.undo.entries))
-		t.undo.entries = append(t.undo.entries, undoEntry{extension: t.getExtension(index), index: index, lastReceipt: noReceipt, record: *target})
+		t.undo.entries = append(t.undo.entries, undoEntry{
+			extension:   t.getExtension(index),
+			index:       index,
+			lastReceipt: noReceipt,
+			record:      *target,
+		})
 	}
 	return target
 }
@@ -105,7 +110,8 @@ func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
 	link, previousIndex := t.order.findLink(addressHash, t.hashAddress)
 	t.modifyRecord(previousIndex).linkHash = protocol.HashValue(&protocol.AccountLink{AddressHash: link.AddressHash, NextHash: addressHash})
 	t.growStore(t.size + 1)
-	t.writeAccount(index, &protocol.Account{Address: *address}, protocol.HashValue(&protocol.AccountLink{AddressHash: addressHash, NextHash: link.NextHash}))
+	t.writeAccount(index, &protocol.Account{Address: *address},
+		protocol.HashValue(&protocol.AccountLink{AddressHash: addressHash, NextHash: link.NextHash}))
 	t.modifyRecord(index)
 	t.index.insertRecord(&t.recordStore, index)
 	t.order.entries.Set(newOrderEntry(&addressHash, index))

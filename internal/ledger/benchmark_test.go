@@ -52,9 +52,14 @@ func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
 	source := w.network.NewChain(b, 1)
 	for range benchmarkTransferCount / blockSize {
 		result := source.AppendTransactions(w.makeTransfers(1, blockSize/3, 1)...)
-		slice := protocol.Slice{Source: *source.CertifyTip(), Channel: protocol.ProveChannel(result.Version.Channels, 0), Entries: result.Outbox[0]}
+		slice := protocol.Slice{
+			Source:  *source.CertifyTip(),
+			Channel: protocol.ProveChannel(result.Version.Channels, 0),
+			Entries: result.Outbox[0],
+		}
 		slice.FirstIndex = slice.Channel.Channel.Outbox.Size - uint64(len(slice.Entries))
-		w.bodies = append(w.bodies, codec.Encode(&protocol.Body{Slices: []protocol.Slice{slice}, Transactions: w.makeTransfers(0, blockSize, 1.0/3)}))
+		w.bodies = append(w.bodies,
+			codec.Encode(&protocol.Body{Slices: []protocol.Slice{slice}, Transactions: w.makeTransfers(0, blockSize, 1.0/3)}))
 	}
 	return w
 }

@@ -8,7 +8,7 @@ import (
 func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
 	destination := transaction.Recipient.Shard
 	channel := &e.version.Channels[destination]
-	if channel.Outbox.Size-channel.Acknowledged >= protocol.MaxChannelBacklog {
+	if channel.CountBacklog() >= protocol.MaxChannelBacklog {
 		return protocol.ReasonChannelFull
 	}
 	debit.OutboxIndex = channel.Outbox.Size

@@ -85,7 +85,8 @@ func TestAlteredSliceHasNoEffectBeforeOrAfterTheCredit(t *testing.T) {
 			for description, mutation := range codectest.ListMutations(codec.Encode(&original)) {
 				var altered protocol.Slice
 				if codec.Decode(mutation, &altered) == nil {
-					result, err := destination.State.Execute(destination.State.Head().Header.Time+1, &protocol.Body{Slices: []protocol.Slice{altered}})
+					result, err := destination.State.Execute(destination.State.Head().Header.Time+1,
+						&protocol.Body{Slices: []protocol.Slice{altered}})
 					require.NoError(t, err)
 					require.Empty(t, result.Block.Body.Slices, description)
 					destination.State.Rollback()
@@ -127,7 +128,8 @@ func TestLaggingDestinationFollowsTheSourceThroughTurnover(t *testing.T) {
 	sendTransfers(source, destination, 3)
 	require.ErrorIs(t, appendSlices(destination, source.BuildSlice(1, 4, 0, 100)).SkippedSlices[0], protocol.ErrInvalidCertificate)
 
-	require.Zero(t, appendSlices(destination, source.BuildSlice(1, 0, 0, 2)).Version.Channels[0].PeerEpoch, "an entry of epoch 0 is uncredited")
+	require.Zero(t, appendSlices(destination, source.BuildSlice(1, 0, 0, 2)).Version.Channels[0].PeerEpoch,
+		"an entry of epoch 0 is uncredited")
 	var catchUp []protocol.Slice
 	for epoch := range uint64(5) {
 		catchUp = append(catchUp, source.BuildSlice(1, epoch, 3*epoch, 100))
@@ -202,7 +204,8 @@ func TestFullChannelRejectsBeforeTheDebitAndBlocksNoOtherRoute(t *testing.T) {
 		transactions = append(transactions, source.SignTransfer(source.GetAccount(1), network.GetAccount(shard, 0).Address, 10))
 	}
 	result := source.AppendTransactions(transactions...)
-	require.Equal(t, []protocol.ReceiptKind{protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptDebit, protocol.ReceiptFees}, listReceiptKinds(result))
+	require.Equal(t, []protocol.ReceiptKind{protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptDebit, protocol.ReceiptFees},
+		listReceiptKinds(result))
 	require.Equal(t, protocol.ReasonChannelFull, result.Receipts[1].Reason)
 	require.Len(t, slices.Concat(result.Outbox...), 2)
 	require.Equal(t, uint64(1_000_000-23), source.GetBalance(source.GetAccount(1).Address))

@@ -76,7 +76,8 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 	addressHashes := hashAddresses(&store)
 	sorted := sortAddresses(addressHashes)
 	for position := 1; position < len(sorted); position++ {
-		if previous, next := sorted[position-1], sorted[position]; previous.getPrefix() == next.getPrefix() && addressHashes[previous.index] == addressHashes[next.index] {
+		previous, next := sorted[position-1], sorted[position]
+		if previous.getPrefix() == next.getPrefix() && addressHashes[previous.index] == addressHashes[next.index] {
 			return nil, fmt.Errorf("address %s has more than one allocation", store.getAddress(next.index))
 		}
 	}

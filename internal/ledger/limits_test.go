@@ -128,7 +128,8 @@ func TestBlockLimitsInvalidNotices(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{})
 	valid, invalid := chain.SignAllReady(), chain.SignAllReady()[3]
 	invalid.Ready.Signature[0]++
-	candidates := slices.Concat(slices.Repeat([]protocol.Notice{invalid}, protocol.MaxBlockInvalidNotices-1), valid[:1], []protocol.Notice{invalid}, valid[1:2])
+	candidates := slices.Concat(slices.Repeat([]protocol.Notice{invalid}, protocol.MaxBlockInvalidNotices-1),
+		valid[:1], []protocol.Notice{invalid}, valid[1:2])
 	result := chain.AppendBlock(protocol.Body{Notices: candidates})
 	require.Equal(t, valid[:1], result.Block.Body.Notices)
 	require.ErrorIs(t, result.SkippedNotices[protocol.MaxBlockInvalidNotices-1], staking.ErrInvalidNotice)
@@ -177,7 +178,10 @@ func BenchmarkSlices(b *testing.B) {
 		body.Slices = append(body.Slices, slice)
 	}
 	state, block := network.NewState(b, 0), destination.AppendBlock(body).Block
-	for name, replayBlock := range map[string]func(*protocol.Block) (*ledger.Result, error){"verified": state.Replay, "stored": state.ReplayStored} {
+	for name, replayBlock := range map[string]func(*protocol.Block) (*ledger.Result, error){
+		"verified": state.Replay,
+		"stored":   state.ReplayStored,
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, err := replayBlock(block)

@@ -23,7 +23,12 @@ type model struct {
 }
 
 func newModel(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.Allocations) *model {
-	m := &model{shard: shard, fee: genesis.Parameters.Fee, unionAccount: genesis.Shards[shard].UnionAccount, usedNonces: map[protocol.Address][]uint64{}}
+	m := &model{
+		shard:        shard,
+		fee:          genesis.Parameters.Fee,
+		unionAccount: genesis.Shards[shard].UnionAccount,
+		usedNonces:   map[protocol.Address][]uint64{},
+	}
 	for _, allocation := range allocations {
 		m.accounts = append(m.accounts, protocol.Account{Address: allocation.Address, Balance: allocation.Balance})
 	}
@@ -54,7 +59,8 @@ func computeWindowStart(highest uint64) uint64 {
 
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	sender := m.findAccount(transaction.Sender)
-	if sender == nil || sender.Balance < m.fee || (transaction.Kind == protocol.KindTransfer && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
+	if sender == nil || sender.Balance < m.fee ||
+		(transaction.Kind == protocol.KindTransfer && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
 		return false
 	}
 	hasKey := sender.HasKey(transaction.Key)
@@ -63,7 +69,8 @@ func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	}
 	nonce, highest := transaction.Nonce, sender.Nonces.Highest
 	return hasKey && m.blockTime <= transaction.ValidUntil && transaction.ValidUntil <= m.blockTime.Add(protocol.MaxValidity) &&
-		nonce >= computeWindowStart(highest) && nonce <= highest+protocol.NonceWindow && !slices.Contains(m.usedNonces[sender.Address], nonce)
+		nonce >= computeWindowStart(highest) && nonce <= highest+protocol.NonceWindow &&
+		!slices.Contains(m.usedNonces[sender.Address], nonce)
 }
 
 func (m *model) appendReceipt(receipt protocol.Receipt) {
@@ -93,8 +100,15 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 	sender := m.findAccount(transaction.Sender)
 	m.useNonce(sender, transaction.Nonce)
 	receipt := protocol.Receipt{
-		Kind: protocol.ReceiptDebit, Operation: transaction.Kind, Account: transaction.Sender, TransactionID: transaction.ID,
-		Counterparty: transaction.Recipient, Nonce: transaction.Nonce, Amount: transaction.Amount, Fee: m.fee, Reference: transaction.Payload,
+		Kind:          protocol.ReceiptDebit,
+		Operation:     transaction.Kind,
+		Account:       transaction.Sender,
+		TransactionID: transaction.ID,
+		Counterparty:  transaction.Recipient,
+		Nonce:         transaction.Nonce,
+		Amount:        transaction.Amount,
+		Fee:           m.fee,
+		Reference:     transaction.Payload,
 	}
 	switch {
 	case transaction.Kind == protocol.KindSetAccountKeys:
@@ -117,7 +131,9 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 }
 
 // executeBlock returns the model after a block, and the transactions that executed.
-func (m *model) executeBlock(blockTime protocol.Timestamp, candidates []*protocol.Transaction) (next *model, executed []*protocol.Transaction) {
+func (m *model) executeBlock(
+	blockTime protocol.Timestamp, candidates []*protocol.Transaction,
+) (next *model, executed []*protocol.Transaction) {
 	next = new(*m)
 	next.accounts = slices.Clone(m.accounts)
 	next.usedNonces = maps.Clone(m.usedNonces)
@@ -141,7 +157,9 @@ func (m *model) computeTree() protocol.Tree {
 		addressHashes = append(addressHashes, protocol.HashValue(&account.Address))
 		accountHashes = append(accountHashes, account.ComputeHash())
 	}
-	sorted := append(slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int { return bytes.Compare(first[:], second[:]) }), protocol.Hash{})
+	sorted := append(slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int {
+		return bytes.Compare(first[:], second[:])
+	}), protocol.Hash{})
 	var leaves []protocol.Hash
 	for index, addressHash := range addressHashes {
 		link := protocol.AccountLink{AddressHash: addressHash, NextHash: sorted[slices.Index(sorted, addressHash)+1]}

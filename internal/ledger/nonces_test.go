@@ -11,10 +11,13 @@ import (
 
 // drawNonce prefers the ends of unused ranges, of groups and of the window.
 func drawNonce(t *rapid.T, nonces *protocol.Nonces) uint64 {
-	anchors := []uint64{nonces.Highest, nonces.Highest + 3, nonces.Highest | 1023, nonces.Highest + 5000, nonces.Highest + protocol.NonceWindow}
+	anchors := []uint64{
+		nonces.Highest, nonces.Highest + 3, nonces.Highest | 1023, nonces.Highest + 5000, nonces.Highest + protocol.NonceWindow,
+	}
 	if len(nonces.Unused) > 0 {
 		unused := rapid.SampledFrom(nonces.Unused).Draw(t, "range")
-		anchors = append(anchors, unused.First, unused.Last, unused.First|1023, (unused.First+unused.Last)/2, unused.Last+protocol.NonceWindow)
+		anchors = append(anchors, unused.First, unused.Last, unused.First|1023,
+			(unused.First+unused.Last)/2, unused.Last+protocol.NonceWindow)
 	}
 	return rapid.SampledFrom(anchors).Draw(t, "anchor") + uint64(rapid.IntRange(-2, 2).Draw(t, "offset"))
 }

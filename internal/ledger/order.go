@@ -20,7 +20,11 @@ type orderEntry struct {
 }
 
 func newOrderEntry(addressHash *protocol.Hash, index uint32) orderEntry {
-	return orderEntry{prefixHigh: binary.BigEndian.Uint32(addressHash[:]), prefixLow: binary.BigEndian.Uint32(addressHash[4:]), index: index}
+	return orderEntry{
+		prefixHigh: binary.BigEndian.Uint32(addressHash[:]),
+		prefixLow:  binary.BigEndian.Uint32(addressHash[4:]),
+		index:      index,
+	}
 }
 
 func (e orderEntry) getPrefix() uint64 { return uint64(e.prefixHigh)<<32 | uint64(e.prefixLow) }
@@ -107,7 +111,9 @@ func (o addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
 }
 
 // findLink returns the link that starts at addressHash or whose interval contains it, and its leaf index.
-func (o addressOrder) findLink(addressHash protocol.Hash, hashAddress func(index uint32) protocol.Hash) (link protocol.AccountLink, index uint32) {
+func (o addressOrder) findLink(
+	addressHash protocol.Hash, hashAddress func(index uint32) protocol.Hash,
+) (link protocol.AccountLink, index uint32) {
 	for _, neighborIndex := range o.listNeighbors(&addressHash) {
 		switch hash := hashAddress(neighborIndex); {
 		case bytes.Compare(hash[:], addressHash[:]) > 0:

@@ -18,9 +18,13 @@ func TestFindLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		addressHashes := append([]protocol.Hash{{}}, rapid.SliceOfDistinct(hashes, rapid.ID).Draw(t, "addresses")...)
 		sought := hashes.Draw(t, "sought")
-		link, index := newAddressOrder(sortAddresses(addressHashes)).findLink(sought, func(index uint32) protocol.Hash { return addressHashes[index] })
+		link, index := newAddressOrder(sortAddresses(addressHashes)).findLink(sought, func(index uint32) protocol.Hash {
+			return addressHashes[index]
+		})
 
-		sorted := slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int { return bytes.Compare(first[:], second[:]) })
+		sorted := slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int {
+			return bytes.Compare(first[:], second[:])
+		})
 		position := slices.Index(sorted, addressHashes[index])
 		require.Equal(t, protocol.AccountLink{AddressHash: sorted[position], NextHash: append(sorted, protocol.Hash{})[position+1]}, link)
 		require.LessOrEqual(t, link.AddressHash.String(), sought.String())

@@ -44,16 +44,23 @@ func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp)
 	const window = protocol.NonceWindow
 	content := protocol.TransactionContent{
 		Network: m.network.ID, Sender: sender.Address,
-		Recipient:  m.drawAccount(t, rapid.SampledFrom([]protocol.ShardID{0, 0, 1}).Draw(t, "shard")).Address,
-		Amount:     rapid.SampledFrom([]uint64{1, 2, 30, account.Balance - 2, account.Balance, 0, protocol.MaxAmount}).Draw(t, "amount"),
-		Nonce:      account.Nonces.Highest + uint64(rapid.SampledFrom([]int{1, 2, 5, -1, -3, 0, window - 2, window, window + 1, 1 - window, -window}).Draw(t, "nonce")),
-		ValidUntil: blockTime.Add(rapid.SampledFrom([]time.Duration{time.Hour, 0, 2000, -1000, protocol.MaxValidity, protocol.MaxValidity + 1000}).Draw(t, "validity")),
-		Payload:    rapid.SampledFrom([][]byte{nil, []byte("reference")}).Draw(t, "reference"),
+		Recipient: m.drawAccount(t, rapid.SampledFrom([]protocol.ShardID{0, 0, 1}).Draw(t, "shard")).Address,
+		Amount:    rapid.SampledFrom([]uint64{1, 2, 30, account.Balance - 2, account.Balance, 0, protocol.MaxAmount}).Draw(t, "amount"),
+		Nonce: account.Nonces.Highest +
+			uint64(rapid.SampledFrom([]int{1, 2, 5, -1, -3, 0, window - 2, window, window + 1, 1 - window, -window}).Draw(t, "nonce")),
+		ValidUntil: blockTime.Add(
+			rapid.SampledFrom([]time.Duration{time.Hour, 0, 2000, -1000, protocol.MaxValidity, protocol.MaxValidity + 1000}).Draw(t,
+				"validity"),
+		),
+		Payload: rapid.SampledFrom([][]byte{nil, []byte("reference")}).Draw(t, "reference"),
 	}
 	keys := []*protocol.PrivateKey{sender.Key, sender.Key, sender.Key, m.network.DeriveKey("rotated"), m.network.DeriveKey("recovery")}
 	if rapid.IntRange(0, 15).Draw(t, "kind") == 15 {
 		recoveryKey := rapid.SampledFrom([]protocol.PublicKey{{}, keys[4].PublicKey()}).Draw(t, "recovery key")
-		operation := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: keys[rapid.IntRange(2, 3).Draw(t, "key")].PublicKey(), RecoveryKey: recoveryKey})
+		operation := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{
+			Key:         keys[rapid.IntRange(2, 3).Draw(t, "key")].PublicKey(),
+			RecoveryKey: recoveryKey,
+		})
 		content = operation.NewContent(content.Network, content.Sender, content.Nonce, content.ValidUntil)
 	}
 	// Execution does not verify signatures.
@@ -121,7 +128,8 @@ func (m *modelMachine) commitBlock(t *rapid.T) {
 // hasFinalResult applies a client's rules to the receipts and the header of a committed block.
 func (m *modelMachine) hasFinalResult(transaction *protocol.Transaction, result *ledger.Result) bool {
 	return result.Block.Header.Time > transaction.ValidUntil || slices.ContainsFunc(result.Receipts, func(receipt protocol.Receipt) bool {
-		return receipt.Account == transaction.Sender && ((receipt.UsesNonce() && receipt.Nonce == transaction.Nonce) || receipt.Voided.Contains(transaction.Nonce))
+		return receipt.Account == transaction.Sender &&
+			((receipt.UsesNonce() && receipt.Nonce == transaction.Nonce) || receipt.Voided.Contains(transaction.Nonce))
 	})
 }
 

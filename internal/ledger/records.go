@@ -142,7 +142,8 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
 		entryCount: account.EntryCount, entryHash: account.EntryHash, linkHash: linkHash,
 	}
-	if extended := (extension{key: account.Key, recoveryKey: account.RecoveryKey, unusedNonces: newNonceSet(account.Nonces.Unused)}); extended.isEmpty() {
+	extended := extension{key: account.Key, recoveryKey: account.RecoveryKey, unusedNonces: newNonceSet(account.Nonces.Unused)}
+	if extended.isEmpty() {
 		s.setExtension(index, nil)
 	} else {
 		s.setExtension(index, new(extended))

@@ -91,16 +91,19 @@ func (v *Version) trimAndCheckSlice(slice *protocol.Slice) (protocol.Frontier, e
 		slice.FirstIndex, slice.Entries = channel.Inbox.Size, slice.Entries[creditedCount:]
 	}
 	acknowledged := slice.Channel.Channel.Inbox.Size
-	if slice.Source.Header.Epoch < channel.PeerEpoch || (len(slice.Entries) == 0 && acknowledged <= channel.Acknowledged && slice.NextDocument == nil) {
+	if slice.Source.Header.Epoch < channel.PeerEpoch ||
+		(len(slice.Entries) == 0 && acknowledged <= channel.Acknowledged && slice.NextDocument == nil) {
 		return protocol.Frontier{}, ErrStaleSlice
 	}
 	// Only a source beyond the fault model certifies these two; they must not corrupt this shard's state.
 	if acknowledged > channel.Outbox.Size {
-		return protocol.Frontier{}, fmt.Errorf("%w: it acknowledges %d of %d entries", protocol.ErrInvalidProof, acknowledged, channel.Outbox.Size)
+		return protocol.Frontier{}, fmt.Errorf("%w: it acknowledges %d of %d entries",
+			protocol.ErrInvalidProof, acknowledged, channel.Outbox.Size)
 	}
 	for index := range slice.Entries {
 		if entry := &slice.Entries[index]; entry.Sender.Shard != source || entry.Recipient.Shard != destination {
-			return protocol.Frontier{}, fmt.Errorf("%w: entry %d is from shard %d to shard %d", protocol.ErrInvalidProof, index, entry.Sender.Shard, entry.Recipient.Shard)
+			return protocol.Frontier{}, fmt.Errorf("%w: entry %d is from shard %d to shard %d",
+				protocol.ErrInvalidProof, index, entry.Sender.Shard, entry.Recipient.Shard)
 		}
 	}
 	return slice.VerifyInclusion(destination, &v.Inboxes[source])

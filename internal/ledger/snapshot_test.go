@@ -31,7 +31,8 @@ func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
 	chain.ReplaceMembers(0)
 	sender, validUntil := chain.GetAccount(2), chain.State.Head().Header.Time.Add(time.Hour)
 	chain.AppendTransactions(
-		chain.SignOperation(sender, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: sender.Key.PublicKey(), RecoveryKey: protocol.PublicKey{1}})),
+		chain.SignOperation(sender,
+			protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: sender.Key.PublicKey(), RecoveryKey: protocol.PublicKey{1}})),
 		chain.Network.SignTransfer(sender, sender.Address, protocol.MaxAmount, 9, validUntil),
 		chain.Network.SignTransfer(sender, sender.Address, 1, protocol.NonceWindow+4, validUntil),
 	)
@@ -56,13 +57,15 @@ func TestCommittedBlocksReplayAndTheirSnapshotRestores(t *testing.T) {
 	state := chain.Network.NewState(t, 1)
 	for _, result := range chain.Results[1:] {
 		var block protocol.Block
-		require.NoError(t, codec.Decode(loadSample(t, fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block)), &block))
+		require.NoError(t,
+			codec.Decode(loadSample(t, fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block)), &block))
 		_, err := state.Replay(&block)
 		require.NoError(t, err)
 		state.Commit()
 	}
 	snapshot := state.Snapshot()
-	restorer, err := ledger.NewRestorer(chain.Network.Genesis, &state.Head().Header, loadSample(t, "manifest.bin", snapshot.EncodeManifest()))
+	restorer, err := ledger.NewRestorer(chain.Network.Genesis, &state.Head().Header,
+		loadSample(t, "manifest.bin", snapshot.EncodeManifest()))
 	require.NoError(t, err)
 	for index := range restorer.CountChunks() {
 		require.NoError(t, restorer.AddChunk(index, loadSample(t, fmt.Sprintf("chunk-%d.bin", index), snapshot.EncodeChunk(index))))
@@ -141,7 +144,8 @@ func TestSnapshotOfSeveralSpansIsReadableWhileBlocksExecute(t *testing.T) {
 		for range 4 {
 			sender := chain.GetAccount(createdCount * 37 % accountCount)
 			recipient := chain.GetAccount(accountCount + createdCount)
-			body.Transactions = append(body.Transactions, chain.Network.SignTransfer(sender, recipient.Address, 1, 5, chain.Network.Genesis.Time.Add(time.Hour)))
+			body.Transactions = append(body.Transactions,
+				chain.Network.SignTransfer(sender, recipient.Address, 1, 5, chain.Network.Genesis.Time.Add(time.Hour)))
 			createdCount++
 		}
 		result, err := chain.State.Execute(chain.State.Head().Header.Time+1, &body)

@@ -75,7 +75,8 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 			ErrUnsupportedVersion, document.Epoch, document.ProtocolVersion, protocol.Version)
 	}
 	if blockTime <= parent.Header.Time || blockTime > protocol.MaxBlockTime {
-		return fmt.Errorf("%w: time %d is not between the parent's %d and %d", ErrInvalidBlock, blockTime, parent.Header.Time, int64(protocol.MaxBlockTime))
+		return fmt.Errorf("%w: time %d is not between the parent's %d and %d",
+			ErrInvalidBlock, blockTime, parent.Header.Time, int64(protocol.MaxBlockTime))
 	}
 	for _, limit := range [...]struct {
 		name           string

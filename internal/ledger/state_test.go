@@ -54,7 +54,8 @@ func TestTransferSkippedBeforeItsSenderWasFundedCanBeSentAgain(t *testing.T) {
 	result := chain.AppendTransactions(early, chain.SignTransfer(chain.GetAccount(1), early.Sender, 5))
 	require.Equal(t, []ledger.Skip{{ID: early.ID, Err: ledger.ErrUnknownSender}}, result.Skipped)
 	require.NoError(t, chain.State.CheckTransaction(early, result.Block.Header.Time))
-	require.Equal(t, []protocol.ReceiptKind{protocol.ReceiptDebit, protocol.ReceiptCredit}, listReceiptKinds(chain.AppendTransactions(early)))
+	require.Equal(t, []protocol.ReceiptKind{protocol.ReceiptDebit, protocol.ReceiptCredit},
+		listReceiptKinds(chain.AppendTransactions(early)))
 }
 
 func TestRecoveryKeyAloneRotatesKeysAndCannotSpend(t *testing.T) {
@@ -66,7 +67,8 @@ func TestRecoveryKeyAloneRotatesKeysAndCannotSpend(t *testing.T) {
 	rotateBack := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: first.Key.PublicKey()})
 	transactions := []*protocol.Transaction{
 		chain.SignOperation(first, rotate), chain.SignTransfer(second, first.Address, 1),
-		chain.SignTransfer(first, first.Address, 1), chain.SignTransfer(recovery, first.Address, 1), chain.SignOperation(second, rotateBack),
+		chain.SignTransfer(first, first.Address, 1), chain.SignTransfer(recovery, first.Address, 1),
+		chain.SignOperation(second, rotateBack),
 		chain.SignOperation(recovery, rotateBack), chain.SignTransfer(first, first.Address, 1),
 	}
 	result := chain.AppendTransactions(transactions...)
@@ -161,12 +163,17 @@ func TestNewStateChecksTheAllocations(t *testing.T) {
 func FuzzExecute(f *testing.F) {
 	source, chain := buildSampleChains(f)
 	sender, nodeKey := chain.GetAccount(0), chain.State.Head().Committee.Directory.NodeKeys[0]
-	body := protocol.Body{Notices: chain.SignAllReady(), Transactions: chain.SignReplacement(1), Slices: []protocol.Slice{source.BuildSlice(1, 1, 0, 9)}}
+	body := protocol.Body{
+		Notices:      chain.SignAllReady(),
+		Transactions: chain.SignReplacement(1),
+		Slices:       []protocol.Slice{source.BuildSlice(1, 1, 0, 9)},
+	}
 	f.Add(codec.Encode(&body), false)
 	for _, amount := range []uint64{0, 1, protocol.MaxAmount, 1<<64 - 1} {
 		f.Add(codec.Encode(&protocol.Body{Transactions: []*protocol.Transaction{
 			chain.SignTransfer(sender, sender.Address, amount), chain.SignTransfer(sender, source.GetAccount(0).Address, amount),
-			chain.SignOperation(sender, protocol.NewBondOperation(nodeKey, amount)), chain.SignOperation(sender, protocol.NewUnbondOperation(nodeKey, amount)),
+			chain.SignOperation(sender, protocol.NewBondOperation(nodeKey, amount)),
+			chain.SignOperation(sender, protocol.NewUnbondOperation(nodeKey, amount)),
 			chain.SignOperation(sender, protocol.NewLeaveOperation(nodeKey)),
 		}}), true)
 	}

@@ -19,7 +19,9 @@ func (s *State) CheckTransaction(transaction *protocol.Transaction, blockTime pr
 // authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
 // message for the reasons that a flood of retries causes. Of several reasons it returns a permanent one,
 // and ErrNonceUsed before ErrExpired, because a used nonce means that a receipt exists.
-func (t *accountTable) authorizeTransaction(parent *Version, transaction *protocol.Transaction, blockTime protocol.Timestamp) (uint32, error) {
+func (t *accountTable) authorizeTransaction(
+	parent *Version, transaction *protocol.Transaction, blockTime protocol.Timestamp,
+) (uint32, error) {
 	if err := transaction.Validate(parent.Header.Network, len(parent.Channels)); err != nil {
 		return 0, err
 	}
@@ -65,7 +67,8 @@ func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
 	return (e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking()) ||
-		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
+		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges &&
+			e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
@@ -124,7 +127,9 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 }
 
 // applyOperation performs the part of transaction that can be rejected. It appends no receipt.
-func (e *execution) applyOperation(senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
+func (e *execution) applyOperation(
+	senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt,
+) protocol.RejectionReason {
 	switch transaction.Kind {
 	case protocol.KindTransfer:
 		if transaction.Recipient.Shard != e.accounts.shard {

@@ -103,11 +103,19 @@ func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible f
 	queue := p.getSource(from)
 	for !queue.canAdmit(len(batch.Transactions), len(payload)) {
 		if !p.isLagging {
-			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes", ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
+			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes",
+				ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
 		}
 		p.removeEntry(queue.entries[0])
 	}
-	added := &entry{id: id, source: queue, payload: payload, transactionCount: len(batch.Transactions), transactions: batch.Transactions, receivedAt: now}
+	added := &entry{
+		id:               id,
+		source:           queue,
+		payload:          payload,
+		transactionCount: len(batch.Transactions),
+		transactions:     batch.Transactions,
+		receivedAt:       now,
+	}
 	queue.entries = append(queue.entries, added)
 	queue.transactionCount += added.transactionCount
 	queue.byteCount += len(payload)

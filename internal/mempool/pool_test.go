@@ -136,7 +136,10 @@ func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 	skipped := signTransfer(2)
 	last := signTransfer(3)
 	forged := corruptSignature(signTransfer(4))
-	body := &protocol.Body{BatchIDs: []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last, forged)}, Transactions: []*protocol.Transaction{first, last, forged}}
+	body := &protocol.Body{
+		BatchIDs:     []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last, forged)},
+		Transactions: []*protocol.Transaction{first, last, forged},
+	}
 	require.Len(t, f.ListUnverified(body), 3)
 	f.verifyAll()
 	require.Equal(t, []protocol.Hash{forged.ID}, listIDs(f.ListUnverified(body)))

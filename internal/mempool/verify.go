@@ -60,7 +60,9 @@ func markVerified(job []*entry, invalidIndexes []int) {
 			verified.transactions[invalidIndexes[0]-firstIndex] = nil
 			invalidIndexes = invalidIndexes[1:]
 		}
-		verified.transactions = slices.DeleteFunc(verified.transactions, func(transaction *protocol.Transaction) bool { return transaction == nil })
+		verified.transactions = slices.DeleteFunc(verified.transactions, func(transaction *protocol.Transaction) bool {
+			return transaction == nil
+		})
 		verified.isVerified = true
 		firstIndex += verified.transactionCount
 	}

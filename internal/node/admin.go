@@ -41,7 +41,8 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	n.adminAddress = listener.Addr().String()
 	n.Admin.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	n.Admin.HandleFunc("GET /healthz", n.serveHealth)
-	n.Admin.HandleFunc("GET /readyz", n.serveFromLoop(func(now time.Time) ([]byte, error) { return []byte(`"ready"`), n.checkReadiness(now) }))
+	n.Admin.HandleFunc("GET /readyz",
+		n.serveFromLoop(func(now time.Time) ([]byte, error) { return []byte(`"ready"`), n.checkReadiness(now) }))
 	n.Admin.HandleFunc("GET /status", n.serveFromLoop(func(now time.Time) ([]byte, error) { return json.Marshal(n.buildStatus(now)) }))
 	n.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

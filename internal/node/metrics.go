@@ -19,6 +19,13 @@ type backlogMark struct {
 	time atomic.Int64 // A protocol.Timestamp; zero while there is no backlog.
 }
 
+func (m *backlogMark) computeAgeSeconds() float64 {
+	if markedAt := m.time.Load(); markedAt != 0 {
+		return computeAgeSeconds(protocol.Timestamp(markedAt))
+	}
+	return 0
+}
+
 // chainMetrics describes the finalized chain. Its gauges never wait for the loop, so they work when that is stuck.
 type chainMetrics struct {
 	getCommitted          func() *ledger.Version
@@ -39,18 +46,27 @@ func newChainMetrics(registerer prometheus.Registerer, getCommitted func() *ledg
 			Name: "nalora_chain_certification_seconds", Help: "Time from the proposal of a certified block to its commit on this node.",
 			Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 3, 10},
 		}),
-		transactions: factory.NewCounter(prometheus.CounterOpts{Name: "nalora_chain_transactions_total", Help: "Transactions in committed blocks."}),
-		credits:      factory.NewCounter(prometheus.CounterOpts{Name: "nalora_chain_credits_total", Help: "Transfers from other shards credited in committed blocks."}),
+		transactions: factory.NewCounter(prometheus.CounterOpts{
+			Name: "nalora_chain_transactions_total",
+			Help: "Transactions in committed blocks.",
+		}),
+		credits: factory.NewCounter(prometheus.CounterOpts{
+			Name: "nalora_chain_credits_total",
+			Help: "Transfers from other shards credited in committed blocks.",
+		}),
 	}
-	addGauge := func(name, help string, labels prometheus.Labels, getValue func(*ledger.Version) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return getValue(getCommitted()) })
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, getValue)
 	}
-	addGauge("nalora_chain_height", "Height of the newest finalized block.", nil, func(v *ledger.Version) float64 { return float64(v.Header.Height) })
-	addGauge("nalora_chain_epoch", "Epoch of the committee that certifies the next block.", nil, func(v *ledger.Version) float64 { return float64(v.Committee.Document.Epoch) })
-	addGauge("nalora_chain_tip_age_seconds", "Age of the newest finalized block: the sync lag, or the length of a stall.", nil, func(v *ledger.Version) float64 {
-		return computeAgeSeconds(v.Header.Time)
+	addGauge("nalora_chain_height", "Height of the newest finalized block.", nil, func() float64 {
+		return float64(getCommitted().Header.Height)
 	})
-	addGauge("nalora_chain_disk_error", "1 if the last write of the block log failed or stored data is damaged.", nil, func(*ledger.Version) float64 {
+	addGauge("nalora_chain_epoch", "Epoch of the committee that certifies the next block.", nil, func() float64 {
+		return float64(getCommitted().Committee.Document.Epoch)
+	})
+	addGauge("nalora_chain_tip_age_seconds", "Age of the newest finalized block: the sync lag, or the length of a stall.", nil,
+		func() float64 { return computeAgeSeconds(getCommitted().Header.Time) })
+	addGauge("nalora_chain_disk_error", "1 if the last write of the block log failed or stored data is damaged.", nil, func() float64 {
 		if getError() != nil {
 			return 1
 		}
@@ -61,15 +77,10 @@ func newChainMetrics(registerer prometheus.Registerer, getCommitted func() *ledg
 			continue
 		}
 		labels := prometheus.Labels{"destination": strconv.Itoa(destination)}
-		addGauge("nalora_channel_backlog_entries", "Transfers whose credit the destination shard has not acknowledged.", labels, func(v *ledger.Version) float64 {
-			return float64(v.Channels[destination].Outbox.Size - v.Channels[destination].Acknowledged)
-		})
-		addGauge("nalora_channel_backlog_age_seconds", "Lower bound of the age of the oldest unacknowledged transfer.", labels, func(*ledger.Version) float64 {
-			if markedAt := m.backlogMarks[destination].time.Load(); markedAt != 0 {
-				return computeAgeSeconds(protocol.Timestamp(markedAt))
-			}
-			return 0
-		})
+		addGauge("nalora_channel_backlog_entries", "Transfers whose credit the destination shard has not acknowledged.", labels,
+			func() float64 { return float64(getCommitted().Channels[destination].CountBacklog()) })
+		addGauge("nalora_channel_backlog_age_seconds", "Lower bound of the age of the oldest unacknowledged transfer.", labels,
+			m.backlogMarks[destination].computeAgeSeconds)
 	}
 	m.markBacklogs(initial)
 	return m

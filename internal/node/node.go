@@ -66,10 +66,11 @@ type Node struct {
 func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	logHandler := slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})
 	n := &Node{
 		Config: settings, Metrics: prometheus.NewRegistry(), Admin: http.NewServeMux(),
 		Random:         rand.New(rand.NewChaCha8(seed)),
-		Logger:         slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})).With("shard", settings.Shard),
+		Logger:         slog.New(logHandler).With("shard", settings.Shard),
 		buildStatus:    func(time.Time) any { return struct{}{} },
 		checkReadiness: func(time.Time) error { return nil },
 	}

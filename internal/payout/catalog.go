@@ -43,12 +43,13 @@ type catalog struct {
 
 func openCatalog(fileSystem vfs.FS, directory string) (_ *catalog, err error) {
 	c := &catalog{fileSystem: fileSystem, directory: directory}
-	c.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, "runs"), segmentBytes, 0, func(_ store.Position, record []byte) error {
-		var run runRecord
-		err := codec.Decode(record, &run)
-		c.runs = append(c.runs, run)
-		return err
-	})
+	c.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, "runs"),
+		segmentBytes, 0, func(_ store.Position, record []byte) error {
+			var run runRecord
+			err := codec.Decode(record, &run)
+			c.runs = append(c.runs, run)
+			return err
+		})
 	if err != nil {
 		return nil, fmt.Errorf("read the list of batches in %s: %w", directory, err)
 	}
@@ -79,16 +80,17 @@ func (c *catalog) buildPath(prefix, batchName string) string {
 
 // openJournalLog calls visitState for each state in the journal of batchName, oldest first.
 func (c *catalog) openJournalLog(batchName string, visitState func(*RowState)) (*store.Segments, error) {
-	log, err := store.OpenSegments(c.fileSystem, c.buildPath("journal", batchName), segmentBytes, 0, func(_ store.Position, record []byte) error {
-		var states stateRecord
-		if err := codec.Decode(record, &states); err != nil {
-			return err
-		}
-		for index := range states {
-			visitState(&states[index])
-		}
-		return nil
-	})
+	log, err := store.OpenSegments(c.fileSystem, c.buildPath("journal", batchName),
+		segmentBytes, 0, func(_ store.Position, record []byte) error {
+			var states stateRecord
+			if err := codec.Decode(record, &states); err != nil {
+				return err
+			}
+			for index := range states {
+				visitState(&states[index])
+			}
+			return nil
+		})
 	if err != nil {
 		return nil, fmt.Errorf("read the journal of batch %q: %w", batchName, err)
 	}

@@ -147,7 +147,10 @@ func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCo
 		onEntry()
 		isPayment := entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer
 		if isPayment && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
-			f.addEarlierPayment(earlierPayment{Payment: Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)}, nonce: entry.Nonce})
+			f.addEarlierPayment(earlierPayment{
+				Payment: Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)},
+				nonce:   entry.Nonce,
+			})
 		}
 		if entry.Sequence >= entryCount {
 			return errSearchComplete
@@ -203,6 +206,9 @@ func (f *duplicateFinder) describeDuplicates() error {
 	if otherBatchName != "" {
 		fmt.Fprintf(&examples, "To continue that batch with this file, and skip what it has paid, pass --batch %q.\n", otherBatchName)
 	}
-	return fmt.Errorf("recent payments resemble %d of the %d unpaid rows of %s, and this run paid nothing:\n%sTo pay those rows again, pass --allow-duplicates",
-		duplicateCount, len(f.indexes), f.journal.File.Path, &examples)
+	return fmt.Errorf(
+		"recent payments resemble %d of the %d unpaid rows of %s, and this run paid nothing:\n%s"+
+			"To pay those rows again, pass --allow-duplicates",
+		duplicateCount, len(f.indexes), f.journal.File.Path, &examples,
+	)
 }

@@ -74,7 +74,7 @@ func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*Fi
 			return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))
 		}
 		file.Rows = append(file.Rows, row)
-		file.Total = file.Total + row.Amount
+		file.Total += row.Amount
 		return nil
 	})
 	if err != nil {

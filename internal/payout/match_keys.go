@@ -54,12 +54,13 @@ func (r *fingerprintRecord) Code(c *codec.Codec) {
 }
 
 func (c *catalog) openIndex(batchName string, visitRecord func(fingerprintRecord)) (*store.Segments, error) {
-	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", batchName), segmentBytes, 0, func(_ store.Position, record []byte) error {
-		var fingerprints fingerprintRecord
-		err := codec.Decode(record, &fingerprints)
-		visitRecord(fingerprints)
-		return err
-	})
+	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", batchName),
+		segmentBytes, 0, func(_ store.Position, record []byte) error {
+			var fingerprints fingerprintRecord
+			err := codec.Decode(record, &fingerprints)
+			visitRecord(fingerprints)
+			return err
+		})
 	if err != nil {
 		return nil, fmt.Errorf("read the index of batch %q: %w", batchName, err)
 	}

@@ -44,8 +44,12 @@ type fakeLedger struct {
 
 func newFakeLedger() *fakeLedger {
 	return &fakeLedger{
-		balance: 1 << 40, results: map[string]client.Result{}, usedNonces: map[uint64]bool{}, paymentCounts: map[string]int{},
-		decide: func() client.Result { return newResult(client.StatusSettled, protocol.ReceiptDebit) }, beforeReply: func() error { return nil },
+		balance:       1 << 40,
+		results:       map[string]client.Result{},
+		usedNonces:    map[uint64]bool{},
+		paymentCounts: map[string]int{},
+		decide:        func() client.Result { return newResult(client.StatusSettled, protocol.ReceiptDebit) },
+		beforeReply:   func() error { return nil },
 	}
 }
 
@@ -85,8 +89,14 @@ func (l *fakeLedger) SendPayment(_ context.Context, payment client.Payment, onRe
 		if result.Status == client.StatusSettled {
 			l.paymentCounts[string(payment.Reference)]++
 			l.debits = append(l.debits, protocol.Receipt{
-				Kind: protocol.ReceiptDebit, Operation: protocol.KindTransfer, Sequence: uint64(len(l.debits) + 1), Time: protocol.NewTimestamp(time.Now()),
-				Counterparty: payment.Recipient, Nonce: payment.Nonce, Amount: payment.Amount, Reference: payment.Reference,
+				Kind:         protocol.ReceiptDebit,
+				Operation:    protocol.KindTransfer,
+				Sequence:     uint64(len(l.debits) + 1),
+				Time:         protocol.NewTimestamp(time.Now()),
+				Counterparty: payment.Recipient,
+				Nonce:        payment.Nonce,
+				Amount:       payment.Amount,
+				Reference:    payment.Reference,
 			})
 		}
 	}
@@ -106,7 +116,10 @@ func buildFile(path string, rows ...string) *payout.File {
 	for index, row := range rows {
 		amountText, reference, _ := strings.Cut(row, " ")
 		amount, _ := strconv.ParseUint(amountText, 10, 64)
-		file.Rows = append(file.Rows, payout.Row{Line: index + 2, Payment: payout.Payment{Recipient: recipient, Amount: amount, Reference: reference}})
+		file.Rows = append(file.Rows, payout.Row{
+			Line:    index + 2,
+			Payment: payout.Payment{Recipient: recipient, Amount: amount, Reference: reference},
+		})
 		file.Total += amount
 	}
 	return file
@@ -140,7 +153,10 @@ func TestPowerLossNeverPaysRowTwice(t *testing.T) {
 		ledger := newFakeLedger()
 		fileSystem := vfs.NewCrashableMem()
 		file := newFile("payout.csv", 5000)
-		outcomes := []client.Result{{Status: client.StatusNotExecuted}, newResult(client.StatusNotExecuted, protocol.ReceiptVoid), newResult(client.StatusRejected, protocol.ReceiptRejected)}
+		outcomes := []client.Result{
+			{Status: client.StatusNotExecuted}, newResult(client.StatusNotExecuted, protocol.ReceiptVoid),
+			newResult(client.StatusRejected, protocol.ReceiptRejected),
+		}
 		for range 30 {
 			outcomes = append(outcomes, newResult(client.StatusSettled, protocol.ReceiptDebit))
 		}
@@ -229,7 +245,8 @@ func TestVersion1JournalOpens(t *testing.T) {
 	require.NoError(t, err)
 	var results strings.Builder
 	require.NoError(t, errors.Join(journal.WriteResults(&results), journal.Close()))
-	require.Contains(t, results.String(), fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,3,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
+	require.Contains(t, results.String(),
+		fmt.Sprintf("\n3,%s,1,'1,settled,ACCC,,%s,2,3,1970-01-01T00:00:00.000001Z\n", recipient, protocol.Hash{1}))
 }
 
 func TestProgressTimeoutAppliesOnlyToNetwork(t *testing.T) {

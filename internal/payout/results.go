@@ -65,7 +65,8 @@ func (j *Journal) WriteResults(output io.Writer) error {
 			blockTime = state.Time.Time().Format(time.RFC3339Nano)
 		}
 		_ = writer.Write([]string{
-			strconv.Itoa(j.File.Rows[index].Line), state.Recipient.String(), strconv.FormatUint(state.Amount, 10), spreadsheet.EscapeText(state.Reference),
+			strconv.Itoa(j.File.Rows[index].Line), state.Recipient.String(),
+			strconv.FormatUint(state.Amount, 10), spreadsheet.EscapeText(state.Reference),
 			string(state.Status), state.Status.GetISO20022Code(), state.Reason, id, nonce, strconv.FormatUint(state.Fee, 10), blockTime,
 		})
 	}

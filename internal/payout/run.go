@@ -173,7 +173,13 @@ func (r *runner) assignRows(ctx context.Context, indexes []int) error {
 		if !previous.needsAssignment() {
 			continue
 		}
-		assigned := RowState{rowKey: previous.rowKey, Nonce: previous.Nonce, validUntil: validUntil, Status: client.StatusUnknown, Fee: previous.Fee}
+		assigned := RowState{
+			rowKey:     previous.rowKey,
+			Nonce:      previous.Nonce,
+			validUntil: validUntil,
+			Status:     client.StatusUnknown,
+			Fee:        previous.Fee,
+		}
 		if needsNonce(previous) {
 			assigned.Nonce = nextNonce
 			nextNonce++
@@ -193,7 +199,11 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 			for _, index := range part {
 				state := &r.journal.States[index]
 				payment := client.Payment{
-					Recipient: state.Recipient, Amount: state.Amount, Reference: []byte(state.Reference), Nonce: state.Nonce, ValidUntil: state.validUntil.Time(),
+					Recipient:  state.Recipient,
+					Amount:     state.Amount,
+					Reference:  []byte(state.Reference),
+					Nonce:      state.Nonce,
+					ValidUntil: state.validUntil.Time(),
 				}
 				queueEvent := func(result client.Result, isLast bool) {
 					events <- &event{index: index, result: result, isLast: isLast}

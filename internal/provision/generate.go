@@ -109,7 +109,10 @@ func (g *generator) buildGenesis(allocations []protocol.Allocations) (*protocol.
 			return nil, fmt.Errorf("validator %s: %w", validator.Name, err)
 		}
 		validators[identity.Shard] = append(validators[identity.Shard], protocol.GenesisValidator{
-			Owner: identity.Validator.Owner, ConsensusKey: identity.Validator.ConsensusKey, NodeKey: identity.NodeKey, Stake: validator.Stake,
+			Owner:        identity.Validator.Owner,
+			ConsensusKey: identity.Validator.ConsensusKey,
+			NodeKey:      identity.NodeKey,
+			Stake:        validator.Stake,
 		})
 	}
 	result := &protocol.Genesis{
@@ -152,7 +155,8 @@ func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.
 		return err
 	}
 	for shard, accounts := range allocations {
-		if err := genesis.WriteAllocations(filepath.Join(g.directory, genesis.GetAllocationsFileName(protocol.ShardID(shard))), accounts); err != nil {
+		path := filepath.Join(g.directory, genesis.GetAllocationsFileName(protocol.ShardID(shard)))
+		if err := genesis.WriteAllocations(path, accounts); err != nil {
 			return err
 		}
 	}

@@ -115,5 +115,6 @@ func InitializeNode(directory string, settings *config.Node, owner *protocol.Add
 		return nil, err
 	}
 	identity.Signature = nodeKey.Sign(identity.encodeContent())
-	return identity, errors.Join(config.EncodeFile(filepath.Join(directory, IdentityFileName), identity), config.EncodeFile(configPath, settings))
+	return identity, errors.Join(config.EncodeFile(filepath.Join(directory, IdentityFileName), identity),
+		config.EncodeFile(configPath, settings))
 }

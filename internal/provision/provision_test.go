@@ -28,8 +28,11 @@ type ceremony struct {
 
 func newCeremony(t *testing.T) *ceremony {
 	c := &ceremony{directory: t.TempDir(), allocations: fmt.Sprintf("Address;Balance\n%s;1000\n", newAddress(0, 1))}
-	c.inventory = fmt.Sprintf("name = 'test'\ntime = 2030-01-01T00:00:00Z\nallocations = 'accounts.csv'\n[union]\nthreshold = 1\nkeys = ['%s']\naccounts = ['%s']\n",
-		protocol.PublicKey{9}, newAddress(0, 9))
+	c.inventory = fmt.Sprintf(
+		"name = 'test'\ntime = 2030-01-01T00:00:00Z\nallocations = 'accounts.csv'\n"+
+			"[union]\nthreshold = 1\nkeys = ['%s']\naccounts = ['%s']\n",
+		protocol.PublicKey{9}, newAddress(0, 9),
+	)
 	for index, name := range []string{"alpha", "beta", "public"} {
 		settings, err := provision.NewNodeConfig(0, name+".example:7400")
 		require.NoError(t, err)
@@ -89,7 +92,8 @@ func TestCeremonyIsReproducibleAndHoldsNoKeys(t *testing.T) {
 
 func TestVerifyNodeDetectsSubstitutions(t *testing.T) {
 	c := newCeremony(t)
-	c.inventory = strings.Replace(c.inventory, "identity = 'beta/identity.toml'", fmt.Sprintf("shard = 0\naddress = 'beta.example:7400'\nowner = '%s'", newAddress(0, 1)), 1)
+	c.inventory = strings.Replace(c.inventory, "identity = 'beta/identity.toml'",
+		fmt.Sprintf("shard = 0\naddress = 'beta.example:7400'\nowner = '%s'", newAddress(0, 1)), 1)
 	_, err := c.generate(t, "output")
 	require.NoError(t, err)
 	_, err = provision.VerifyNode(c.loadNode(t, "beta", "beta"))
@@ -107,7 +111,8 @@ func TestInvalidInputCreatesNothing(t *testing.T) {
 	valid := newCeremony(t)
 	identity, err := os.ReadFile(filepath.Join(valid.directory, "beta", provision.IdentityFileName))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(valid.directory, "edited.toml"), []byte(strings.Replace(string(identity), "beta.example", "other.example", 1)), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(valid.directory, "edited.toml"),
+		[]byte(strings.Replace(string(identity), "beta.example", "other.example", 1)), 0o600))
 	for _, test := range []struct{ before, after, allocation, expectedError string }{
 		{"beta/identity.toml", "edited.toml", "", "edited or damaged"},
 		{"beta/identity.toml", "alpha/identity.toml", "", "node key or address of alpha"},
@@ -161,7 +166,12 @@ func TestOnlyDirectGatewaysFollowValidators(t *testing.T) {
 	for index := range 7 {
 		settings, err := provision.NewNodeConfig(protocol.ShardID(index/6), fmt.Sprintf("host%d:1", index))
 		require.NoError(t, err)
-		endpoints = append(endpoints, provision.Endpoint{NodeKey: protocol.PublicKey{byte(index)}, Config: settings, IsGateway: index > 0, IsSeed: index == 0})
+		endpoints = append(endpoints, provision.Endpoint{
+			NodeKey:   protocol.PublicKey{byte(index)},
+			Config:    settings,
+			IsGateway: index > 0,
+			IsSeed:    index == 0,
+		})
 	}
 	provision.LinkEndpoints(endpoints)
 	for index, expectedCount := range []int{0, 0, 0, 0, 3, 3, 0} {

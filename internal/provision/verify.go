@@ -36,7 +36,8 @@ func VerifyNode(settings *config.Node) (*Verification, error) {
 	}
 	rebuilt, err := genesis.BuildShard(shard.UnionAccount, shard.Validators, allocations)
 	if err != nil || rebuilt.AllocationsHash != shard.AllocationsHash || rebuilt.Supply != shard.Supply {
-		return nil, fmt.Errorf("%s does not match the allocations hash and supply of shard %d in the genesis", settings.Allocations, settings.Shard)
+		return nil, fmt.Errorf("%s does not match the allocations hash and supply of shard %d in the genesis",
+			settings.Allocations, settings.Shard)
 	}
 	signer, err := keys.LoadSigner(vfs.Default, settings.SignerDirectory)
 	if err != nil {

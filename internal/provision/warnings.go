@@ -17,11 +17,13 @@ func listWarnings(created *protocol.Genesis, gateways []client.Gateway) []string
 			largestStake = max(largestStake, member.Stake)
 		}
 		if totalStake := document.SumStake(); !protocol.IsQuorum(totalStake-largestStake, totalStake) {
-			warnings = append(warnings, fmt.Sprintf("a validator of shard %d holds %d of its stake of %d, so its failure stalls the shard", shard, largestStake, totalStake))
+			warnings = append(warnings, fmt.Sprintf("a validator of shard %d holds %d of its stake of %d, so its failure stalls the shard",
+				shard, largestStake, totalStake))
 		}
 	}
 	if witnessCount := countWitnesses(gateways); witnessCount < lightclient.DefaultWitnesses {
-		warnings = append(warnings, fmt.Sprintf("a shard has fewer than %d gateway operators, so %s sets witnesses = %d", lightclient.DefaultWitnesses+1, ClientConfigFileName, witnessCount))
+		warnings = append(warnings, fmt.Sprintf("a shard has fewer than %d gateway operators, so %s sets witnesses = %d",
+			lightclient.DefaultWitnesses+1, ClientConfigFileName, witnessCount))
 	}
 	return warnings
 }

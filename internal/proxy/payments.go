@@ -43,7 +43,12 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 	}
 	payment = client.Payment{Recipient: *body.Recipient, Amount: amount, Reference: []byte(body.Reference)}
 	content := protocol.TransactionContent{
-		Network: s.Client.GetNetwork().ID, Sender: s.Account.GetAddress(), Recipient: payment.Recipient, Amount: amount, Nonce: 1, Payload: payment.Reference,
+		Network:   s.Client.GetNetwork().ID,
+		Sender:    s.Account.GetAddress(),
+		Recipient: payment.Recipient,
+		Amount:    amount,
+		Nonce:     1,
+		Payload:   payment.Reference,
 	}
 	return payment, s.validateContent(&content)
 }
@@ -58,7 +63,8 @@ func (s *server) validateContent(content *protocol.TransactionContent) error {
 func (s *server) handlePayment(ctx context.Context, request *http.Request) (status int, body any, err error) {
 	key := request.Header.Get("Idempotency-Key")
 	if key == "" || len(key) > maxIdempotencyKeyBytes {
-		return 0, nil, newInvalidRequestError(fmt.Errorf("expected the header Idempotency-Key with 1 to %d bytes that name this payment", maxIdempotencyKeyBytes))
+		return 0, nil, newInvalidRequestError(fmt.Errorf("expected the header Idempotency-Key with 1 to %d bytes that name this payment",
+			maxIdempotencyKeyBytes))
 	}
 	payment, err := s.decodePayment(request)
 	if err != nil {
@@ -77,7 +83,11 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 		return 0, nil, err
 	}
 	if stored.Recipient != payment.Recipient || stored.Amount != payment.Amount || string(stored.Reference) != string(payment.Reference) {
-		return 0, nil, &requestError{status: http.StatusConflict, code: "idempotency_conflict", error: errors.New("this Idempotency-Key was used for another payment")}
+		return 0, nil, &requestError{
+			status: http.StatusConflict,
+			code:   "idempotency_conflict",
+			error:  errors.New("this Idempotency-Key was used for another payment"),
+		}
 	}
 	result, err := s.Account.Pay(ctx, *stored)
 	if result.ID == (protocol.Hash{}) {

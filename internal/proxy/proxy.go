@@ -57,7 +57,11 @@ type server struct {
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces}}
+	s := &server{
+		Config: config,
+		slots:  make(chan struct{}, maxConcurrentRequests),
+		nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces},
+	}
 	routes := http.NewServeMux()
 	for pattern, handle := range map[string]endpointHandler{
 		"POST /v1/payments":      s.wrapJSONHandler(s.handlePayment),
@@ -80,14 +84,22 @@ func NewHandler(config Config) http.Handler {
 }
 
 func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
-	return &requestError{status: http.StatusNotFound, code: "unknown_endpoint", error: fmt.Errorf("the proxy has no endpoint %s %.100q", request.Method, request.URL.Path)}
+	return &requestError{
+		status: http.StatusNotFound,
+		code:   "unknown_endpoint",
+		error:  fmt.Errorf("the proxy has no endpoint %s %.100q", request.Method, request.URL.Path),
+	}
 }
 
 // admitRequest requires the token even on loopback, which other users and web pages can reach.
 func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle endpointHandler) error {
 	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
-		return &requestError{status: http.StatusUnauthorized, code: "unauthorized", error: errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`)}
+		return &requestError{
+			status: http.StatusUnauthorized,
+			code:   "unauthorized",
+			error:  errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`),
+		}
 	}
 	select {
 	case s.slots <- struct{}{}:
@@ -95,7 +107,11 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 		return handle(writer, request)
 	default:
 		writer.Header().Set("Retry-After", "1")
-		return &requestError{status: http.StatusTooManyRequests, code: "overloaded", error: fmt.Errorf("%d requests are in progress", maxConcurrentRequests)}
+		return &requestError{
+			status: http.StatusTooManyRequests,
+			code:   "overloaded",
+			error:  fmt.Errorf("%d requests are in progress", maxConcurrentRequests),
+		}
 	}
 }
 

@@ -18,7 +18,13 @@ import (
 )
 
 func newSamplePayment() *client.Payment {
-	return &client.Payment{Recipient: protocol.Address{Shard: 1}, Amount: 2, Reference: []byte("a"), Nonce: 3, ValidUntil: protocol.Timestamp(4).Time()}
+	return &client.Payment{
+		Recipient:  protocol.Address{Shard: 1},
+		Amount:     2,
+		Reference:  []byte("a"),
+		Nonce:      3,
+		ValidUntil: protocol.Timestamp(4).Time(),
+	}
 }
 
 func TestConcurrentRequestsShareReservationWithoutGaps(t *testing.T) {

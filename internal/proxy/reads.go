@@ -21,7 +21,11 @@ import (
 func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int, body any, err error) {
 	balance, err := s.Account.GetBalance(ctx)
 	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
-		return http.StatusServiceUnavailable, map[string]any{"code": "stale", "error": err.Error(), "last_verified": jsonview.NewBalance(stale.Balance, true)}, nil
+		return http.StatusServiceUnavailable, map[string]any{
+			"code":          "stale",
+			"error":         err.Error(),
+			"last_verified": jsonview.NewBalance(stale.Balance, true),
+		}, nil
 	} else if err != nil {
 		return 0, nil, err
 	}
@@ -58,7 +62,8 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	}
 	for name, values := range query {
 		if !slices.Contains(names, name) || len(values) > 1 {
-			return nil, newInvalidRequestError(fmt.Errorf("parameter %.40q is unknown or repeated, expected %s", name, strings.Join(names, ", ")))
+			return nil, newInvalidRequestError(fmt.Errorf("parameter %.40q is unknown or repeated, expected %s",
+				name, strings.Join(names, ", ")))
 		}
 	}
 	return query, nil
@@ -78,7 +83,11 @@ func (s *server) handleStatement(writer http.ResponseWriter, request *http.Reque
 		return newInvalidRequestError(errors.New("balances: expected true or false"))
 	}
 	stream := &streamWriter{ResponseWriter: writer}
-	_, err = statement.Write(request.Context(), stream, s.Account, statement.Request{Period: period, Format: statement.FormatJSON, NeedsBalances: needsBalances})
+	_, err = statement.Write(request.Context(), stream, s.Account, statement.Request{
+		Period:        period,
+		Format:        statement.FormatJSON,
+		NeedsBalances: needsBalances,
+	})
 	return stream.finishStream(err)
 }
 

@@ -54,7 +54,12 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	network := ledgertest.NewNetwork(ledgertest.Options{})
-	h := &harness{t: t, now: network.Genesis.Time.Time(), relays: map[peer.ID]*Relay{}, filterMessage: func(*peertest.Message) bool { return true }}
+	h := &harness{
+		t:             t,
+		now:           network.Genesis.Time.Time(),
+		relays:        map[peer.ID]*Relay{},
+		filterMessage: func(*peertest.Message) bool { return true },
+	}
 	for index := range h.chains {
 		h.chains[index] = network.NewChain(t, protocol.ShardID(index))
 	}

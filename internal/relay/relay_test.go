@@ -160,5 +160,6 @@ func TestRefusesMessagesFromTheWrongRole(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	slice := protocol.Slice{Entries: []protocol.OutboxEntry{{Amount: 1}}}
 	slice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
-	codectest.Fuzz(f, &message{Subscription: &subscription{StreamID: 1}}, &message{Delivery: &delivery{Slice: &slice}}, &message{Offer: []protocol.Slice{slice}})
+	codectest.Fuzz(f, &message{Subscription: &subscription{StreamID: 1}},
+		&message{Delivery: &delivery{Slice: &slice}}, &message{Offer: []protocol.Slice{slice}})
 }

@@ -87,7 +87,7 @@ func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
 			continue
 		}
 		if known := getProgress(head, channel.source); len(known.dropKnownSegments(channel.segments)) > 0 {
-			creditCount = creditCount + int(channel.getEnd().Index-known.cursor.Index)
+			creditCount += int(channel.getEnd().Index - known.cursor.Index)
 			hasSlices = true
 		}
 	}

@@ -19,7 +19,10 @@ func newBackloggedRelay(t *testing.T, entryCounts map[protocol.ShardID]int) (*Re
 	for source, entryCount := range entryCounts {
 		channel := relay.importers[source]
 		for firstIndex := 0; firstIndex < entryCount; firstIndex += segmentEntries {
-			segment := protocol.Slice{FirstIndex: uint64(firstIndex), Entries: make([]protocol.OutboxEntry, min(segmentEntries, entryCount-firstIndex))}
+			segment := protocol.Slice{
+				FirstIndex: uint64(firstIndex),
+				Entries:    make([]protocol.OutboxEntry, min(segmentEntries, entryCount-firstIndex)),
+			}
 			segment.Source.Header.Shard = source
 			channel.segments = append(channel.segments, segment)
 		}

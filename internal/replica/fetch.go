@@ -52,7 +52,10 @@ type fetcher struct {
 
 func newFetcher(r *Replica) fetcher {
 	return fetcher{
-		Replica: r, batches: map[protocol.Hash]*batchFetch{}, blocks: map[protocol.Hash]*blockFetch{}, replyBudgets: map[peer.ID]*rate.Limiter{},
+		Replica:      r,
+		batches:      map[protocol.Hash]*batchFetch{},
+		blocks:       map[protocol.Hash]*blockFetch{},
+		replyBudgets: map[peer.ID]*rate.Limiter{},
 	}
 }
 

@@ -95,7 +95,12 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 		MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified, MaxCatchUpBytes: config.MaxCatchUpBytes,
 	})
 	r.relay = relay.New(relay.Config{
-		Self: r.self, Chain: r.chain, Directory: r.directory, Network: config.Network, Executor: config.Chain.Executor, Logger: config.Logger,
+		Self:      r.self,
+		Chain:     r.chain,
+		Directory: r.directory,
+		Network:   config.Network,
+		Executor:  config.Chain.Executor,
+		Logger:    config.Logger,
 	})
 	r.applyMembership(r.chain.State().Committed())
 	r.chain.OnCommit(r.handleCommit)

@@ -73,13 +73,26 @@ type Status struct {
 func (r *Replica) GetStatus(now time.Time) Status {
 	committed, engine := r.chain.State().Committed(), r.engine.GetStatus(now)
 	status := Status{
-		NodeKey: r.self, Shard: committed.Header.Shard, Role: RoleFollower, Phase: engine.Phase.String(),
-		Epoch: engine.Epoch, EpochEndsAt: committed.Committee.Document.EndsAt.Time(), View: engine.View,
-		Height: committed.Header.Height, BlockTime: committed.Header.Time.Time(),
-		IsLogComplete: engine.IsLogComplete, IsHistoryStored: r.chain.IsHistoryComplete(),
-		OwnStake: engine.OwnStake, OnlineStake: engine.OnlineStake, ActiveStake: engine.ActiveStake, TotalStake: engine.TotalStake,
-		Registration: committed.Registry.FindValidator(r.self), IsRetired: r.isRetired(now),
-		PoolTransactions: r.pool.CountTransactions(), NullifiedViewCount: engine.NullifiedViewCount, VoteWriteSeconds: engine.WriteLatency.Seconds(),
+		NodeKey:            r.self,
+		Shard:              committed.Header.Shard,
+		Role:               RoleFollower,
+		Phase:              engine.Phase.String(),
+		Epoch:              engine.Epoch,
+		EpochEndsAt:        committed.Committee.Document.EndsAt.Time(),
+		View:               engine.View,
+		Height:             committed.Header.Height,
+		BlockTime:          committed.Header.Time.Time(),
+		IsLogComplete:      engine.IsLogComplete,
+		IsHistoryStored:    r.chain.IsHistoryComplete(),
+		OwnStake:           engine.OwnStake,
+		OnlineStake:        engine.OnlineStake,
+		ActiveStake:        engine.ActiveStake,
+		TotalStake:         engine.TotalStake,
+		Registration:       committed.Registry.FindValidator(r.self),
+		IsRetired:          r.isRetired(now),
+		PoolTransactions:   r.pool.CountTransactions(),
+		NullifiedViewCount: engine.NullifiedViewCount,
+		VoteWriteSeconds:   engine.WriteLatency.Seconds(),
 	}
 	status.CanStop = status.IsRetired && r.syncer.IsHistoryReplicated()
 	otherActiveStake := engine.ActiveStake
@@ -105,7 +118,10 @@ func (r *Replica) GetStatus(now time.Time) Status {
 // listOfflineMembers requires committee to be that of the engine's epoch.
 func (r *Replica) listOfflineMembers(now time.Time, committee *protocol.Committee) (members []OfflineMember) {
 	for _, index := range r.engine.ListOfflineMembers(now) {
-		members = append(members, OfflineMember{NodeKey: committee.Directory.NodeKeys[index], Stake: committee.Document.Members[index].Stake})
+		members = append(members, OfflineMember{
+			NodeKey: committee.Directory.NodeKeys[index],
+			Stake:   committee.Document.Members[index].Stake,
+		})
 	}
 	return members
 }
@@ -113,7 +129,7 @@ func (r *Replica) listOfflineMembers(now time.Time, committee *protocol.Committe
 func listChannelStatuses(version *ledger.Version) (statuses []ChannelStatus) {
 	for index, channel := range version.Channels {
 		if destination := protocol.ShardID(index); destination != version.Header.Shard {
-			statuses = append(statuses, ChannelStatus{Destination: destination, Backlog: channel.Outbox.Size - channel.Acknowledged})
+			statuses = append(statuses, ChannelStatus{Destination: destination, Backlog: channel.CountBacklog()})
 		}
 	}
 	return statuses

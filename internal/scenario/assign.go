@@ -35,7 +35,8 @@ func ParseMachines(text []byte) (machines []Machine, err error) {
 			machine.Cores, err = strconv.Atoi(fields[1])
 		}
 		if err != nil || machine.Cores < 1 || machine.Cores > maxCores {
-			return nil, fmt.Errorf("line %d: expected a host name and a core count from 1 to %d, got %.80q", lineNumber, maxCores, strings.TrimSpace(content))
+			return nil, fmt.Errorf("line %d: expected a host name and a core count from 1 to %d, got %.80q",
+				lineNumber, maxCores, strings.TrimSpace(content))
 		}
 		for _, role := range fields[2:] {
 			if process := (Process{Role: Role(role)}); process.listNameFields() == nil {

@@ -79,7 +79,8 @@ func (i *Inventory) validate(s *Scenario) error {
 	hostNames, isAssigned := map[string]bool{}, map[Process]bool{}
 	for index, host := range i.Hosts {
 		prefix := fmt.Sprintf("host.%d.", index)
-		checker.require(hostNamePattern.MatchString(host.Name) && !hostNames[host.Name], prefix+"name", "%q is repeated or not a host name", host.Name)
+		checker.require(hostNamePattern.MatchString(host.Name) && !hostNames[host.Name], prefix+"name",
+			"%q is repeated or not a host name", host.Name)
 		requireRange(checker, prefix+"first_port", host.FirstPort, 1, 1<<16-PortsPerNode*len(host.Processes))
 		hostNames[host.Name] = true
 		for _, process := range host.Processes {

@@ -25,7 +25,12 @@ func (s *Scenario) ListReplacements() (replacements []Replacement) {
 	for _, fault := range faults {
 		for _, original := range fault.listValidators(RoleValidator) {
 			leaving := cmp.Or(holders[original], original)
-			holders[original] = Process{Role: RoleCandidate, Shard: original.Shard, Index: original.Index, Generation: leaving.Generation + 1}
+			holders[original] = Process{
+				Role:       RoleCandidate,
+				Shard:      original.Shard,
+				Index:      original.Index,
+				Generation: leaving.Generation + 1,
+			}
 			replacements = append(replacements, Replacement{Fault: fault, Leaving: leaving, Candidate: holders[original]})
 		}
 	}

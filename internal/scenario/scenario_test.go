@@ -89,7 +89,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 }
 
 func TestRepeatedReplacementsFormGenerations(t *testing.T) {
-	s := parseScenario(t, `fault=[{at="6s", type="replace", shards=[0], validators=[1]}, {at="2s", type="replace", shards=[0], validators=[1]}]`)
+	s := parseScenario(t,
+		`fault=[{at="6s", type="replace", shards=[0], validators=[1]}, {at="2s", type="replace", shards=[0], validators=[1]}]`)
 	var steps []string
 	for _, replacement := range s.ListReplacements() {
 		steps = append(steps, replacement.Fault.At.String()+" "+replacement.Leaving.String()+" "+replacement.Candidate.String())
@@ -106,7 +107,8 @@ func TestAssignmentFollowsCoresAndRoles(t *testing.T) {
 	for name, expectedCount := range map[string]int{"small": 2, "large": 6, "edge": 7} {
 		assert.Len(t, inventory.FindHost(name).Processes, expectedCount, name)
 	}
-	assert.Equal(t, scenario.Endpoint{Address: "edge", FirstPort: 7404}, inventory.ListEndpoints()[scenario.Process{Role: scenario.RoleGateway}])
+	assert.Equal(t, scenario.Endpoint{Address: "edge", FirstPort: 7404},
+		inventory.ListEndpoints()[scenario.Process{Role: scenario.RoleGateway}])
 
 	path := filepath.Join(t.TempDir(), "inventory.toml")
 	require.NoError(t, config.EncodeFile(path, inventory))
@@ -120,7 +122,12 @@ func TestAssignmentFollowsCoresAndRoles(t *testing.T) {
 
 func TestInvalidHostListsAreRefused(t *testing.T) {
 	for text, expectedText := range map[string]string{
-		"a": "line 1", "a 1\nb two": "line 2", "a 1 pilot": "unknown role", "a 1 load": "no host takes", "a 1\na 1": "repeated", "../a 1": "not a host name",
+		"a":          "line 1",
+		"a 1\nb two": "line 2",
+		"a 1 pilot":  "unknown role",
+		"a 1 load":   "no host takes",
+		"a 1\na 1":   "repeated",
+		"../a 1":     "not a host name",
 	} {
 		machines, err := scenario.ParseMachines([]byte(text))
 		if err == nil {
@@ -133,7 +140,8 @@ func TestInvalidHostListsAreRefused(t *testing.T) {
 func TestCommittedInventorySampleLoads(t *testing.T) {
 	inventory, err := scenario.ReadInventory("testdata/inventory-v1.toml", parseScenario(t, "network.gateways_per_shard=1"))
 	require.NoError(t, err)
-	assert.Equal(t, scenario.Endpoint{Address: "192.0.2.2", FirstPort: 7404}, inventory.ListEndpoints()[scenario.Process{Role: scenario.RoleGateway, Shard: 1}])
+	assert.Equal(t, scenario.Endpoint{Address: "192.0.2.2", FirstPort: 7404},
+		inventory.ListEndpoints()[scenario.Process{Role: scenario.RoleGateway, Shard: 1}])
 }
 
 func FuzzParse(f *testing.F) {

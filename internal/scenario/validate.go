@@ -107,7 +107,8 @@ func (n *Network) validate(checker *keyChecker) {
 		requireRange(checker, "network.stakes", stake, 1, protocol.MaxAmount)
 		addProduct(n.Shards, stake)
 	}
-	checker.require(supply.IsInt64(), "network.firm_balance, network.wallet_balance", "the supply %s exceeds %d", supply, uint64(protocol.MaxAmount))
+	checker.require(supply.IsInt64(), "network.firm_balance, network.wallet_balance",
+		"the supply %s exceeds %d", supply, uint64(protocol.MaxAmount))
 }
 
 func (f *Fault) validate(checker *keyChecker, prefix string, s *Scenario) {
@@ -121,9 +122,11 @@ func (f *Fault) validate(checker *keyChecker, prefix string, s *Scenario) {
 	switch f.Type {
 	case FaultIsolate: // It applies to whole shards.
 	case FaultLie:
-		checker.require(len(f.Gateways) > 0 && len(f.Validators) == 0, prefix+"gateways", "type %q takes gateways and no validators", f.Type)
+		checker.require(len(f.Gateways) > 0 && len(f.Validators) == 0, prefix+"gateways",
+			"type %q takes gateways and no validators", f.Type)
 	case FaultTwin, FaultReplace:
-		checker.require(len(f.Validators) > 0 && len(f.Gateways) == 0, prefix+"validators", "type %q takes validators and no gateways", f.Type)
+		checker.require(len(f.Validators) > 0 && len(f.Gateways) == 0, prefix+"validators",
+			"type %q takes validators and no gateways", f.Type)
 	default:
 		checker.require(len(f.Validators)+len(f.Gateways) > 0, prefix+"validators", "expected at least one index in validators or gateways")
 	}

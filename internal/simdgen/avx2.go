@@ -37,7 +37,8 @@ func (k avx2) transpose(rows []*value) (columns []*value) {
 	for _, half := range []int{0x20, 0x31} {
 		even := k.apply("VPERM2I128", half, bound, rows[0], rows[2])
 		odd := k.apply("VPERM2I128", half, bound, rows[1], rows[3])
-		columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd), k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
+		columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd),
+			k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
 	}
 	return columns
 }

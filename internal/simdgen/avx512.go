@@ -46,7 +46,8 @@ func (k avx512) transpose(rows []*value) (columns []*value) {
 		for _, quarter := range []int{0x88, 0xdd} {
 			even := shuffleBlocks(quarter, pairs[0], pairs[1])
 			odd := shuffleBlocks(quarter, pairs[2], pairs[3])
-			columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd), k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
+			columns = append(columns, k.apply("VPUNPCKLQDQ", noImmediate, bound, even, odd),
+				k.apply("VPUNPCKHQDQ", noImmediate, bound, even, odd))
 		}
 	}
 	return columns

@@ -42,7 +42,12 @@ var kernelDefinitions = []struct {
 	}},
 	{"addAffine", func(k *kernel) {
 		p, q := k.declarePointer("p"), k.declarePointer("q")
-		signed := k.negateLanes(addend{sum: k.loadElement(q, 0), difference: k.loadElement(q, 1), scaledT: k.loadElement(q, 2), twiceZ: nil}, k.declareLaneMask("negatedLanes"))
+		signed := k.negateLanes(addend{
+			sum:        k.loadElement(q, 0),
+			difference: k.loadElement(q, 1),
+			scaledT:    k.loadElement(q, 2),
+			twiceZ:     nil,
+		}, k.declareLaneMask("negatedLanes"))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
 	}},
 	{"storeAddends", func(k *kernel) {
@@ -53,7 +58,8 @@ var kernelDefinitions = []struct {
 	{"addAddends", func(k *kernel) {
 		p := k.declarePointer("p")
 		gathered := k.gatherPoint(k.declareLanePointers("entries"))
-		signed := k.negateLanes(addend{sum: gathered.sum, difference: gathered.difference, scaledT: gathered.z, twiceZ: gathered.t}, k.declareLaneMask("negatedLanes"))
+		signed := k.negateLanes(addend{sum: gathered.sum, difference: gathered.difference, scaledT: gathered.z, twiceZ: gathered.t},
+			k.declareLaneMask("negatedLanes"))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
 	}},
 	{"addToBuckets", func(k *kernel) {
@@ -64,7 +70,8 @@ var kernelDefinitions = []struct {
 				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)
 			})
 		}
-		signed := k.negateLanes(addend{sum: broadcast(0), difference: broadcast(1), scaledT: broadcast(2), twiceZ: nil}, k.declareLaneMask("negatedLanes"))
+		signed := k.negateLanes(addend{sum: broadcast(0), difference: broadcast(1), scaledT: broadcast(2), twiceZ: nil},
+			k.declareLaneMask("negatedLanes"))
 		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), signed)))
 	}},
 	{"addBuckets", func(k *kernel) {

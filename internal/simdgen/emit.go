@@ -40,7 +40,8 @@ func (k *kernel) emitBody() (lines []string, frameBytes int) {
 	if len(a.spillSlots) > 0 {
 		alignment := k.getRegisterBytes()
 		frameBytes = alignment * (len(a.spillSlots) + 1)
-		lines = append(lines, fmt.Sprintf("LEAQ %d(SP), %s", alignment-1, spillRegister), fmt.Sprintf("ANDQ $%d, %s", -alignment, spillRegister))
+		lines = append(lines, fmt.Sprintf("LEAQ %d(SP), %s", alignment-1, spillRegister),
+			fmt.Sprintf("ANDQ $%d, %s", -alignment, spillRegister))
 	}
 	body := slices.Concat(k.prologue, a.lines)
 	if partCount := laneCount / k.registerLanes; partCount > 1 {

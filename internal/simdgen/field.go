@@ -16,8 +16,9 @@ const (
 type element []*value
 
 var (
-	fieldPrime   = new(big.Int).Sub(computePowerOfTwo(255), big.NewInt(19))
-	curveD       = new(big.Int).Mod(new(big.Int).Mul(big.NewInt(-121665), new(big.Int).ModInverse(big.NewInt(121666), fieldPrime)), fieldPrime)
+	fieldPrime = new(big.Int).Sub(computePowerOfTwo(255), big.NewInt(19))
+	curveD     = new(big.Int).Mod(new(big.Int).Mul(big.NewInt(-121665), new(big.Int).ModInverse(big.NewInt(121666), fieldPrime)),
+		fieldPrime)
 	twiceCurveD  = new(big.Int).Mod(new(big.Int).Lsh(curveD, 1), fieldPrime)
 	sqrtMinusOne = new(big.Int).Exp(big.NewInt(2), new(big.Int).Rsh(fieldPrime, 2), fieldPrime)
 )

@@ -67,7 +67,13 @@ type kernel struct {
 }
 
 func newKernel(functionName string, target *target, constants *[]uint64) *kernel {
-	k := &kernel{target: target, functionName: functionName, constants: constants, loads: map[string]*value{}, outputs: map[operation]*value{}}
+	k := &kernel{
+		target:       target,
+		functionName: functionName,
+		constants:    constants,
+		loads:        map[string]*value{},
+		outputs:      map[operation]*value{},
+	}
 	k.instructionSet = target.newInstructionSet(k)
 	return k
 }

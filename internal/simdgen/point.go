@@ -9,7 +9,12 @@ type point struct{ sum, difference, z, t element }
 type addend struct{ sum, difference, scaledT, twiceZ element }
 
 func splitPoint(limbs []*value) point {
-	return point{sum: limbs[:limbCount], difference: limbs[limbCount : 2*limbCount], z: limbs[2*limbCount : 3*limbCount], t: limbs[3*limbCount:]}
+	return point{
+		sum:        limbs[:limbCount],
+		difference: limbs[limbCount : 2*limbCount],
+		z:          limbs[2*limbCount : 3*limbCount],
+		t:          limbs[3*limbCount:],
+	}
 }
 
 func (k *kernel) loadPoint(source pointer) point {
@@ -25,7 +30,12 @@ func (k *kernel) concatPoint(p point) []*value {
 }
 
 func (k *kernel) convertToAddend(p point) addend {
-	return addend{sum: p.sum, difference: p.difference, scaledT: k.multiplyAndCarry(p.t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)), twiceZ: k.carryElement(k.addElements(p.z, p.z))}
+	return addend{
+		sum:        p.sum,
+		difference: p.difference,
+		scaledT:    k.multiplyAndCarry(p.t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)),
+		twiceZ:     k.carryElement(k.addElements(p.z, p.z)),
+	}
 }
 
 // negateLanes negates q in the lanes where mask is set.

@@ -65,6 +65,7 @@ func buildWeighScalars(k *kernel) {
 	digest := k.convertRadix(digestWords, 64, factorBits, 2*limbCount)
 	timesR := k.sumScalarProducts(coefficient, loadPowerOfR(2))
 	timesRSquared := k.sumScalarProducts(coefficient, loadPowerOfR(3))
-	k.storeVectors(group.advance(16), k.convertRadix(k.sumScalarProducts(timesR, digest[:limbCount], timesRSquared, digest[limbCount:]), factorBits, 64, 4)...)
+	k.storeVectors(group.advance(16),
+		k.convertRadix(k.sumScalarProducts(timesR, digest[:limbCount], timesRSquared, digest[limbCount:]), factorBits, 64, 4)...)
 	k.storeVectors(group.advance(20), k.convertRadix(k.sumScalarProducts(timesR, loadScalar(1)), factorBits, 64, 4)...)
 }

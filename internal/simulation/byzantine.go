@@ -111,7 +111,9 @@ func (p *process) applyBehaviour(to peer.ID, topic peer.Topic, payload []byte) [
 		h.addConflictingVote(message)
 	case behaviourWithholder:
 		if (message.Proposal != nil || len(message.Certificates) > 0) && s.random.IntN(2) == 0 {
-			s.RunAfter(drawDuration(s.random, 300*time.Millisecond, 3*time.Second), func() { s.network.transmitMessage(p, to, topic, payload) })
+			s.RunAfter(drawDuration(s.random, 300*time.Millisecond, 3*time.Second), func() {
+				s.network.transmitMessage(p, to, topic, payload)
+			})
 			return nil
 		}
 	case behaviourForker:
@@ -138,7 +140,10 @@ func (p *process) proposeSibling(message *consensus.Message) {
 	if len(message.Votes) == 0 || message.Votes[0].Vote.Kind != protocol.VoteFinalize {
 		return
 	}
-	sibling := &consensus.Message{Sender: sender, Proposal: &consensus.Proposal{ParentView: message.Votes[0].Vote.ParentView, Payload: p.tampering.lastProposal}}
+	sibling := &consensus.Message{
+		Sender:   sender,
+		Proposal: &consensus.Proposal{ParentView: message.Votes[0].Vote.ParentView, Payload: p.tampering.lastProposal},
+	}
 	modifyProposal(sibling, func(proposal *proposalPayload) { proposal.time = protocol.NewTimestamp(p.host.getTime()) })
 	for _, id := range s.getCommittee().Directory.NodeKeys {
 		s.network.transmitMessage(p, id, peer.TopicConsensus, codec.Encode(sibling))
@@ -171,7 +176,10 @@ func (h *host) addConflictingVote(message *consensus.Message) {
 	} else {
 		vote.Kind, vote.ParentView, vote.HeaderHash = protocol.VoteNullify, 0, protocol.Hash{}
 	}
-	message.Votes = append(message.Votes, consensus.SignedVote{Vote: vote, Signature: h.getConsensusKey(vote.Epoch).Sign(codec.Encode(&vote))})
+	message.Votes = append(message.Votes, consensus.SignedVote{
+		Vote:      vote,
+		Signature: h.getConsensusKey(vote.Epoch).Sign(codec.Encode(&vote)),
+	})
 }
 
 func (s *shard) falsifyStatus(message *consensus.Message) {
@@ -191,7 +199,9 @@ func (h *host) addForgedCertificate(message *consensus.Message) {
 	if s.random.IntN(4) > 0 || sender.Epoch >= uint64(len(s.committees)) {
 		return
 	}
-	forged := &protocol.Certificate{Vote: protocol.Vote{Network: s.networkID, Shard: s.id, Epoch: sender.Epoch, View: sender.View, Kind: protocol.VoteNullify}}
+	forged := &protocol.Certificate{
+		Vote: protocol.Vote{Network: s.networkID, Shard: s.id, Epoch: sender.Epoch, View: sender.View, Kind: protocol.VoteNullify},
+	}
 	key := h.getConsensusKey(sender.Epoch)
 	signed, isPadded := key.Sign(codec.Encode(&forged.Vote)), s.random.IntN(2) == 0
 	for index, member := range s.committees[sender.Epoch].Document.Members {

@@ -29,7 +29,11 @@ type ledgerModel struct {
 }
 
 func newLedgerModel() ledgerModel {
-	return ledgerModel{balances: map[protocol.Address]uint64{}, submissions: map[protocol.Hash]*submission{}, usedNonces: map[nonceKey]bool{}}
+	return ledgerModel{
+		balances:    map[protocol.Address]uint64{},
+		submissions: map[protocol.Hash]*submission{},
+		usedNonces:  map[nonceKey]bool{},
+	}
 }
 
 func (m *ledgerModel) recordSubmission(now time.Duration, transaction *protocol.Transaction) {
@@ -54,7 +58,8 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 		switch receipt := &result.Receipts[index]; receipt.Kind {
 		case protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptCredit:
 			submitted := s.ledger.submissions[receipt.TransactionID]
-			s.checkFact(TagExactlyOnce, submitted != nil, "shard %d has a %s receipt for a transaction that nobody signed", s.id, receipt.Kind)
+			s.checkFact(TagExactlyOnce, submitted != nil,
+				"shard %d has a %s receipt for a transaction that nobody signed", s.id, receipt.Kind)
 			if submitted == nil {
 				return
 			}
@@ -74,7 +79,8 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 
 func (s *shard) applyDebit(submitted *submission, isRejected bool, epoch uint64) {
 	model, key := &s.ledger, nonceKey{submitted.Sender, submitted.Nonce}
-	s.checkFact(TagExactlyOnce, !model.usedNonces[key] && submitted.Sender.Shard == s.id, "shard %d uses nonce %d of %s again", s.id, key.nonce, key.sender)
+	s.checkFact(TagExactlyOnce, !model.usedNonces[key] && submitted.Sender.Shard == s.id,
+		"shard %d uses nonce %d of %s again", s.id, key.nonce, key.sender)
 	model.usedNonces[key] = true
 	model.balances[submitted.Sender] -= s.plan.fee
 	isCovered := model.balances[submitted.Sender] >= submitted.Amount
@@ -115,7 +121,8 @@ func (s *shard) checkAcknowledgements(version *ledger.Version) {
 			cursor = destination.getFinalizedVersion().Channels[s.id].Inbox.Size
 		}
 		acknowledged := version.Channels[destination.id].Acknowledged
-		s.checkFact(TagExactlyOnce, acknowledged <= cursor, "shard %d has released %d entries, but shard %d has credited %d", s.id, acknowledged, destination.id, cursor)
+		s.checkFact(TagExactlyOnce, acknowledged <= cursor, "shard %d has released %d entries, but shard %d has credited %d",
+			s.id, acknowledged, destination.id, cursor)
 	}
 }
 
@@ -127,7 +134,8 @@ func (s *shard) checkForgedSlice(state *ledger.State) {
 		requireSuccess(err)
 		state.Rollback()
 		source := forged.Source.Header.Shard
-		s.checkFact(TagExactlyOnce, result.Version.Channels[source] == head.Channels[source], "shard %d accepts a forged or replayed slice of shard %d", s.id, source)
+		s.checkFact(TagExactlyOnce, result.Version.Channels[source] == head.Channels[source],
+			"shard %d accepts a forged or replayed slice of shard %d", s.id, source)
 	}
 }
 
@@ -143,7 +151,8 @@ func (s *shard) checkFinalBalances() {
 			// An ejection may pay the owner in a block that this node has not reached.
 			if address.Shard == s.id && (address != s.getOwner().address || isAtTip) {
 				actual, _ := state.GetAccount(address)
-				s.checkFact(TagExactlyOnce, actual.Balance == expected, "%s has the balance %d for %s, expected %d", h, actual.Balance, address, expected)
+				s.checkFact(TagExactlyOnce, actual.Balance == expected,
+					"%s has the balance %d for %s, expected %d", h, actual.Balance, address, expected)
 			}
 		}
 	}

@@ -26,7 +26,8 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 	s.checkHeader(h, &tip.Header)
 	s.checkThreshold(h, &tip.Certificate)
 	supply := p.replica.Chain().State().SumHoldings()
-	s.checkFact(TagExactlyOnce, supply == s.genesis.Shards[s.id].Supply, "%s accounts for %d of the supply %d", h, supply, s.genesis.Shards[s.id].Supply)
+	s.checkFact(TagExactlyOnce, supply == s.genesis.Shards[s.id].Supply,
+		"%s accounts for %d of the supply %d", h, supply, s.genesis.Shards[s.id].Supply)
 }
 
 func (s *shard) checkHeader(h *host, header *protocol.Header) {
@@ -104,7 +105,8 @@ func (p *process) checkDurability() {
 		s.checkFact(TagFinality, vote.Epoch == status.Epoch && vote.View <= status.View,
 			"%s voted in view %d of epoch %d, but restarts in view %d of epoch %d", h, vote.View, vote.Epoch, status.View, status.Epoch)
 		if vote.Kind == protocol.VoteNotarize && (tip == nil || tip.Header.Epoch < vote.Epoch || tipView <= vote.ParentView) {
-			s.checkFact(TagFinality, stored.GetPendingBlock(vote.HeaderHash) != nil, "%s has lost the block that it voted for in view %d", h, vote.View)
+			s.checkFact(TagFinality, stored.GetPendingBlock(vote.HeaderHash) != nil,
+				"%s has lost the block that it voted for in view %d", h, vote.View)
 		}
 	}
 }

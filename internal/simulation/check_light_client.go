@@ -47,7 +47,8 @@ func (s *shard) checkLightClient() {
 		return
 	}
 	expected := s.wallet.balances[tip.Header.Height-1]
-	s.checkFact(TagLightClient, err == nil && balance.Account.Balance == expected, "the wallet reads %+v from %s with error %v, expected the balance %d", balance, server, err, expected)
+	s.checkFact(TagLightClient, err == nil && balance.Account.Balance == expected,
+		"the wallet reads %+v from %s with error %v, expected the balance %d", balance, server, err, expected)
 	checkpoint.Height = tip.Header.Height
 	checkpoint.HeaderHash = protocol.HashValue(&tip.Header)
 }
@@ -65,7 +66,8 @@ func (s *shard) fetchAccountView(stored *chain.Chain) (view protocol.AccountView
 		if err != nil {
 			return view, err
 		}
-		s.checkFact(TagLightClient, protocol.HashValue(document) == protocol.HashValue(&s.committees[epoch].Document), "the wallet trusts a wrong document in epoch %d", epoch)
+		s.checkFact(TagLightClient, protocol.HashValue(document) == protocol.HashValue(&s.committees[epoch].Document),
+			"the wallet trusts a wrong document in epoch %d", epoch)
 		checkpoint.Document = *document
 	}
 	view = protocol.AccountView{Header: *tip, Account: stored.State().ProveAccount(s.accounts[0].address)}

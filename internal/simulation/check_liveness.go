@@ -74,7 +74,8 @@ func (s *shard) needsToFollow(h *host) bool {
 func (w *world) findUnconverged() (tag Tag, reason string) {
 	for _, s := range w.shards {
 		if len(s.gateway.batches) > 0 || s.progress.committedAt < w.plan.faultPeriod {
-			return TagLiveness, fmt.Sprintf("shard %d has %d unconsumed batches, and its last block is from %s", s.id, len(s.gateway.batches), s.progress.committedAt)
+			return TagLiveness, fmt.Sprintf("shard %d has %d unconsumed batches, and its last block is from %s",
+				s.id, len(s.gateway.batches), s.progress.committedAt)
 		}
 	}
 	if unsettled := w.ledger.unsettled; len(unsettled) > 0 {

@@ -146,7 +146,8 @@ func (s *shard) checkVoteHistory() {
 		certified := s.checkViewVotes(key)
 		if notarized := certified[protocol.VoteNotarize]; notarized.View != 0 && finalized.epoch == key.epoch {
 			s.checkFact(TagFinality, notarized.ParentView >= finalized.view,
-				"shard %d can notarize view %d of epoch %d on view %d, and finalize view %d", s.id, key.view, key.epoch, notarized.ParentView, finalized.view)
+				"shard %d can notarize view %d of epoch %d on view %d, and finalize view %d",
+				s.id, key.view, key.epoch, notarized.ParentView, finalized.view)
 		}
 		if certified[protocol.VoteFinalize].View != 0 {
 			finalized = key

@@ -19,7 +19,11 @@ type fault struct {
 var faults = []fault{
 	{"kill", true, func(s *shard, duration time.Duration) { s.drawValidator().restartProcess(duration) }},
 	{"power_loss", true, (*shard).injectPowerLoss},
-	{"crash_at_disk_operation", true, func(s *shard, _ time.Duration) { s.drawValidator().disk.operationsUntilCrash = 1 + s.random.IntN(20) }},
+	{
+		"crash_at_disk_operation", true, func(s *shard, _ time.Duration) {
+			s.drawValidator().disk.operationsUntilCrash = 1 + s.random.IntN(20)
+		},
+	},
 	{"crash_during_broadcast", true, func(s *shard, _ time.Duration) {
 		if p := s.drawValidator().process; p != nil {
 			p.sendsUntilCrash = 1 + s.random.IntN(20)
@@ -69,7 +73,9 @@ func (s *shard) startFaults() {
 	case profileStall:
 		s.RunAfter(drawDuration(s.random, 500*time.Millisecond, 2*time.Second), s.injectStall)
 	case profileIsolated:
-		s.RunAfter(drawDuration(s.random, 50*time.Millisecond, time.Second), func() { s.injectIsolation(s.limitDuration(s.plan.faultPeriod)) })
+		s.RunAfter(drawDuration(s.random, 50*time.Millisecond, time.Second), func() {
+			s.injectIsolation(s.limitDuration(s.plan.faultPeriod))
+		})
 	default:
 	}
 }

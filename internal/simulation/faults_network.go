@@ -10,7 +10,8 @@ func (s *shard) injectPartition(duration time.Duration, isSymmetric bool) {
 	side := s.drawValidators()
 	s.impairHosts(duration, side...)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
-		if isReceiverInside := slices.Contains(side, to); isReceiverInside != slices.Contains(side, from) && (isSymmetric || isReceiverInside) {
+		isReceiverInside := slices.Contains(side, to)
+		if isReceiverInside != slices.Contains(side, from) && (isSymmetric || isReceiverInside) {
 			return dropMessage
 		}
 		return 0

@@ -24,7 +24,12 @@ func (s *shard) forgeCertificate(header protocol.Header, trusted *protocol.Stake
 		header.Epoch, header.Time = trusted.Epoch, trusted.EndsAt-1
 	}
 	certified := protocol.CertifiedHeader{Header: header, Certificate: protocol.Certificate{Vote: protocol.Vote{
-		Network: s.networkID, Shard: s.id, Epoch: header.Epoch, View: 1, Kind: protocol.VoteFinalize, HeaderHash: protocol.HashValue(&header),
+		Network:    s.networkID,
+		Shard:      s.id,
+		Epoch:      header.Epoch,
+		View:       1,
+		Kind:       protocol.VoteFinalize,
+		HeaderHash: protocol.HashValue(&header),
 	}}}
 	message := codec.Encode(&certified.Certificate.Vote)
 	var signedStake uint64

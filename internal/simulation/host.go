@@ -54,8 +54,14 @@ type host struct {
 
 func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 	h := &host{
-		shard: s, index: len(s.hosts), name: fmt.Sprintf("s%dv%d", s.id, len(s.validators)), id: nodeKey.PublicKey(), signedViews: map[uint64]uint64{},
-		nodeKey: nodeKey, consensusKey: consensusKey, clockOffset: time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
+		shard:        s,
+		index:        len(s.hosts),
+		name:         fmt.Sprintf("s%dv%d", s.id, len(s.validators)),
+		id:           nodeKey.PublicKey(),
+		signedViews:  map[uint64]uint64{},
+		nodeKey:      nodeKey,
+		consensusKey: consensusKey,
+		clockOffset:  time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
 	if consensusKey == nil {
 		h.name = fmt.Sprintf("s%df", s.id)
@@ -144,9 +150,19 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Limits:          chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1},
 		},
 		Directory: directory.Config{
-			Genesis: s.genesis, Shard: s.id, Key: h.nodeKey, Address: h.getAddress(), Seeds: h.listSeeds(), Followers: []peer.ID{s.follower.id},
-			FS: fileSystem, Path: dataDirectory + "/directory", Network: p, Executor: p, Random: random, Logger: logger,
-			Publish: func(routes peer.Routes) { p.routes = routes },
+			Genesis:   s.genesis,
+			Shard:     s.id,
+			Key:       h.nodeKey,
+			Address:   h.getAddress(),
+			Seeds:     h.listSeeds(),
+			Followers: []peer.ID{s.follower.id},
+			FS:        fileSystem,
+			Path:      dataDirectory + "/directory",
+			Network:   p,
+			Executor:  p,
+			Random:    random,
+			Logger:    logger,
+			Publish:   func(routes peer.Routes) { p.routes = routes },
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,

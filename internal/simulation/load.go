@@ -67,8 +67,13 @@ func (s *shard) drawTransaction() *protocol.Transaction {
 	sender := s.accounts[s.random.IntN(accountCount)]
 	destination := drawElement(s.random, s.shards...)
 	content := protocol.TransactionContent{
-		Network: s.networkID, Sender: sender.address, Key: sender.key.PublicKey(), Recipient: drawElement(s.random, destination.accounts...).address,
-		Amount: 1 + s.random.Uint64N(1000), Nonce: sender.lastNonce + 1, ValidUntil: s.getExpiry(),
+		Network:    s.networkID,
+		Sender:     sender.address,
+		Key:        sender.key.PublicKey(),
+		Recipient:  drawElement(s.random, destination.accounts...).address,
+		Amount:     1 + s.random.Uint64N(1000),
+		Nonce:      sender.lastNonce + 1,
+		ValidUntil: s.getExpiry(),
 	}
 	switch kind := s.random.IntN(16); {
 	case kind == 0 && len(s.gateway.sent) > 0:

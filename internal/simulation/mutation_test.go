@@ -27,24 +27,48 @@ type mutation struct {
 
 var mutations = []mutation{
 	{"lowered quorum", TagThreshold, "protocol/document.go", "bits.Mul64(3, stake)", "bits.Mul64(4, stake)"},
-	{"certificate signatures unchecked", TagThreshold, "internal/consensus/certificates.go", "len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0"},
+	{
+		"certificate signatures unchecked", TagThreshold, "internal/consensus/certificates.go",
+		"len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0",
+	},
 	{"no fence", TagFinality, "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
 	{"fence one view too low", TagFinality, "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
 	{"no fsync of the vote log", TagFinality, "internal/consensus/votelog.go", "err = config.Log.Sync()", "err = nil"},
 	{"no fsync of the block", TagFinality, "internal/consensus/votelog.go", " || kind == protocol.VoteNotarize\n", "\n"},
-	{"finalize after nullify", TagFinality, "internal/consensus/votelog.go", "kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false"},
-	{"fenced validator nullifies at once", TagFinality, "internal/consensus/voting.go", "return e.recovery.isCold && e.log.signer.IsComplete", "return true"},
-	{"parent without nullifications", TagFinality, "internal/consensus/proposal.go", "view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView"},
-	{"closing block is not proposed again", TagLiveness, "internal/consensus/proposal.go", "return header.Epoch == s.number && header.IsClosing()", "return false"},
+	{
+		"finalize after nullify", TagFinality, "internal/consensus/votelog.go",
+		"kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false",
+	},
+	{
+		"fenced validator nullifies at once", TagFinality, "internal/consensus/voting.go",
+		"return e.recovery.isCold && e.log.signer.IsComplete", "return true",
+	},
+	{
+		"parent without nullifications", TagFinality, "internal/consensus/proposal.go",
+		"view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView",
+	},
+	{
+		"closing block is not proposed again", TagLiveness, "internal/consensus/proposal.go",
+		"return header.Epoch == s.number && header.IsClosing()", "return false",
+	},
 	{"missing certificates are not served", TagLiveness, "internal/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
 	{"block time unchecked", TagFinality, "internal/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
 	{"skipped cursor check", TagExactlyOnce, "internal/ledger/slices.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
 		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
 	{"slice certificate unchecked", TagExactlyOnce, "internal/ledger/slices.go", "findInvalid(batch.items)", "findInvalid(nil)"},
-	{"outbox released before the credit", TagExactlyOnce, "internal/ledger/slices.go", "max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size"},
-	{"nonce not recorded", TagExactlyOnce, "internal/ledger/transactions.go", "e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)"},
+	{
+		"outbox released before the credit", TagExactlyOnce, "internal/ledger/slices.go",
+		"max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size",
+	},
+	{
+		"nonce not recorded", TagExactlyOnce, "internal/ledger/transactions.go",
+		"e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)",
+	},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
-	{"account proof for any address", TagLightClient, "protocol/account.go", "p.Account.Address != address || p.Link.AddressHash != addressHash", "false"},
+	{
+		"account proof for any address", TagLightClient, "protocol/account.go",
+		"p.Account.Address != address || p.Link.AddressHash != addressHash", "false",
+	},
 }
 
 // mutateSource returns the absolute path of the mutation's file, and its content with the bug.
@@ -83,7 +107,8 @@ func TestMutationsAreCaught(t *testing.T) {
 			require.NoError(t, os.WriteFile(mutatedPath, source, 0o600))
 
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
-				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag)).CombinedOutput()
+				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds,
+				"-stop-tag", string(m.expectedTag)).CombinedOutput()
 			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(string(output))
 			require.NotNil(t, violation, "no seed violates %s:\n%s", m.expectedTag, output)
 			t.Log(violation[0])

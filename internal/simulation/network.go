@@ -69,7 +69,8 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 	key := channelKey{from: from.process, to: receiver, topic: topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
-	n.updateTraceHash(uint64(deliveryTime), uint64(from.index), uint64(to.index), uint64(topic), uint64(crc32.Checksum(payload, castagnoli)))
+	n.updateTraceHash(uint64(deliveryTime), uint64(from.index), uint64(to.index),
+		uint64(topic), uint64(crc32.Checksum(payload, castagnoli)))
 	w.RunAt(deliveryTime, func() {
 		if topic == peer.TopicBatch && to == to.shard.follower {
 			to.shard.resendMissing(from, payload)

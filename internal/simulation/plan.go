@@ -96,7 +96,9 @@ func drawPlan(seed uint64) *plan {
 func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 	p := shardPlan{profile: profile, meanFaultGap: drawDuration(random, 300*time.Millisecond, 4*time.Second)}
 	// In the first three no member holds a third, which a member that joins by staking must not.
-	stakeSets := [][]uint64{{25, 25, 25, 25}, {20, 20, 20, 20, 20}, {32, 23, 23, 22}, {20, 15, 13, 13, 13, 13, 13}, {35, 32, 31, 2}, {10, 10, 10, 10, 10, 10}}
+	stakeSets := [][]uint64{
+		{25, 25, 25, 25}, {20, 20, 20, 20, 20}, {32, 23, 23, 22}, {20, 15, 13, 13, 13, 13, 13}, {35, 32, 31, 2}, {10, 10, 10, 10, 10, 10},
+	}
 	if p.replacesMembers() {
 		stakeSets = stakeSets[:3]
 	}

@@ -86,7 +86,8 @@ func (s *shard) registerCandidates(registry *protocol.Registry) {
 	var transactions []*protocol.Transaction
 	for index, candidate := range s.turnover.joining {
 		proof := protocol.NewKeyProof(s.networkID, s.getOwner().address, candidate.nodeKey, candidate.consensusKey)
-		transactions = append(transactions, s.signOperation(protocol.NewRegisterOperation(proof, registry.FindValidator(s.turnover.leaving[index].id).Bond)))
+		transactions = append(transactions,
+			s.signOperation(protocol.NewRegisterOperation(proof, registry.FindValidator(s.turnover.leaving[index].id).Bond)))
 		candidate.startProcess()
 		if s.random.IntN(8) == 0 && s.isFaultPeriod() {
 			// It dies either before it is ready, or just as it is about to join.

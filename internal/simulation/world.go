@@ -179,7 +179,10 @@ func (w *world) countEvent(name string) { w.counts[name]++ }
 // reportViolation ends the run. Only the first violation is kept.
 func (w *world) reportViolation(tag Tag, format string, arguments ...any) {
 	if w.violation == nil {
-		w.violation = &Violation{Tag: tag, Message: fmt.Sprintf("at %s: %s", w.Now().Round(time.Microsecond), fmt.Sprintf(format, arguments...))}
+		w.violation = &Violation{
+			Tag:     tag,
+			Message: fmt.Sprintf("at %s: %s", w.Now().Round(time.Microsecond), fmt.Sprintf(format, arguments...)),
+		}
 		w.logEvent("VIOLATION of %s %s", tag, w.violation.Message)
 	}
 }

@@ -14,7 +14,8 @@ import (
 )
 
 var columns = []spreadsheet.Column{
-	{Names: []string{"recipient", "payee"}, IsRequired: true}, {Names: []string{"amount"}, IsRequired: true}, {Names: []string{"reference"}},
+	{Names: []string{"recipient", "payee"}, IsRequired: true},
+	{Names: []string{"amount"}, IsRequired: true}, {Names: []string{"reference"}},
 }
 
 func readRows(text string) (rows []string, err error) {

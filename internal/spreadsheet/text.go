@@ -9,7 +9,9 @@ import (
 
 var (
 	// convertedWordPattern matches text that starts with a letter, and that spreadsheets convert to a boolean or a date.
-	convertedWordPattern = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ .,/-]*\d[\d .,/:-]*)\s*$`)
+	convertedWordPattern = regexp.MustCompile(
+		`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ .,/-]*\d[\d .,/:-]*)\s*$`,
+	)
 	// embeddedFormulaPattern matches what becomes a formula where the semicolon is the delimiter.
 	embeddedFormulaPattern = regexp.MustCompile(`;([ "]*[=+@-])`)
 )

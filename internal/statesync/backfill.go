@@ -110,7 +110,8 @@ func (s *Syncer) finishBackfill(now time.Time, err error) {
 	if err != nil {
 		b.failureCount++
 		if b.failureCount == maxBackfillDoublings {
-			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock, "reason", err)
+			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying",
+				"height", b.gap.NextBlock, "reason", err)
 		}
 		b.source = peer.ID{}
 	} else {

@@ -115,7 +115,7 @@ func (s *Syncer) retryDownload(now time.Time) {
 // abandonRequest stops waiting for the outstanding answer.
 func (s *Syncer) abandonRequest(now time.Time) {
 	d := &s.download
-	d.deadline = (time.Time{})
+	d.deadline = time.Time{}
 	if d.restore == nil {
 		d.lateRequests = append(d.lateRequests[max(0, len(d.lateRequests)-maxLateRequests+1):], d.request)
 	}
@@ -144,7 +144,9 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	case header.kind == kindData && d.restore != nil:
 		d.restore.AddPart(body, s.finishPart)
 	case header.kind == kindData:
-		return s.enqueueRun(now, &queuedRun{done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) }}, body)
+		return s.enqueueRun(now, &queuedRun{
+			done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) },
+		}, body)
 	case d.restore != nil:
 		s.failDownload(now, errRefused)
 	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():

@@ -91,7 +91,8 @@ func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
 func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
 	var unverified []*protocol.Transaction
 	for _, block := range blocks {
-		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() && !s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
+		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() &&
+			!s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
 			unverified = append(unverified, s.config.ListUnverified(&block.Body)...)
 		}
 	}

@@ -21,15 +21,16 @@ const (
 	kindGetInventory                        // Answered by kindInventory.
 	kindInventory                           // An inventoryReport. It also follows kindStatus if the sender needs an offer.
 	kindFeed                                // A chain.Run.
-	kindOffer                               // The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
-	kindGetBlocks                           // A rangeRequest for a chain.Run.
-	kindGetBackfill                         // The same, but starting at the source's first block if that is later.
-	kindGetHashes                           // A rangeRequest for a chain.HashRun.
-	kindGetPart                             // A chain.PartID.
-	kindData                                // The answer to a request.
-	kindRefusal                             // The source lacks the data, or the requester is too far behind.
-	kindBusy                                // The source is serving too many requests.
-	kindWorking                             // The source is still preparing the answer to a repeated request.
+	// The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
+	kindOffer
+	kindGetBlocks   // A rangeRequest for a chain.Run.
+	kindGetBackfill // The same, but starting at the source's first block if that is later.
+	kindGetHashes   // A rangeRequest for a chain.HashRun.
+	kindGetPart     // A chain.PartID.
+	kindData        // The answer to a request.
+	kindRefusal     // The source lacks the data, or the requester is too far behind.
+	kindBusy        // The source is serving too many requests.
+	kindWorking     // The source is still preparing the answer to a repeated request.
 )
 
 // envelopeBytes is the size of an encoded envelope.

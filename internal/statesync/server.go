@@ -130,7 +130,8 @@ func (s *Syncer) readRange(kind messageKind, query rangeRequest) (codec.Value, e
 	case kindGetBackfill:
 		return s.chain.ReadRun(max(query.firstHeight, s.chain.GetFirstHeight()), targetRunBytes)
 	default:
-		if height := s.getHeight(); height > query.firstHeight &&
+		height := s.getHeight()
+		if height > query.firstHeight &&
 			s.chain.EstimateBytesFrom(query.firstHeight)+(height-query.firstHeight)*blockOverheadBytes > query.limit {
 			return nil, errTooFarBehind
 		}

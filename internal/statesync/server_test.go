@@ -16,7 +16,8 @@ func TestServerRefusesUnknownPeer(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	source := c.sources[0]
 	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetPart} {
-		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.newEnvelope(kind, 1).encodeMessage(nil)), ErrNotPermitted)
+		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.newEnvelope(kind, 1).encodeMessage(nil)),
+			ErrNotPermitted)
 	}
 	c.appendBlocks(1)
 	require.Empty(t, c.mailbox.TakeAll())
@@ -77,7 +78,8 @@ func FuzzHandle(f *testing.F) {
 		joiner.RequireHistory()
 	}
 	runJoiner(f, func(message *peertest.Message, messageIndex uint8) { f.Add(messageIndex, message.Payload) })
-	f.Add(uint8(6), codec.Append(codec.Encode(&envelope{kind: kindGetPart}), &chain.PartID{Kind: chain.PartOutbox, Destination: 9, Index: 1 << 63}))
+	f.Add(uint8(6),
+		codec.Append(codec.Encode(&envelope{kind: kindGetPart}), &chain.PartID{Kind: chain.PartOutbox, Destination: 9, Index: 1 << 63}))
 	f.Fuzz(func(t *testing.T, replacedIndex uint8, payload []byte) {
 		isReplaced := false
 		runJoiner(t, func(message *peertest.Message, messageIndex uint8) {

@@ -87,7 +87,8 @@ func (e extent) hasMarkerAfter(position Position) (bool, error) {
 		return false, err
 	}
 	for offset := 1; offset+recordHeaderBytes <= len(data); offset++ {
-		if binary.BigEndian.Uint32(data[offset:]) == markerLength && bytes.HasPrefix(data[offset:], appendMarker(nil, position+uint64(offset))) {
+		if binary.BigEndian.Uint32(data[offset:]) == markerLength &&
+			bytes.HasPrefix(data[offset:], appendMarker(nil, position+uint64(offset))) {
 			return true, nil
 		}
 	}

@@ -8,7 +8,9 @@ import (
 )
 
 // OpenSegments is ListSegments followed by Recover.
-func OpenSegments(fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error) (*Segments, error) {
+func OpenSegments(
+	fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error,
+) (*Segments, error) {
 	s, err := ListSegments(fileSystem, directory, segmentBytes)
 	if err != nil {
 		return nil, err

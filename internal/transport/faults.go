@@ -26,7 +26,8 @@ func (t *Transport) SetFaultRules(rules []FaultRule) { t.faultRules.Store(&rules
 func (t *Transport) combineFaultRules(now time.Time, remote *identity) (combined FaultRule) {
 	for _, rule := range *t.faultRules.Load() {
 		isActive := !now.Before(rule.From) && (rule.Until.IsZero() || now.Before(rule.Until))
-		isMatch := (len(rule.Peers) == 0 || slices.Contains(rule.Peers, remote.id)) && (!rule.OtherShardsOnly || remote.shard != t.config.Shard)
+		isMatch := (len(rule.Peers) == 0 || slices.Contains(rule.Peers, remote.id)) &&
+			(!rule.OtherShardsOnly || remote.shard != t.config.Shard)
 		if isActive && isMatch {
 			combined.DropInbound = combined.DropInbound || rule.DropInbound
 			combined.DropOutbound = combined.DropOutbound || rule.DropOutbound

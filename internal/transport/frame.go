@@ -59,7 +59,8 @@ func parseFrameHeader(header [frameHeaderBytes]byte, linkClass class) (peer.Topi
 	case classifyTopic(topic) != linkClass:
 		return 0, 0, fmt.Errorf("%w: topic %s on a %s connection", ErrMalformedFrame, topic, linkClass)
 	case length > uint32(getPayloadLimit(topic)):
-		return 0, 0, fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d for topic %s", ErrMalformedFrame, length, getPayloadLimit(topic), topic)
+		return 0, 0, fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d for topic %s",
+			ErrMalformedFrame, length, getPayloadLimit(topic), topic)
 	}
 	return topic, int(length), nil
 }

@@ -83,7 +83,8 @@ func newTLSConfig(certificate tls.Certificate, protocols []string) *tls.Config {
 func authenticatePeer(state *tls.ConnectionState, protocols []string) (identity, class, error) {
 	index := slices.Index(protocols, state.NegotiatedProtocol)
 	if index < 0 {
-		return identity{}, 0, fmt.Errorf("%w: peer negotiated protocol %q, expected one of %q", protocol.ErrWrongNetwork, state.NegotiatedProtocol, protocols)
+		return identity{}, 0, fmt.Errorf("%w: peer negotiated protocol %q, expected one of %q",
+			protocol.ErrWrongNetwork, state.NegotiatedProtocol, protocols)
 	}
 	remote, err := parseIdentity(state.PeerCertificates[0])
 	return remote, class(index), err

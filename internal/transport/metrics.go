@@ -30,8 +30,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		sentBytes:        newTopicCounters("nalora_peer_sent_bytes_total", "Payload bytes written to peers."),
 		receivedMessages: newTopicCounters("nalora_peer_received_messages_total", "Messages read from peers."),
 		receivedBytes:    newTopicCounters("nalora_peer_received_bytes_total", "Payload bytes read from peers."),
-		droppedMessages:  newTopicCounters("nalora_peer_dropped_messages_total", "Outbound messages dropped because the peer was unreachable or its queue was full."),
-		connections:      factory.NewGauge(prometheus.GaugeOpts{Name: "nalora_peer_connections", Help: "Open peer connections."}),
+		droppedMessages: newTopicCounters("nalora_peer_dropped_messages_total",
+			"Outbound messages dropped because the peer was unreachable or its queue was full."),
+		connections: factory.NewGauge(prometheus.GaugeOpts{Name: "nalora_peer_connections", Help: "Open peer connections."}),
 		connectionFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "nalora_peer_connection_failures_total", Help: "Connections that failed to open or that ended with an error.",
 		}),

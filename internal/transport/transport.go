@@ -123,7 +123,8 @@ func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	}
 	if len(payload) > getPayloadLimit(topic) {
 		t.metrics.droppedMessages[topic].Inc()
-		t.config.Logger.Error("outbound message exceeds the payload limit", "topic", topic.String(), "bytes", len(payload), "limit", getPayloadLimit(topic))
+		t.config.Logger.Error("outbound message exceeds the payload limit",
+			"topic", topic.String(), "bytes", len(payload), "limit", getPayloadLimit(topic))
 		return
 	}
 	sent := frame{topic: topic, payload: payload, time: time.Now()}

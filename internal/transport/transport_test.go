@@ -237,7 +237,8 @@ func FuzzParseFrameHeader(f *testing.F) {
 	f.Add(uint8(peer.TopicBatch), uint32(100), false)
 	f.Fuzz(func(t *testing.T, topicByte uint8, length uint32, isBulk bool) {
 		linkClass := map[bool]class{false: classControl, true: classBulk}[isBulk]
-		topic, parsedLength, err := parseFrameHeader([frameHeaderBytes]byte(appendFrameHeader(nil, peer.Topic(topicByte), int(length))), linkClass)
+		topic, parsedLength, err := parseFrameHeader([frameHeaderBytes]byte(appendFrameHeader(nil, peer.Topic(topicByte), int(length))),
+			linkClass)
 		if err != nil {
 			require.ErrorIs(t, err, ErrMalformedFrame)
 			return

@@ -20,7 +20,11 @@ type statusMetric struct {
 }
 
 func newGauge(name, help string, getValue func(*replica.Status) float64) statusMetric {
-	return statusMetric{description: prometheus.NewDesc("nalora_validator_"+name, help, nil, nil), valueType: prometheus.GaugeValue, getValue: getValue}
+	return statusMetric{
+		description: prometheus.NewDesc("nalora_validator_"+name, help, nil, nil),
+		valueType:   prometheus.GaugeValue,
+		getValue:    getValue,
+	}
 }
 
 func convertBoolToFloat(value bool) float64 {
@@ -31,15 +35,28 @@ func convertBoolToFloat(value bool) float64 {
 }
 
 var statusMetrics = []statusMetric{
-	newGauge("is_member", "1 if this validator is in the committee.", func(s *replica.Status) float64 { return convertBoolToFloat(s.Role == replica.RoleMember) }),
-	newGauge("is_ready", "1 if it has recovered and can write to its disk.", func(s *replica.Status) float64 { return convertBoolToFloat(checkReadiness(*s) == nil) }),
+	newGauge("is_member", "1 if this validator is in the committee.", func(s *replica.Status) float64 {
+		return convertBoolToFloat(s.Role == replica.RoleMember)
+	}),
+	newGauge("is_ready", "1 if it has recovered and can write to its disk.", func(s *replica.Status) float64 {
+		return convertBoolToFloat(checkReadiness(*s) == nil)
+	}),
 	newGauge("total_stake", "Stake of the committee.", func(s *replica.Status) float64 { return float64(s.TotalStake) }),
-	newGauge("online_stake", "Stake of the members heard from recently.", func(s *replica.Status) float64 { return float64(s.OnlineStake) }),
-	newGauge("active_stake", "Online stake that can vote; a quorum is over 2/3 of the total.", func(s *replica.Status) float64 { return float64(s.ActiveStake) }),
-	newGauge("pool_transactions", "Transactions in unconsumed batches.", func(s *replica.Status) float64 { return float64(s.PoolTransactions) }),
-	newGauge("vote_write_seconds", "Moving average of the time to make a vote durable.", func(s *replica.Status) float64 { return s.VoteWriteSeconds }),
+	newGauge("online_stake", "Stake of the members heard from recently.", func(s *replica.Status) float64 {
+		return float64(s.OnlineStake)
+	}),
+	newGauge("active_stake", "Online stake that can vote; a quorum is over 2/3 of the total.", func(s *replica.Status) float64 {
+		return float64(s.ActiveStake)
+	}),
+	newGauge("pool_transactions", "Transactions in unconsumed batches.", func(s *replica.Status) float64 {
+		return float64(s.PoolTransactions)
+	}),
+	newGauge("vote_write_seconds", "Moving average of the time to make a vote durable.", func(s *replica.Status) float64 {
+		return s.VoteWriteSeconds
+	}),
 	{
-		prometheus.NewDesc("nalora_validator_nullified_views_total", "Views that ended without a block.", nil, nil), prometheus.CounterValue,
+		prometheus.NewDesc("nalora_validator_nullified_views_total", "Views that ended without a block.", nil, nil),
+		prometheus.CounterValue,
 		func(s *replica.Status) float64 { return float64(s.NullifiedViewCount) },
 	},
 }

@@ -62,9 +62,16 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 		return nil, fmt.Errorf(`key "signer_directory": %w`, err)
 	}
 	return replica.Open(time.Now(), replica.Config{
-		Chain:     process.NewChainConfig(),
-		Directory: process.NewDirectoryConfig(nil), Signer: signer, SignerDirectory: settings.SignerDirectory, IsRestored: options.Restored,
-		Network: process.Network, Compute: process.Compute, ComputeWorkers: process.ComputeWorkers, Random: process.Random, Logger: process.Logger,
+		Chain:           process.NewChainConfig(),
+		Directory:       process.NewDirectoryConfig(nil),
+		Signer:          signer,
+		SignerDirectory: settings.SignerDirectory,
+		IsRestored:      options.Restored,
+		Network:         process.Network,
+		Compute:         process.Compute,
+		ComputeWorkers:  process.ComputeWorkers,
+		Random:          process.Random,
+		Logger:          process.Logger,
 	})
 }
 

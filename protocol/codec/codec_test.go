@@ -53,7 +53,8 @@ func newSampleRecord() *record {
 }
 
 func TestLayout(t *testing.T) {
-	expected := "4e7a7a07" + "01" + "0203" + "0000000000000004" + "0000000000000005" + "01" + "ac02" + "0607" + "0108" + "02c3a9" + "02008001" + "0109"
+	expected := "4e7a7a07" + "01" + "0203" + "0000000000000004" + "0000000000000005" +
+		"01" + "ac02" + "0607" + "0108" + "02c3a9" + "02008001" + "0109"
 	require.Equal(t, expected, hex.EncodeToString(codec.Encode(newSampleRecord())))
 }
 

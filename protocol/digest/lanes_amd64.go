@@ -29,7 +29,9 @@ func sumPairGroups(digests, messages unsafe.Pointer, groupCount int, constants *
 // blockCount is the largest number of blocks in a padded message.
 //
 //go:noescape
-func sumMessageGroup(digests unsafe.Pointer, messages *[laneCount][]byte, lengths *[laneCount]uint32, blockCount int, constants *constantTable)
+func sumMessageGroup(
+	digests unsafe.Pointer, messages *[laneCount][]byte, lengths *[laneCount]uint32, blockCount int, constants *constantTable,
+)
 
 // sumPairsInLanes computes a prefix of SumPairs and returns its length.
 func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {

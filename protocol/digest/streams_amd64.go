@@ -31,7 +31,8 @@ func sumTwoMessages(digests, first, second unsafe.Pointer, blockCount int, const
 // sumPairsInStreams computes a prefix of SumPairs and returns its length.
 func sumPairsInStreams[Digest ~[32]byte](digests, children []Digest) (count int) {
 	for ; hasSHA && len(digests)-count >= 2; count += 2 {
-		sumTwoMessages(unsafe.Pointer(&digests[count]), unsafe.Pointer(&children[2*count]), unsafe.Pointer(&children[2*count+2]), 1, &constants, true)
+		sumTwoMessages(unsafe.Pointer(&digests[count]), unsafe.Pointer(&children[2*count]),
+			unsafe.Pointer(&children[2*count+2]), 1, &constants, true)
 	}
 	return count
 }
@@ -48,7 +49,8 @@ func sumMessagesInStreams[Digest ~[32]byte](digests []Digest, messages [][]byte)
 		}
 		padMessage(padded[0][:blockCount*sha256.BlockSize], first)
 		padMessage(padded[1][:blockCount*sha256.BlockSize], second)
-		sumTwoMessages(unsafe.Pointer(&digests[count]), unsafe.Pointer(&padded[0]), unsafe.Pointer(&padded[1]), blockCount, &constants, false)
+		sumTwoMessages(unsafe.Pointer(&digests[count]), unsafe.Pointer(&padded[0]),
+			unsafe.Pointer(&padded[1]), blockCount, &constants, false)
 	}
 	return count
 }

@@ -43,7 +43,11 @@ func computeChallenge(nonce, key, message []byte) *edwards25519.Scalar {
 }
 
 func newItem(key, nonce, response, message []byte) Item {
-	return Item{PublicKey: (*[32]byte)(slices.Clone(key)), Signature: (*[64]byte)(slices.Concat(nonce, response)), Message: slices.Clone(message)}
+	return Item{
+		PublicKey: (*[32]byte)(slices.Clone(key)),
+		Signature: (*[64]byte)(slices.Concat(nonce, response)),
+		Message:   slices.Clone(message),
+	}
 }
 
 // verifyByDefinition is ZIP-215 written with a third library.
@@ -162,7 +166,8 @@ func TestMixedOrderPointsAreValid(t *testing.T) {
 }
 
 func addToResponse(item Item, offset *big.Int) Item {
-	return newItem(item.PublicKey[:], item.Signature[:32], encodeInteger(new(big.Int).Add(parseInteger(item.Signature[32:]), offset)), item.Message)
+	return newItem(item.PublicKey[:], item.Signature[:32],
+		encodeInteger(new(big.Int).Add(parseInteger(item.Signature[32:]), offset)), item.Message)
 }
 
 func TestUnreducedResponseIsInvalid(t *testing.T) {

@@ -25,9 +25,11 @@ func main() {
 			return nil, err
 		}
 		return map[string]any{
-			"address":     opened.address.String(),
-			"getBalance":  exportFunction(func([]js.Value) (any, error) { return encodeJSON(opened.getBalance()) }),
-			"signPayment": exportFunction(func(arguments []js.Value) (any, error) { return encodeJSON(opened.signPayment(arguments[0].String())) }),
+			"address":    opened.address.String(),
+			"getBalance": exportFunction(func([]js.Value) (any, error) { return encodeJSON(opened.getBalance()) }),
+			"signPayment": exportFunction(func(arguments []js.Value) (any, error) {
+				return encodeJSON(opened.signPayment(arguments[0].String()))
+			}),
 			"submitPayment": exportFunction(func(arguments []js.Value) (any, error) {
 				return encodeJSON(opened.submitPayment(arguments[0].String(), arguments[1]))
 			}),

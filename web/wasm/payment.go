@@ -76,7 +76,8 @@ func (w *wallet) submitPayment(encoded string, onDebited js.Value) (any, error) 
 		onDebited.Invoke()
 		// If this fails, the destination's own chain is verified instead.
 		_ = w.verifier.AdoptPeerCommittee(context.Background(), transaction.Sender.Shard, transaction.Recipient.Shard)
-		if _, err = w.queryReceipt(transaction, transaction.Recipient.Shard, "GetReceipt", map[string]any{"transactionId": transaction.ID}); err == nil {
+		if _, err = w.queryReceipt(transaction, transaction.Recipient.Shard, "GetReceipt",
+			map[string]any{"transactionId": transaction.ID}); err == nil {
 			result.Status = lightclient.StatusSettled
 		}
 	}
@@ -87,18 +88,21 @@ func (w *wallet) submitPayment(encoded string, onDebited js.Value) (any, error) 
 }
 
 // queryReceipt returns a verified receipt of shard that says something about transaction.
-func (w *wallet) queryReceipt(transaction *protocol.Transaction, shard protocol.ShardID, method string, request map[string]any) (*protocol.Receipt, error) {
-	return lightclient.Query(context.Background(), w.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
-		proof := &protocol.ReceiptProof{}
-		if err := source.Provider.(*provider).callMethod(ctx, method, request, "receiptProof", proof); err != nil {
-			return nil, err
-		}
-		if err := w.verifier.VerifyReceipts(ctx, source, proof); err != nil {
-			return nil, err
-		}
-		if lightclient.ClassifyReceipt(transaction, &proof.Receipts[0]) == lightclient.StatusUnknown {
-			return nil, fmt.Errorf("%w: the receipt answers another request", protocol.ErrInvalidProof)
-		}
-		return &proof.Receipts[0], nil
-	})
+func (w *wallet) queryReceipt(
+	transaction *protocol.Transaction, shard protocol.ShardID, method string, request map[string]any,
+) (*protocol.Receipt, error) {
+	return lightclient.Query(context.Background(), w.verifier,
+		shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
+			proof := &protocol.ReceiptProof{}
+			if err := source.Provider.(*provider).callMethod(ctx, method, request, "receiptProof", proof); err != nil {
+				return nil, err
+			}
+			if err := w.verifier.VerifyReceipts(ctx, source, proof); err != nil {
+				return nil, err
+			}
+			if lightclient.ClassifyReceipt(transaction, &proof.Receipts[0]) == lightclient.StatusUnknown {
+				return nil, fmt.Errorf("%w: the receipt answers another request", protocol.ErrInvalidProof)
+			}
+			return &proof.Receipts[0], nil
+		})
 }

@@ -109,10 +109,14 @@ func (p *provider) FetchClosingHash(ctx context.Context, shard protocol.ShardID,
 	return hash, err
 }
 
-func (p *provider) FetchAccount(ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64) (*protocol.AccountView, error) {
+func (p *provider) FetchAccount(
+	ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64,
+) (*protocol.AccountView, error) {
 	view := &protocol.AccountView{}
 	return view, p.callMethod(ctx, "GetAccount", map[string]any{
-		"token": codec.Encode(token), "checkpointHeight": strconv.FormatUint(checkpointHeight, 10), "minHeight": strconv.FormatUint(minHeight, 10),
+		"token":            codec.Encode(token),
+		"checkpointHeight": strconv.FormatUint(checkpointHeight, 10),
+		"minHeight":        strconv.FormatUint(minHeight, 10),
 	}, "accountView", view)
 }
 

@@ -121,7 +121,10 @@ func (w *wallet) signMessage(message []byte) (signed protocol.Signature, err err
 // readBalance returns a stale balance without an error.
 func (w *wallet) readBalance() (balance *lightclient.Balance, isStale bool, err error) {
 	token := &protocol.ReadToken{Key: w.key, ReadGrant: protocol.ReadGrant{
-		Network: w.network, Address: w.address, Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
+		Network:   w.network,
+		Address:   w.address,
+		Scope:     protocol.ScopeBalance,
+		ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
 	}}
 	if token.Signature, err = w.signMessage(token.EncodeContent()); err != nil {
 		return nil, false, err

@@ -67,7 +67,8 @@ func Open(config Config) (*Archive, error) {
 	a.heights.Store(&point.heights)
 	if err == nil {
 		replayer := logReplayer{archive: a}
-		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"), config.SegmentBytes, point.position, replayer.replayRecord)
+		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"),
+			config.SegmentBytes, point.position, replayer.replayRecord)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), opened.Close())

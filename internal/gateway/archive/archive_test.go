@@ -126,7 +126,13 @@ func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
 
 func TestRetentionDeletesOldReceiptsAndNeverNewerOnes(t *testing.T) {
 	source, firstHeight := buildChain(t, 10, 10, 10, 10, 10, 10, 10), uint64(0)
-	config := Config{FS: vfs.NewMem(), Directory: "archive", FlushEntries: 1, SegmentBytes: 1, GetFirstHeight: func() uint64 { return firstHeight }}
+	config := Config{
+		FS:             vfs.NewMem(),
+		Directory:      "archive",
+		FlushEntries:   1,
+		SegmentBytes:   1,
+		GetFirstHeight: func() uint64 { return firstHeight },
+	}
 	target, err := Open(config)
 	require.NoError(t, err)
 	// Heights 2 and 3 are backfilled, so the log holds height 4 before them.
@@ -158,7 +164,15 @@ func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
 		validUntil := source.State.Head().Header.Time.Add(protocol.MaxValidity)
 		addResults(t, target, source.AppendTransactions(source.Network.SignTransfer(sender, sender.Address, 1, nonce, validUntil)))
 	}
-	for nonce, expectedHeight := range map[uint64]uint64{1: 2, 2: 3, 3: 1, 10: 3, 11: 4, protocol.NonceWindow + 1: 2, protocol.NonceWindow + 5: 4} {
+	for nonce, expectedHeight := range map[uint64]uint64{
+		1:                        2,
+		2:                        3,
+		3:                        1,
+		10:                       3,
+		11:                       4,
+		protocol.NonceWindow + 1: 2,
+		protocol.NonceWindow + 5: 4,
+	} {
 		match, err := target.NewReader(4).FindByNonce(sender.Address, nonce)
 		require.NoError(t, err, "nonce %d", nonce)
 		require.Equal(t, expectedHeight, match.Height, "nonce %d", nonce)

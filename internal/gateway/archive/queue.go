@@ -53,7 +53,7 @@ func (a *Archive) storeQueued() error {
 		}
 		a.queueMutex.Lock()
 		a.queue = slices.Delete(a.queue, 0, 1)
-		a.queuedReceiptCount = a.queuedReceiptCount - len(block.receipts)
+		a.queuedReceiptCount -= len(block.receipts)
 		a.queueMutex.Unlock()
 	}
 	return nil

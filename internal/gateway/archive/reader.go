@@ -75,7 +75,13 @@ func (r *Reader) decodeMatch(location uint64) (Match, error) {
 	if slot >= uint64(len(chunk.receipts)) {
 		return Match{}, fmt.Errorf("%w: the chunk at position %d has no slot %d", store.ErrDamaged, position, slot)
 	}
-	match := Match{Receipt: &protocol.Receipt{}, Encoded: chunk.receipts[slot], Height: chunk.height, Index: chunk.chunkIndex*chunkReceipts + slot, chunk: chunk}
+	match := Match{
+		Receipt: &protocol.Receipt{},
+		Encoded: chunk.receipts[slot],
+		Height:  chunk.height,
+		Index:   chunk.chunkIndex*chunkReceipts + slot,
+		chunk:   chunk,
+	}
 	return match, codec.Decode(match.Encoded, match.Receipt)
 }
 
@@ -150,14 +156,15 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 // ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, missingCount := make([]Match, count), count
-	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence, firstSequence+uint64(count)-1, count, func(match Match) bool {
-		offset := match.Receipt.Sequence - firstSequence
-		if match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
-			matches[offset] = match
-			missingCount--
-		}
-		return missingCount > 0
-	})
+	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence,
+		firstSequence+uint64(count)-1, count, func(match Match) bool {
+			offset := match.Receipt.Sequence - firstSequence
+			if match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
+				matches[offset] = match
+				missingCount--
+			}
+			return missingCount > 0
+		})
 	if err == nil && missingCount > 0 {
 		err = r.missingErr
 	}

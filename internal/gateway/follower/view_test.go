@@ -16,7 +16,12 @@ func TestHistoryRetainsTheNewestViewsButNotTheirMessages(t *testing.T) {
 	for height := range uint64(retainedViews + 10) {
 		message := new([1024]byte)
 		lastMessage = weak.Make(message)
-		f.history.appendView(&View{Tip: &protocol.CertifiedHeader{Header: protocol.Header{Height: height + 1}, Certificate: protocol.Certificate{Signers: message[:1]}}})
+		f.history.appendView(&View{
+			Tip: &protocol.CertifiedHeader{
+				Header:      protocol.Header{Height: height + 1},
+				Certificate: protocol.Certificate{Signers: message[:1]},
+			},
+		})
 	}
 	runtime.GC()
 	require.Nil(t, lastMessage.Value())

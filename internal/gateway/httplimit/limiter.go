@@ -51,7 +51,8 @@ func (l *Limiter) WrapHandler(next http.Handler) http.Handler {
 
 func (l *Limiter) admitRequest(request *http.Request, reserved *reservation) *api.Refusal {
 	if !reserved.client.requestRate.Allow() {
-		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_RATE_LIMITED, "this address exceeds %d requests per second", l.config.RequestsPerSecond)
+		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_RATE_LIMITED,
+			"this address exceeds %d requests per second", l.config.RequestsPerSecond)
 	}
 	if refusal := checkBodySize(request.ContentLength); refusal != nil {
 		return refusal

@@ -87,7 +87,9 @@ func TestOneClientCannotExhaustABudget(t *testing.T) {
 func TestOversizeBodyIsRefusedWithOrWithoutALength(t *testing.T) {
 	limiter := newLimiter()
 	var readErr error
-	handler := limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, readErr = io.Copy(io.Discard, request.Body) }))
+	handler := limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, readErr = io.Copy(io.Discard, request.Body)
+	}))
 	client := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
 	body := strings.NewReader(strings.Repeat("x", 2*maxBodyBytes))
 	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(handler, newRequest(client, "/", body.Size(), body)))
@@ -113,7 +115,8 @@ func TestWriteToAStuckReaderTimesOut(t *testing.T) {
 		limiter.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			_, err := writer.Write([]byte("unread"))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		})).ServeHTTP(pipeWriter{httptest.NewRecorder(), connection}, newRequest(limiter.findClient(netip.MustParseAddr("10.0.0.1")), "/", 0, nil))
+		})).ServeHTTP(pipeWriter{httptest.NewRecorder(), connection},
+			newRequest(limiter.findClient(netip.MustParseAddr("10.0.0.1")), "/", 0, nil))
 		require.Equal(t, WriteTimeout, time.Since(startedAt))
 	})
 }

@@ -36,7 +36,12 @@ type acceptPacer struct {
 }
 
 func newAcceptPacer(now time.Time, coreCount int, measureUtilization func(time.Time) float64) *acceptPacer {
-	pacer := &acceptPacer{coreCount: float64(coreCount), measureUtilization: measureUtilization, limiter: rate.NewLimiter(0, 1), sampledAt: now}
+	pacer := &acceptPacer{
+		coreCount:          float64(coreCount),
+		measureUtilization: measureUtilization,
+		limiter:            rate.NewLimiter(0, 1),
+		sampledAt:          now,
+	}
 	pacer.setRate(now, initialAcceptRate)
 	return pacer
 }

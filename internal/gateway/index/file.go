@@ -35,7 +35,11 @@ func (p *page) computeChecksum(pageNumber uint64) uint32 {
 
 func (p *page) getEntry(slot uint64) Entry {
 	field := p[slot*entryBytes:][:entryBytes]
-	return Entry{Key: binary.BigEndian.Uint64(field), Ordinal: binary.BigEndian.Uint64(field[8:]), Value: binary.BigEndian.Uint64(field[16:])}
+	return Entry{
+		Key:     binary.BigEndian.Uint64(field),
+		Ordinal: binary.BigEndian.Uint64(field[8:]),
+		Value:   binary.BigEndian.Uint64(field[16:]),
+	}
 }
 
 // runFile is an immutable sorted run on disk.

@@ -58,7 +58,8 @@ func TestIndexMatchesModelAcrossFlushesCompactionsAndCrashes(t *testing.T) {
 		var flushedPoint []byte
 		var minValue uint64
 		addEntries := func(t *rapid.T) {
-			added := generateEntries(len(model), rapid.SampledFrom([]int{0, 1, 7, pageEntries - 1, pageEntries, pageEntries + 1, 400}).Draw(t, "count"))
+			added := generateEntries(len(model),
+				rapid.SampledFrom([]int{0, 1, 7, pageEntries - 1, pageEntries, pageEntries + 1, 400}).Draw(t, "count"))
 			model = append(model, added...)
 			x.Add(added)
 		}

@@ -71,11 +71,17 @@ func TestPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
 	genesis.Name = "<img src=x>"
 	newStatus := func(shard uint32, height uint64, ageMicros int64, channels ...*api.ChannelSummary) *api.GetStatusResponse {
 		return &api.GetStatusResponse{
-			NetworkId: genesis.ComputeNetworkID().String(), Header: &api.HeaderSummary{Shard: shard, Epoch: 7, Height: height, TimeUs: nowMicros - ageMicros},
-			NowUs: nowMicros, EpochEndsAtUs: nowMicros + 7200e6, TotalStake: 100, OnlineStake: 100, Channels: channels,
+			NetworkId:     genesis.ComputeNetworkID().String(),
+			Header:        &api.HeaderSummary{Shard: shard, Epoch: 7, Height: height, TimeUs: nowMicros - ageMicros},
+			NowUs:         nowMicros,
+			EpochEndsAtUs: nowMicros + 7200e6,
+			TotalStake:    100,
+			OnlineStake:   100,
+			Channels:      channels,
 		}
 	}
-	own := newStatus(0, 1234, 200_000, &api.ChannelSummary{PeerShard: 1, OutboxSize: 9000, Acknowledged: 400}, &api.ChannelSummary{PeerShard: 3, OutboxSize: 5, Acknowledged: 2})
+	own := newStatus(0, 1234, 200_000, &api.ChannelSummary{PeerShard: 1, OutboxSize: 9000, Acknowledged: 400},
+		&api.ChannelSummary{PeerShard: 3, OutboxSize: 5, Acknowledged: 2})
 	own.TransactionsPerSecond, own.LatencyP50Ms, own.LatencyP99Ms = 1560, 80, 140
 	stalled := newStatus(1, 50, 17_000_000, &api.ChannelSummary{InboxSize: 500})
 	stalled.OnlineStake = 65

@@ -100,7 +100,7 @@ func (p *Pool) sendNewBatch(now time.Time) {
 	created.id = content.ComputeID()
 	created.payload = codec.Append(make([]byte, 0, headerBytes+byteCount), &content)
 	p.batches = append(p.batches, created)
-	p.nextSalt = p.nextSalt + 1
+	p.nextSalt++
 	p.nextBatchAt = now.Add(p.computeBatchInterval(len(created.entries)))
 	p.window.adjustUsage(created, 1)
 	if p.isForwarding() {

@@ -60,7 +60,11 @@ func (f *fixture) checkTransaction(transaction *protocol.Transaction) error {
 }
 
 func newContent(sender int, nonce uint64) protocol.TransactionContent {
-	return protocol.TransactionContent{Sender: protocol.Address{KeyHash: [20]byte{byte(sender), byte(sender >> 8), byte(sender >> 16)}}, Nonce: nonce, Amount: 1}
+	return protocol.TransactionContent{
+		Sender: protocol.Address{KeyHash: [20]byte{byte(sender), byte(sender >> 8), byte(sender >> 16)}},
+		Nonce:  nonce,
+		Amount: 1,
+	}
 }
 
 func (f *fixture) submit(transactions ...*protocol.Transaction) *subscription.Subscription {
@@ -139,7 +143,11 @@ func (f *fixture) executeBlock(capacity int) (block *subscription.Block, ids []p
 		for _, transaction := range f.received[0].Transactions {
 			if f.checkTransaction(transaction) == nil {
 				f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}] = transaction.ID
-				block.Receipts = append(block.Receipts, protocol.Receipt{Account: transaction.Sender, Nonce: transaction.Nonce, TransactionID: transaction.ID})
+				block.Receipts = append(block.Receipts, protocol.Receipt{
+					Account:       transaction.Sender,
+					Nonce:         transaction.Nonce,
+					TransactionID: transaction.ID,
+				})
 			}
 		}
 	}
@@ -292,7 +300,8 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 		f.advanceTime(blockInterval)
 		require.GreaterOrEqual(t, len(f.commitBlock(blockTransactions).Receipts), blockTransactions)
 		require.LessOrEqual(t, len(f.entries), capacityWindows*maxWindow)
-		require.LessOrEqual(t, f.GetStats().Outstanding, blockTransactions*int(2*minHorizon/blockInterval), "the backlog stays in the gateway")
+		require.LessOrEqual(t, f.GetStats().Outstanding, blockTransactions*int(2*minHorizon/blockInterval),
+			"the backlog stays in the gateway")
 	}
 	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
 }
@@ -325,7 +334,8 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": func(t *rapid.T) {
 				content := newContent(rapid.IntRange(0, 2).Draw(t, "sender"), rapid.Uint64Range(1, 5).Draw(t, "nonce"))
-				content.ValidUntil = protocol.NewTimestamp(f.now).Add(rapid.SampledFrom([]time.Duration{time.Second, time.Hour}).Draw(t, "validity"))
+				content.ValidUntil = protocol.NewTimestamp(f.now).Add(rapid.SampledFrom([]time.Duration{time.Second, time.Hour}).Draw(t,
+					"validity"))
 				submit(content.Sign(signingKey))
 			},
 			"resubmit": func(t *rapid.T) {
@@ -352,7 +362,8 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 			outcomes := targets[index].TakeOutcomes()
 			require.Len(t, outcomes, 1)
 			if outcome := outcomes[0]; outcome.Err == nil {
-				require.Equal(t, f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}], outcome.Block.Receipts[outcome.ReceiptIndex].TransactionID)
+				require.Equal(t, f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}],
+					outcome.Block.Receipts[outcome.ReceiptIndex].TransactionID)
 			} else if !errors.Is(outcome.Err, ErrNonceLimit) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}

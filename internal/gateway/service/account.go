@@ -47,7 +47,8 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 	checkpointHeight := request.GetCheckpointHeight()
 	minHeight := max(checkpointHeight, request.GetMinHeight())
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
-		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d", errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
+		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
+			errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
 	}
 	state, err := s.config.Follower.ProveAccount(ctx, token)
 	if err != nil {
@@ -95,7 +96,9 @@ func (s *Service) GetReceipt(ctx context.Context, request *api.GetReceiptRequest
 	if err := id.UnmarshalText([]byte(request.GetTransactionId())); err != nil {
 		return nil, fmt.Errorf("%w: transaction_id: %w", errMalformed, err)
 	}
-	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *archive.Reader) (archive.Match, error) { return reader.FindByID(id) })
+	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *archive.Reader) (archive.Match, error) {
+		return reader.FindByID(id)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +122,9 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	if account := state.Proof.Account; account == nil || account.Nonces.IsUnused(nonce) {
 		return nil, fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height)
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) { return reader.FindByNonce(token.Address, nonce) })
+	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {
+		return reader.FindByNonce(token.Address, nonce)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -72,8 +72,10 @@ func (s *Service) getChain(request *http.Request) ([]byte, error) {
 	}
 	mode := protocol.ChainMode(request.PathValue("mode"))
 	if lastEpoch <= firstEpoch || lastEpoch-firstEpoch > mode.PageEpochs() {
-		return nil, fmt.Errorf("%w: chain from epoch %d to %d in mode %.30q, expected 1 to %d epochs in mode %q or 1 to %d in mode %q", errMalformed,
-			firstEpoch, lastEpoch, mode, protocol.ChainHops.PageEpochs(), protocol.ChainHops, protocol.ChainStrict.PageEpochs(), protocol.ChainStrict)
+		return nil, fmt.Errorf("%w: chain from epoch %d to %d in mode %.30q, expected 1 to %d epochs in mode %q or 1 to %d in mode %q",
+			errMalformed,
+			firstEpoch, lastEpoch, mode, protocol.ChainHops.PageEpochs(), protocol.ChainHops,
+			protocol.ChainStrict.PageEpochs(), protocol.ChainStrict)
 	}
 	if err := s.checkShard(shard); err != nil {
 		return nil, err

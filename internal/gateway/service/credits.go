@@ -14,7 +14,9 @@ import (
 )
 
 // WatchCredits implements api.GatewayServiceHandler.
-func (s *Service) WatchCredits(ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse]) error {
+func (s *Service) WatchCredits(
+	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
+) error {
 	credits, err := s.parseCredits(request.GetCredits())
 	if err != nil {
 		return err
@@ -45,9 +47,14 @@ func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credi
 			return nil, err
 		}
 		if length := len(query.GetTransactionId()); length != len(protocol.Hash{}) {
-			return nil, fmt.Errorf("%w: credits[%d].transaction_id has %d bytes, expected %d", errMalformed, index, length, len(protocol.Hash{}))
+			return nil, fmt.Errorf("%w: credits[%d].transaction_id has %d bytes, expected %d",
+				errMalformed, index, length, len(protocol.Hash{}))
 		}
-		credits[index] = subscription.Credit{Source: source, OutboxIndex: query.GetOutboxIndex(), TransactionID: protocol.Hash(query.GetTransactionId())}
+		credits[index] = subscription.Credit{
+			Source:        source,
+			OutboxIndex:   query.GetOutboxIndex(),
+			TransactionID: protocol.Hash(query.GetTransactionId()),
+		}
 	}
 	return credits, nil
 }
@@ -62,7 +69,8 @@ func (s *Service) findCredits(reply *replyStream, credits []subscription.Credit,
 		switch match, err := reader.FindByID(credit.TransactionID); {
 		case err != nil:
 			reply.refuseElement(outcome.Index, err)
-		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex || !archive.IsRemoteCredit(match.Receipt):
+		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex ||
+			!archive.IsRemoteCredit(match.Receipt):
 			reply.refuseElement(outcome.Index, subscription.ErrOtherTransfer)
 		default:
 			matches[outcome.Index] = match

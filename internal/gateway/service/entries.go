@@ -35,7 +35,9 @@ type entryStream struct {
 }
 
 // StreamEntries implements api.GatewayServiceHandler.
-func (s *Service) StreamEntries(ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse]) error {
+func (s *Service) StreamEntries(
+	ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse],
+) error {
 	startTime := protocol.Timestamp(request.GetStartTimeUs())
 	endTime := protocol.Timestamp(request.GetEndTimeUs())
 	if startTime < 0 || endTime < 0 || (endTime != 0 && endTime < startTime) {
@@ -120,7 +122,9 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 	return hasEnded, e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded})
 }
 
-func (e *entryStream) readPage(ctx context.Context, view *follower.View, count int) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
+func (e *entryStream) readPage(
+	ctx context.Context, view *follower.View, count int,
+) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
 	reader := e.service.config.Archive.NewReader(view.Tip.Header.Height)
 	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
 	if err != nil {
@@ -158,7 +162,8 @@ func (e *entryStream) waitForState(ctx context.Context, previous *follower.View)
 	case <-previous.Replaced():
 	case <-time.After(time.Until(e.sentAt.Add(api.HeartbeatInterval))):
 	}
-	if now := protocol.NewTimestamp(time.Now()); now >= e.token.ExpiresAt || (e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt) {
+	now := protocol.NewTimestamp(time.Now())
+	if now >= e.token.ExpiresAt || (e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt) {
 		return nil, fmt.Errorf("%w: it has expired", protocol.ErrInvalidToken)
 	}
 	return e.service.config.Follower.ProveAccount(ctx, e.token)

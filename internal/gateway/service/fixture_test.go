@@ -67,7 +67,14 @@ func newLaggingFixture(t *testing.T) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewMem()
 	network := ledgertest.NewNetwork(ledgertest.Options{Fee: testFee, Time: protocol.NewTimestamp(time.Now())})
-	f := &fixture{t: t, ctx: ctx, network: network, source: network.NewChain(t, 0), batches: make(chan []byte, 1024), loop: eventloop.New(logger, prometheus.NewRegistry())}
+	f := &fixture{
+		t:       t,
+		ctx:     ctx,
+		network: network,
+		source:  network.NewChain(t, 0),
+		batches: make(chan []byte, 1024),
+		loop:    eventloop.New(logger, prometheus.NewRegistry()),
+	}
 	receipts, err := archive.Open(archive.Config{FS: fileSystem, Directory: "archive"})
 	require.NoError(t, err)
 	blocks, err := chain.Open(chain.Config{
@@ -76,17 +83,32 @@ func newLaggingFixture(t *testing.T) *fixture {
 	})
 	require.NoError(t, err)
 	component := follower.New(time.Now(), follower.Config{
-		Chain: blocks, Archive: receipts, Loop: f.loop, Logger: logger, Pool: pool.Config{Network: f, Executor: f.loop, VerifierCount: 2},
-		IsCaughtUp: func(time.Time) bool { return f.isCaughtUp.Load() }, ObserveLatency: func(time.Duration) {}, Fail: func(err error) { t.Error(err) },
+		Chain:          blocks,
+		Archive:        receipts,
+		Loop:           f.loop,
+		Logger:         logger,
+		Pool:           pool.Config{Network: f, Executor: f.loop, VerifierCount: 2},
+		IsCaughtUp:     func(time.Time) bool { return f.isCaughtUp.Load() },
+		ObserveLatency: func(time.Duration) {},
+		Fail:           func(err error) { t.Error(err) },
 	})
 	f.service = New(Config{
-		Genesis: network.Genesis, Chain: blocks, Archive: receipts, Follower: component, Logger: logger, Registerer: prometheus.NewRegistry(), CoreCount: 2,
+		Genesis:         network.Genesis,
+		Chain:           blocks,
+		Archive:         receipts,
+		Follower:        component,
+		Logger:          logger,
+		Registerer:      prometheus.NewRegistry(),
+		CoreCount:       2,
 		IsConnected:     func(id peer.ID) bool { return id == network.Genesis.Shards[0].Validators[0].NodeKey },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
 	mux := http.NewServeMux()
 	f.service.RegisterHandlers(mux)
-	limiter := httplimit.New(httplimit.Config{ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, WriteRefusal: f.service.WriteRefusal})
+	limiter := httplimit.New(httplimit.Config{
+		ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		WriteRefusal:   f.service.WriteRefusal,
+	})
 	server := httptest.NewUnstartedServer(limiter.WrapHandler(mux))
 	server.Config.ConnContext, server.EnableHTTP2 = limiter.AttachClient, true
 	server.StartTLS()
@@ -175,7 +197,12 @@ func (f *fixture) signTransfer(sender int, nonce uint64, changes ...func(*protoc
 }
 
 func (f *fixture) newGrant(account ledgertest.Account, scope protocol.Scope) protocol.ReadGrant {
-	return protocol.ReadGrant{Network: f.network.ID, Address: account.Address, Scope: scope, ExpiresAt: protocol.NewTimestamp(time.Now()).Add(time.Hour)}
+	return protocol.ReadGrant{
+		Network:   f.network.ID,
+		Address:   account.Address,
+		Scope:     scope,
+		ExpiresAt: protocol.NewTimestamp(time.Now()).Add(time.Hour),
+	}
 }
 
 func (f *fixture) newToken(accountIndex int) []byte {

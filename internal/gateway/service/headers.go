@@ -12,7 +12,9 @@ import (
 )
 
 // WatchHeaders implements api.GatewayServiceHandler.
-func (s *Service) WatchHeaders(ctx context.Context, request *api.WatchHeadersRequest, stream *connect.ServerStream[api.WatchHeadersResponse]) error {
+func (s *Service) WatchHeaders(
+	ctx context.Context, request *api.WatchHeadersRequest, stream *connect.ServerStream[api.WatchHeadersResponse],
+) error {
 	const headersPerMessage = 64
 	sentHeight := request.GetAfterHeight()
 	if sentHeight == 0 {
@@ -27,8 +29,12 @@ func (s *Service) WatchHeaders(ctx context.Context, request *api.WatchHeadersReq
 		for _, view := range views[:min(len(views), headersPerMessage)] {
 			sentHeight = view.Tip.Header.Height
 			response.Headers = append(response.Headers, &api.HeaderArrival{
-				CertifiedHeader: codec.Encode(view.Tip), Header: summarizeHeader(&view.Tip.Header), ArrivedUs: view.ArrivedAt.UnixMicro(),
-				TransactionCount: uint64(view.TransactionCount), CreditCount: uint64(view.CreditCount), Channels: summarizeChannels(view.Version),
+				CertifiedHeader:  codec.Encode(view.Tip),
+				Header:           summarizeHeader(&view.Tip.Header),
+				ArrivedUs:        view.ArrivedAt.UnixMicro(),
+				TransactionCount: uint64(view.TransactionCount),
+				CreditCount:      uint64(view.CreditCount),
+				Channels:         summarizeChannels(view.Version),
 			})
 		}
 		if err := stream.Send(response); err != nil {
@@ -46,6 +52,8 @@ func (s *Service) GetPeerCommittee(_ context.Context, request *api.GetPeerCommit
 	}
 	view := s.config.Follower.GetView()
 	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(&protocol.PeerCommitteeProof{
-		Header: *view.Tip, Channel: protocol.ProveChannel(view.Version.Channels, peerShard), Document: *view.Version.PeerDocuments[peerShard],
+		Header:   *view.Tip,
+		Channel:  protocol.ProveChannel(view.Version.Channels, peerShard),
+		Document: *view.Version.PeerDocuments[peerShard],
 	})}, nil
 }

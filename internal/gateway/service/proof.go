@@ -52,13 +52,19 @@ func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.P
 }
 
 // proveMatches proves archived receipts of one block, which answer the elements at elementIndexes.
-func (s *Service) proveMatches(view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32) (_ *api.ProvenReceipts, err error) {
+func (s *Service) proveMatches(
+	view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32,
+) (_ *api.ProvenReceipts, err error) {
 	block := blockAnswers{height: matches[0].Height}
 	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
 		return nil, err
 	}
 	for index, match := range matches {
-		block.answers = append(block.answers, answer{elementIndex: elementIndexes[index], receiptIndex: match.Index, receipt: match.Receipt})
+		block.answers = append(block.answers, answer{
+			elementIndex: elementIndexes[index],
+			receiptIndex: match.Index,
+			receipt:      match.Receipt,
+		})
 	}
 	return s.proveAnswers(view, &block)
 }

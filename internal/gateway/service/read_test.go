@@ -63,7 +63,9 @@ func TestGetAccountProvesBalanceAbsenceAndTheCheckpoint(t *testing.T) {
 	var executeErr error
 	f.runOnLoop(func(time.Time) {
 		head := f.source.State.Head()
-		_, executeErr = f.service.config.Chain.Execute(head.Hash, head.Header.Time+1, &protocol.Body{Transactions: []*protocol.Transaction{f.signTransfer(1, 2)}})
+		_, executeErr = f.service.config.Chain.Execute(head.Hash, head.Header.Time+1, &protocol.Body{
+			Transactions: []*protocol.Transaction{f.signTransfer(1, 2)},
+		})
 	})
 	require.NoError(t, executeErr)
 	response, err = f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(100), CheckpointHeight: 3})
@@ -109,9 +111,11 @@ func TestNoAccountDataIsServedWithoutItsToken(t *testing.T) {
 		"missing":              {},
 		"forged":               {token: forged},
 		"other key":            {token: signToken(other.Key, nil, keepGrant)},
-		"absent account":       {token: signToken(other.Key, nil, func(g *protocol.ReadGrant) { g.Address = f.source.GetAccount(100).Address })},
-		"expired":              {token: signToken(owner.Key, nil, func(g *protocol.ReadGrant) { g.ExpiresAt = 1 })},
-		"other network":        {token: signToken(owner.Key, nil, func(g *protocol.ReadGrant) { g.Network[0]++ })},
+		"absent account": {
+			token: signToken(other.Key, nil, func(g *protocol.ReadGrant) { g.Address = f.source.GetAccount(100).Address }),
+		},
+		"expired":       {token: signToken(owner.Key, nil, func(g *protocol.ReadGrant) { g.ExpiresAt = 1 })},
+		"other network": {token: signToken(owner.Key, nil, func(g *protocol.ReadGrant) { g.Network[0]++ })},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireAccess := func(isAllowed bool, err error) {
@@ -154,7 +158,9 @@ func TestLookupsByIDAndByNonce(t *testing.T) {
 }
 
 // receiveEntries verifies pages until the stream ends or proves that it has no further entry.
-func (f *fixture) receiveEntries(stream *connect.ServerStreamForClient[api.StreamEntriesResponse], address protocol.Address) (sequences []uint64, final *protocol.Account) {
+func (f *fixture) receiveEntries(
+	stream *connect.ServerStreamForClient[api.StreamEntriesResponse], address protocol.Address,
+) (sequences []uint64, final *protocol.Account) {
 	for stream.Receive() {
 		page := stream.Msg()
 		if page.GetAccountView() != nil {
@@ -227,7 +233,8 @@ func TestFeedFollowsUntilAKeyRotationRevokesItsToken(t *testing.T) {
 		sequences, _ = f.receiveEntries(stream, account.Address)
 	}
 	require.Equal(t, []uint64{1, 2}, sequences)
-	f.commitTransactions(f.source.SignOperation(account, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.network.DeriveKey("next").PublicKey()})))
+	f.commitTransactions(f.source.SignOperation(account,
+		protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.network.DeriveKey("next").PublicKey()})))
 	for stream.Receive() {
 		require.Nil(t, stream.Msg().GetReceiptProof())
 	}
@@ -323,7 +330,8 @@ func TestLargeAccountIsCopiedOncePerCommit(t *testing.T) {
 	f.commitTransactions(transfers...)
 	owner := f.source.GetAccount(1)
 	proveAccount := func() *protocol.Account {
-		state, err := f.service.config.Follower.ProveAccount(f.ctx, protocol.NewReadToken(f.newGrant(owner, protocol.ScopeBalance), owner.Key))
+		state, err := f.service.config.Follower.ProveAccount(f.ctx,
+			protocol.NewReadToken(f.newGrant(owner, protocol.ScopeBalance), owner.Key))
 		require.NoError(t, err)
 		account, err := state.Proof.Verify(&state.View.Tip.Header, owner.Address)
 		require.NoError(t, err)

@@ -94,10 +94,19 @@ func (r *replyStream) addMatches(view *follower.View, reader *archive.Reader, ma
 // addReceipts answers with the receipts of outcomes, which all name the same block.
 func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	source := outcomes[0].Block
-	block := blockAnswers{height: source.Height, treeSize: uint64(len(source.Receipts)), readNode: source.ReadNode, answers: make([]answer, len(outcomes))}
+	block := blockAnswers{
+		height:   source.Height,
+		treeSize: uint64(len(source.Receipts)),
+		readNode: source.ReadNode,
+		answers:  make([]answer, len(outcomes)),
+	}
 	indexes := make([]uint32, len(outcomes))
 	for position, outcome := range outcomes {
-		block.answers[position] = answer{elementIndex: outcome.Index, receiptIndex: uint64(outcome.ReceiptIndex), receipt: &source.Receipts[outcome.ReceiptIndex]}
+		block.answers[position] = answer{
+			elementIndex: outcome.Index,
+			receiptIndex: uint64(outcome.ReceiptIndex),
+			receipt:      &source.Receipts[outcome.ReceiptIndex],
+		}
 		indexes[position] = outcome.Index
 	}
 	proven, err := r.service.proveAnswers(r.service.config.Follower.GetView(), &block)

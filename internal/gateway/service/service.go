@@ -83,7 +83,8 @@ func New(config Config) *Service {
 // RegisterHandlers adds the API to mux.
 func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 	// Proofs are hashes and signatures, which gzip only slows down.
-	path, handler := api.NewGatewayServiceHandler(s, connect.WithReadMaxBytes(api.MaxRequestBytes), connect.WithCompression("gzip", nil, nil),
+	path, handler := api.NewGatewayServiceHandler(s, connect.WithReadMaxBytes(api.MaxRequestBytes),
+		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(refusalInterceptor{s}))
 	mux.Handle(path, s.requireCaughtUp(handler))
 	mux.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", s.requireCaughtUp(s.serveImmutable("GetChain", s.getChain)))
@@ -94,7 +95,8 @@ func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
 		if s.config.Follower.GetView() == nil {
-			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "the gateway is catching up with shard %d", s.config.Shard))
+			s.WriteRefusal(writer, request,
+				api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "the gateway is catching up with shard %d", s.config.Shard))
 			return
 		}
 		next.ServeHTTP(writer, request)

@@ -59,7 +59,9 @@ func (s *Service) buildStatus(now time.Time, view *follower.View) *api.GetStatus
 }
 
 func selectViewsSince(views []*follower.View, since time.Time) []*follower.View {
-	first, _ := slices.BinarySearchFunc(views, since, func(view *follower.View, since time.Time) int { return view.ArrivedAt.Compare(since) })
+	first, _ := slices.BinarySearchFunc(views, since, func(view *follower.View, since time.Time) int {
+		return view.ArrivedAt.Compare(since)
+	})
 	return views[first:]
 }
 

@@ -28,9 +28,10 @@ var errNonceUncertified = fmt.Errorf("%w: it lacks the certificate of the block 
 
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
-	return s.submitTransactions(ctx, request.GetTransactions(), streamLifetime, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
-		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
-	})
+	return s.submitTransactions(ctx, request.GetTransactions(),
+		streamLifetime, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+			return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
+		})
 }
 
 // SubmitOne implements api.GatewayServiceHandler.
@@ -51,7 +52,8 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 	}
 	var transaction protocol.Transaction
 	var proof protocol.ReceiptProof
-	if err := errors.Join(codec.Decode(request.GetTransaction(), &transaction), codec.Decode(response.GetReceiptProof(), &proof)); err != nil {
+	err := errors.Join(codec.Decode(request.GetTransaction(), &transaction), codec.Decode(response.GetReceiptProof(), &proof))
+	if err != nil {
 		return nil, err
 	}
 	response.Receipt = summarizeReceipt(&proof.Receipts[0])

@@ -95,7 +95,8 @@ func TestRefusalsDiscloseNothingWithoutTheSendersKey(t *testing.T) {
 			f.signTransfer(2, victim.Nonce, func(c *content) { c.Sender, c.ValidUntil = victim.Sender, 1 }))
 	}
 	for index, answer := range f.submit(probes...)() {
-		require.Equal(t, elementAnswer{refusal: []string{"INVALID_SIGNATURE", "WRONG_KEY", "WRONG_KEY"}[index%3]}, answer, "probe %d", index)
+		require.Equal(t, elementAnswer{refusal: []string{"INVALID_SIGNATURE", "WRONG_KEY", "WRONG_KEY"}[index%3]}, answer,
+			"probe %d", index)
 	}
 }
 
@@ -197,7 +198,8 @@ func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, stream.Receive())
 	require.Empty(t, stream.Msg().GetResults(), "while the shard is stalled the stream sends heartbeats")
-	waitForAnswers := startCollecting(f, len(queries), func() (*connect.ServerStreamForClient[api.WatchCreditsResponse], error) { return stream, nil })
+	waitForAnswers := startCollecting(f, len(queries),
+		func() (*connect.ServerStreamForClient[api.WatchCreditsResponse], error) { return stream, nil })
 	f.source.ReceiveFrom(remote)
 	f.deliverBlocks()
 
@@ -206,7 +208,11 @@ func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
 	require.Equal(t, "NOT_FOUND", answers[2].refusal, "an outbox index discloses nothing without its ID")
 	require.Equal(t, answers, startCollecting(f, len(queries), watch)())
 
-	for expected, query := range map[string]*api.CreditQuery{"UNKNOWN_SHARD": {SourceShard: 1<<16 + 1}, "WRONG_SHARD": {}, "MALFORMED": {SourceShard: 1}} {
+	for expected, query := range map[string]*api.CreditQuery{
+		"UNKNOWN_SHARD": {SourceShard: 1<<16 + 1},
+		"WRONG_SHARD":   {},
+		"MALFORMED":     {SourceShard: 1},
+	} {
 		queries[0] = query
 		stream, err := watch()
 		require.NoError(t, err)

@@ -25,7 +25,14 @@ type Chain struct {
 // NewChain returns the chain of shard at height 0. Its methods report failures to t.
 func (n *Network) NewChain(t require.TestingT, shard protocol.ShardID) *Chain {
 	state := n.NewState(t, shard)
-	return &Chain{Network: n, Shard: shard, State: state, Results: []*ledger.Result{{Version: state.Head()}}, t: t, nonces: map[protocol.Address]uint64{}}
+	return &Chain{
+		Network: n,
+		Shard:   shard,
+		State:   state,
+		Results: []*ledger.Result{{Version: state.Head()}},
+		t:       t,
+		nonces:  map[protocol.Address]uint64{},
+	}
 }
 
 // GetAccount returns Network.GetAccount for the chain's shard.

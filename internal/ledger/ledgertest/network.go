@@ -53,7 +53,11 @@ func NewNetwork(options Options) *Network {
 		Parameters: protocol.Parameters{Fee: options.Fee, EpochDurationMicros: cmp.Or(options.EpochDuration, 24*time.Hour).Microseconds()},
 		Union:      protocol.Union{Threshold: 2},
 	}
-	n := &Network{Genesis: genesis, keysByName: map[string]*protocol.PrivateKey{}, keysByPublic: map[protocol.PublicKey]*protocol.PrivateKey{}}
+	n := &Network{
+		Genesis:      genesis,
+		keysByName:   map[string]*protocol.PrivateKey{},
+		keysByPublic: map[protocol.PublicKey]*protocol.PrivateKey{},
+	}
 	for index := range 3 {
 		n.UnionKeys = append(n.UnionKeys, n.DeriveKey("union", index))
 		genesis.Union.Keys = append(genesis.Union.Keys, n.UnionKeys[index].PublicKey())
@@ -121,7 +125,9 @@ func (n *Network) NewState(t require.TestingT, shard protocol.ShardID) *ledger.S
 }
 
 // SignTransfer returns a transfer without a reference.
-func (n *Network) SignTransfer(sender Account, recipient protocol.Address, amount, nonce uint64, validUntil protocol.Timestamp) *protocol.Transaction {
+func (n *Network) SignTransfer(
+	sender Account, recipient protocol.Address, amount, nonce uint64, validUntil protocol.Timestamp,
+) *protocol.Transaction {
 	return protocol.TransactionContent{
 		Network: n.ID, Sender: sender.Address, Recipient: recipient, Amount: amount, Nonce: nonce, ValidUntil: validUntil,
 	}.Sign(sender.Key)

@@ -54,12 +54,15 @@ func (c *Chain) SignReplacement(memberIndexes ...int) []*protocol.Transaction {
 	var registrations []*protocol.Transaction
 	for offset, memberIndex := range memberIndexes {
 		index := int(head.Registry.NextValidatorID) + offset
-		proof := protocol.NewKeyProof(c.Network.ID, owner.Address, c.Network.GetNodeKey(c.Shard, index), c.Network.GetConsensusKey(c.Shard, index))
+		proof := protocol.NewKeyProof(c.Network.ID, owner.Address,
+			c.Network.GetNodeKey(c.Shard, index), c.Network.GetConsensusKey(c.Shard, index))
 		content.Removals = append(content.Removals, head.Committee.Directory.NodeKeys[memberIndex])
 		content.Admissions = append(content.Admissions, protocol.Admission{Owner: owner.Address, NodeKey: proof.NodeKey})
-		registrations = append(registrations, c.SignOperation(owner, protocol.NewRegisterOperation(proof, head.Committee.Document.Members[memberIndex].Stake)))
+		registrations = append(registrations,
+			c.SignOperation(owner, protocol.NewRegisterOperation(proof, head.Committee.Document.Members[memberIndex].Stake)))
 	}
-	return append([]*protocol.Transaction{c.SignOperation(owner, protocol.NewResolutionOperation(c.ApproveResolution(content)))}, registrations...)
+	return append([]*protocol.Transaction{c.SignOperation(owner, protocol.NewResolutionOperation(c.ApproveResolution(content)))},
+		registrations...)
 }
 
 // ReplaceMembers commits SignReplacement, and then closes the epoch with every validator ready. The

@@ -74,7 +74,10 @@ func advanceValidator(validator *protocol.Validator, stake, epoch uint64) Payout
 	if amount := min(validator.RequestedUnbond, validator.Bond-stake); amount > 0 {
 		validator.Bond -= amount
 		validator.RequestedUnbond -= amount
-		validator.Withdrawals = append(slices.Clip(validator.Withdrawals), protocol.Withdrawal{Amount: amount, ReleaseEpoch: epoch + protocol.UnbondingEpochs})
+		validator.Withdrawals = append(slices.Clip(validator.Withdrawals), protocol.Withdrawal{
+			Amount:       amount,
+			ReleaseEpoch: epoch + protocol.UnbondingEpochs,
+		})
 	}
 	return payout
 }
@@ -87,7 +90,8 @@ func recordTerm(registry *protocol.Registry, document *protocol.StakeDocument) {
 			term.ValidatorIDs = append(term.ValidatorIDs, registry.Validators[index].ID)
 		}
 	}
-	if last := len(registry.Terms) - 1; last < 0 || !slices.Equal(registry.Terms[last].Members, term.Members) ||
+	last := len(registry.Terms) - 1
+	if last < 0 || !slices.Equal(registry.Terms[last].Members, term.Members) ||
 		!slices.Equal(registry.Terms[last].ValidatorIDs, term.ValidatorIDs) {
 		registry.Terms = append(slices.Clip(registry.Terms), term)
 	}

@@ -32,7 +32,8 @@ func (f *fixture) getValidator(index int) *protocol.Validator {
 func (f *fixture) getDocument() *protocol.StakeDocument { return &f.State.Head().Committee.Document }
 
 func (f *fixture) proveKeys(nodeIndex, consensusIndex int) protocol.KeyProof {
-	return protocol.NewKeyProof(f.Network.ID, f.owner.Address, f.Network.GetNodeKey(0, nodeIndex), f.Network.GetConsensusKey(0, consensusIndex))
+	return protocol.NewKeyProof(f.Network.ID, f.owner.Address, f.Network.GetNodeKey(0, nodeIndex),
+		f.Network.GetConsensusKey(0, consensusIndex))
 }
 
 // submitOperation commits operation and returns its rejection reason. A rejection must leave the registry unchanged.
@@ -61,7 +62,9 @@ func (f *fixture) approveResolution(content protocol.ResolutionContent) protocol
 }
 
 func (f *fixture) approveAdmission(index int) protocol.Operation {
-	return f.approveResolution(protocol.ResolutionContent{Admissions: []protocol.Admission{{Owner: f.owner.Address, NodeKey: f.getNodeKey(index)}}})
+	return f.approveResolution(protocol.ResolutionContent{
+		Admissions: []protocol.Admission{{Owner: f.owner.Address, NodeKey: f.getNodeKey(index)}},
+	})
 }
 
 func (f *fixture) addCandidate(index int, stake uint64) {
@@ -85,7 +88,9 @@ func (f *fixture) closeEpoch(readyIndexes ...int) map[int]uint64 {
 	return stakes
 }
 
-func (f *fixture) signVote(document *protocol.StakeDocument, kind protocol.VoteKind, block byte, memberIndexes ...int) protocol.Certificate {
+func (f *fixture) signVote(
+	document *protocol.StakeDocument, kind protocol.VoteKind, block byte, memberIndexes ...int,
+) protocol.Certificate {
 	vote := protocol.Vote{Network: f.Network.ID, Epoch: document.Epoch, View: 7, Kind: kind, HeaderHash: protocol.Hash{block}}
 	return f.Network.SignVote(vote, document, memberIndexes...)
 }
@@ -95,7 +100,8 @@ func newEvidence(first, second protocol.Certificate) *protocol.Notice {
 }
 
 func (f *fixture) signEquivocation(document *protocol.StakeDocument, memberIndexes ...int) *protocol.Notice {
-	return newEvidence(f.signVote(document, protocol.VoteNotarize, 1, memberIndexes...), f.signVote(document, protocol.VoteNotarize, 2, memberIndexes...))
+	return newEvidence(f.signVote(document, protocol.VoteNotarize, 1, memberIndexes...),
+		f.signVote(document, protocol.VoteNotarize, 2, memberIndexes...))
 }
 
 func (f *fixture) applyNotice(notice *protocol.Notice) {

@@ -15,7 +15,9 @@ func TestDeferralRules(t *testing.T) {
 		readyIndexes []int
 		expected     map[int]uint64
 	}{
-		"everyone is ready":           {[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}},
+		"everyone is ready": {
+			[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13},
+		},
 		"the leavers are down":        {[]int{0, 3, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}},
 		"one candidate died":          {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}},
 		"all candidates died":         {[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}},
@@ -89,7 +91,8 @@ func TestUnbondedMoneyReturnsAfter64Epochs(t *testing.T) {
 func TestOwnerOperationsAreRejectedWithTheirReason(t *testing.T) {
 	f := newFixture(t)
 	f.applyOperation(f.approveAdmission(4))
-	forOtherOwner := protocol.NewKeyProof(f.Network.ID, f.GetAccount(1).Address, f.Network.GetNodeKey(0, 4), f.Network.GetConsensusKey(0, 4))
+	forOtherOwner := protocol.NewKeyProof(f.Network.ID, f.GetAccount(1).Address,
+		f.Network.GetNodeKey(0, 4), f.Network.GetConsensusKey(0, 4))
 	f.requireReason(protocol.ReasonUnknownValidator, protocol.NewRegisterOperation(f.proveKeys(5, 5), 1))
 	f.requireReason(protocol.ReasonUnknownValidator, protocol.NewLeaveOperation(protocol.PublicKey{}))
 	f.requireReason(protocol.ReasonAlreadyMember, protocol.NewRegisterOperation(f.proveKeys(0, 4), 1))

@@ -42,7 +42,8 @@ func (t *Transition) applyReady(ready *protocol.Ready) error {
 	validator := t.registry.FindValidator(ready.NodeKey)
 	nextKey := ready.NextConsensusKey
 	isPinned := validator.PendingConsensusKey != protocol.PublicKey{}
-	if (isPinned && nextKey != validator.PendingConsensusKey) || nextKey == (protocol.PublicKey{}) || t.isConsensusKeyTaken(nextKey, validator) {
+	if (isPinned && nextKey != validator.PendingConsensusKey) ||
+		nextKey == (protocol.PublicKey{}) || t.isConsensusKeyTaken(nextKey, validator) {
 		return fmt.Errorf("%w: next consensus key %s is zero, in use, or not the key that the owner set", ErrInvalidNotice, nextKey)
 	}
 	message := codec.Encode(&ready.ReadyContent)
@@ -98,7 +99,8 @@ func (t *Transition) isConflict(first, second *protocol.Vote) bool {
 	switch [...]protocol.VoteKind{first.Kind, second.Kind} {
 	case [...]protocol.VoteKind{protocol.VoteNotarize, protocol.VoteNotarize}:
 		return first.HeaderHash != second.HeaderHash
-	case [...]protocol.VoteKind{protocol.VoteFinalize, protocol.VoteNullify}, [...]protocol.VoteKind{protocol.VoteNullify, protocol.VoteFinalize}:
+	case [...]protocol.VoteKind{protocol.VoteFinalize, protocol.VoteNullify},
+		[...]protocol.VoteKind{protocol.VoteNullify, protocol.VoteFinalize}:
 		return true
 	}
 	return false

@@ -75,7 +75,8 @@ func TestVotesThatAnHonestValidatorCanSignAreNoEvidence(t *testing.T) {
 		"notarize and nullify":  newEvidence(notarize, f.signVote(document, protocol.VoteNullify, 0)),
 		"notarize and finalize": newEvidence(f.signVote(document, protocol.VoteNotarize, 2, 0), finalization),
 		"no nullification":      newEvidence(finalization, f.signVote(document, protocol.VoteNullify, 0, 0, 3)),
-		"no finalization":       newEvidence(f.signVote(document, protocol.VoteNullify, 0), f.signVote(document, protocol.VoteFinalize, 1, 0)),
+		"no finalization": newEvidence(f.signVote(document, protocol.VoteNullify, 0),
+			f.signVote(document, protocol.VoteFinalize, 1, 0)),
 	} {
 		require.Error(t, f.State.CheckNotice(notice), name)
 	}

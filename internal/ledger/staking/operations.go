@@ -37,7 +37,9 @@ func (t *Transition) ApplyTransaction(transaction *protocol.TransactionContent, 
 	return t.applyOwnerOperation(transaction, validator, proof)
 }
 
-func (t *Transition) applyOwnerOperation(transaction *protocol.TransactionContent, validator *protocol.Validator, proof *protocol.KeyProof) protocol.RejectionReason {
+func (t *Transition) applyOwnerOperation(
+	transaction *protocol.TransactionContent, validator *protocol.Validator, proof *protocol.KeyProof,
+) protocol.RejectionReason {
 	switch kind := transaction.Kind; {
 	case kind == protocol.KindRegister:
 		return t.registerValidator(validator, proof, transaction.Amount)
@@ -96,7 +98,8 @@ func (t *Transition) increaseBond(validator *protocol.Validator, amount uint64) 
 }
 
 func (t *Transition) checkKeyProof(validator *protocol.Validator, proof *protocol.KeyProof) protocol.RejectionReason {
-	if holder := t.registry.FindValidator(proof.NodeKey); (holder != nil && holder.ID != validator.ID) || t.isConsensusKeyTaken(proof.ConsensusKey, validator) {
+	holder := t.registry.FindValidator(proof.NodeKey)
+	if (holder != nil && holder.ID != validator.ID) || t.isConsensusKeyTaken(proof.ConsensusKey, validator) {
 		return protocol.ReasonKeyInUse
 	}
 	if !proof.Verify(t.network, validator.Owner) {

@@ -88,7 +88,8 @@ func TestRandomStakingKeepsTheInvariants(t *testing.T) {
 			},
 		})
 		for _, result := range f.Results {
-			require.Equal(t, result.Version.Header.RegistryHash, protocol.HashValue(result.Version.Registry), "a later block modified the registry")
+			require.Equal(t, result.Version.Header.RegistryHash, protocol.HashValue(result.Version.Registry),
+				"a later block modified the registry")
 			require.NoError(t, codec.Decode(codec.Encode(result.Version.Registry), new(protocol.Registry)))
 		}
 	})

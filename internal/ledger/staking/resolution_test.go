@@ -28,7 +28,8 @@ func TestResolutionNeedsTheThresholdAndExecutesOnce(t *testing.T) {
 	f.applyOperation(operation)
 	require.Equal(t, protocol.ReasonResolutionNonce, f.submitOperation(f.GetAccount(1), operation))
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Nonce: 2}))
-	f.requireReason(protocol.ReasonResolutionExpired, f.approveResolution(protocol.ResolutionContent{ValidUntil: f.State.Head().Header.Time}))
+	f.requireReason(protocol.ReasonResolutionExpired,
+		f.approveResolution(protocol.ResolutionContent{ValidUntil: f.State.Head().Header.Time}))
 
 	for _, alter := range []func(*protocol.Resolution){
 		func(r *protocol.Resolution) { r.Shard++ },
@@ -45,7 +46,8 @@ func TestResolutionNeedsTheThresholdAndExecutesOnce(t *testing.T) {
 
 func TestResolutionExecutesCompletelyOrNotAtAll(t *testing.T) {
 	f := newFixture(t)
-	f.requireReason(protocol.ReasonUnknownValidator, f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0), f.getNodeKey(9)}}))
+	f.requireReason(protocol.ReasonUnknownValidator,
+		f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0), f.getNodeKey(9)}}))
 	f.requireReason(protocol.ReasonKeyInUse, f.approveResolution(protocol.ResolutionContent{Admissions: []protocol.Admission{
 		{Owner: f.owner.Address, NodeKey: f.getNodeKey(4)}, {Owner: f.GetAccount(1).Address, NodeKey: f.getNodeKey(0)},
 	}}))
@@ -59,7 +61,9 @@ func TestParametersAndUnionChangeAtTheBoundary(t *testing.T) {
 		Union:      &protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{unionKey.PublicKey()}},
 	}))
 	f.applyOperation(f.approveAdmission(4))
-	closing := f.AppendBlockAt(f.getDocument().EndsAt, protocol.Body{Transactions: []*protocol.Transaction{f.SignTransfer(f.owner, f.owner.Address, 1)}})
+	closing := f.AppendBlockAt(f.getDocument().EndsAt, protocol.Body{
+		Transactions: []*protocol.Transaction{f.SignTransfer(f.owner, f.owner.Address, 1)},
+	})
 	require.Zero(t, closing.Receipts[0].Fee)
 	require.Equal(t, f.Network.Genesis.Time.Add(time.Minute), f.getDocument().EndsAt)
 	require.Equal(t, f.getDocument().EndsAt.Add(-6*time.Second), closing.Version.Registry.ComputeReadyTime(f.getDocument()))

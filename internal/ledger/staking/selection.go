@@ -117,7 +117,8 @@ func hasReadyQuorum(validators []protocol.Validator, stakes []uint64, version ui
 func (s *selection) findExcessiveIncrease() int {
 	heaviestIndex, totalStake := -1, sumStakes(s.stakes)
 	for index, stake := range s.stakes {
-		if stake > s.validators[index].Stake && protocol.IntersectsQuorums(stake, totalStake) && (heaviestIndex < 0 || stake > s.stakes[heaviestIndex]) {
+		if stake > s.validators[index].Stake && protocol.IntersectsQuorums(stake, totalStake) &&
+			(heaviestIndex < 0 || stake > s.stakes[heaviestIndex]) {
 			heaviestIndex = index
 		}
 	}

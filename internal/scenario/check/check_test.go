@@ -46,41 +46,105 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"another block after a restart", check.Finality, "at height 1", func(h *history.History) {
 			h.Nodes[0].Commits = append(h.Nodes[0].Commits, record.Commit{Height: 1, ObservedMicros: ideal.End, HashPrefix: 7})
 		}},
-		{"debit in a reverted block", check.Finality, "its receipt", func(h *history.History) { h.Outcomes[ideal.RowSameShard].SourceBlockMicros++ }},
-		{"credit in a reverted block", check.Finality, "its credit", func(h *history.History) { h.Outcomes[ideal.RowIntoStall].CreditBlockMicros++ }},
-		{"retry with another result", check.Finality, "a retry", func(h *history.History) { h.Outcomes[ideal.RowRetry].Result = record.ResultNotExecuted }},
-		{"result that changed later", check.Finality, "after the drain", func(h *history.History) { h.Rechecks[0].Outcome.Result = record.ResultRejected }},
+		{
+			"debit in a reverted block", check.Finality, "its receipt", func(h *history.History) {
+				h.Outcomes[ideal.RowSameShard].SourceBlockMicros++
+			},
+		},
+		{
+			"credit in a reverted block", check.Finality, "its credit", func(h *history.History) {
+				h.Outcomes[ideal.RowIntoStall].CreditBlockMicros++
+			},
+		},
+		{
+			"retry with another result", check.Finality, "a retry", func(h *history.History) {
+				h.Outcomes[ideal.RowRetry].Result = record.ResultNotExecuted
+			},
+		},
+		{
+			"result that changed later", check.Finality, "after the drain", func(h *history.History) {
+				h.Rechecks[0].Outcome.Result = record.ResultRejected
+			},
+		},
 
 		{"credit twice", check.ExactlyOnce, "account 1 changed", func(h *history.History) { h.FinalBalances[1].BalanceChange += 20 }},
 		{"one unit lost", check.ExactlyOnce, "account 0 changed", func(h *history.History) { h.FinalBalances[0].BalanceChange-- }},
 		{"missing balance", check.ExactlyOnce, "account 0 has no", func(h *history.History) { h.FinalBalances = h.FinalBalances[1:] }},
-		{"debit without credit", check.ExactlyOnce, "was debited", func(h *history.History) { h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown }},
+		{
+			"debit without credit", check.ExactlyOnce, "was debited", func(h *history.History) {
+				h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown
+			},
+		},
 		{"settled transfer reported as refused", check.ExactlyOnce, "changed by", func(h *history.History) {
 			h.Outcomes[ideal.RowDuringStall] = h.Outcomes[ideal.RowBadSignature]
 		}},
-		{"nonce used twice", check.ExactlyOnce, "under nonce 2", func(h *history.History) { h.Outcomes[ideal.RowConflict] = h.Outcomes[ideal.RowCrossShard] }},
-		{"bad signature settled", check.ExactlyOnce, "invalid signature", func(h *history.History) { h.Outcomes[ideal.RowBadSignature] = h.Outcomes[ideal.RowSameShard] }},
-		{"overdraft settled", check.ExactlyOnce, "overdrew", func(h *history.History) { h.Outcomes[ideal.RowOverdraft] = h.Outcomes[ideal.RowSameShard] }},
-		{"affordable transfer rejected", check.ExactlyOnce, "was rejected", func(h *history.History) { h.Rows[ideal.RowOverdraft].Amount = 1008 }},
+		{
+			"nonce used twice", check.ExactlyOnce, "under nonce 2", func(h *history.History) {
+				h.Outcomes[ideal.RowConflict] = h.Outcomes[ideal.RowCrossShard]
+			},
+		},
+		{
+			"bad signature settled", check.ExactlyOnce, "invalid signature", func(h *history.History) {
+				h.Outcomes[ideal.RowBadSignature] = h.Outcomes[ideal.RowSameShard]
+			},
+		},
+		{
+			"overdraft settled", check.ExactlyOnce, "overdrew", func(h *history.History) {
+				h.Outcomes[ideal.RowOverdraft] = h.Outcomes[ideal.RowSameShard]
+			},
+		},
+		{
+			"affordable transfer rejected", check.ExactlyOnce, "was rejected", func(h *history.History) {
+				h.Rows[ideal.RowOverdraft].Amount = 1008
+			},
+		},
 		{"channel credited twice", check.ExactlyOnce, "3 were credited", func(h *history.History) {
 			editShard(h, 1, func(node *record.Node) { node.Channels.InboxSizes[0]++ })
 		}},
 
-		{"gap with a quorum", check.Liveness, "from 7.02s to 10.12s", func(h *history.History) { deleteBlocks(h, 0, 7*ideal.Second, 10*ideal.Second+1) }},
+		{
+			"gap with a quorum", check.Liveness, "from 7.02s to 10.12s", func(h *history.History) {
+				deleteBlocks(h, 0, 7*ideal.Second, 10*ideal.Second+1)
+			},
+		},
 		{"late resumption", check.Liveness, "from 20s", func(h *history.History) { deleteBlocks(h, 1, ideal.StallEnd, 23*ideal.Second) }},
-		{"shard that never certifies again", check.Liveness, "to 40s", func(h *history.History) { deleteBlocks(h, 0, 36*ideal.Second, 2*ideal.End) }},
+		{
+			"shard that never certifies again", check.Liveness, "to 40s", func(h *history.History) {
+				deleteBlocks(h, 0, 36*ideal.Second, 2*ideal.End)
+			},
+		},
 		{"stall with a quorum", check.Liveness, "shard 1", func(h *history.History) { h.Scenario.Network.Stakes = []uint64{1, 2, 2} }},
-		{"submission without a result", check.Liveness, "no result", func(h *history.History) { h.Outcomes[ideal.RowSameShard] = record.NewOutcome() }},
+		{
+			"submission without a result", check.Liveness, "no result", func(h *history.History) {
+				h.Outcomes[ideal.RowSameShard] = record.NewOutcome()
+			},
+		},
 
-		{"certificate of exactly two thirds", check.Threshold, "2 of 3", func(h *history.History) { h.Nodes[2].Commits[5].SignedStake = 2 }},
-		{"block without a running quorum", check.Threshold, "shard 0 certified", func(h *history.History) { h.Nodes[0].Events = h.Shards[1].Nodes[0].Events }},
+		{
+			"certificate of exactly two thirds", check.Threshold, "2 of 3", func(h *history.History) {
+				h.Nodes[2].Commits[5].SignedStake = 2
+			},
+		},
+		{
+			"block without a running quorum", check.Threshold, "shard 0 certified", func(h *history.History) {
+				h.Nodes[0].Events = h.Shards[1].Nodes[0].Events
+			},
+		},
 		{"block during a partition", check.Threshold, "shard 0 certified", func(h *history.History) {
 			h.Scenario.Faults[0].Type, h.Scenario.Faults[0].Shards = scenario.FaultPartition, []int{0}
 		}},
-		{"credit during a stall", check.Threshold, "row 6", func(h *history.History) { h.Outcomes[ideal.RowIntoStall].FinalMicros = 15 * ideal.Second }},
+		{
+			"credit during a stall", check.Threshold, "row 6", func(h *history.History) {
+				h.Outcomes[ideal.RowIntoStall].FinalMicros = 15 * ideal.Second
+			},
+		},
 
 		{"false balance", check.LightClient, "changed by -11", func(h *history.History) { h.Reads[0].BalanceChange++ }},
-		{"balance of another block", check.LightClient, "adds up to -34", func(h *history.History) { h.Reads[1].BalanceChange = h.Reads[0].BalanceChange }},
+		{
+			"balance of another block", check.LightClient, "adds up to -34", func(h *history.History) {
+				h.Reads[1].BalanceChange = h.Reads[0].BalanceChange
+			},
+		},
 		{"stale balance", check.LightClient, "old", func(h *history.History) { h.Reads[0].VerifiedMicros += 11 * ideal.Second }},
 		{"header of a fork", check.LightClient, "not in the chain", func(h *history.History) { h.Reads[0].Height++ }},
 		{"false balance of a waking wallet", check.LightClient, "account 7", func(h *history.History) {
@@ -89,7 +153,11 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			h.Wakes = []record.Wake{{Reads: []record.BalanceRead{read}}}
 		}},
 
-		{"shard that waits for a stalled one", check.Isolation, "row 7", func(h *history.History) { h.Outcomes[ideal.RowDuringStall].FinalMicros = ideal.StallEnd }},
+		{
+			"shard that waits for a stalled one", check.Isolation, "row 7", func(h *history.History) {
+				h.Outcomes[ideal.RowDuringStall].FinalMicros = ideal.StallEnd
+			},
+		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := ideal.New(t)

@@ -41,11 +41,13 @@ func checkRow(h *history.History, ledger *ledger, index int, verdict *Verdict) {
 		lowestBalance := initialBalance + ledger.getLowestChange(row.Sender, outcome.SourceBlockMicros)
 		canLackFunds := float64(lowestBalance-int64(row.Amount)) < ledger.uncertainDebits[row.Sender]
 		if outcome.Reason == int64(protocol.ReasonInsufficientFunds) && verdict.fails(lowestBalance < 0 || canLackFunds) {
-			verdict.addViolation("row %d: amount %d was rejected, but account %d held at least %d", index, row.Amount, row.Sender, lowestBalance)
+			verdict.addViolation("row %d: amount %d was rejected, but account %d held at least %d",
+				index, row.Amount, row.Sender, lowestBalance)
 		}
 	default:
 		if verdict.fails(outcome.Result == record.ResultSettled) {
-			verdict.addViolation("row %d was debited at %s, and its result is %s", index, formatMicros(outcome.DebitedMicros), outcome.Result)
+			verdict.addViolation("row %d was debited at %s, and its result is %s",
+				index, formatMicros(outcome.DebitedMicros), outcome.Result)
 		}
 		balance := initialBalance + ledger.getChange(row.Sender, outcome.SourceBlockMicros)
 		if verdict.fails(float64(balance)+ledger.uncertainCredits[row.Sender] >= 0) {
@@ -63,7 +65,8 @@ func checkFinalBalances(h *history.History, ledger *ledger, verdict *Verdict) {
 			continue
 		}
 		if expected := ledger.getFinalChange(account); verdict.fails(ledger.canExplain(account, read.BalanceChange, expected)) {
-			verdict.addViolation("the balance of account %d changed by %d, its history adds up to %d", account, read.BalanceChange, expected)
+			verdict.addViolation("the balance of account %d changed by %d, its history adds up to %d",
+				account, read.BalanceChange, expected)
 		}
 	}
 	for _, row := range h.Rows {
@@ -99,8 +102,10 @@ func checkChannels(h *history.History, verdict *Verdict) {
 			sentCount := source.Channels.OutboxSizes[destination.Index]
 			creditedCount := destination.Channels.InboxSizes[source.Index]
 			if verdict.fails(debitCount <= creditedCount && creditedCount <= sentCount && sentCount <= debitCount+unknownCounts[key]) {
-				verdict.addViolation("channel from shard %d to %d: clients verified %d debits, the outbox has %d entries, and %d were credited",
-					source.Index, destination.Index, debitCount, sentCount, creditedCount)
+				verdict.addViolation(
+					"channel from shard %d to %d: clients verified %d debits, the outbox has %d entries, and %d were credited",
+					source.Index, destination.Index, debitCount, sentCount, creditedCount,
+				)
 			}
 		}
 	}

@@ -13,7 +13,8 @@ func checkFinality(h *history.History, verdict *Verdict) {
 			for _, commit := range node.Commits {
 				block := shard.FindBlock(commit.Height)
 				if verdict.fails(commit.HashPrefix == block.HashPrefix && commit.BlockMicros == block.BlockMicros) {
-					verdict.addViolation("%s committed block %08x at height %d, where block %08x was committed first", node.Process, commit.HashPrefix, commit.Height, block.HashPrefix)
+					verdict.addViolation("%s committed block %08x at height %d, where block %08x was committed first",
+						node.Process, commit.HashPrefix, commit.Height, block.HashPrefix)
 				}
 			}
 		}
@@ -24,7 +25,8 @@ func checkFinality(h *history.History, verdict *Verdict) {
 		if h.IsExecuted(index) && verdict.fails(canHoldBlock(h.Shards[source], outcome.SourceBlockMicros)) {
 			verdict.addViolation("row %d: the block of its receipt is not in the chain of shard %d", index, source)
 		}
-		if outcome.Result == record.ResultSettled && source != destination && verdict.fails(canHoldBlock(h.Shards[destination], outcome.CreditBlockMicros)) {
+		if outcome.Result == record.ResultSettled && source != destination &&
+			verdict.fails(canHoldBlock(h.Shards[destination], outcome.CreditBlockMicros)) {
 			verdict.addViolation("row %d: the block of its credit is not in the chain of shard %d", index, destination)
 		}
 	}
@@ -47,7 +49,8 @@ func compareResults(verdict *Verdict, rowIndex int, first, later *record.Outcome
 	if !later.Result.IsVerified() {
 		return
 	}
-	if verdict.fails(later.Result == first.Result && later.SourceBlockMicros == first.SourceBlockMicros && later.CreditBlockMicros == first.CreditBlockMicros) {
+	if verdict.fails(later.Result == first.Result && later.SourceBlockMicros == first.SourceBlockMicros &&
+		later.CreditBlockMicros == first.CreditBlockMicros) {
 		verdict.addViolation("row %d was %s in the block at %s, but %s gave %s in the block at %s",
 			rowIndex, first.Result, formatMicros(first.SourceBlockMicros), occasion, later.Result, formatMicros(later.SourceBlockMicros))
 	}

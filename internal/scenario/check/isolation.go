@@ -38,7 +38,10 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 	for index := range h.Rows {
 		source, destination := h.GetRoute(index)
 		scheduled := h.Rows[index].OffsetMicros
-		window := history.Interval{BeginMicros: scheduled - recoveryTime.Microseconds(), EndMicros: scheduled + maxRouteSilence.Microseconds()}
+		window := history.Interval{
+			BeginMicros: scheduled - recoveryTime.Microseconds(),
+			EndMicros:   scheduled + maxRouteSilence.Microseconds(),
+		}
 		if !h.IsValid(index) || h.Outcomes[index].Result == record.ResultRefused ||
 			slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
 			continue

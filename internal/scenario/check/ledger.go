@@ -28,7 +28,12 @@ type ledger struct {
 }
 
 func newLedger(h *history.History) *ledger {
-	l := &ledger{history: h, offsets: make([]int, h.Scenario.Network.Accounts+1), uncertainDebits: map[uint32]float64{}, uncertainCredits: map[uint32]float64{}}
+	l := &ledger{
+		history:          h,
+		offsets:          make([]int, h.Scenario.Network.Accounts+1),
+		uncertainDebits:  map[uint32]float64{},
+		uncertainCredits: map[uint32]float64{},
+	}
 	l.visitEntries(func(account uint32, _ entry) { l.offsets[account+1]++ })
 	for account := range h.Scenario.Network.Accounts {
 		l.offsets[account+1] += l.offsets[account]

@@ -31,12 +31,14 @@ func checkRead(h *history.History, ledger *ledger, read *record.BalanceRead, ver
 	shard := h.Shards[h.Scenario.Network.GetShard(account)]
 	block := shard.FindBlock(read.Height)
 	if verdict.fails(canHoldBlock(shard, read.BlockMicros) && (block == nil || block.BlockMicros == read.BlockMicros)) {
-		verdict.addViolation("account %d: accepted a header at height %d that is not in the chain of shard %d", account, read.Height, shard.Index)
+		verdict.addViolation("account %d: accepted a header at height %d that is not in the chain of shard %d",
+			account, read.Height, shard.Index)
 	}
 	if verdict.fails(read.VerifiedMicros-read.BlockMicros <= (maxHeaderAge + clockTolerance).Microseconds()) {
 		verdict.addViolation("account %d: accepted a header that was %s old", account, formatMicros(read.VerifiedMicros-read.BlockMicros))
 	}
 	if expected := ledger.getChange(account, read.BlockMicros); verdict.fails(ledger.canExplain(account, read.BalanceChange, expected)) {
-		verdict.addViolation("account %d at height %d: accepted a balance that changed by %d, its history adds up to %d", account, read.Height, read.BalanceChange, expected)
+		verdict.addViolation("account %d at height %d: accepted a balance that changed by %d, its history adds up to %d",
+			account, read.Height, read.BalanceChange, expected)
 	}
 }

@@ -11,7 +11,8 @@ func checkLiveness(h *history.History, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		for _, gap := range shard.ListCertificationGaps() {
 			if verdict.fails(gap.ComputeLength() <= maxCertificationGap.Microseconds()) {
-				verdict.addViolation("shard %d had a quorum and certified nothing from %s to %s", shard.Index, formatMicros(gap.BeginMicros), formatMicros(gap.EndMicros))
+				verdict.addViolation("shard %d had a quorum and certified nothing from %s to %s",
+					shard.Index, formatMicros(gap.BeginMicros), formatMicros(gap.EndMicros))
 			}
 		}
 	}

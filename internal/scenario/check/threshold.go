@@ -12,8 +12,10 @@ func checkThreshold(h *history.History, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		for _, node := range shard.Nodes {
 			for _, commit := range node.Commits {
-				if commit.TotalStake != 0 && verdict.fails(history.ExceedsTwoThirds(uint64(commit.SignedStake), uint64(commit.TotalStake))) {
-					verdict.addViolation("%s accepted a certificate with stake %d of %d at height %d", node.Process, commit.SignedStake, commit.TotalStake, commit.Height)
+				if commit.TotalStake != 0 &&
+					verdict.fails(history.ExceedsTwoThirds(uint64(commit.SignedStake), uint64(commit.TotalStake))) {
+					verdict.addViolation("%s accepted a certificate with stake %d of %d at height %d",
+						node.Process, commit.SignedStake, commit.TotalStake, commit.Height)
 				}
 			}
 		}
@@ -27,11 +29,15 @@ func checkThreshold(h *history.History, verdict *Verdict) {
 
 func checkStall(h *history.History, shard *history.Shard, stall history.Interval, verdict *Verdict) {
 	// Votes that were sent before the stall can still finalize an earlier block during it.
-	stall = history.Interval{BeginMicros: stall.BeginMicros + clockTolerance.Microseconds(), EndMicros: stall.EndMicros - clockTolerance.Microseconds()}
+	stall = history.Interval{
+		BeginMicros: stall.BeginMicros + clockTolerance.Microseconds(),
+		EndMicros:   stall.EndMicros - clockTolerance.Microseconds(),
+	}
 	position := shard.SearchBlockTime(stall.BeginMicros)
 	if verdict.fails(position == len(shard.Blocks) || shard.Blocks[position].ObservedMicros >= stall.EndMicros) {
 		block := &shard.Blocks[position]
-		verdict.addViolation("shard %d certified height %d at %s without a quorum", shard.Index, block.Height, formatMicros(block.ObservedMicros))
+		verdict.addViolation("shard %d certified height %d at %s without a quorum",
+			shard.Index, block.Height, formatMicros(block.ObservedMicros))
 	}
 	for index := range h.Rows {
 		row, outcome := &h.Rows[index], &h.Outcomes[index]

@@ -42,7 +42,12 @@ type History struct {
 
 // Merge combines the records of all hosts of one run.
 func Merge(s *scenario.Scenario, schedule *workload.Schedule, hosts []*record.Host, loadCount int) (*History, error) {
-	h := &History{Scenario: s, Loads: make([]*record.Load, loadCount), Wakes: make([]record.Wake, len(s.Wakes)), LieCounts: map[scenario.LieMode]int64{}}
+	h := &History{
+		Scenario:  s,
+		Loads:     make([]*record.Load, loadCount),
+		Wakes:     make([]record.Wake, len(s.Wakes)),
+		LieCounts: map[scenario.LieMode]int64{},
+	}
 	for _, host := range hosts {
 		if host.Fingerprint != hosts[0].Fingerprint || host.Start != hosts[0].Start || host.Network != hosts[0].Network {
 			return nil, fmt.Errorf("hosts %s and %s recorded different runs", hosts[0].Name, host.Name)

@@ -65,7 +65,10 @@ func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Membe
 	}
 	if members == nil {
 		for index, stake := range h.Scenario.Network.Stakes {
-			members = append(members, record.Member{Process: scenario.Process{Role: scenario.RoleValidator, Shard: shard.Index, Index: index}, Stake: stake})
+			members = append(members, record.Member{
+				Process: scenario.Process{Role: scenario.RoleValidator, Shard: shard.Index, Index: index},
+				Stake:   stake,
+			})
 		}
 	}
 	return members

@@ -63,7 +63,9 @@ func (h *History) buildShard(index int) *Shard {
 
 // FindBlock returns the block at height, or nil if no node logged it.
 func (s *Shard) FindBlock(height int64) *record.Commit {
-	position, isFound := slices.BinarySearchFunc(s.Blocks, height, func(block record.Commit, height int64) int { return cmp.Compare(block.Height, height) })
+	position, isFound := slices.BinarySearchFunc(s.Blocks, height, func(block record.Commit, height int64) int {
+		return cmp.Compare(block.Height, height)
+	})
 	if !isFound {
 		return nil
 	}

@@ -53,7 +53,10 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 		micros := clock.Convert(entry.Time)
 		if entry.Event == eventHostStarted && isRunning {
 			// The node ended with the host's previous process, some time before its next sample was due.
-			node.Events = append(node.Events, record.Event{Micros: min(micros, lastSeenMicros+sampleInterval.Microseconds()), Kind: record.EventStopped})
+			node.Events = append(node.Events, record.Event{
+				Micros: min(micros, lastSeenMicros+sampleInterval.Microseconds()),
+				Kind:   record.EventStopped,
+			})
 			isRunning = false
 		}
 		if entry.Process != node.Process {
@@ -62,7 +65,11 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 		if entry.Event == "" {
 			cpuMicros = max(cpuMicros, entry.CPUMicros)
 			node.MaxRSSBytes = max(node.MaxRSSBytes, entry.MaxRSSBytes)
-			node.Samples = append(node.Samples, record.Sample{Micros: micros, CPUMicros: earlierCPUMicros + cpuMicros, RSSBytes: entry.RSSBytes})
+			node.Samples = append(node.Samples, record.Sample{
+				Micros:    micros,
+				CPUMicros: earlierCPUMicros + cpuMicros,
+				RSSBytes:  entry.RSSBytes,
+			})
 		} else {
 			node.Events = append(node.Events, record.Event{Micros: micros, Kind: entry.Event})
 			isRunning = entry.Event != record.EventStopped
@@ -76,8 +83,13 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 
 func addCommit(node *record.Node, entry *commitlog.Entry, clock record.Clock, processesByKey map[protocol.PublicKey]scenario.Process) {
 	commit := record.Commit{
-		Height: int64(entry.Height), Epoch: int64(entry.Epoch), BlockMicros: clock.Convert(entry.Time), ObservedMicros: clock.Convert(entry.ObservedAt),
-		HashPrefix: int64(binary.BigEndian.Uint32(entry.Hash[:])), SignedStake: int64(entry.SignedStake), TotalStake: int64(entry.TotalStake),
+		Height:         int64(entry.Height),
+		Epoch:          int64(entry.Epoch),
+		BlockMicros:    clock.Convert(entry.Time),
+		ObservedMicros: clock.Convert(entry.ObservedAt),
+		HashPrefix:     int64(binary.BigEndian.Uint32(entry.Hash[:])),
+		SignedStake:    int64(entry.SignedStake),
+		TotalStake:     int64(entry.TotalStake),
 	}
 	if entry.HasOwnSignature {
 		commit.OwnSignatureCount = 1
@@ -86,7 +98,10 @@ func addCommit(node *record.Node, entry *commitlog.Entry, clock record.Clock, pr
 	if entry.Committee != nil {
 		committee := record.Committee{Epoch: int64(entry.Committee.Epoch)}
 		for index, nodeKey := range entry.Committee.NodeKeys {
-			committee.Members = append(committee.Members, record.Member{Process: processesByKey[nodeKey], Stake: entry.Committee.Stakes[index]})
+			committee.Members = append(committee.Members, record.Member{
+				Process: processesByKey[nodeKey],
+				Stake:   entry.Committee.Stakes[index],
+			})
 		}
 		node.Committees = append(node.Committees, committee)
 	}
@@ -96,7 +111,12 @@ func addCommit(node *record.Node, entry *commitlog.Entry, clock record.Clock, pr
 	node.Channels = record.Channels{Height: commit.Height, OutboxSizes: entry.OutboxSizes, InboxSizes: entry.InboxSizes}
 	for _, credit := range entry.Credits {
 		if node.Process.Role == scenario.RoleGateway {
-			node.Credits = append(node.Credits, record.Credit{Height: commit.Height, Source: int64(credit.Source), SourceEpoch: int64(credit.Epoch), Count: int64(credit.Count)})
+			node.Credits = append(node.Credits, record.Credit{
+				Height:      commit.Height,
+				Source:      int64(credit.Source),
+				SourceEpoch: int64(credit.Epoch),
+				Count:       int64(credit.Count),
+			})
 		}
 	}
 }

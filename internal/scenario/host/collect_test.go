@@ -37,7 +37,8 @@ func TestJournalSampleYieldsTheOutage(t *testing.T) {
 		{Micros: -1e6, Kind: record.EventStarted}, {Micros: 2e6, Kind: record.EventStopped},
 		{Micros: 6e6, Kind: record.EventStarted}, {Micros: 8e6, Kind: record.EventStopped},
 	}, node.Events)
-	assert.Equal(t, record.Table[record.Sample]{{Micros: 1e6, CPUMicros: 300, RSSBytes: 7}, {Micros: 7e6, CPUMicros: 350, RSSBytes: 4}}, node.Samples)
+	assert.Equal(t, record.Table[record.Sample]{{Micros: 1e6, CPUMicros: 300, RSSBytes: 7}, {Micros: 7e6, CPUMicros: 350, RSSBytes: 4}},
+		node.Samples)
 	assert.Equal(t, int64(9), node.MaxRSSBytes)
 }
 
@@ -50,7 +51,15 @@ func TestCommitLogSampleCountsReplayedCreditsOnce(t *testing.T) {
 		addCommit(node, &entries[index], sampleClock, map[protocol.PublicKey]scenario.Process{{1}: validator})
 	}
 	require.Len(t, node.Commits, 2)
-	assert.Equal(t, record.Commit{Height: 4, Epoch: 2, BlockMicros: 5e5, ObservedMicros: 6e5, HashPrefix: 255, SignedStake: 5, TotalStake: 5}, node.Commits[0])
+	assert.Equal(t, record.Commit{
+		Height:         4,
+		Epoch:          2,
+		BlockMicros:    5e5,
+		ObservedMicros: 6e5,
+		HashPrefix:     255,
+		SignedStake:    5,
+		TotalStake:     5,
+	}, node.Commits[0])
 	assert.Equal(t, record.Table[record.Credit]{{Height: 4, Source: 1, SourceEpoch: 1, Count: 6}}, node.Credits)
 	assert.Equal(t, []record.Committee{{Epoch: 2, Members: []record.Member{{Process: validator, Stake: 5}}}}, node.Committees)
 }

@@ -122,7 +122,8 @@ func (n *nodeRunner) replaceDisk(offset time.Duration) (err error) {
 			continue
 		}
 		if fault.Disk == scenario.DiskEmpty {
-			err = errors.Join(err, os.RemoveAll(n.node.Config.DataDirectory), os.RemoveAll(filepath.Join(n.node.Config.SignerDirectory, consensus.LogFileName)))
+			err = errors.Join(err, os.RemoveAll(n.node.Config.DataDirectory),
+				os.RemoveAll(filepath.Join(n.node.Config.SignerDirectory, consensus.LogFileName)))
 		}
 		// Without a copy, the fault began at the start, and the current disk is as old as any.
 		if _, statErr := os.Stat(getCopyPath(n.node.Config.SignerDirectory, fault)); fault.Disk == scenario.DiskOld && statErr == nil {

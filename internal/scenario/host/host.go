@@ -71,14 +71,23 @@ type runner struct {
 // Run runs the host until the scenario or ctx ends. It returns an error only if the run could not start;
 // later failures are in the record. It leaves no process behind.
 func Run(ctx context.Context, options Options) (*record.Host, error) {
-	r := &runner{Options: options, host: options.Inventory.FindHost(options.HostName), setupTime: time.Now(), clock: record.Clock{Start: options.Start}}
+	r := &runner{
+		Options:   options,
+		host:      options.Inventory.FindHost(options.HostName),
+		setupTime: time.Now(),
+		clock:     record.Clock{Start: options.Start},
+	}
 	if r.host == nil {
 		return nil, fmt.Errorf("the inventory has no host named %q", options.HostName)
 	}
 	if !r.isLocal() {
 		r.setupTime = r.Inventory.GetSetupTime(r.Start)
 	}
-	r.record = &record.Host{Name: r.HostName, Fingerprint: r.Inventory.ComputeFingerprint(r.Scenario), SetupTime: protocol.NewTimestamp(r.setupTime)}
+	r.record = &record.Host{
+		Name:        r.HostName,
+		Fingerprint: r.Inventory.ComputeFingerprint(r.Scenario),
+		SetupTime:   protocol.NewTimestamp(r.setupTime),
+	}
 	r.supervisor.OnCrash = func(_ *devnet.Process, err error) { r.recordError(err) }
 	r.Logger.Info("creating the network", "accounts", r.Scenario.Network.Accounts)
 	err := r.createNetwork()

@@ -114,6 +114,11 @@ func (n *nodeRunner) recordUsage() {
 	stat, statErr := process.Stat()
 	status, statusErr := process.NewStatus()
 	if statErr == nil && statusErr == nil {
-		n.journal.appendEntry(journalEntry{Process: n.process, CPUMicros: int64(stat.CPUTime() * 1e6), RSSBytes: int64(status.VmRSS), MaxRSSBytes: int64(status.VmHWM)})
+		n.journal.appendEntry(journalEntry{
+			Process:     n.process,
+			CPUMicros:   int64(stat.CPUTime() * 1e6),
+			RSSBytes:    int64(status.VmRSS),
+			MaxRSSBytes: int64(status.VmHWM),
+		})
 	}
 }

@@ -27,7 +27,11 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
 		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee,
 		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == scenario.LatencyRegions,
-		History:     history.Schedule{Epochs: network.HistoryEpochs, Turnover: network.HistoryTurnover, TurnoverInterval: network.HistoryTurnoverInterval},
+		History: history.Schedule{
+			Epochs:           network.HistoryEpochs,
+			Turnover:         network.HistoryTurnover,
+			TurnoverInterval: network.HistoryTurnoverInterval,
+		},
 		AllowFaults: slices.ContainsFunc(s.Faults, func(fault scenario.Fault) bool { return slices.Contains(linkFaultTypes, fault.Type) }),
 	}
 	for _, process := range s.ListNodes() {
@@ -119,7 +123,9 @@ func (r *runner) configureNode(node *devnet.Node) {
 	node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
 	node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
 	if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
-		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0)}
+		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{
+			netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0),
+		}
 	}
 	if r.network.Spec.AllowFaults {
 		node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")

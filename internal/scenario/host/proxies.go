@@ -62,7 +62,8 @@ func (r *runner) listConsensusKeys(shard protocol.ShardID) (consensusKeys []*pro
 		}
 	}
 	_, latestEnd := r.computeDrainBounds()
-	lastEpoch := r.Scenario.Network.HistoryEpochs + int((r.clock.Start.Sub(r.setupTime)+latestEnd)/r.Scenario.Network.EpochDuration.Duration)
+	lastEpoch := r.Scenario.Network.HistoryEpochs +
+		int((r.clock.Start.Sub(r.setupTime)+latestEnd)/r.Scenario.Network.EpochDuration.Duration)
 	for _, node := range r.network.Nodes {
 		key := node.Keys.Consensus
 		if node.Shard != shard || key == nil {

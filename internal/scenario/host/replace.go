@@ -77,7 +77,9 @@ func (r *runner) submitReplacements(ctx context.Context, batch []scenario.Replac
 		}
 		return nil
 	}
-	resolution := &protocol.Resolution{ResolutionContent: protocol.ResolutionContent{Network: networkID, Shard: shard, Nonce: unionNonce, ValidUntil: validUntil}}
+	resolution := &protocol.Resolution{
+		ResolutionContent: protocol.ResolutionContent{Network: networkID, Shard: shard, Nonce: unionNonce, ValidUntil: validUntil},
+	}
 	for _, replacement := range batch {
 		keys := r.findNode(replacement.Candidate).Keys
 		resolution.Admissions = append(resolution.Admissions, protocol.Admission{Owner: getOwner(keys), NodeKey: keys.Node.PublicKey()})
@@ -86,7 +88,8 @@ func (r *runner) submitReplacements(ctx context.Context, batch []scenario.Replac
 	for _, unionKey := range devnet.DeriveUnionKeys(r.network.Spec.Seed)[:devnet.UnionThreshold] {
 		resolution.Approve(unionKey)
 	}
-	if err := execute("the resolution", protocol.NewResolutionOperation(resolution), r.findNode(batch[0].Candidate).Keys, resolutionNonce); err != nil {
+	submitterKeys := r.findNode(batch[0].Candidate).Keys
+	if err := execute("the resolution", protocol.NewResolutionOperation(resolution), submitterKeys, resolutionNonce); err != nil {
 		return err
 	}
 	var group errgroup.Group

@@ -95,7 +95,11 @@ func (r *runner) startWallets(ctx context.Context, index int) error {
 	}()
 	return errors.Join(
 		syscall.Setpriority(syscall.PRIO_PGRP, process.command.Process.Pid, walletNiceness),
-		json.NewEncoder(input).Encode(walletJob{Environment: r.environment, Index: index, ProcessCount: r.Inventory.CountProcesses(scenario.RoleWallets)}),
+		json.NewEncoder(input).Encode(walletJob{
+			Environment:  r.environment,
+			Index:        index,
+			ProcessCount: r.Inventory.CountProcesses(scenario.RoleWallets),
+		}),
 	)
 }
 

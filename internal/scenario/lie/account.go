@@ -25,7 +25,12 @@ func (p *Proxy) collectOldestViews(ctx context.Context) {
 				continue
 			}
 			key, address := workload.DeriveAccount(p.Scenario, wallet.Account)
-			grant := protocol.ReadGrant{Network: p.Network.ID, Address: address, Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(time.Minute))}
+			grant := protocol.ReadGrant{
+				Network:   p.Network.ID,
+				Address:   address,
+				Scope:     protocol.ScopeBalance,
+				ExpiresAt: protocol.NewTimestamp(time.Now().Add(time.Minute)),
+			}
 			// A wallet whose read fails here gets a current answer later.
 			_, _, _ = p.fetchView(ctx, &api.GetAccountRequest{Token: codec.Encode(protocol.NewReadToken(grant, key))})
 		}
@@ -90,7 +95,9 @@ func (p *Proxy) falsifyView(ctx context.Context, mode scenario.LieMode, view pro
 	case scenario.LieMinorityFork, scenario.LieRetiredFork:
 		header := view.Header.Header
 		view.Account.Index, view.Account.Proof = 0, nil
-		header.Accounts = protocol.NewTree([]protocol.Hash{protocol.HashChildren(protocol.HashValue(&view.Account.Link), account.ComputeHash())})
+		header.Accounts = protocol.NewTree([]protocol.Hash{
+			protocol.HashChildren(protocol.HashValue(&view.Account.Link), account.ComputeHash()),
+		})
 		certified := p.forger.certifyFalseHeader(ctx, mode, header, view.Header.Certificate.Vote)
 		if certified == nil {
 			return nil

@@ -18,7 +18,9 @@ type documentQuery struct {
 }
 
 // newDocumentHandler answers with what falsify returns, or if that is nil with the truth from relay.
-func (p *Proxy) newDocumentHandler(relay http.Handler, falsify func(context.Context, scenario.LieMode, documentQuery) []byte) http.HandlerFunc {
+func (p *Proxy) newDocumentHandler(
+	relay http.Handler, falsify func(context.Context, scenario.LieMode, documentQuery) []byte,
+) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx := request.Context()
 		mode, query := p.chooseMode(ctx), documentQuery{chainMode: protocol.ChainMode(request.PathValue("mode"))}

@@ -56,7 +56,9 @@ func (f *forger) getDocuments(ctx context.Context, lastEpoch uint64) []*protocol
 
 // certifyHeader finalizes header with the keys of document: all that it has, or with isMinority as much
 // stake as stays short of a quorum.
-func (f *forger) certifyHeader(header protocol.Header, vote protocol.Vote, document *protocol.StakeDocument, isMinority bool) *protocol.CertifiedHeader {
+func (f *forger) certifyHeader(
+	header protocol.Header, vote protocol.Vote, document *protocol.StakeDocument, isMinority bool,
+) *protocol.CertifiedHeader {
 	vote.Kind = protocol.VoteFinalize
 	vote.Network = header.Network
 	vote.Shard = header.Shard
@@ -65,7 +67,8 @@ func (f *forger) certifyHeader(header protocol.Header, vote protocol.Vote, docum
 	certified := &protocol.CertifiedHeader{Header: header, Certificate: protocol.Certificate{Vote: vote}}
 	var signedStake uint64
 	for index, member := range document.Members {
-		if key := f.keys[member.ConsensusKey]; key != nil && (!isMinority || !protocol.IsQuorum(signedStake+member.Stake, document.SumStake())) {
+		key := f.keys[member.ConsensusKey]
+		if key != nil && (!isMinority || !protocol.IsQuorum(signedStake+member.Stake, document.SumStake())) {
 			signedStake += member.Stake
 			certified.Certificate.AddSignature(index, key.Sign(codec.Encode(&vote)))
 		}
@@ -75,7 +78,9 @@ func (f *forger) certifyHeader(header protocol.Header, vote protocol.Vote, docum
 
 // certifyFalseHeader signs header as the committee of the retired quorum's fork if mode asks for that
 // and one exists, and otherwise as a minority of the true committee. It returns nil if the gateway fails.
-func (f *forger) certifyFalseHeader(ctx context.Context, mode scenario.LieMode, header protocol.Header, vote protocol.Vote) *protocol.CertifiedHeader {
+func (f *forger) certifyFalseHeader(
+	ctx context.Context, mode scenario.LieMode, header protocol.Header, vote protocol.Vote,
+) *protocol.CertifiedHeader {
 	documents := f.getDocuments(ctx, header.Epoch)
 	if documents == nil {
 		return nil
@@ -128,12 +133,22 @@ func (f *forger) buildFork(documents []*protocol.StakeDocument, isMinority bool)
 		next.PreviousHash = protocol.HashValue(signing)
 		next.Members = []protocol.Member{member}
 		header := protocol.Header{
-			Network: f.Network.ID, Shard: next.Shard, Epoch: signing.Epoch, Height: next.Epoch, Time: signing.EndsAt, NextDocumentHash: protocol.HashValue(&next),
+			Network:          f.Network.ID,
+			Shard:            next.Shard,
+			Epoch:            signing.Epoch,
+			Height:           next.Epoch,
+			Time:             signing.EndsAt,
+			NextDocumentHash: protocol.HashValue(&next),
 		}
 		result.last = &next
 		result.steps = append(result.steps, protocol.ChainStep{
 			Closing: *f.certifyHeader(header, protocol.Vote{View: 1}, signing, isMinority && len(result.steps) == 0),
-			Next:    protocol.DocumentDelta{EndsAt: next.EndsAt, ProtocolVersion: next.ProtocolVersion, Members: []protocol.MemberDelta{{Literal: member}}, DirectoryHash: &next.DirectoryHash},
+			Next: protocol.DocumentDelta{
+				EndsAt:          next.EndsAt,
+				ProtocolVersion: next.ProtocolVersion,
+				Members:         []protocol.MemberDelta{{Literal: member}},
+				DirectoryHash:   &next.DirectoryHash,
+			},
 		})
 	}
 	return result

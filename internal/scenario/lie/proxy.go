@@ -71,9 +71,11 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	relay.ErrorLog = log.New(io.Discard, "", 0)
 	routes := http.NewServeMux()
 	routes.Handle("/", relay)
-	routes.Handle(api.GatewayServiceGetAccountProcedure, connect.NewUnaryHandlerSimple(api.GatewayServiceGetAccountProcedure, p.serveAccount))
+	routes.Handle(api.GatewayServiceGetAccountProcedure,
+		connect.NewUnaryHandlerSimple(api.GatewayServiceGetAccountProcedure, p.serveAccount))
 	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure, p.serveSubmit))
-	routes.Handle(api.GatewayServiceWatchCreditsProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
+	routes.Handle(api.GatewayServiceWatchCreditsProcedure,
+		connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
 	routes.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
 	routes.Handle("GET /v1/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
 	p.server = http.Server{

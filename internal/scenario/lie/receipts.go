@@ -17,7 +17,9 @@ func (p *Proxy) serveSubmit(ctx context.Context, request *api.SubmitRequest, out
 	return relayReceipts(ctx, p, p.upstream.Submit, request, output, getResults)
 }
 
-func (p *Proxy) serveCredits(ctx context.Context, request *api.WatchCreditsRequest, output *connect.ServerStream[api.WatchCreditsResponse]) error {
+func (p *Proxy) serveCredits(
+	ctx context.Context, request *api.WatchCreditsRequest, output *connect.ServerStream[api.WatchCreditsResponse],
+) error {
 	getResults := func(response *api.WatchCreditsResponse) *[]*api.ProvenReceipts { return &response.Results }
 	return relayReceipts(ctx, p, p.upstream.WatchCredits, request, output, getResults)
 }

@@ -95,7 +95,8 @@ func (g *Generator) readFinalBalances(ctx context.Context, clients regionClients
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
-	return fmt.Errorf("the run ended before all %d final balances were read (on several hosts, see balance_duration): %w", len(g.share.Accounts), ctx.Err())
+	return fmt.Errorf("the run ended before all %d final balances were read (on several hosts, see balance_duration): %w",
+		len(g.share.Accounts), ctx.Err())
 }
 
 // retryUntilDone repeats attempt until it succeeds, finds a fork, or ctx ends. It returns the last error.

@@ -31,7 +31,8 @@ func (e Environment) newDialer(homeShard int) dialFunc {
 	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
 		var dialer latency.Dialer
 		if e.Scenario.Network.Latency == scenario.LatencyRegions {
-			dialer.Delay = latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)), latency.GetShardRegion(gateway.Shard))
+			dialer.Delay = latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)),
+				latency.GetShardRegion(gateway.Shard))
 		}
 		return dialer.DialContext(ctx, "tcp", address)
 	}
@@ -51,11 +52,16 @@ func (e Environment) selectGateways(indexes []int) *client.Network {
 
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
-	return client.New(e.selectGateways(e.Scenario.Load.Gateways), client.Options{DialGateway: e.newDialer(homeShard), MaxPending: scenario.MaxRows})
+	return client.New(e.selectGateways(e.Scenario.Load.Gateways), client.Options{
+		DialGateway: e.newDialer(homeShard),
+		MaxPending:  scenario.MaxRows,
+	})
 }
 
 // readBalance completes read, whose Account and ScheduledMicros are set, unless it returns an error.
-func (e Environment) readBalance(ctx context.Context, sdk *client.Client, key *protocol.PrivateKey, clock record.Clock, read *record.BalanceRead) error {
+func (e Environment) readBalance(
+	ctx context.Context, sdk *client.Client, key *protocol.PrivateKey, clock record.Clock, read *record.BalanceRead,
+) error {
 	account := uint32(read.Account)
 	balance, err := sdk.GetBalance(ctx, protocol.NewReadToken(protocol.ReadGrant{
 		Network: e.Network.ID, Address: protocol.NewAddress(protocol.ShardID(e.Scenario.Network.GetShard(account)), key.PublicKey()),

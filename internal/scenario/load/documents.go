@@ -39,12 +39,15 @@ func FetchBody(ctx context.Context, url string) ([]byte, error) {
 
 // ExtendDocuments appends the verified stake documents up to lastEpoch to documents, which holds those
 // of gateway's shard by epoch and can be empty.
-func ExtendDocuments(ctx context.Context, network *client.Network, gateway client.Gateway, documents []*protocol.StakeDocument, lastEpoch uint64) ([]*protocol.StakeDocument, error) {
+func ExtendDocuments(
+	ctx context.Context, network *client.Network, gateway client.Gateway, documents []*protocol.StakeDocument, lastEpoch uint64,
+) ([]*protocol.StakeDocument, error) {
 	if len(documents) == 0 {
 		documents = append(documents, &network.Genesis.BuildCommittee(gateway.Shard).Document)
 	}
 	for firstEpoch := uint64(len(documents) - 1); firstEpoch < lastEpoch; firstEpoch = uint64(len(documents) - 1) {
-		path := protocol.ChainPath(gateway.Shard, protocol.ChainStrict, firstEpoch, min(lastEpoch, firstEpoch+protocol.ChainStrict.PageEpochs()))
+		path := protocol.ChainPath(gateway.Shard, protocol.ChainStrict, firstEpoch,
+			min(lastEpoch, firstEpoch+protocol.ChainStrict.PageEpochs()))
 		body, err := FetchBody(ctx, gateway.URL+path)
 		var chain protocol.Chain
 		if err == nil {
@@ -58,7 +61,8 @@ func ExtendDocuments(ctx context.Context, network *client.Network, gateway clien
 		}
 		for index := range chain.Steps {
 			trusted := documents[len(documents)-1]
-			next, _, err := (&protocol.Chain{Steps: chain.Steps[index : index+1]}).Verify(network.ID, trusted, trusted.Epoch+1, protocol.ChainStrict)
+			next, _, err := (&protocol.Chain{Steps: chain.Steps[index : index+1]}).Verify(network.ID,
+				trusted, trusted.Epoch+1, protocol.ChainStrict)
 			if err != nil {
 				return documents, err
 			}

@@ -185,7 +185,11 @@ func (g *Generator) submitRow(ctx context.Context, clients regionClients, index 
 		}
 	}
 	sdk := clients[g.Scenario.Network.GetShard(g.share.Rows[index].Sender)]
-	return sdk.Submit(ctx, client.Submission{Transaction: g.signed.BuildTransaction(index), OnResult: recordResult, OnDebited: recordResult})
+	return sdk.Submit(ctx, client.Submission{
+		Transaction: g.signed.BuildTransaction(index),
+		OnResult:    recordResult,
+		OnDebited:   recordResult,
+	})
 }
 
 func (g *Generator) countCause(result *client.Result) {
@@ -221,7 +225,8 @@ func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result)
 		outcome.Result = record.ResultNotExecuted
 	case client.StatusRefused:
 		outcome.Result = record.ResultRefused
-		if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
+		refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err)
+		if isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
 			outcome.Reason = int64(protocol.ReasonInsufficientFunds)
 		}
 	case client.StatusDebited, client.StatusUnknown:

@@ -117,7 +117,10 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 	return result
 }
 
-func (g *WalletGroup) wakeWallet(ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet, mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead) error {
+func (g *WalletGroup) wakeWallet(
+	ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet,
+	mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead,
+) error {
 	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account))
 	sdk, err := client.New(network, client.Options{
 		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},

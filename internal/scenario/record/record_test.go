@@ -20,7 +20,12 @@ var updatesSample = flag.Bool("update-sample", false, "rewrite "+samplePath)
 func newSampleHost() *Host {
 	return &Host{
 		Name: "sample", Start: 1_800_000_000_000_000, LieCounts: map[scenario.LieMode]int64{scenario.LieStale: 3},
-		Nodes: []*Node{{Process: scenario.Process{Role: scenario.RoleGateway, Shard: 2}, Commits: Table[Commit]{{Height: 1, BlockMicros: -5}, {Height: 2, HashPrefix: 9}}}},
+		Nodes: []*Node{
+			{
+				Process: scenario.Process{Role: scenario.RoleGateway, Shard: 2},
+				Commits: Table[Commit]{{Height: 1, BlockMicros: -5}, {Height: 2, HashPrefix: 9}},
+			},
+		},
 		Loads: []*Load{{Index: 1, Outcomes: Table[Outcome]{NewOutcome(), {Result: ResultSettled, DebitedMicros: 7, FinalMicros: 9}}}},
 	}
 }

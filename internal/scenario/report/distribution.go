@@ -120,7 +120,12 @@ type Comparison struct {
 func compareLatencies(h *history.History, event history.Interval, isIncluded func(source, destination int) bool) Comparison {
 	before := measureLatencies(h, getPrecedingInterval(event), isIncluded)
 	during := measureLatencies(h, event, isIncluded)
-	return Comparison{Before: before, During: during, SameShardP99Ratio: divide(during.SameShard.P99, before.SameShard.P99), CrossShardP99Ratio: divide(during.CrossShard.P99, before.CrossShard.P99)}
+	return Comparison{
+		Before:             before,
+		During:             during,
+		SameShardP99Ratio:  divide(during.SameShard.P99, before.SameShard.P99),
+		CrossShardP99Ratio: divide(during.CrossShard.P99, before.CrossShard.P99),
+	}
 }
 
 // getPrecedingInterval is the baseline for event. It is short enough to leave out an earlier event.

@@ -121,7 +121,12 @@ func (d *plotDefinition) buildPlot(r *Report) plot {
 				points = append(points, fmt.Sprint(computeX(r.Timeline[index].Time), computeY(value)))
 			}
 		}
-		result.Lines = append(result.Lines, line{Name: current.name, Color: lineColors[seriesIndex], Points: strings.Join(points, ","), LegendX: seriesIndex * legendColumnWidth})
+		result.Lines = append(result.Lines, line{
+			Name:    current.name,
+			Color:   lineColors[seriesIndex],
+			Points:  strings.Join(points, ","),
+			LegendX: seriesIndex * legendColumnWidth,
+		})
 	}
 	return result
 }

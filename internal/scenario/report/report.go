@@ -99,7 +99,8 @@ func buildShard(h *history.History, shard *history.Shard) Shard {
 	loadPeriod := getLoadPeriod(h)
 	result := Shard{
 		Shard: shard.Index, Latencies: measureLatencies(h, wholeRun, func(source, _ int) bool { return source == shard.Index }),
-		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) / toSeconds(loadPeriod.EndMicros),
+		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) /
+			toSeconds(loadPeriod.EndMicros),
 	}
 	isBoundary := map[int64]bool{}
 	for position := max(1, shard.SearchCertification(0)); position < shard.SearchCertification(h.EndMicros); position++ {

@@ -30,10 +30,14 @@ func TestFiguresOfTheIdealRun(t *testing.T) {
 	assert.InDelta(t, 2*3.6e6/6, float64(r.ValidatorCPUPerTransfer), 1e-3)
 	require.Len(t, r.Stalls, 1)
 	stall := r.Stalls[0]
-	assert.Equal(t, []report.Number{10, 20, 120, 20, 130}, []report.Number{stall.Begin, stall.End, stall.Resume, stall.Drain, stall.Verified})
+	assert.Equal(t, []report.Number{10, 20, 120, 20, 130}, []report.Number{
+		stall.Begin, stall.End, stall.Resume, stall.Drain, stall.Verified,
+	})
 	assert.Equal(t, []int{1, 0, 1}, []int{stall.Shard, stall.BlocksCertified, stall.Backlog})
 	assert.Equal(t, report.Number(1), stall.OtherShards.SameShardP99Ratio)
-	assert.Equal(t, []report.Restart{{Node: scenario.Process{Role: scenario.RoleValidator, Shard: 1}, At: 20, CatchUp: 120, FirstVote: 120}}, r.Restarts)
+	assert.Equal(t, []report.Restart{
+		{Node: scenario.Process{Role: scenario.RoleValidator, Shard: 1}, At: 20, CatchUp: 120, FirstVote: 120},
+	}, r.Restarts)
 	assert.Equal(t, []int{2, 1}, []int{r.Timeline[15].Pending, r.Timeline[15].HandoffBacklog})
 	assert.Zero(t, r.Timeline[len(r.Timeline)-1].Pending)
 }
@@ -55,7 +59,9 @@ func TestHandoffsUnderTheOldCommitteeAreCounted(t *testing.T) {
 func TestStartUpCPUIsNotCounted(t *testing.T) {
 	h := ideal.New(t)
 	for _, node := range h.Nodes {
-		node.Samples = []record.Sample{{Micros: 100, CPUMicros: 5 * ideal.Second}, {Micros: ideal.End, CPUMicros: 5*ideal.Second + ideal.End/10}}
+		node.Samples = []record.Sample{
+			{Micros: 100, CPUMicros: 5 * ideal.Second}, {Micros: ideal.End, CPUMicros: 5*ideal.Second + ideal.End/10},
+		}
 	}
 	assert.InDelta(t, 0.1, float64(report.Build(h).ValidatorMaxCPUCores), 1e-3)
 }
@@ -74,16 +80,22 @@ func TestWakeSeparatesWalletsFromGateways(t *testing.T) {
 	h := ideal.New(t)
 	h.Scenario.Wakes = []scenario.Wake{{At: scenario.Duration{Duration: 30 * time.Second}, Wallets: 2}}
 	h.Wakes = []record.Wake{{
-		Reads: []record.BalanceRead{{ScheduledMicros: begin, VerifiedMicros: begin + 2*ideal.Second}, {ScheduledMicros: begin, VerifiedMicros: record.Never}},
+		Reads: []record.BalanceRead{
+			{ScheduledMicros: begin, VerifiedMicros: begin + 2*ideal.Second}, {ScheduledMicros: begin, VerifiedMicros: record.Never},
+		},
 		Turns: []record.WalletTurn{{QueueMicros: 1_500_000}, {QueueMicros: 1_800_000}}, CPUMicros: 8000, CoreCount: 4,
 	}}
 	// One gateway uses 0.1 cores before the wake-up, and 0.6 during it.
-	h.Shards[0].Nodes[3].Samples = []record.Sample{{}, {Micros: begin, CPUMicros: begin / 10}, {Micros: begin + 2*ideal.Second, CPUMicros: begin/10 + 1_200_000}}
+	h.Shards[0].Nodes[3].Samples = []record.Sample{
+		{}, {Micros: begin, CPUMicros: begin / 10}, {Micros: begin + 2*ideal.Second, CPUMicros: begin/10 + 1_200_000},
+	}
 	wake := report.Build(h).Wakes[0]
 	assert.Equal(t, report.Distribution{P50: 1500, P99: 1800, Max: 1800, Count: 2}, wake.QueueTime)
 	assert.Equal(t, report.Distribution{P50: 500, P99: 500, Max: 500, Count: 1}, wake.ServiceTime)
 	assert.InDeltaSlice(t, []float64{4, 2, 500, 0.6},
-		[]float64{float64(wake.CPUPerWallet), float64(wake.CPUPerCore), float64(wake.GatewayCPUPerWallet), float64(wake.GatewayMaxCPUCores)}, 1e-6)
+		[]float64{
+			float64(wake.CPUPerWallet), float64(wake.CPUPerCore), float64(wake.GatewayCPUPerWallet), float64(wake.GatewayMaxCPUCores),
+		}, 1e-6)
 }
 
 func TestOutputFiles(t *testing.T) {
@@ -111,7 +123,9 @@ func TestOutputFiles(t *testing.T) {
 	assert.Equal(t, "account,balance\n0,1046\n1,948\n2,956\n3,1038\n4,938\n6,1060\n", readFile(report.BalancesFile))
 	var decoded map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal([]byte(readFile(report.JSONFile)), &decoded))
-	for _, key := range []string{"settled_per_second", "cross_shard_ms", "shards", "wakes", "validator_cpu_us_per_transfer", "validator_max_rss_bytes", "promises"} {
+	for _, key := range []string{
+		"settled_per_second", "cross_shard_ms", "shards", "wakes", "validator_cpu_us_per_transfer", "validator_max_rss_bytes", "promises",
+	} {
 		assert.Contains(t, decoded, key)
 	}
 	assert.Contains(t, string(decoded["same_shard_ms"]), `"p99": 1e999`)

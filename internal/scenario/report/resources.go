@@ -87,7 +87,10 @@ func buildNodes(h *history.History) (nodes []Node) {
 func buildResources(h *history.History, nodes []Node, settledCount int) Resources {
 	loadPeriod := getLoadPeriod(h)
 	microsPerTransfer := divide(loadPeriod.ComputeLength(), int64(settledCount))
-	r := Resources{ValidatorsPinned: true, ValidatorCPUPerTransfer: measureValidatorCores(h, loadPeriod) * Number(len(h.Shards)) * microsPerTransfer}
+	r := Resources{
+		ValidatorsPinned:        true,
+		ValidatorCPUPerTransfer: measureValidatorCores(h, loadPeriod) * Number(len(h.Shards)) * microsPerTransfer,
+	}
 	for index, node := range nodes {
 		if node.Name.IsValidator() {
 			r.ValidatorMaxCPUCores = max(r.ValidatorMaxCPUCores, node.CPUCores)

@@ -42,7 +42,9 @@ func buildStall(h *history.History, shard *history.Shard, interval history.Inter
 	stall := Stall{
 		Shard: shard.Index, Begin: toSeconds(interval.BeginMicros), End: toSeconds(interval.EndMicros), Resume: Number(math.Inf(1)),
 		BlocksCertified: max(0, resumePosition-shard.SearchBlockTime(interval.BeginMicros)),
-		OtherShards:     compareLatencies(h, interval, func(source, destination int) bool { return source != shard.Index && destination != shard.Index }),
+		OtherShards: compareLatencies(h, interval, func(source, destination int) bool {
+			return source != shard.Index && destination != shard.Index
+		}),
 	}
 	if resumePosition < len(shard.Blocks) {
 		stall.Resume = toMillis(shard.Blocks[resumePosition].ObservedMicros - interval.EndMicros)

@@ -42,7 +42,8 @@ func (w summaryWriter) printWake(wake *Wake) {
 	w.printLatency("wake-up", wake.Latency)
 	w.printLatency("  in queue", wake.QueueTime)
 	w.printLatency("  in service", wake.ServiceTime)
-	w.printLine("", "%d of %d verified, %s bytes each, same-shard p99 ratio %s", wake.Verified, wake.Wallets, wake.BytesPerWallet, wake.SameShardP99Ratio)
+	w.printLine("", "%d of %d verified, %s bytes each, same-shard p99 ratio %s",
+		wake.Verified, wake.Wallets, wake.BytesPerWallet, wake.SameShardP99Ratio)
 	w.printLine("", "CPU per wallet: %s ms its own (%s ms per core), %s ms of gateways, which used at most %s cores",
 		wake.CPUPerWallet, wake.CPUPerCore, wake.GatewayCPUPerWallet, wake.GatewayMaxCPUCores)
 	if len(wake.Failures) > 0 {
@@ -70,7 +71,8 @@ func (w summaryWriter) printAgreement(r *Report) {
 func (w summaryWriter) printResources(r *Resources) {
 	w.printLine("validators", "%s us per transfer, at most %s cores and %d MiB, pinned: %t",
 		r.ValidatorCPUPerTransfer, r.ValidatorMaxCPUCores, r.ValidatorMaxRSSBytes/mebibyte, r.ValidatorsPinned)
-	w.printLine("gateways", "%s us per transfer, at most %s cores and %d MiB", r.GatewayCPUPerTransfer, r.GatewayMaxCPUCores, r.GatewayMaxRSSBytes/mebibyte)
+	w.printLine("gateways", "%s us per transfer, at most %s cores and %d MiB",
+		r.GatewayCPUPerTransfer, r.GatewayMaxCPUCores, r.GatewayMaxRSSBytes/mebibyte)
 	w.printLine("load", "%s us per transfer, at most %s ms behind schedule", r.LoadCPUPerTransfer, r.LoadMaxSendLag)
 }
 

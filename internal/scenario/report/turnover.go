@@ -32,7 +32,8 @@ func buildTurnover(h *history.History) (turnover Turnover) {
 			turnover.ReplacementsCompleted++
 		}
 		for _, node := range shard.Nodes {
-			if downtimes := history.ListDowntimes(node); node.Process == replacement.Leaving && downtimes[len(downtimes)-1].Contains(h.EndMicros) {
+			downtimes := history.ListDowntimes(node)
+			if node.Process == replacement.Leaving && downtimes[len(downtimes)-1].Contains(h.EndMicros) {
 				turnover.RetiredStopped++
 			}
 		}

@@ -34,13 +34,20 @@ func buildWakes(h *history.History) []Wake {
 	wakes := []Wake{}
 	for index, observed := range h.Wakes {
 		planned := &h.Scenario.Wakes[index]
-		interval := history.Interval{BeginMicros: planned.At.Microseconds(), EndMicros: (planned.At.Duration + workload.WakeSpread).Microseconds()}
+		interval := history.Interval{
+			BeginMicros: planned.At.Microseconds(),
+			EndMicros:   (planned.At.Duration + workload.WakeSpread).Microseconds(),
+		}
 		for _, read := range observed.Reads {
 			interval.EndMicros = max(interval.EndMicros, read.VerifiedMicros)
 		}
 		wake := Wake{
-			At: toSeconds(interval.BeginMicros), End: toSeconds(interval.EndMicros), Wallets: planned.Wallets, Failures: observed.FailureCounts,
-			BytesPerWallet: divide(observed.TransferBytes, int64(planned.Wallets)), CPUPerWallet: toMillis(observed.CPUMicros) / Number(planned.Wallets),
+			At:                 toSeconds(interval.BeginMicros),
+			End:                toSeconds(interval.EndMicros),
+			Wallets:            planned.Wallets,
+			Failures:           observed.FailureCounts,
+			BytesPerWallet:     divide(observed.TransferBytes, int64(planned.Wallets)),
+			CPUPerWallet:       toMillis(observed.CPUMicros) / Number(planned.Wallets),
 			Comparison:         compareLatencies(h, interval, nil),
 			ValidatorCPUBefore: 100 * measureValidatorCores(h, getPrecedingInterval(interval)),
 			ValidatorCPUDuring: 100 * measureValidatorCores(h, interval),

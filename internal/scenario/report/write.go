@@ -111,7 +111,8 @@ func writeBalances(output *bufio.Writer, h *history.History) error {
 	_, err := output.WriteString("account,balance\n")
 	for _, read := range h.FinalBalances {
 		if read.VerifiedMicros != record.Never && err == nil {
-			_, err = fmt.Fprintf(output, "%d,%d\n", read.Account, int64(h.Scenario.Network.GetInitialBalance(uint32(read.Account)))+read.BalanceChange)
+			_, err = fmt.Fprintf(output, "%d,%d\n",
+				read.Account, int64(h.Scenario.Network.GetInitialBalance(uint32(read.Account)))+read.BalanceChange)
 		}
 	}
 	return err

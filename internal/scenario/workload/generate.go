@@ -96,7 +96,13 @@ func generateRows(s *scenario.Scenario) iter.Seq[Row] {
 				continue
 			}
 			nonces[sender]++
-			if !yield(Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount), Nonce: nonces[sender]}) {
+			if !yield(Row{
+				OffsetMicros: offset,
+				Sender:       sender,
+				Recipient:    recipient,
+				Amount:       1 + random.Uint64N(maxAmount),
+				Nonce:        nonces[sender],
+			}) {
 				return
 			}
 		}
@@ -131,7 +137,9 @@ func ListWallets(s *scenario.Scenario, wakeIndex int) []Wallet {
 	wallets := make([]Wallet, wake.Wallets)
 	for index := range wallets {
 		offset := wake.At.Microseconds() + int64(index)*WakeSpread.Microseconds()/int64(wake.Wallets)
-		wallets[index] = Wallet{Read{offset, random.drawAccount(0)}, wake.MinSleepEpochs + random.IntN(wake.MaxSleepEpochs-wake.MinSleepEpochs+1)}
+		wallets[index] = Wallet{
+			Read{offset, random.drawAccount(0)}, wake.MinSleepEpochs + random.IntN(wake.MaxSleepEpochs-wake.MinSleepEpochs+1),
+		}
 	}
 	return wallets
 }

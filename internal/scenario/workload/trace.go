@@ -100,7 +100,8 @@ func assignNonces(parsed []traceRow) ([]Row, error) {
 			sender.highestNonce++
 			row.Nonce = sender.highestNonce
 		case previous.Nonce == 0:
-			return nil, fmt.Errorf("line %d: kind %s, but sender %d has no earlier signed transfer", parsed[index].line, row.Kind, row.Sender)
+			return nil, fmt.Errorf("line %d: kind %s, but sender %d has no earlier signed transfer",
+				parsed[index].line, row.Kind, row.Sender)
 		case row.Kind == KindRetry:
 			row.Recipient = previous.Recipient
 			row.Amount = previous.Amount

@@ -56,7 +56,9 @@ func TestGeneratedRowsFollowTheScenario(t *testing.T) {
 }
 
 func TestTinyNetworksGenerateValidAccounts(t *testing.T) {
-	for _, overrides := range [][]string{{"network.accounts=4", "network.firms=0"}, {"network.accounts=9", "network.firms=9"}, {"network.accounts=9", "network.firms=7"}} {
+	for _, overrides := range [][]string{
+		{"network.accounts=4", "network.firms=0"}, {"network.accounts=9", "network.firms=9"}, {"network.accounts=9", "network.firms=7"},
+	} {
 		s, schedule := newSchedule(t, append(overrides, "duration=1s")...)
 		for row := range schedule.ListRows() {
 			require.Less(t, int(max(row.Sender, row.Recipient)), s.Network.Accounts)
@@ -73,8 +75,8 @@ func TestSharesAreBalancedAndComplete(t *testing.T) {
 	for index := range processCount {
 		share := partition.BuildShare(index)
 		assert.InEpsilon(t, len(whole.Rows)/processCount, len(share.Rows), 0.25)
-		rowCount = rowCount + len(share.Rows)
-		readCount = readCount + len(share.Reads)
+		rowCount += len(share.Rows)
+		readCount += len(share.Reads)
 		accounts = append(accounts, share.Accounts...)
 	}
 	slices.Sort(accounts)
@@ -84,7 +86,8 @@ func TestSharesAreBalancedAndComplete(t *testing.T) {
 
 func TestTraceKindsAreSignedAsSpecified(t *testing.T) {
 	rows, err := workload.ReadTrace(strings.NewReader("\ufeffMonday's trace\r\nKind;Offset_us;Sender;Recipient;Amount;Note\r\n"+
-		"conflict;30;1;2;5;\r\n;;;;;\r\nTransfer;0;1;2;5;first\r\nbad_signature;10;1;3;6;\r\nretry;20;1;;;\r\nretry;30;1;0;0;\r\noverdraft;40;1;4;9000;\r\n"), 10)
+		"conflict;30;1;2;5;\r\n;;;;;\r\nTransfer;0;1;2;5;first\r\nbad_signature;10;1;3;6;\r\n"+
+		"retry;20;1;;;\r\nretry;30;1;0;0;\r\noverdraft;40;1;4;9000;\r\n"), 10)
 	require.NoError(t, err)
 	require.Equal(t, []workload.Row{
 		{OffsetMicros: 0, Sender: 1, Recipient: 2, Amount: 5, Nonce: 1},

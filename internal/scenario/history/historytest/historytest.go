@@ -138,7 +138,9 @@ func buildNode(process scenario.Process) *record.Node {
 		node.Channels = record.Channels{OutboxSizes: []uint64{1, 0}, InboxSizes: []uint64{2, 0}}
 	}
 	if process == (scenario.Process{Role: scenario.RoleValidator, Shard: 1}) {
-		node.Events = slices.Concat(node.Events, []record.Event{{Micros: StallBegin, Kind: record.EventStopped}, {Micros: StallEnd, Kind: record.EventStarted}})
+		node.Events = slices.Concat(node.Events, []record.Event{
+			{Micros: StallBegin, Kind: record.EventStopped}, {Micros: StallEnd, Kind: record.EventStarted},
+		})
 	}
 	for blockMicros := int64(blockInterval); blockMicros <= End+Second; blockMicros = findBlockTime(process.Shard, blockMicros) {
 		node.Channels.Height++

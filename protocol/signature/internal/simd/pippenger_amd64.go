@@ -32,7 +32,8 @@ func newWindowPlan(widths ...uint) *windowPlan {
 }
 
 var windowPlans = []*windowPlan{
-	newWindowPlan(8, 8, 8, 8), newWindowPlan(8, 8, 6, 5, 5), newWindowPlan(7, 7, 6, 6, 6), newWindowPlan(6, 5, 5, 6, 5, 5), newWindowPlan(6, 5, 5, 4, 4, 4, 4),
+	newWindowPlan(8, 8, 8, 8), newWindowPlan(8, 8, 6, 5, 5), newWindowPlan(7, 7, 6, 6, 6),
+	newWindowPlan(6, 5, 5, 6, 5, 5), newWindowPlan(6, 5, 5, 4, 4, 4, 4),
 }
 
 // choosePlan returns the plan with the fewest multiplications: 7 per point and pass, and 18 per bucket.
@@ -90,7 +91,12 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 	for first := 0; first < len(items); first += laneCount {
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
-			windows := scalar{w0: v.random.Uint64() & mask, w1: v.random.Uint64() & mask, w2: v.random.Uint64() & mask, w3: v.random.Uint64() & mask}
+			windows := scalar{
+				w0: v.random.Uint64() & mask,
+				w1: v.random.Uint64() & mask,
+				w2: v.random.Uint64() & mask,
+				w3: v.random.Uint64() & mask,
+			}
 			v.recoded[first+lane].setSum(windows, scalar{})
 			v.scalars.coefficient.setLane(lane, buildCoefficient(windows, nonceBias))
 		}

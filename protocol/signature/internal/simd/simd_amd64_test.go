@@ -142,7 +142,9 @@ func TestScalarKernelAtTheBounds(t *testing.T) {
 		for range 300 {
 			var digests [laneCount]*big.Int
 			for lane := range laneCount {
-				group.coefficient.setLane(lane, scalar{v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord >> 2)})
+				group.coefficient.setLane(lane, scalar{
+					v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord >> 2),
+				})
 				group.response.setLane(lane, scalar{v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord), v.drawWord(maxWord)})
 				var words []uint64
 				for index := range group.digest {
@@ -159,7 +161,9 @@ func TestScalarKernelAtTheBounds(t *testing.T) {
 				expectedKey := digest.Mul(digest, coefficient)
 				expectedBase := new(big.Int).Mul(coefficient, group.response.getLane(lane).convertToInteger())
 				for actual, expected := range map[scalar]*big.Int{
-					keyScalar: expectedKey, baseScalar: expectedBase, keyScalar.addModular(baseScalar): new(big.Int).Add(expectedKey, expectedBase),
+					keyScalar:                        expectedKey,
+					baseScalar:                       expectedBase,
+					keyScalar.addModular(baseScalar): new(big.Int).Add(expectedKey, expectedBase),
 				} {
 					requireCongruent(t, expected, actual.convertToInteger(), order)
 					require.LessOrEqual(t, actual.convertToInteger().BitLen(), 254)
@@ -178,7 +182,8 @@ func TestHashesOfUnequalLengthsMatchTheStandardLibrary(t *testing.T) {
 				for _, word := range v.scalars.digest {
 					actual = binary.BigEndian.AppendUint64(actual, word[lane])
 				}
-				require.Equal(t, sha512.Sum512(slices.Concat(item.Signature[:32], item.PublicKey[:], item.Message)), [sha512.Size]byte(actual))
+				require.Equal(t, sha512.Sum512(slices.Concat(item.Signature[:32], item.PublicKey[:], item.Message)),
+					[sha512.Size]byte(actual))
 			}
 		}
 	})
