@@ -14,6 +14,7 @@ import (
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
 const initialBalance = 1_000_000
@@ -94,7 +95,7 @@ func (s *memoryStore) LoadCheckpoint(_ protocol.NetworkID, shard protocol.ShardI
 }
 
 func (s *memoryStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
-	s.checkpoints.Store(checkpoint.Document.Shard, clienttest.CloneValue(checkpoint))
+	s.checkpoints.Store(checkpoint.Document.Shard, codectest.CloneValue(checkpoint))
 	return nil
 }
 

@@ -81,9 +81,9 @@ func TestForkOfARetiredQuorumHaltsWithEvidence(t *testing.T) {
 		require.Zero(t, f.loadCheckpoint().Document.Epoch)
 
 		_, err = f.readBalance(t, f.shards[0], f.shards[0], f.shards[0])
-		require.Equal(t, clienttest.CloneValue(evidence), requireEvidence(t, f, err), "a restart does not end the halt")
+		require.Equal(t, codectest.CloneValue(evidence), requireEvidence(t, f, err), "a restart does not end the halt")
 
-		evidence = clienttest.CloneValue(evidence)
+		evidence = codectest.CloneValue(evidence)
 		evidence.Second = evidence.First
 		require.ErrorContains(t, evidence.Verify(f.network.ID), "do not conflict")
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
 // closingWait is how long a request for the end of the current epoch is held, as by a gateway.
@@ -100,23 +100,11 @@ func (s *Shard) GetDocument(epoch uint64) *protocol.StakeDocument {
 	return &s.changes[epoch-1].Next.Document
 }
 
-// CloneValue returns a copy of value that shares no memory with it.
-func CloneValue[T any, P interface {
-	*T
-	codec.Value
-}](value P) P {
-	clone := P(new(T))
-	if err := codec.Decode(codec.Encode(value), clone); err != nil {
-		panic(err)
-	}
-	return clone
-}
-
 // FetchHeader implements lightclient.Provider.
 func (s *Shard) FetchHeader(context.Context) (*protocol.CertifiedHeader, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return CloneValue(s.tip), nil
+	return codectest.CloneValue(s.tip), nil
 }
 
 func (s *Shard) awaitClosing(ctx context.Context, epoch uint64) error {
@@ -159,7 +147,7 @@ func (s *Shard) FetchAccount(_ context.Context, token *protocol.ReadToken, check
 	if checkpointHeight > 0 {
 		view.History = s.Chain.ProveHeader(checkpointHeight).Proof
 	}
-	return CloneValue(view), token.CheckKey(view.Account.Account)
+	return codectest.CloneValue(view), token.CheckKey(view.Account.Account)
 }
 
 // FetchPeerCommittee implements lightclient.Provider.
@@ -167,7 +155,7 @@ func (s *Shard) FetchPeerCommittee(_ context.Context, peer protocol.ShardID) (*p
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	head := s.Chain.State.Head()
-	return CloneValue(&protocol.PeerCommitteeProof{
+	return codectest.CloneValue(&protocol.PeerCommitteeProof{
 		Header:   *s.tip,
 		Channel:  protocol.ProveChannel(head.Channels, peer),
 		Document: *head.PeerDocuments[peer],

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora/nalora/internal/history"
+	"github.com/nalora/nalora/internal/historygen"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -19,15 +19,15 @@ func (s *Spec) computeGenesisTime() protocol.Timestamp {
 }
 
 // deriveHistoryKeys returns the keys of a generation up to 0. All of a slot's have the same owner.
-func (s *Spec) deriveHistoryKeys(shard protocol.ShardID, slot, generation int) history.Keys {
+func (s *Spec) deriveHistoryKeys(shard protocol.ShardID, slot, generation int) historygen.Keys {
 	keys := DeriveValidatorKeys(s.Seed, shard, slot, generation)
-	return history.Keys{Owner: DeriveValidatorKeys(s.Seed, shard, slot, 0).Owner, Node: keys.Node, Consensus: keys.Consensus}
+	return historygen.Keys{Owner: DeriveValidatorKeys(s.Seed, shard, slot, 0).Owner, Node: keys.Node, Consensus: keys.Consensus}
 }
 
 // PlanHistory returns the plan of the epochs before Spec.GenesisTime. Its ListEpochs gives their stake
 // documents and private keys without generating a block.
-func (n *Network) PlanHistory() *history.Plan {
-	return &history.Plan{
+func (n *Network) PlanHistory() *historygen.Plan {
+	return &historygen.Plan{
 		Schedule: n.Spec.History, Genesis: n.Genesis,
 		UnionKeys: DeriveUnionKeys(n.Spec.Seed)[:UnionThreshold], DeriveKeys: n.Spec.deriveHistoryKeys,
 	}
@@ -39,7 +39,7 @@ func (n *Network) installHistory(nodes []*Node) error {
 	if n.Spec.History.Epochs == 0 {
 		return nil
 	}
-	targets := map[protocol.ShardID]history.Targets{}
+	targets := map[protocol.ShardID]historygen.Targets{}
 	for _, node := range nodes {
 		if _, err := os.Stat(node.ConfigPath()); node.Role == RoleCandidate || !errors.Is(err, fs.ErrNotExist) {
 			continue

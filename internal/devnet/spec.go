@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/genesis"
-	"github.com/nalora/nalora/internal/history"
+	"github.com/nalora/nalora/internal/historygen"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -47,7 +47,7 @@ type Spec struct {
 	// EpochDuration is stored in nanoseconds.
 	EpochDuration time.Duration `toml:"epoch_duration_ns"`
 	// History describes the epochs that have closed by GenesisTime. Generation 0 is the committee after them.
-	History history.Schedule `toml:"history,omitempty"`
+	History historygen.Schedule `toml:"history,omitempty"`
 	// Candidates have keys, a directory and a funded owner, but are not in the genesis committee.
 	Candidates []ValidatorID `toml:"candidates,omitempty"`
 	// Twins are second processes with the keys of these validators.

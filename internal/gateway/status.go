@@ -59,38 +59,28 @@ func registerStatus(process *node.Node, data *storage, source *follower.Follower
 		}
 		return status
 	}
-	for _, gauge := range []struct {
-		name, help string
-		getValue   func() float64
-	}{
-		{"pool_transactions", "Admitted transactions without a result.", func() float64 { return float64(source.GetPoolStats().Size) }},
-		{
-			"outstanding_transactions", "Transactions in batches that no block has consumed.", func() float64 {
-				return float64(source.GetPoolStats().Outstanding)
-			},
-		},
-		{
-			"window_transactions", "The current limit on outstanding transactions.", func() float64 {
-				return float64(source.GetPoolStats().Window)
-			},
-		},
-		{
-			"verify_delay_seconds", "Queueing delay of signature checks.", func() float64 {
-				return source.GetPoolStats().VerifyDelay.Seconds()
-			},
-		},
-		{
-			"online_stake", "Stake of the members that are linked or signed recently.", func() float64 {
-				return float64(getStatus().GetOnlineStake())
-			},
-		},
-		{"total_stake", "Stake of the committee.", func() float64 { return float64(getStatus().GetTotalStake()) }},
-		{
-			"indexed_height", "The height up to which all receipts are indexed.", func() float64 {
-				return float64(data.archive.FindMissingHeight(1) - 1)
-			},
-		},
-	} {
-		promauto.With(process.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + gauge.name, Help: gauge.help}, gauge.getValue)
+	addGauge := func(name, help string, getValue func() float64) {
+		promauto.With(process.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, getValue)
 	}
+	addGauge("pool_transactions", "Admitted transactions without a result.", func() float64 {
+		return float64(source.GetPoolStats().Size)
+	})
+	addGauge("outstanding_transactions", "Transactions in batches that no block has consumed.", func() float64 {
+		return float64(source.GetPoolStats().Outstanding)
+	})
+	addGauge("window_transactions", "The current limit on outstanding transactions.", func() float64 {
+		return float64(source.GetPoolStats().Window)
+	})
+	addGauge("verify_delay_seconds", "Queueing delay of signature checks.", func() float64 {
+		return source.GetPoolStats().VerifyDelay.Seconds()
+	})
+	addGauge("online_stake", "Stake of the members that are linked or signed recently.", func() float64 {
+		return float64(getStatus().GetOnlineStake())
+	})
+	addGauge("total_stake", "Stake of the committee.", func() float64 {
+		return float64(getStatus().GetTotalStake())
+	})
+	addGauge("indexed_height", "The height up to which all receipts are indexed.", func() float64 {
+		return float64(data.archive.FindMissingHeight(1) - 1)
+	})
 }

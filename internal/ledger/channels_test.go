@@ -72,7 +72,7 @@ func TestOverlappingSlicesCreditEachEntryOnce(t *testing.T) {
 	untrimmed := protocol.Block{Header: result.Block.Header, Body: protocol.Body{Slices: []protocol.Slice{candidates[1], candidates[4]}}}
 	_, err := follower.Replay(&untrimmed)
 	require.ErrorIs(t, err, ledger.ErrInvalidBlock)
-	_, err = follower.Replay(copyValue(t, result.Block))
+	_, err = follower.Replay(codectest.CloneValue(result.Block))
 	require.NoError(t, err)
 }
 

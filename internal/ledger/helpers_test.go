@@ -6,7 +6,6 @@ import (
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 func newChains(t require.TestingT, options ledgertest.Options) (first, second *ledgertest.Chain) {
@@ -32,16 +31,6 @@ func restoreSnapshot(t require.TestingT, genesis *protocol.Genesis, snapshot *le
 	state, err := restorer.Finish()
 	require.NoError(t, err)
 	return state
-}
-
-// copyValue returns a deep copy of value through its encoding, as a peer receives it.
-func copyValue[T any, P interface {
-	*T
-	codec.Value
-}](t require.TestingT, value P) P {
-	copied := P(new(T))
-	require.NoError(t, codec.Decode(codec.Encode(value), copied))
-	return copied
 }
 
 func requireSupply(t require.TestingT, chains ...*ledgertest.Chain) {

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
 const modelAddressCount = 6
@@ -109,7 +110,7 @@ func (m *modelMachine) commitBlock(t *rapid.T) {
 	if len(m.pending) == 0 {
 		return
 	}
-	result, err := m.follower.Replay(copyValue(t, m.pending[0].Block))
+	result, err := m.follower.Replay(codectest.CloneValue(m.pending[0].Block))
 	require.NoError(t, err)
 	m.follower.Commit()
 	m.models, m.pending = m.models[1:], m.pending[1:]

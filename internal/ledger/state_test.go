@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
 func TestSkippedTransactionNamesItsReasonAndChangesNothing(t *testing.T) {
@@ -99,7 +100,7 @@ func TestInvalidBlockLeavesTheStateUnchanged(t *testing.T) {
 			b.Body.Slices = []protocol.Slice{{Entries: make([]protocol.OutboxEntry, protocol.MaxBlockCredits+1)}}
 		},
 	} {
-		altered := copyValue(t, block)
+		altered := codectest.CloneValue(block)
 		alter(altered)
 		_, err := follower.Replay(altered)
 		require.ErrorIs(t, err, ledger.ErrInvalidBlock, name)
@@ -191,7 +192,7 @@ func FuzzExecute(f *testing.F) {
 		requireSupply(t, chain)
 		require.NoError(t, result.Version.Committee.Document.Validate())
 		chain.State.Rollback()
-		_, err = chain.State.Replay(copyValue(t, result.Block))
+		_, err = chain.State.Replay(codectest.CloneValue(result.Block))
 		require.NoError(t, err)
 		chain.State.Rollback()
 	})

@@ -19,18 +19,16 @@ type fault struct {
 var faults = []fault{
 	{"kill", true, func(s *shard, duration time.Duration) { s.drawValidator().restartProcess(duration) }},
 	{"power_loss", true, (*shard).injectPowerLoss},
-	{
-		"crash_at_disk_operation", true, func(s *shard, _ time.Duration) {
-			s.drawValidator().disk.operationsUntilCrash = 1 + s.random.IntN(20)
-		},
-	},
+	{"crash_at_disk_operation", true, func(s *shard, _ time.Duration) {
+		s.drawValidator().disk.operationsUntilCrash = 1 + s.random.IntN(20)
+	}},
 	{"crash_during_broadcast", true, func(s *shard, _ time.Duration) {
 		if p := s.drawValidator().process; p != nil {
 			p.sendsUntilCrash = 1 + s.random.IntN(20)
 		}
 	}},
 	{"disk_loss", true, (*shard).injectDiskLoss},
-	{"disk_loss", true, (*shard).injectDiskLoss},
+	{"disk_loss", true, (*shard).injectDiskLoss}, // Listed twice, so that it is drawn twice as often.
 	{"full_disk", false, (*shard).injectFullDisk},
 	{"slow_disk", false, (*shard).injectSlowDisk},
 	{"pause", false, (*shard).injectPause},

@@ -14,7 +14,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/history"
+	"github.com/nalora/nalora/internal/historygen"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/protocol"
 )
@@ -27,7 +27,7 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
 		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee,
 		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == scenario.LatencyRegions,
-		History: history.Schedule{
+		History: historygen.Schedule{
 			Epochs:           network.HistoryEpochs,
 			Turnover:         network.HistoryTurnover,
 			TurnoverInterval: network.HistoryTurnoverInterval,

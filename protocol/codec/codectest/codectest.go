@@ -18,6 +18,16 @@ type Pointer[T any] interface {
 	codec.Value
 }
 
+// CloneValue returns a copy of value that shares no memory with it, as a peer decodes it. It panics
+// if the encoding of value is invalid.
+func CloneValue[T any, P Pointer[T]](value P) P {
+	clone := P(new(T))
+	if err := codec.Decode(codec.Encode(value), clone); err != nil {
+		panic(err)
+	}
+	return clone
+}
+
 // CheckCanonical decodes data into the zero value target. It requires either an error that wraps
 // codec.ErrMalformed or a value whose encoding is data, and reports whether decoding succeeded.
 func CheckCanonical(t testing.TB, data []byte, target codec.Value) bool {

@@ -1,4 +1,4 @@
-package history_test
+package historygen_test
 
 import (
 	"bytes"
@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/history"
+	"github.com/nalora/nalora/internal/historygen"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
@@ -19,18 +19,18 @@ import (
 )
 
 // newPlan returns a plan whose genesis validators are those of a ledgertest network.
-func newPlan(schedule history.Schedule, stakes ...uint64) (*history.Plan, *ledgertest.Network) {
+func newPlan(schedule historygen.Schedule, stakes ...uint64) (*historygen.Plan, *ledgertest.Network) {
 	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 3, Stakes: stakes, Fee: 1})
 	type identity struct {
 		shard            protocol.ShardID
 		slot, generation int
 	}
-	derived := map[identity]history.Keys{}
+	derived := map[identity]historygen.Keys{}
 	for shard := range protocol.ShardID(3) {
 		for slot, first := range schedule.ListFirstGenerations(shard, len(stakes)) {
 			for generation := first; generation <= 0; generation++ {
 				index := slot + (generation-first)*len(stakes)
-				derived[identity{shard, slot, generation}] = history.Keys{
+				derived[identity{shard, slot, generation}] = historygen.Keys{
 					Owner:     network.GetAccount(shard, 0).Key,
 					Node:      network.GetNodeKey(shard, index),
 					Consensus: network.GetConsensusKey(shard, index),
@@ -38,17 +38,17 @@ func newPlan(schedule history.Schedule, stakes ...uint64) (*history.Plan, *ledge
 			}
 		}
 	}
-	return &history.Plan{
+	return &historygen.Plan{
 		Schedule: schedule, Genesis: network.Genesis, UnionKeys: network.UnionKeys[:2],
-		DeriveKeys: func(shard protocol.ShardID, slot, generation int) history.Keys {
+		DeriveKeys: func(shard protocol.ShardID, slot, generation int) historygen.Keys {
 			return derived[identity{shard, slot, generation}]
 		},
 	}, network
 }
 
-func generateHistory(plan *history.Plan, network *ledgertest.Network, fileSystem vfs.FS, targets history.Targets) error {
+func generateHistory(plan *historygen.Plan, network *ledgertest.Network, fileSystem vfs.FS, targets historygen.Targets) error {
 	getAllocations := func(shard protocol.ShardID) protocol.Allocations { return network.Allocations[shard] }
-	return plan.Generate(getAllocations, fileSystem, map[protocol.ShardID]history.Targets{1: targets})
+	return plan.Generate(getAllocations, fileSystem, map[protocol.ShardID]historygen.Targets{1: targets})
 }
 
 func openChain(t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, directory string) (opened *chain.Chain, replayCount int) {
@@ -64,11 +64,11 @@ func openChain(t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, dir
 
 func TestHistoryVerifiesFromTheGenesisAndContinues(t *testing.T) {
 	const epochCount = 70
-	plan, network := newPlan(history.Schedule{Epochs: epochCount, Turnover: 0.4, TurnoverInterval: 11}, 20, 15, 13, 13, 13)
+	plan, network := newPlan(historygen.Schedule{Epochs: epochCount, Turnover: 0.4, TurnoverInterval: 11}, 20, 15, 13, 13, 13)
 	fileSystem := vfs.NewMem()
-	require.NoError(t, generateHistory(plan, network, fileSystem, history.Targets{Validators: []string{"first", "second"}}))
+	require.NoError(t, generateHistory(plan, network, fileSystem, historygen.Targets{Validators: []string{"first", "second"}}))
 	// Another host generates the history again.
-	require.NoError(t, generateHistory(plan, network, fileSystem, history.Targets{Gateways: []string{"gateway"}}))
+	require.NoError(t, generateHistory(plan, network, fileSystem, historygen.Targets{Gateways: []string{"gateway"}}))
 	validator, replayCount := openChain(t, network, fileSystem, "first")
 	require.Zero(t, replayCount)
 	gateway, replayCount := openChain(t, network, fileSystem, "gateway")
@@ -119,7 +119,7 @@ func TestHistoryVerifiesFromTheGenesisAndContinues(t *testing.T) {
 }
 
 func TestOneShardIsGeneratedFromSlices(t *testing.T) {
-	plan, network := newPlan(history.Schedule{Epochs: 5, Turnover: 0.4, TurnoverInterval: 2}, 20, 15, 13, 13, 13)
+	plan, network := newPlan(historygen.Schedule{Epochs: 5, Turnover: 0.4, TurnoverInterval: 2}, 20, 15, 13, 13, 13)
 	var file bytes.Buffer
 	require.NoError(t, plan.WriteSlices(func(shard protocol.ShardID) protocol.Allocations { return network.Allocations[shard] }, &file))
 	fileSystem := vfs.NewMem()
@@ -128,10 +128,10 @@ func TestOneShardIsGeneratedFromSlices(t *testing.T) {
 			assert.Equal(t, protocol.ShardID(1), shard)
 			return network.Allocations[shard]
 		}
-		targets := map[protocol.ShardID]history.Targets{1: {Validators: []string{directory}}}
+		targets := map[protocol.ShardID]historygen.Targets{1: {Validators: []string{directory}}}
 		return plan.GenerateFromSlices(bytes.NewReader(content), loadAllocations, fileSystem, targets)
 	}
-	require.NoError(t, generateHistory(plan, network, fileSystem, history.Targets{Validators: []string{"expected"}}))
+	require.NoError(t, generateHistory(plan, network, fileSystem, historygen.Targets{Validators: []string{"expected"}}))
 	require.NoError(t, generateFromSlices(file.Bytes(), "actual"))
 	expected, _ := openChain(t, network, fileSystem, "expected")
 	actual, _ := openChain(t, network, fileSystem, "actual")
@@ -144,11 +144,11 @@ func TestOneShardIsGeneratedFromSlices(t *testing.T) {
 }
 
 func TestImpossibleHistoryIsAnError(t *testing.T) {
-	plan, network := newPlan(history.Schedule{Epochs: 2, Turnover: 0.3, TurnoverInterval: 1}, 1, 1, 1)
-	require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), history.Targets{}), "1/3 of the stake")
-	for _, plan.Schedule = range []history.Schedule{
-		{Epochs: -1}, {Epochs: history.MaxEpochs + 1}, {Turnover: 2, TurnoverInterval: 1}, {Turnover: 0.1},
+	plan, network := newPlan(historygen.Schedule{Epochs: 2, Turnover: 0.3, TurnoverInterval: 1}, 1, 1, 1)
+	require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), historygen.Targets{}), "1/3 of the stake")
+	for _, plan.Schedule = range []historygen.Schedule{
+		{Epochs: -1}, {Epochs: historygen.MaxEpochs + 1}, {Turnover: 2, TurnoverInterval: 1}, {Turnover: 0.1},
 	} {
-		require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), history.Targets{}), "expected")
+		require.ErrorContains(t, generateHistory(plan, network, vfs.NewMem(), historygen.Targets{}), "expected")
 	}
 }
