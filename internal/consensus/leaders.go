@@ -65,7 +65,9 @@ func (e *Engine) findBetterLeader(now time.Time, view uint64) *memberState {
 	if canLead && epoch.members[leaderIndex].remainingTurns == 0 {
 		return nil
 	}
-	for laterView := view + 1; laterView <= view+uint64(len(epoch.leaderIndexes)); laterView++ {
+	// A leader that has just restarted takes its first turn within one rotation after its fence.
+	lastView := view + fenceDistance + uint64(len(epoch.leaderIndexes))
+	for laterView := view + 1; laterView <= lastView; laterView++ {
 		index := epoch.getLeaderIndex(laterView)
 		if e.canLead(now, index, laterView) && (!canLead || epoch.members[index].remainingTurns == 0) {
 			return &epoch.members[index]
