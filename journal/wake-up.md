@@ -46,8 +46,9 @@ One shard of the fleet: 12,500 wallets on 28 one-core machines, and six gateways
 - **The process's own CPU time was the wrong signal.** The kernel and the tunnel used 1.3 cores while the gateway used 0.6, and dropped packets.
 - **Two cores cannot meet both targets.** A connection costs such a machine about 1 ms, and each gateway gets 6,250. The third row was worse
   than that implies: the controller scaled the rate that it had reached, which late timers keep low, and queued wallets hedged. Both were then changed.
-- **The target is 60%.** The last row's ratios came from single slow seconds, which that run also had outside the wake-up, so they are
-  inconclusive. But both runs that protected transfers had used the earlier controller, which left two-core machines 52 to 61% busy.
+- **A target of 60% was tried and dropped.** The last row's ratios came from single slow seconds, and both runs that protected transfers had
+  left two-core machines 52 to 61% busy. But at 60% five runs had a wallets' p99 of 3.6 to 7.1 s. The slow seconds were drops in the
+  validators' block rate, while the gateways' commit lag stayed flat. The target is 70%.
 - **Mixed ages defeated the chain cache.** Building chains was 40% of a gateway's profile. Checking a quorum only when the members change
   cut it from 1.19 to 0.31 s, and steps are now cached too, since chains from different epochs meet at the next key change.
 
