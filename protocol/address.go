@@ -33,9 +33,10 @@ type Address struct {
 
 // NewAddress returns the address on shard whose first key is key.
 func NewAddress(shard ShardID, key PublicKey) Address {
-	var buffer [36]byte
-	copy(append(buffer[:0], 'N', tagAddress.Domain[0], tagAddress.Domain[1], tagAddress.Version)[4:36], key[:])
-	digest := sha256.Sum256(buffer[:])
+	// The encoding of tagAddress and key, built on the stack.
+	message := [4 + len(key)]byte{'N', tagAddress.Domain[0], tagAddress.Domain[1], tagAddress.Version}
+	copy(message[4:], key[:])
+	digest := sha256.Sum256(message[:])
 	return Address{Shard: shard, KeyHash: [20]byte(digest[:20])}
 }
 

@@ -51,8 +51,11 @@ func (f *Frontier) Extend(leaves ...Hash) Frontier {
 	extended, scratch := f.Clone(), make([]Hash, len(leaves)/2)
 	for level := range CoverRange(f.Size, f.Size+uint64(len(leaves))) {
 		nodes := leaves[:1<<level]
-		for leaves = leaves[1<<level:]; len(nodes) > 1; nodes = scratch[:len(nodes)/2] {
-			digest.SumPairs(scratch[:len(nodes)/2], nodes)
+		leaves = leaves[1<<level:]
+		for len(nodes) > 1 {
+			parents := scratch[:len(nodes)/2]
+			digest.SumPairs(parents, nodes)
+			nodes = parents
 		}
 		extended.AppendSubtree(level, nodes[0], nil)
 	}

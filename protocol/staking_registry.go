@@ -133,7 +133,10 @@ func (r *Registry) Code(c *codec.Codec) {
 
 // FindValidator returns the validator whose current or pending node key is nodeKey, or nil.
 func (r *Registry) FindValidator(nodeKey PublicKey) *Validator {
-	for index := 0; index < len(r.Validators) && nodeKey != (PublicKey{}); index++ {
+	if nodeKey == (PublicKey{}) {
+		return nil // The zero key stands for an absent PendingNodeKey.
+	}
+	for index := range r.Validators {
 		if validator := &r.Validators[index]; validator.NodeKey == nodeKey || validator.PendingNodeKey == nodeKey {
 			return validator
 		}

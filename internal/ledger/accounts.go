@@ -105,8 +105,9 @@ func (t *accountTable) findOrCreateAccount(address *protocol.Address) uint32 {
 	if index, isFound := t.findAccount(address); isFound {
 		return index
 	}
+	index := uint32(t.size)
 	// Hashing a copy keeps the caller's address, and the entry that holds it, off the heap.
-	index, addressHash := uint32(t.size), protocol.HashValue(new(*address))
+	addressHash := protocol.HashValue(new(*address))
 	link, previousIndex := t.order.findLink(addressHash, t.hashAddress)
 	t.modifyRecord(previousIndex).linkHash = protocol.HashValue(&protocol.AccountLink{AddressHash: link.AddressHash, NextHash: addressHash})
 	t.growStore(t.size + 1)

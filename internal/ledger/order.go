@@ -62,7 +62,7 @@ func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
 // linkRecords sets the link hash of every record from the results of hashAddresses and sortAddresses.
 func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []orderEntry) {
 	var linkHashes [1024]protocol.Hash
-	for ; len(sorted) > 0; sorted = sorted[min(len(linkHashes), len(sorted)):] {
+	for len(sorted) > 0 {
 		batch := linkHashes[:min(len(linkHashes), len(sorted))]
 		protocol.HashValues(batch, func(position int, c *codec.Codec) {
 			link := protocol.AccountLink{AddressHash: addressHashes[sorted[position].index]}
@@ -74,6 +74,7 @@ func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []ord
 		for position := range batch {
 			store.getRecord(sorted[position].index).linkHash = batch[position]
 		}
+		sorted = sorted[len(batch):]
 	}
 }
 

@@ -61,7 +61,8 @@ type recordStore struct {
 
 // growStore extends the store to size records. The caller must then set every added record.
 func (s *recordStore) growStore(size int) {
-	for s.size = size; len(s.pages)*recordsPerPage < size; {
+	s.size = size
+	for len(s.pages)*recordsPerPage < size {
 		s.pages = append(s.pages, page{records: make([]record, recordsPerPage)})
 	}
 }

@@ -11,6 +11,9 @@ const (
 	maxNonceRangeBytes = 6
 )
 
+// typicalRecordBytes is the buffer space per record in a chunk. It fits an account without keys or unused nonces.
+const typicalRecordBytes = 112
+
 // EncodeManifest returns the input of NewRestorer.
 func (s *Snapshot) EncodeManifest() []byte {
 	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks()})
@@ -24,7 +27,7 @@ func (s *Snapshot) EncodeChunk(index int) []byte {
 	descriptor := &s.listChunks()[index]
 	records := s.copySpan(descriptor.firstIndex / spanSize)
 	defer spanPool.Put(records)
-	return codec.Append(make([]byte, 0, 112<<descriptor.level), &chunk{records, descriptor})
+	return codec.Append(make([]byte, 0, typicalRecordBytes<<descriptor.level), &chunk{records, descriptor})
 }
 
 func (s *Snapshot) listChunks() []chunkDescriptor {

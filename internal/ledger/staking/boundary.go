@@ -91,8 +91,9 @@ func recordTerm(registry *protocol.Registry, document *protocol.StakeDocument) {
 		}
 	}
 	last := len(registry.Terms) - 1
-	if last < 0 || !slices.Equal(registry.Terms[last].Members, term.Members) ||
-		!slices.Equal(registry.Terms[last].ValidatorIDs, term.ValidatorIDs) {
+	continuesLastTerm := last >= 0 && slices.Equal(registry.Terms[last].Members, term.Members) &&
+		slices.Equal(registry.Terms[last].ValidatorIDs, term.ValidatorIDs)
+	if !continuesLastTerm {
 		registry.Terms = append(slices.Clip(registry.Terms), term)
 	}
 	for len(registry.Terms) > 1 && registry.Terms[1].FirstEpoch+protocol.UnbondingEpochs <= document.Epoch {

@@ -6,6 +6,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// firstProtocolVersion is the lowest version that a Ready notice can announce, so every ready validator has it.
+const firstProtocolVersion = 1
+
 // selection computes the stake of every validator in the next epoch.
 type selection struct {
 	validators []protocol.Validator
@@ -78,7 +81,7 @@ func (s *selection) applyDecreases() {
 			s.stakes[index] = min(s.stakes[index], s.validators[index].ComputeTargetStake())
 		}
 	}
-	if !hasReadyQuorum(s.validators, s.stakes, 1) {
+	if !hasReadyQuorum(s.validators, s.stakes, firstProtocolVersion) {
 		s.stakes = previousStakes
 		return
 	}
@@ -86,7 +89,7 @@ func (s *selection) applyDecreases() {
 	for index := range s.validators {
 		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
 			s.stakes[index] = target
-			if !hasReadyQuorum(s.validators, s.stakes, 1) || (hasCandidate && s.isConcentrated()) {
+			if !hasReadyQuorum(s.validators, s.stakes, firstProtocolVersion) || (hasCandidate && s.isConcentrated()) {
 				s.stakes[index] = stake
 			}
 		}
