@@ -58,7 +58,8 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 	// An old tip alone proves nothing: the validator may have registered the same key again since.
 	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
 		err = signer.EraseConsensusKeys()
-	case key != signer.StoredConsensusKey():
+	// Until a block follows the closing one, a power loss can take its only certificate, and the old key must sign again.
+	case key != signer.StoredConsensusKey() && !committed.Header.IsClosing():
 		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)
 	}
 	if err != nil {
