@@ -43,6 +43,10 @@ within the first 100 seeds, except the last one above. It needs a rare coinciden
 | 1 of 8,000 | Over 3 s to resume | Two wiped validators asked only each other, because their other sources had timed out once |
 | 1 of 10,000 | A shard stalled for good | The only holders of a closing certificate lost their data directories, while their vote logs were in the next epoch |
 | 1 of 14,000 | A shard stalled for good | A validator with a full disk announced ready, became the only member, lost power, and synced only from its own committee |
+| 1 of the first 160 long seeds | A validator could not vote for up to 32 epochs | See `signer-keys.md` |
+| 1 of about 1,100 long seeds | A shard stalled for good | A stepped key was erased before the closing certificate was durable, and a power loss took the certificate |
+| 1 of 66,000 | Over 3 s to resume | A dead leader was not skipped, because the only other one was still fenced |
+| 4 of 66,000 | Over 3 s to resume | A wiped validator that the quorum needed spent too many round trips of 200 ms: one per epoch, on refusals that arrived after the request had been repeated elsewhere, and on the old snapshot of a lagging source |
 
 None was a violation of safety.
 
@@ -50,5 +54,6 @@ None was a violation of safety.
 
 - The first fence check compared views across epochs. A validator that loses the closing certificate in a power cut rightly votes in the old epoch again.
 - A validator that has lost its vote log can equivocate once a Byzantine responder lowers its fence. That is why the model counts it towards the third, and the checker now does too.
+- An undecodable answer was blamed on its honest sender, although the `corrupter` had flipped the kind of its own request.
 - The checker demanded a complete history on every node. When a whole committee joins by snapshot and the leavers stop at once, old blocks remain only on the leavers' disks.
   It now demands it while some member has it, and operators are told to keep those disks.

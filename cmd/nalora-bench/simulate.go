@@ -21,8 +21,10 @@ import (
 const (
 	maxListedFailures = 100
 	progressInterval  = 10 * time.Second
-	// simulationGCPercent trades memory for time: a seed's live heap is a few megabytes.
+	// simulationGCPercent trades memory for time: the live heap of most seeds is a few megabytes.
 	simulationGCPercent = 800
+	// workerMemoryBytes is about three times the live heap of a long seed.
+	workerMemoryBytes = 512 << 20
 )
 
 // simulationSummary is the outcome of a range of seeds.
@@ -52,6 +54,7 @@ func newSimulateCommand() *cobra.Command {
 				return fmt.Errorf("--trace needs a single seed, got %q", seeds)
 			}
 			debug.SetGCPercent(simulationGCPercent)
+			debug.SetMemoryLimit(int64(max(1, workerCount)) * workerMemoryBytes)
 			summary := simulationSummary{Failures: []simulation.Result{}, Counts: map[string]int{}}
 			reportedAt := time.Now()
 			addResult := func(result simulation.Result) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/protocol"
 )
@@ -25,6 +26,7 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 	}
 	s.checkHeader(h, &tip.Header)
 	s.checkThreshold(h, &tip.Certificate)
+	s.checkClosingKeyIsKept(h, &tip.Header)
 	supply := p.replica.Chain().State().SumHoldings()
 	s.checkFact(TagExactlyOnce, supply == s.genesis.Shards[s.id].Supply,
 		"%s accounts for %d of the supply %d", h, supply, s.genesis.Shards[s.id].Supply)
@@ -33,6 +35,19 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 func (s *shard) checkHeader(h *host, header *protocol.Header) {
 	s.checkFact(TagFinality, header.Height <= uint64(len(s.history)) && s.history[header.Height-1].Version.Header == *header,
 		"%s has finalized a conflicting block at height %d", h, header.Height)
+}
+
+// checkClosingKeyIsKept requires that a member can still sign in an epoch whose closing block has no finalized
+// successor, because a power loss may yet take the only copies of its certificate.
+func (s *shard) checkClosingKeyIsKept(h *host, header *protocol.Header) {
+	if !header.IsClosing() || header.Epoch < keys.KeyStepEpochs || header.Height != uint64(len(s.history)) {
+		return
+	}
+	closed := s.committees[header.Epoch]
+	if signer, err := keys.LoadSigner(h.disk.memory, signerDirectory); err == nil && slices.Contains(closed.Directory.NodeKeys, h.id) {
+		s.checkFact(TagLiveness, signer.GetConsensusKey(&closed.Document) != nil,
+			"%s has erased its key of epoch %d at the closing block", h, header.Epoch)
+	}
 }
 
 // appendBlock extends the history by a block that is committed for the first time.

@@ -137,7 +137,9 @@ func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 		}
 		s := p.host.shard
 		s.logEvent("%s refuses a %s message of %s: %v", p.host, topic, from, err)
-		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() {
+		// A corrupter can flip the kind of its own sync request, and then receives another kind of answer.
+		isAnswerToCorruptRequest := topic == peer.TopicSync && p.host.behaviour == behaviourCorrupter
+		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() && !isAnswerToCorruptRequest {
 			s.reportViolation(TagRuntime, "%s cannot decode a %s message of %s: %v", p.host, topic, from, err)
 		}
 	})
