@@ -129,12 +129,25 @@ func (s *Syncer) handleLateAnswer(now time.Time, answered request, header envelo
 	}
 	s.download.lateRequests = slices.Delete(s.download.lateRequests, index, index+1)
 	if header.kind == kindData {
-		return s.enqueueRun(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
+		return s.enqueueRuns(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
 	}
-	if header.kind == kindRefusal && header.height >= s.getNextHeight() {
-		s.download.refusalCount++
+	if d := &s.download; header.kind == kindRefusal && header.height >= s.getNextHeight() {
+		// On a slow link every request is repeated elsewhere before its refusal arrives.
+		if s.recordRefusal(header) && d.isWaitingForBlocks() {
+			d.source = answered.source
+			s.beginSnapshot(now, header.height)
+		}
 	}
 	return nil
+}
+
+// recordRefusal reports whether the node should now ask the refusing source for a snapshot. One that is
+// lagging itself has an old snapshot, so it serves only as the last attempt.
+func (s *Syncer) recordRefusal(refusal envelope) (needsSnapshot bool) {
+	d := &s.download
+	d.refusalCount++
+	return (d.refusalCount >= refusalsBeforeSnapshot || s.getHeight() == 0) &&
+		(!refusal.isLagging || d.attemptCount+1 >= maxDownloadAttempts)
 }
 
 func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) error {
@@ -144,18 +157,17 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	case header.kind == kindData && d.restore != nil:
 		d.restore.AddPart(body, s.finishPart)
 	case header.kind == kindData:
-		return s.enqueueRun(now, &queuedRun{
+		return s.enqueueRuns(now, &queuedRun{
 			done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) },
 		}, body)
 	case d.restore != nil:
 		s.failDownload(now, errRefused)
 	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
 		s.endDownload(now.Add(minDownloadInterval))
-	case d.refusalCount+1 < refusalsBeforeSnapshot && s.getHeight() > 0:
-		d.refusalCount++
-		s.retryDownload(now)
-	default:
+	case s.recordRefusal(header):
 		s.beginSnapshot(now, header.height)
+	default:
+		s.retryDownload(now)
 	}
 	return nil
 }

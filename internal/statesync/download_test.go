@@ -13,6 +13,7 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/peer/peertest"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // snapshotLag makes a node that is over ten blocks behind download a snapshot.
@@ -26,6 +27,22 @@ func TestCatchUpPullsBlocksAcrossEpochs(t *testing.T) {
 	c.waitForTip(member, 100*time.Millisecond)
 	require.NotContains(t, member.log.String(), "snapshot")
 	member.RequireHistory()
+}
+
+func TestCatchUpCrossesManyEpochsInOneRequest(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendEpochs(30)
+	member := c.addNode(Config{})
+	requestCount := 0
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		if header.kind == kindGetBlocks {
+			requestCount++
+		}
+		return true
+	}
+	member.CatchUp(c.now, c.sources[1].id)
+	c.waitForTip(member, time.Second)
+	require.Equal(t, 1, requestCount)
 }
 
 func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
@@ -82,7 +99,7 @@ func TestEmptyMemberPassesOverDeadSourcesQuickly(t *testing.T) {
 
 func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 	c := newCluster(t, 2, 1)
-	c.appendEpochs(2)
+	c.appendEpochs(2 * maxMessageRuns)
 	follower := c.addFollower(Config{})
 	var delayed []peertest.Message
 	c.filterMessage = func(message *peertest.Message, header envelope) bool {
@@ -91,7 +108,7 @@ func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 		}
 		return header.kind != kindData
 	}
-	for range 3 { // A run ends with its epoch.
+	for range 3 { // An answer spans at most maxMessageRuns epochs.
 		c.runFor(3 * blocksTimeout)
 		require.NoError(t, follower.Handle(c.now, delayed[1].From, delayed[1].Topic, delayed[1].Payload))
 		follower.RunJobs()
@@ -213,7 +230,14 @@ func TestJoinerLogsWhyNoSourceHelps(t *testing.T) {
 	c.appendEpochs(2)
 	joiner := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
 	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		if header.kind == kindData {
+		var runs runList
+		if header.kind == kindData && codec.Decode(message.Payload[envelopeBytes:], &runs) == nil {
+			for _, run := range runs {
+				lastBlock := run.Blocks[len(run.Blocks)-1]
+				lastBlock[len(lastBlock)-1] ^= 1
+			}
+			message.Payload = header.encodeMessage(&runs)
+		} else if header.kind == kindData {
 			flipLastBit(message)
 		}
 		return true

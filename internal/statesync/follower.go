@@ -211,13 +211,13 @@ func (s *Syncer) handleFeed(now time.Time, from peer.ID, header envelope, body [
 	if from != s.follower.source {
 		return nil // An earlier source has not seen the end of the subscription yet.
 	}
-	return s.enqueueRun(now, &queuedRun{isAtTip: !header.isLagging, done: func(now time.Time, run *queuedRun, err error) {
+	return s.enqueueRuns(now, &queuedRun{isAtTip: !header.isLagging, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
 			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
 			s.sources.addPenalty(now, from, err)
 			s.setFeedSource(peer.ID{})
-		} else if run.lastHeight > s.getHeight() {
-			s.recordClaim(now, from, run.lastHeight)
+		} else if run.getLastHeight() > s.getHeight() {
+			s.recordClaim(now, from, run.getLastHeight())
 		}
 	}}, body)
 }

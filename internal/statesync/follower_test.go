@@ -142,7 +142,7 @@ func TestFalseHeightDoesNotMakeMemberLag(t *testing.T) {
 		// The liar answers only after consensus has finalized the requested block.
 		run, err := liar.ReadRun(c.getTipHeight(), targetRunBytes)
 		require.NoError(t, err)
-		answer := envelope{kind: kindData, requestID: requestID, height: math.MaxUint32}.encodeMessage(run)
+		answer := envelope{kind: kindData, requestID: requestID, height: math.MaxUint32}.encodeMessage(&runList{*run})
 		require.NoError(t, member.Handle(c.now, liar.id, peer.TopicSync, answer))
 		require.False(t, member.IsStreaming())
 	}

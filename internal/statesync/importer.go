@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,32 +29,46 @@ type importer struct {
 type queuedRun struct {
 	chain.Run
 	bytes      int
-	lastHeight uint64
-	isAtTip    bool // Its source pushed it as the newest blocks of the shard.
-	isApplied  bool // It extended the chain.
+	earlierErr error // Of another run in the same message.
+	isAtTip    bool  // Its source pushed it as the newest blocks of the shard.
+	isApplied  bool  // It extended the chain.
 	// done receives an error only if the run is invalid or cannot be stored.
 	done func(now time.Time, run *queuedRun, err error)
 }
 
+func (r *queuedRun) getLastHeight() uint64 {
+	if r.Last.Ancestor != nil {
+		return r.Last.Ancestor.Height
+	}
+	return r.Last.Certified.Header.Height
+}
+
 func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
 
-// enqueueRun decodes body into run, and calls run.done exactly once.
-func (s *Syncer) enqueueRun(now time.Time, run *queuedRun, body []byte) error {
+// enqueueRuns decodes body as a runList, and calls last.done exactly once, after all of its runs. last then
+// describes the last run, except that isApplied and the error cover all of them.
+func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error {
 	i := &s.importer
-	run.bytes = len(body)
-	err := codec.Decode(body, &run.Run)
-	run.lastHeight = run.Last.Certified.Header.Height
-	if run.Last.Ancestor != nil {
-		run.lastHeight = run.Last.Ancestor.Height
-	}
-	if err != nil || len(i.queue) == maxQueuedRuns || i.queuedBytes+run.bytes > maxQueuedBytes {
-		run.done(now, run, err)
+	var runs runList
+	if err := codec.Decode(body, &runs); err != nil {
+		last.done(now, last, err)
 		return err
 	}
-	i.queue = append(i.queue, run)
-	i.queuedBytes += run.bytes
-	if len(i.queue) == 1 {
-		s.verifyRun(now, run)
+	last.Run, last.bytes = runs[len(runs)-1], len(body)
+	if len(i.queue)+len(runs) > maxQueuedRuns || i.queuedBytes+last.bytes > maxQueuedBytes {
+		last.done(now, last, nil)
+		return nil
+	}
+	wasIdle := len(i.queue) == 0
+	for _, run := range runs[:len(runs)-1] {
+		i.queue = append(i.queue, &queuedRun{Run: run, done: func(_ time.Time, earlier *queuedRun, err error) {
+			last.isApplied, last.earlierErr = last.isApplied || earlier.isApplied, cmp.Or(last.earlierErr, err)
+		}})
+	}
+	i.queue = append(i.queue, last)
+	i.queuedBytes += last.bytes
+	if wasIdle {
+		s.verifyRun(now, i.queue[0])
 	}
 	return nil
 }
@@ -63,7 +78,7 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 	run := i.queue[0]
 	i.queue = slices.Delete(i.queue, 0, 1)
 	i.queuedBytes -= run.bytes
-	run.done(now, run, err)
+	run.done(now, run, cmp.Or(run.earlierErr, err))
 	if len(i.queue) > 0 {
 		s.verifyRun(now, i.queue[0])
 	}
@@ -72,7 +87,7 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 // verifyRun skips a run that does not contain the next block.
 func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
 	nextHeight := s.getNextHeight()
-	if run.lastHeight < nextHeight || run.lastHeight-nextHeight >= uint64(len(run.Blocks)) {
+	if run.getLastHeight() < nextHeight || run.getLastHeight()-nextHeight >= uint64(len(run.Blocks)) {
 		s.finishRun(now, nil)
 		return
 	}
@@ -111,7 +126,7 @@ func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*proto
 }
 
 func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Block) error {
-	if run.lastHeight <= s.getHeight() {
+	if run.getLastHeight() <= s.getHeight() {
 		return nil // Consensus has finalized the blocks meanwhile.
 	}
 	for _, block := range blocks {
@@ -121,7 +136,7 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 	}
 	run.isApplied = true
 	if run.Last.Ancestor != nil {
-		s.importer.provedHeight = run.lastHeight
+		s.importer.provedHeight = run.getLastHeight()
 		return nil
 	}
 	return s.chain.Finalize(now, &run.Last.Certified.Certificate)

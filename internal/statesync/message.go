@@ -20,11 +20,11 @@ const (
 	kindStatus                              // No body.
 	kindGetInventory                        // Answered by kindInventory.
 	kindInventory                           // An inventoryReport. It also follows kindStatus if the sender needs an offer.
-	kindFeed                                // A chain.Run.
+	kindFeed                                // A runList.
 	// The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
 	kindOffer
-	kindGetBlocks   // A rangeRequest for a chain.Run.
-	kindGetBackfill // The same, but starting at the source's first block if that is later.
+	kindGetBlocks   // A rangeRequest for a runList.
+	kindGetBackfill // A rangeRequest for a chain.Run, which starts at the source's first block if that is later.
 	kindGetHashes   // A rangeRequest for a chain.HashRun.
 	kindGetPart     // A chain.PartID.
 	kindData        // The answer to a request.
@@ -86,10 +86,9 @@ func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
 // encodeMessage returns the message with this envelope and body, which may be nil.
 func (e envelope) encodeMessage(body codec.Value) []byte {
 	capacity := 64
-	if run, isRun := body.(*chain.Run); isRun {
-		capacity += 4096
-		for _, block := range run.Blocks {
-			capacity += len(block) + 4
+	if runs, hasRuns := body.(*runList); hasRuns {
+		for index := range *runs {
+			capacity += estimateRunBytes(&(*runs)[index])
 		}
 	}
 	payload := codec.Append(make([]byte, 0, capacity), &e)
@@ -101,6 +100,29 @@ func (e envelope) encodeMessage(body codec.Value) []byte {
 
 func (s *Syncer) sendMessage(to peer.ID, kind messageKind, requestID uint64, body codec.Value) {
 	s.config.Network.Send(to, kind.getTopic(), s.newEnvelope(kind, requestID).encodeMessage(body))
+}
+
+// maxMessageRuns bounds the epochs that one message spans.
+const maxMessageRuns = 64
+
+// runList holds one or more consecutive runs.
+type runList []chain.Run
+
+func (l *runList) Code(c *codec.Codec) {
+	codec.List(c, (*[]chain.Run)(l), maxMessageRuns, (*chain.Run).Code)
+	if len(*l) == 0 {
+		c.Failf("message has no run, expected 1 to %d", maxMessageRuns)
+	}
+}
+
+// estimateRunBytes returns about the size of the encoded run.
+func estimateRunBytes(run *chain.Run) int {
+	const proofBytes, lengthBytes = 4096, 4
+	byteCount := proofBytes
+	for _, block := range run.Blocks {
+		byteCount += lengthBytes + len(block)
+	}
+	return byteCount
 }
 
 // rangeRequest asks for data from firstHeight on.

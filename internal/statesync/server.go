@@ -135,8 +135,28 @@ func (s *Syncer) readRange(kind messageKind, query rangeRequest) (codec.Value, e
 			s.chain.EstimateBytesFrom(query.firstHeight)+(height-query.firstHeight)*blockOverheadBytes > query.limit {
 			return nil, errTooFarBehind
 		}
-		return s.chain.ReadRun(query.firstHeight, targetRunBytes)
+		return s.readRuns(query.firstHeight)
 	}
+}
+
+// readRuns continues past the ends of epochs, so that short epochs do not cost a round trip each.
+func (s *Syncer) readRuns(firstHeight uint64) (*runList, error) {
+	var runs runList
+	for remainingBytes := targetRunBytes; remainingBytes > 0 && len(runs) < maxMessageRuns; {
+		run, err := s.chain.ReadRun(firstHeight, remainingBytes)
+		if err != nil && len(runs) == 0 {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		runs = append(runs, *run)
+		if !run.Last.Certified.Header.IsClosing() {
+			break
+		}
+		firstHeight += uint64(len(run.Blocks))
+		remainingBytes -= estimateRunBytes(run)
+	}
+	return &runs, nil
 }
 
 // publishBlocks sends newly finalized blocks to the subscribers. If they do not fit one run, it sends
@@ -148,7 +168,7 @@ func (s *Syncer) publishBlocks(now time.Time, results []*ledger.Result, tip *pro
 	}
 	payload := s.newEnvelope(kindStatus, 0).encodeMessage(nil)
 	if run := chain.NewRun(results, tip); run != nil {
-		payload = s.newEnvelope(kindFeed, 0).encodeMessage(run)
+		payload = s.newEnvelope(kindFeed, 0).encodeMessage(&runList{*run})
 	}
 	for _, entry := range s.server.subscribers {
 		s.config.Network.Send(entry.id, peer.TopicFeed, payload)
