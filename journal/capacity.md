@@ -43,6 +43,17 @@ signature instead of 15.2 at 512. It now tries 1,024 first. Measuring only on th
 
 On Zen 5, 90% cross-shard raised the validators' CPU per transfer by 27% (2 shards of 4, 80,000/s, one run).
 
+## After the AVX2 verifier, pacing and paced checkpoints
+
+The tables above are from before those changes. `docs/performance.md` has three alternating runs at commit b3dd28d: 120,000/s on Zen 5 and
+64,000/s on Zen 3. Higher rates were not tried on one shard, so neither is the exact capacity.
+
+The runs at 100,000/s that had failed were traced on separate machines to the first checkpoint, after which a member that had fallen behind
+downloaded every transfer three times. With both fixed, p99 at that rate was 204, 234 and 171 ms.
+
+On Zen 3, CometBFT's p99 at 12,000/s was 3,658, 635 and 640 ms. In both series on that processor its first run was much the worst, so its
+capacity there is best read as 14,000/s, although only 8,000/s passed three times.
+
 ## Block pacing
 
 At 500 transfers/s, 25 validators made 47 blocks/s and the busiest used 0.32 of a core. The cost is per block, about
