@@ -45,6 +45,24 @@ func TestCatchUpCrossesManyEpochsInOneRequest(t *testing.T) {
 	require.Equal(t, 1, requestCount)
 }
 
+func TestInvalidRunInTheMiddleOfAnAnswerPenalizesItsSource(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.appendEpochs(3)
+	member, liar := c.addNode(Config{}), c.sources[0]
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		if header.kind == kindData && message.From == liar.id {
+			var runs runList
+			require.NoError(t, codec.Decode(message.Payload[envelopeBytes:], &runs))
+			runs[1].Last.Certified.Header.Time++
+			message.Payload = header.encodeMessage(&runs)
+		}
+		return true
+	}
+	member.CatchUp(c.now, liar.id)
+	c.waitForTip(member, time.Second)
+	require.True(t, member.sources.hasPenalty(c.now.Add(time.Second), liar.id))
+}
+
 func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.appendBlocks(5)
