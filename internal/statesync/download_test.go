@@ -99,7 +99,7 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 	}
 }
 
-func TestEmptyMemberPassesOverDeadSourcesQuickly(t *testing.T) {
+func TestEmptyMemberSkipsDeadSourcesQuickly(t *testing.T) {
 	for seed := range uint64(8) {
 		c := newCluster(t, 7, seed)
 		c.appendBlocks(2 * maxHedgedBlocks)

@@ -62,7 +62,8 @@ func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error 
 	wasIdle := len(i.queue) == 0
 	for _, run := range runs[:len(runs)-1] {
 		i.queue = append(i.queue, &queuedRun{Run: run, done: func(_ time.Time, earlier *queuedRun, err error) {
-			last.isApplied, last.earlierErr = last.isApplied || earlier.isApplied, cmp.Or(last.earlierErr, err)
+			last.isApplied = last.isApplied || earlier.isApplied
+			last.earlierErr = cmp.Or(last.earlierErr, err)
 		}})
 	}
 	i.queue = append(i.queue, last)

@@ -146,8 +146,9 @@ func (s *Syncer) readRuns(firstHeight uint64) (*runList, error) {
 		run, err := s.chain.ReadRun(firstHeight, remainingBytes)
 		if err != nil && len(runs) == 0 {
 			return nil, err
-		} else if err != nil {
-			break
+		}
+		if err != nil {
+			break // The earlier runs are an answer by themselves.
 		}
 		runs = append(runs, *run)
 		if !run.Last.Certified.Header.IsClosing() {
