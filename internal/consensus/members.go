@@ -46,14 +46,14 @@ func (e *Engine) getSenderStatus() SenderStatus {
 	return status
 }
 
-// sumActiveStake returns the stake that can vote in the current view, among the members heard after heardSince.
-func (e *Engine) sumActiveStake(heardSince time.Time) uint64 {
+// sumActiveStake returns the stake that can vote in the current view, among the members that satisfy isPresent.
+func (e *Engine) sumActiveStake(isPresent func(*memberState) bool) uint64 {
 	epoch := e.epoch
 	return epoch.sumStake(func(index int) bool {
 		if index == epoch.selfIndex {
 			return e.isActiveIn(epoch.view)
 		}
-		return epoch.members[index].status.isActiveIn(epoch.view) && epoch.members[index].heardAt.After(heardSince)
+		return epoch.members[index].status.isActiveIn(epoch.view) && isPresent(&epoch.members[index])
 	})
 }
 
@@ -64,11 +64,12 @@ func (e *Engine) isShortOfActiveStake(now time.Time) bool {
 	if !epoch.hasFencedMember(now) {
 		return false
 	}
-	heardSince := now.Add(-onlineInterval)
-	if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every online member has just broadcast a vote.
-		heardSince = epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
+	isPresent := func(member *memberState) bool { return member.isOnline(now) }
+	if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every member that receives has just broadcast a vote.
+		responsiveSince := epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
+		isPresent = func(member *memberState) bool { return member.responsiveAt.After(responsiveSince) }
 	}
-	return !protocol.IsQuorum(e.sumActiveStake(heardSince), epoch.totalStake)
+	return !protocol.IsQuorum(e.sumActiveStake(isPresent), epoch.totalStake)
 }
 
 func (s *epochState) hasFencedMember(now time.Time) bool {

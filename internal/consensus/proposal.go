@@ -150,7 +150,7 @@ func (e *Engine) executeProposals(now time.Time) {
 // needs. It requests those that are missing.
 func (e *Engine) isVotable(now time.Time, proposal *pendingProposal) bool {
 	epoch := e.epoch
-	if proposal.view != epoch.view || proposal.ParentView < epoch.finalizedView || epoch.isNullifiedByThird(epoch.view) {
+	if proposal.view != epoch.view || proposal.ParentView < epoch.finalizedView {
 		return false
 	}
 	view := proposal.view - 1

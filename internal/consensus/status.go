@@ -50,7 +50,7 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	}
 	if epoch.isMember() {
 		status.OwnStake = epoch.members[epoch.selfIndex].stake
-		status.ActiveStake = e.sumActiveStake(now.Add(-onlineInterval))
+		status.ActiveStake = e.sumActiveStake(func(member *memberState) bool { return member.isOnline(now) })
 		status.OnlineStake = epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || epoch.members[index].isOnline(now) })
 	}
 	return status
