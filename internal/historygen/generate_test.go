@@ -2,6 +2,7 @@ package historygen_test
 
 import (
 	"bytes"
+	"os"
 	"testing"
 	"time"
 
@@ -132,10 +133,14 @@ func TestOneShardIsGeneratedFromSlices(t *testing.T) {
 		return plan.GenerateFromSlices(bytes.NewReader(content), loadAllocations, fileSystem, targets)
 	}
 	require.NoError(t, generateHistory(plan, network, fileSystem, historygen.Targets{Validators: []string{"expected"}}))
-	require.NoError(t, generateFromSlices(file.Bytes(), "actual"))
 	expected, _ := openChain(t, network, fileSystem, "expected")
-	actual, _ := openChain(t, network, fileSystem, "actual")
-	require.Equal(t, expected.Tip(), actual.Tip())
+	sample, err := os.ReadFile("testdata/history-v1.bin")
+	require.NoError(t, err)
+	for directory, content := range map[string][]byte{"written": file.Bytes(), "sample": sample} {
+		require.NoError(t, generateFromSlices(content, directory))
+		actual, _ := openChain(t, network, fileSystem, directory)
+		require.Equal(t, expected.Tip(), actual.Tip(), directory)
+	}
 
 	require.ErrorContains(t, generateFromSlices(file.Bytes()[:file.Len()/2], "truncated"), "decode the")
 	require.ErrorContains(t, generateFromSlices([]byte("seed = 1"), "text"), "decode the history header")
