@@ -25,8 +25,20 @@ Hosts that only run wallets use that. The generator compares each document that 
 verification (one run): 3.6 s for the genesis and 11.6 s to generate and install. Of 163 CPU-seconds, 52 derive account
 keys, 47 verify slice certificates, 20 copy files and 11 write checkpoints.
 
+## On many hosts
+
+A shard's blocks hold the other shards' headers, so at first every host generated all shards: 67 to 94 s and 3 GiB on one core.
+
+| Option | Verdict |
+| --- | --- |
+| Copy finished data directories | 40 MB per shard, and a different one for each host. |
+| Give each host made-up headers of the other shards | The keys would sign two histories, which is not a real chain. |
+| **Generate once, and keep only the slices** | Chosen. One file of 10 MB for all hosts, since the 15 slices from one block compress to little more than one. A host executes its own shard, and the ledger verifies each slice. |
+
+With 3 shards, a one-core validator then needed 6.5 s. With 16, all 528 nodes were ready within the 35 s that they were given.
+
 ## Limits
 
-- A shard's blocks hold the other shards' headers, so every host that runs a validator or gateway must generate all shards.
+- The file is valid for one start time, because the genesis time is part of the network's identifier.
 - The chain has 549 blocks, where a real one would have at least 47 million. A proof that a header extends an old
   checkpoint has 10 hashes instead of 26: wallets download about 500 bytes less than they would.
