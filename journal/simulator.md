@@ -47,6 +47,9 @@ within the first 100 seeds, except the last one above. It needs a rare coinciden
 | 1 of about 1,100 long seeds | A shard stalled for good | A stepped key was erased before the closing certificate was durable, and a power loss took the certificate |
 | 1 of 66,000 | Over 3 s to resume | A dead leader was not skipped, because the only other one was still fenced |
 | 4 of 66,000 | Over 3 s to resume | A wiped validator that the quorum needed spent too many round trips of 200 ms: one per epoch, on refusals that arrived after the request had been repeated elsewhere, and on the old snapshot of a lagging source |
+| 1 of 100,000 | Over 3 s to resume | A member that could send but not receive counted as active, so fenced members waited for two timeouts |
+| 1 of 100,000 | A gap over 3 s | One validator alone saw a third of nullify votes, and withheld the notarize vote that the others needed |
+| 1 of 100,000 | A transfer waited over 8 s | Small batches are verified on demand, and a leader that always proposed at once never asked |
 
 None was a violation of safety.
 

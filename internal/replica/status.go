@@ -94,6 +94,9 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		NullifiedViewCount: engine.NullifiedViewCount,
 		VoteWriteSeconds:   engine.WriteLatency.Seconds(),
 	}
+	if status.IsRetired { // Its chain may have ended in an epoch in which it was still a member.
+		engine.IsMember, engine.Err = false, nil
+	}
 	status.CanStop = status.IsRetired && r.syncer.IsHistoryReplicated()
 	otherActiveStake := engine.ActiveStake
 	if engine.Phase >= consensus.PhaseActive {
