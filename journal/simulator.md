@@ -53,6 +53,18 @@ within the first 100 seeds, except the last one above. It needs a rare coinciden
 
 None was a violation of safety.
 
+## Open: three seeds of 100,000
+
+Three full passes failed 6 seeds of the 66,000 that completed (`b3dd28d`), 3 (`efc029b`) and 3 (`590f1db`). Each fix changes the timing of other seeds, so
+every pass had new ones. The checker's limits were left as they are.
+
+- **22200 and 99700** are the rest of one kind: a wiped validator that the quorum needs, over 100 ms links. In 22200 the certificate is about 30 ms late. The time
+  goes to learning of the lag and collecting refusals (0.5 to 0.8 s), five sequential snapshot parts (1.0 to 1.2 s), a probe that starts only after the
+  snapshot (0.2 s, or 1.2 s if it waits for active responders), and the fence. Trimming single round trips has only moved the failures to other seeds.
+  The next steps are to request snapshot parts in a window, and to probe the directory's newest committee during the download.
+- **39400** is a backfill whose pause had doubled to 6.4 s while every source was still backfilling itself. A source that completes should end that pause,
+  and backfill should cross epochs in one answer, as block sync does.
+
 ## Wrong checks
 
 - The first fence check compared views across epochs. A validator that loses the closing certificate in a power cut rightly votes in the old epoch again.
