@@ -55,7 +55,7 @@ None was a violation of safety.
 
 ## Open: three seeds of 100,000
 
-Three full passes failed 6 seeds of the 66,000 that completed (`b3dd28d`), 3 (`efc029b`) and 3 (`590f1db`). Each fix changes the timing of other seeds, so
+On `b3dd28d`, 6 of the 66,000 seeds that completed failed. On `efc029b` and on `590f1db`, 3 of 100,000 did. Each fix changes the timing of other seeds, so
 every pass had new ones. The checker's limits were left as they are.
 
 - **22200 and 99700** are the rest of one kind: a wiped validator that the quorum needs, over 100 ms links. In 22200 the certificate is about 30 ms late. The time
