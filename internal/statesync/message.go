@@ -86,9 +86,12 @@ func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
 // encodeMessage returns the message with this envelope and body, which may be nil.
 func (e envelope) encodeMessage(body codec.Value) []byte {
 	capacity := 64
-	if runs, hasRuns := body.(*runList); hasRuns {
-		for index := range *runs {
-			capacity += estimateRunBytes(&(*runs)[index])
+	switch blocks := body.(type) {
+	case *chain.Run:
+		capacity += estimateRunBytes(blocks)
+	case *runList:
+		for index := range *blocks {
+			capacity += estimateRunBytes(&(*blocks)[index])
 		}
 	}
 	payload := codec.Append(make([]byte, 0, capacity), &e)
