@@ -89,13 +89,21 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	user.requireFailure("would stall its shard", "validator", "status", "--can-pause", "--config", "network/first/config.toml")
 }
 
-func TestValidatorLifecycle(t *testing.T) {
-	const configPath = "joiner/config.toml"
-	user := newTerminal(t)
+const joinerConfigPath = "joiner/config.toml"
+
+// startDevnetWithJoiner starts a shard with short epochs, funds owner.key, and initializes a validator that it owns.
+func startDevnetWithJoiner(t *testing.T) (user *terminal, owner string) {
+	user = newTerminal(t)
 	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
-	owner := user.createWallet("owner.key", "0")
+	owner = user.createWallet("owner.key", "0")
 	user.runCommand("wallet", "send", owner, "900000")
 	user.initializeJoiner(owner)
+	return user, owner
+}
+
+func TestValidatorLifecycle(t *testing.T) {
+	const configPath = joinerConfigPath
+	user, owner := startDevnetWithJoiner(t)
 	process := user.startCommand(nil, "node", "--config", configPath)
 	asOwner := func(arguments ...string) []string {
 		return append(append([]string{"validator"}, arguments...), "--wallet", "owner.key", "--config", configPath)

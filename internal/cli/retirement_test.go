@@ -10,8 +10,6 @@ import (
 	"github.com/nalora/nalora/internal/replica"
 )
 
-const joinerConfigPath = "joiner/config.toml"
-
 // joinAsValidator has the union admit the joiner with the resolution of nonce, and bonds its stake.
 func (s *terminal) joinAsValidator(nonce string) {
 	path := "admit-" + nonce + ".json"
@@ -26,11 +24,7 @@ func (s *terminal) joinAsValidator(nonce string) {
 // leaveWhileStopped returns a network whose joiner was stopped as a member, and left two epochs ago.
 func leaveWhileStopped(t *testing.T) *terminal {
 	const peerConfigPath = "net/validator-0-1/config.toml"
-	user := newTerminal(t)
-	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
-	owner := user.createWallet("owner.key", "0")
-	user.runCommand("wallet", "send", owner, "900000")
-	user.initializeJoiner(owner)
+	user, _ := startDevnetWithJoiner(t)
 	process := user.startCommand(nil, "node", "--config", joinerConfigPath)
 	user.joinAsValidator("1")
 	var joinedStake uint64
