@@ -100,12 +100,12 @@ func (c *Chain) storeHashes(gap Gap, run *HashRun) error {
 	return c.files.history.table.Sync()
 }
 
-// BackfillBlocks verifies and stores a run that starts at gap.NextBlock off the loop, and then calls
-// done. With a retention, the run may start later if its first block has expired.
-func (c *Chain) BackfillBlocks(gap Gap, run *Run, done func(now time.Time, err error)) {
+// BackfillBlocks verifies and stores consecutive runs that start at gap.NextBlock off the loop, and then calls
+// done. With a retention, they may start later if the first block has expired. There must be at least one.
+func (c *Chain) BackfillBlocks(gap Gap, runs []Run, done func(now time.Time, err error)) {
 	var firstHeight, end uint64
 	c.startJob(func() (err error) {
-		firstHeight, end, err = c.storeBlocks(gap, run)
+		firstHeight, end, err = c.storeRuns(gap, runs)
 		return err
 	}, func(now time.Time, err error) {
 		if firstHeight == gap.NextBlock {
@@ -118,8 +118,23 @@ func (c *Chain) BackfillBlocks(gap Gap, run *Run, done func(now time.Time, err e
 	})
 }
 
-// storeBlocks returns the range of heights that it has stored.
-func (c *Chain) storeBlocks(gap Gap, run *Run) (firstHeight, end uint64, err error) {
+// storeRuns returns the range of heights that it has made durable.
+func (c *Chain) storeRuns(gap Gap, runs []Run) (firstHeight, end uint64, err error) {
+	firstHeight, end, err = c.storeBlocks(gap, &runs[0], c.config.OnBackfill == nil)
+	for index := 1; err == nil && index < len(runs) && end < gap.End; index++ {
+		_, end, err = c.storeBlocks(Gap{NextBlock: end, End: gap.End}, &runs[index], false)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	if err := c.files.backfill.Sync(); err != nil {
+		return 0, 0, err
+	}
+	return firstHeight, end, c.files.heightIndex.Sync()
+}
+
+// storeBlocks returns the range of heights that it has written.
+func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight, end uint64, err error) {
 	committee, err := c.ReadCommittee(run.Last.Certified.Header.Epoch)
 	if err != nil {
 		return 0, 0, err
@@ -129,7 +144,7 @@ func (c *Chain) storeBlocks(gap Gap, run *Run) (firstHeight, end uint64, err err
 		return 0, 0, err
 	}
 	firstHeight = blocks[0].Header.Height
-	maySkip := c.config.OnBackfill == nil && c.isExpired(&blocks[0].Header, &c.GetCommitted().Header)
+	maySkip := maySkipExpired && c.isExpired(&blocks[0].Header, &c.GetCommitted().Header)
 	if firstHeight < gap.NextBlock || (firstHeight > gap.NextBlock && !maySkip) {
 		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
 	}
@@ -152,10 +167,7 @@ func (c *Chain) storeBlocks(gap Gap, run *Run) (firstHeight, end uint64, err err
 		}
 		c.files.heightIndex.Put(block.Header.Height, location{position: position, isBackfilled: true}.encodeRow())
 	}
-	if err := c.files.backfill.Sync(); err != nil {
-		return 0, 0, err
-	}
-	return firstHeight, min(firstHeight+uint64(len(blocks)), gap.End), c.files.heightIndex.Sync()
+	return firstHeight, min(firstHeight+uint64(len(blocks)), gap.End), nil
 }
 
 func (c *Chain) checkHeaderHash(header *protocol.Header) error {

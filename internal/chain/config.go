@@ -48,6 +48,8 @@ type Limits struct {
 	CheckpointBlocks, CheckpointBytes uint64
 	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
 	ResidentOutboxPages int
+	// SnapshotAnswerBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
+	SnapshotAnswerBytes uint64
 }
 
 func (c Config) applyDefaults() Config {
@@ -57,6 +59,7 @@ func (c Config) applyDefaults() Config {
 		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
 		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
+		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
 	}
 	return c
 }

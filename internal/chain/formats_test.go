@@ -31,7 +31,11 @@ func FuzzRun(f *testing.F) {
 
 func FuzzHashRun(f *testing.F) { codectest.Fuzz(f, &HashRun{Hashes: make([]protocol.Hash, 2)}) }
 
-func FuzzPartID(f *testing.F) { codectest.Fuzz(f, &PartID{Kind: PartOutbox, Height: 300}) }
+func FuzzPartRequest(f *testing.F) {
+	codectest.Fuzz(f, &PartRequest{PartID: PartID{Kind: PartOutbox, Height: 300}, MinBytes: 1})
+}
+
+func FuzzPartList(f *testing.F) { codectest.Fuzz(f, &PartList{{1}, {2, 3}}) }
 
 func FuzzManifest(f *testing.F) {
 	box := outbox{spilled: []spilledPage{{position: 7}}, tail: outboxPage{entries: make([]protocol.OutboxEntry, 2)}}

@@ -37,13 +37,17 @@ func (c *Chain) hasBlockInRange(first, end uint64) bool {
 	return c.FindStoredHeight(first) < min(end, c.GetCommitted().Header.Height+1)
 }
 
-// CanFillGap reports whether this node stores a block in one of the gaps of other.
+// CanFillGap reports whether this node stores the block at which it would continue one of the gaps of other.
 func (c *Chain) CanFillGap(other *Inventory) bool {
-	return slices.ContainsFunc(other.Gaps, func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) })
+	return slices.ContainsFunc(other.Gaps, func(gap Gap) bool {
+		first := max(gap.NextBlock, c.GetFirstHeight())
+		return c.hasBlockInRange(first, min(first+1, gap.End))
+	})
 }
 
 // IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block that this
 // node does. Blocks that its retention has deleted count as stored if this node has a retention too.
 func (c *Chain) IsCoveredBy(other *Inventory) bool {
-	return !c.CanFillGap(other) && (c.config.Retention > 0 || !c.hasBlockInRange(0, other.FirstHeight))
+	isStoredHere := func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) }
+	return !slices.ContainsFunc(other.Gaps, isStoredHere) && (c.config.Retention > 0 || !c.hasBlockInRange(0, other.FirstHeight))
 }

@@ -11,39 +11,44 @@ import (
 )
 
 // Restore verifies a snapshot from one untrusted source part by part, stores it as a checkpoint, and
-// installs it. Until the certificate is verified it holds only the header and one part.
+// installs it. Until the certificate is verified it holds only the header and one answer.
 type Restore struct {
-	chain *Chain
-	id    uint64
-	next  PartID
+	chain  *Chain
+	id     uint64
+	next   PartID
+	layout snapshotLayout
 
-	tip       protocol.CertifiedHeader
-	committee *protocol.Committee // The newest verified one.
-	documents protocol.Frontier
-	restorer  *ledger.Restorer
-	writer    checkpointWriter
-	outboxes  []outbox
-	verified  protocol.Frontier // Of the entries of the outbox that is being received.
-	state     *ledger.State     // Set after the last part.
+	tip           protocol.CertifiedHeader
+	isTipVerified bool                // Until then, tip and layout are only the source's claims.
+	committee     *protocol.Committee // The newest verified one.
+	documents     protocol.Frontier
+	restorer      *ledger.Restorer
+	writer        checkpointWriter
+	outboxes      []outbox
+	verified      protocol.Frontier // Of the entries of the outbox that is being received.
+	state         *ledger.State     // Set after the last part.
 }
 
 // BeginRestore starts the download of a snapshot above the committed height.
 func (c *Chain) BeginRestore() *Restore {
 	committed := c.state.Committed()
 	return &Restore{
-		chain: c, id: c.reserveID(), next: PartID{Kind: PartHeader, Height: committed.Header.Height + 1},
+		chain: c, id: c.reserveID(),
+		next:      PartID{Kind: PartHeader, Height: committed.Header.Height + 1, Index: committed.Committee.Document.Epoch},
 		committee: committed.Committee, documents: c.documents.Clone(), outboxes: make([]outbox, len(committed.Channels)),
 	}
 }
 
-// GetNextPart names the part that AddPart expects.
-func (r *Restore) GetNextPart() PartID { return r.next }
+// GetNextRequest returns the request whose answer AddParts expects.
+func (r *Restore) GetNextRequest() PartRequest {
+	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotAnswerBytes}
+}
 
-// AddPart verifies and stores a part off the loop, and then calls done. No other method may be called
-// in between. The Restore has ended if done receives isFinished, which it does with every error.
-func (r *Restore) AddPart(part []byte, done func(now time.Time, isFinished bool, err error)) {
+// AddParts verifies and stores an encoded PartList off the loop, and then calls done. No other method may be
+// called in between. The Restore has ended if done receives isFinished, which it does with every error.
+func (r *Restore) AddParts(answer []byte, done func(now time.Time, isFinished bool, err error)) {
 	r.chain.startJob(func() error {
-		err := r.verifyPart(part)
+		err := r.addAnswer(answer)
 		if r.writer.segments != nil {
 			err = errors.Join(err, r.writer.segments.Close()) // The next write reopens it.
 		}
@@ -67,16 +72,46 @@ func (r *Restore) Abort() {
 	}
 }
 
-func (r *Restore) verifyPart(part []byte) error {
+func (r *Restore) addAnswer(answer []byte) error {
+	var parts PartList
+	if err := codec.Decode(answer, &parts); err != nil {
+		return err
+	}
+	request, byteCount, hasNextPart := r.GetNextRequest(), uint64(0), true
+	for _, part := range parts {
+		if !hasNextPart {
+			return fmt.Errorf("%w: the answer continues after the last part", ledger.ErrInvalidSnapshot)
+		}
+		if err := r.addPart(part); err != nil {
+			return err
+		}
+		byteCount += uint64(len(part))
+		r.next, hasNextPart = r.layout.findNextPart(r.next)
+	}
+	if request.Kind <= PartEpoch {
+		if err := r.chain.files.epochs.Sync(); err != nil {
+			return err
+		}
+	}
+	if !hasNextPart {
+		return r.finishState()
+	}
+	if byteCount < request.MinBytes {
+		return fmt.Errorf("%w: an answer of %d bytes, expected at least %d", ledger.ErrInvalidSnapshot, byteCount, request.MinBytes)
+	}
+	return nil
+}
+
+func (r *Restore) addPart(part []byte) error {
 	switch r.next.Kind {
 	case PartHeader:
 		return r.addHeader(part)
-	case PartEpochs:
-		return r.addEpochs(part)
+	case PartEpoch:
+		return r.addEpoch(part)
 	case PartManifest:
 		return r.addManifest(part)
-	case PartChunks:
-		return r.addChunks(part)
+	case PartChunk:
+		return r.addChunk(part)
 	default:
 		return r.addOutboxEntries(part)
 	}
@@ -86,58 +121,44 @@ func (r *Restore) addHeader(part []byte) error {
 	if err := codec.Decode(part, &r.tip); err != nil {
 		return err
 	}
-	if header := &r.tip.Header; header.Height < r.next.Height || header.Epoch < r.committee.Document.Epoch {
+	header := &r.tip.Header
+	if header.Height < r.next.Height || header.Epoch < r.committee.Document.Epoch {
 		return fmt.Errorf("%w: it is not above the committed height %d", ledger.ErrInvalidSnapshot, r.next.Height-1)
 	}
-	return r.selectEpoch()
-}
-
-// getFinalEpoch returns the epoch of the committee that follows the snapshot's header.
-func (r *Restore) getFinalEpoch() uint64 {
-	if r.tip.Header.IsClosing() {
-		return r.tip.Header.Epoch + 1
+	r.layout.height, r.layout.finalEpoch = header.Height, header.Epoch
+	if header.IsClosing() {
+		r.layout.finalEpoch++
 	}
-	return r.tip.Header.Epoch
+	return r.verifyTip()
 }
 
-// selectEpoch verifies the header once its committee is known, and selects the next part.
-func (r *Restore) selectEpoch() error {
+// verifyTip verifies the header if the newest verified committee is that of its epoch.
+func (r *Restore) verifyTip() error {
 	document := &r.committee.Document
-	r.next = PartID{Kind: PartManifest, Height: r.tip.Header.Height}
-	if document.Epoch < r.getFinalEpoch() {
-		r.next.Kind, r.next.Index = PartEpochs, document.Epoch
+	if document.Epoch != r.tip.Header.Epoch {
+		return nil
 	}
-	if document.Epoch == r.tip.Header.Epoch {
-		return r.tip.Verify(r.chain.network, document)
-	}
-	return nil
+	err := r.tip.Verify(r.chain.network, document)
+	r.isTipVerified = err == nil
+	return err
 }
 
-func (r *Restore) addEpochs(encoded []byte) error {
-	var part epochsPart
-	if err := codec.Decode(encoded, &part); err != nil {
+func (r *Restore) addEpoch(part []byte) error {
+	record := new(epochRecord)
+	if err := codec.Decode(part, record); err != nil {
 		return err
 	}
-	if expected := min(r.getFinalEpoch()-r.next.Index, epochsPerPart); uint64(len(part)) != expected {
-		return fmt.Errorf("%w: %d epoch changes, expected %d", ledger.ErrInvalidSnapshot, len(part), expected)
+	if err := record.verifyRecord(r.chain.network, &r.committee.Document); err != nil {
+		return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
 	}
-	for index := range part {
-		record := &part[index]
-		if err := record.verifyRecord(r.chain.network, &r.committee.Document); err != nil {
-			return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
-		}
-		r.committee = new(record.change.Next)
-		if r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
-			// The chain has advanced meanwhile and stores this epoch itself.
-			r.documents.AppendLeaf(protocol.HashValue(&r.committee.Document))
-		} else if err := r.chain.storeEpoch(record, &r.documents); err != nil {
-			return err
-		}
-		if err := r.selectEpoch(); err != nil {
-			return err
-		}
+	r.committee = new(record.change.Next)
+	if r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
+		// The chain has advanced meanwhile and stores this epoch itself.
+		r.documents.AppendLeaf(protocol.HashValue(&r.committee.Document))
+	} else if err := r.chain.storeEpoch(record, &r.documents); err != nil {
+		return err
 	}
-	return r.chain.files.epochs.Sync()
+	return r.verifyTip()
 }
 
 func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protocol.StakeDocument) error {
@@ -151,6 +172,9 @@ func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protoco
 }
 
 func (r *Restore) addManifest(part []byte) (err error) {
+	if !r.isTipVerified {
+		return fmt.Errorf("%w: no verified committee has the header's epoch %d", ledger.ErrInvalidSnapshot, r.tip.Header.Epoch)
+	}
 	if r.documents.ComputeTree() != r.tip.Header.Documents {
 		return fmt.Errorf("%w: its header commits to other stake documents", ledger.ErrInvalidSnapshot)
 	}
@@ -160,49 +184,15 @@ func (r *Restore) addManifest(part []byte) (err error) {
 	if r.writer, err = r.chain.createCheckpoint(r.id); err != nil {
 		return err
 	}
-	r.next.Kind = PartChunks
+	r.layout.chunkCount, r.layout.channels = uint64(r.restorer.CountChunks()), r.restorer.Version().Channels
 	return r.writer.writeRecord(part)
 }
 
-func (r *Restore) addChunks(encoded []byte) error {
-	var part chunksPart
-	if err := codec.Decode(encoded, &part); err != nil {
+func (r *Restore) addChunk(part []byte) error {
+	if err := r.restorer.AddChunk(int(r.next.Index), part); err != nil {
 		return err
 	}
-	chunkCount := uint64(r.restorer.CountChunks())
-	if expected := min(chunkCount-r.next.Index, chunksPerPart); uint64(len(part)) != expected {
-		return fmt.Errorf("%w: %d chunks, expected %d", ledger.ErrInvalidSnapshot, len(part), expected)
-	}
-	for _, chunk := range part {
-		if err := r.restorer.AddChunk(int(r.next.Index), chunk); err != nil {
-			return err
-		}
-		if err := r.writer.writeRecord(chunk); err != nil {
-			return err
-		}
-		r.next.Index++
-	}
-	if r.next.Index < chunkCount {
-		return nil
-	}
-	return r.selectOutbox(0)
-}
-
-// selectOutbox selects the first outbox from destination on that has entries, or finishes the download.
-func (r *Restore) selectOutbox(destination protocol.ShardID) (err error) {
-	for channels := r.restorer.Version().Channels; int(destination) < len(channels); destination++ {
-		if channel := &channels[destination]; channel.Outbox.Size > 0 {
-			r.next.Kind = PartOutbox
-			r.next.Destination = destination
-			r.next.Index = channel.Acknowledged &^ (outboxPageEntries - 1)
-			return nil
-		}
-	}
-	if err := r.writer.segments.Sync(); err != nil {
-		return err
-	}
-	r.state, err = r.restorer.Finish()
-	return err
+	return r.writer.writeRecord(part)
 }
 
 func (r *Restore) addOutboxEntries(encoded []byte) error {
@@ -211,7 +201,7 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 		return err
 	}
 	box := &r.outboxes[r.next.Destination]
-	tree := r.restorer.Version().Channels[r.next.Destination].Outbox
+	tree := r.layout.channels[r.next.Destination].Outbox
 	if box.getSize() == 0 {
 		box.base, r.verified = part.base, part.base.Clone()
 	}
@@ -227,14 +217,15 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	}
 	box.appendEntries(part.entries, leaves)
 	box.spillPages(r.chain.files.outbox, r.chain.config.Limits.ResidentOutboxPages)
-	if err := r.chain.files.outbox.Sync(); err != nil {
+	return r.chain.files.outbox.Sync()
+}
+
+func (r *Restore) finishState() (err error) {
+	if err := r.writer.segments.Sync(); err != nil {
 		return err
 	}
-	r.next.Index = r.verified.Size
-	if r.next.Index < tree.Size {
-		return nil
-	}
-	return r.selectOutbox(r.next.Destination + 1)
+	r.state, err = r.restorer.Finish()
+	return err
 }
 
 // installSnapshot replaces the chain's state, unless the chain has reached the snapshot by itself.

@@ -30,27 +30,27 @@ type servedSnapshot struct {
 	jobCount          int // The jobs that are reading state.
 }
 
-// ServePart encodes a part off the loop and passes it to done. A request for PartHeader takes a
-// snapshot of the committed state, so the receiver has few blocks to replay afterwards.
-func (c *Chain) ServePart(now time.Time, id PartID, done func(part []byte, err error)) {
-	if id.Kind == PartHeader {
-		id.Height = c.selectSnapshot(now, id.Height)
+// ServeParts encodes the requested parts off the loop and passes them to done. A request for PartHeader takes
+// a snapshot of the committed state, so the receiver has few blocks to replay afterwards.
+func (c *Chain) ServeParts(now time.Time, request PartRequest, done func(parts PartList, err error)) {
+	if request.Kind == PartHeader {
+		request.Height = c.selectSnapshot(now, request.Height)
 	}
-	index := slices.IndexFunc(c.served, func(snapshot *servedSnapshot) bool { return snapshot.tip.Header.Height == id.Height })
+	index := slices.IndexFunc(c.served, func(snapshot *servedSnapshot) bool { return snapshot.tip.Header.Height == request.Height })
 	if index < 0 {
-		done(nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, id.Height))
+		done(nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, request.Height))
 		return
 	}
 	snapshot := c.served[index]
 	snapshot.usedAt = now
 	snapshot.jobCount++
-	var part []byte
+	var parts PartList
 	c.startJob(func() (err error) {
-		part, err = c.encodePart(snapshot, id)
+		parts, err = c.encodeParts(snapshot, request)
 		return err
 	}, func(_ time.Time, err error) {
 		snapshot.jobCount--
-		done(part, err)
+		done(parts, err)
 	})
 }
 
@@ -87,28 +87,40 @@ func (c *Chain) expireSnapshots(now time.Time, idleTimeout time.Duration) {
 	})
 }
 
+func (c *Chain) encodeParts(snapshot *servedSnapshot, request PartRequest) (parts PartList, err error) {
+	layout := snapshotLayout{
+		height: request.Height, finalEpoch: snapshot.version.Committee.Document.Epoch,
+		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.version.Channels,
+	}
+	var byteCount uint64
+	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
+		part, err := c.encodePart(snapshot, id)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+		byteCount += uint64(len(part))
+	}
+	return parts, nil
+}
+
 func (c *Chain) encodePart(snapshot *servedSnapshot, id PartID) ([]byte, error) {
 	switch id.Kind {
 	case PartHeader:
 		return codec.Encode(snapshot.tip), nil
-	case PartEpochs:
-		var part epochsPart
-		for epoch := id.Index; epoch < snapshot.version.Committee.Document.Epoch && len(part) < epochsPerPart; epoch++ {
-			record, err := c.readEpochRecord(epoch)
-			if err != nil {
-				return nil, err
-			}
-			part = append(part, *record)
+	case PartEpoch:
+		record, err := c.readEpochRecord(id.Index)
+		if err != nil {
+			return nil, err
 		}
-		return codec.Encode(&part), nil
+		return codec.Encode(record), nil
 	case PartManifest:
 		return snapshot.state.EncodeManifest(), nil
-	case PartChunks:
-		var part chunksPart
-		for index := id.Index; index < uint64(snapshot.state.CountChunks()) && len(part) < chunksPerPart; index++ {
-			part = append(part, snapshot.state.EncodeChunk(int(index)))
+	case PartChunk:
+		if id.Index >= uint64(snapshot.state.CountChunks()) {
+			return nil, fmt.Errorf("%w: chunk %d", ErrUnavailable, id.Index)
 		}
-		return codec.Encode(&part), nil
+		return snapshot.state.EncodeChunk(int(id.Index)), nil
 	default:
 		return c.encodeOutboxPart(snapshot, id)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,20 +19,24 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-func readPart(t testing.TB, source *chaintest.Node, id chain.PartID) (encoded []byte) {
-	source.ServePart(source.Now, id, func(part []byte, err error) {
+func readParts(t testing.TB, source *chaintest.Node, request chain.PartRequest) (parts chain.PartList) {
+	source.ServeParts(source.Now, request, func(served chain.PartList, err error) {
 		require.NoError(t, err)
-		encoded = part
+		parts = served
 	})
 	source.RunJobs()
-	return encoded
+	return parts
 }
 
-// restoreParts runs a whole restore on node with the parts that getPart returns.
-func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) (err error) {
+func readPart(t testing.TB, source *chaintest.Node, id chain.PartID) []byte {
+	return readParts(t, source, chain.PartRequest{PartID: id, MinBytes: 1})[0]
+}
+
+// restoreAnswers runs a whole restore on node with the answers that getAnswer returns.
+func restoreAnswers(node *chaintest.Node, getAnswer func(chain.PartRequest) chain.PartList) (err error) {
 	restore := node.BeginRestore()
 	for isFinished := false; !isFinished; {
-		restore.AddPart(getPart(restore.GetNextPart()), func(_ time.Time, hasEnded bool, partErr error) {
+		restore.AddParts(codec.Encode(new(getAnswer(restore.GetNextRequest()))), func(_ time.Time, hasEnded bool, partErr error) {
 			isFinished, err = hasEnded, partErr
 		})
 		node.Executor.RunAll(node.Now)
@@ -39,10 +44,18 @@ func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) (err 
 	return err
 }
 
+// singlePartConfig makes a node request one part at a time.
+var singlePartConfig = chain.Config{Limits: chain.Limits{SnapshotAnswerBytes: 1}}
+
+// restoreParts is restoreAnswers for a node with singlePartConfig.
+func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) error {
+	return restoreAnswers(node, func(request chain.PartRequest) chain.PartList { return chain.PartList{getPart(request.PartID)} })
+}
+
 func restoreFrom(t testing.TB, node, source *chaintest.Node) error {
 	source.Now = source.Now.Add(time.Minute) // Earlier snapshots expire.
 	source.RunJobs()
-	return restoreParts(node, func(id chain.PartID) []byte { return readPart(t, source, id) })
+	return restoreAnswers(node, func(request chain.PartRequest) chain.PartList { return readParts(t, source, request) })
 }
 
 // backfillOnce fetches one run of the oldest gap.
@@ -55,7 +68,7 @@ func backfillOnce(t *testing.T, node, source *chaintest.Node) (backfillErr error
 	} else {
 		run, err := source.ReadRun(max(gap.NextBlock, source.GetFirstHeight()), 1)
 		require.NoError(t, err)
-		node.BackfillBlocks(gap, run, done)
+		node.BackfillBlocks(gap, []chain.Run{*run}, done)
 	}
 	node.Executor.RunAll(node.Now)
 	node.RunJobs()
@@ -131,15 +144,15 @@ func TestRestoreRefusesAlteredPartialAndRelabelledParts(t *testing.T) {
 	source.AdvanceToTip()
 	readPart(t, older, chain.PartID{Kind: chain.PartHeader})
 	parts := map[chain.PartID][]byte{}
-	require.NoError(t, restoreParts(chaintest.NewNode(t, reference, chain.Config{}), func(id chain.PartID) []byte {
+	require.NoError(t, restoreParts(chaintest.NewNode(t, reference, singlePartConfig), func(id chain.PartID) []byte {
 		parts[id] = readPart(t, source, id)
 		return parts[id]
 	}))
 
-	node := chaintest.NewNode(t, reference, chain.Config{})
+	node := chaintest.NewNode(t, reference, singlePartConfig)
 	for id, part := range parts {
 		olderID := id
-		olderID.Height = 7
+		olderID.Height, olderID.Index = 7, 0
 		variants := [][]byte{nil, {0}, part[:len(part)-1], append(slices.Clone(part), 0), readPart(t, older, olderID)}
 		for offset := 0; offset < len(part); offset += 29 {
 			variants = append(variants, slices.Clone(part))
@@ -164,6 +177,39 @@ func TestRestoreRefusesAlteredPartialAndRelabelledParts(t *testing.T) {
 	require.ErrorContains(t, restoreParts(node, func(chain.PartID) []byte { return stale }), "not above the committed height")
 }
 
+// The epoch after the largest one wraps to zero, so no epoch change seems to be missing.
+func TestRestoreRefusesUncertifiedHeaderThatClosesTheLargestEpoch(t *testing.T) {
+	reference := buildReference(t, 0, 2)
+	source, node := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	source.AdvanceToTip()
+	forged := *source.Tip()
+	forged.Header.Epoch, forged.Header.NextDocumentHash = math.MaxUint64, protocol.Hash{1}
+	trueHash, forgedHash := protocol.HashValue(&source.Tip().Header), protocol.HashValue(&forged.Header)
+	require.ErrorContains(t, restoreAnswers(node, func(request chain.PartRequest) chain.PartList {
+		parts := readParts(t, source, request)
+		parts[0], parts[1] = codec.Encode(&forged), bytes.Replace(parts[1], trueHash[:], forgedHash[:], 1)
+		return parts
+	}), "no verified committee")
+	require.Zero(t, node.GetHeight())
+}
+
+func TestRestoreRefusesShortAndOverlongAnswers(t *testing.T) {
+	reference := buildReference(t, 2, 2)
+	source, node := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	source.AdvanceToTip()
+	var parts chain.PartList
+	require.NoError(t, restoreAnswers(chaintest.NewNode(t, reference, chain.Config{}), func(request chain.PartRequest) chain.PartList {
+		require.Empty(t, parts, "a small snapshot is one answer")
+		parts = readParts(t, source, request)
+		return parts
+	}))
+	for count := range parts {
+		require.ErrorContains(t, restoreAnswers(node, func(chain.PartRequest) chain.PartList { return parts[:count] }), "expected at least")
+	}
+	require.ErrorContains(t, restoreAnswers(node, func(chain.PartRequest) chain.PartList { return append(parts, parts[0]) }), "last part")
+	require.Zero(t, node.GetHeight())
+}
+
 func TestServedSnapshotsAreBoundedAndNeverBelowRequester(t *testing.T) {
 	source := chaintest.NewNode(t, buildReference(t, 1, 1), chain.Config{})
 	for _, step := range []struct {
@@ -177,8 +223,9 @@ func TestServedSnapshotsAreBoundedAndNeverBelowRequester(t *testing.T) {
 		source.Now = source.Now.Add(step.delay)
 		source.AdvanceTo(step.height)
 		var tip protocol.CertifiedHeader
-		source.ServePart(source.Now, chain.PartID{Kind: chain.PartHeader, Height: step.minHeight}, func(part []byte, err error) {
-			require.True(t, errors.Is(err, chain.ErrUnavailable) || codec.Decode(part, &tip) == nil)
+		request := chain.PartRequest{PartID: chain.PartID{Kind: chain.PartHeader, Height: step.minHeight}, MinBytes: 1}
+		source.ServeParts(source.Now, request, func(parts chain.PartList, err error) {
+			require.True(t, errors.Is(err, chain.ErrUnavailable) || codec.Decode(parts[0], &tip) == nil)
 		})
 		source.RunJobs()
 		require.Equal(t, step.expectedHeight, tip.Header.Height, "%+v", step)
@@ -309,13 +356,13 @@ func FuzzRestorePart(f *testing.F) {
 	source := chaintest.NewNode(f, reference, chain.Config{})
 	source.AdvanceToTip()
 	parts := map[chain.PartKind][]byte{}
-	require.NoError(f, restoreParts(chaintest.NewNode(f, reference, chain.Config{}), func(id chain.PartID) []byte {
+	require.NoError(f, restoreParts(chaintest.NewNode(f, reference, singlePartConfig), func(id chain.PartID) []byte {
 		parts[id.Kind] = readPart(f, source, id)
 		f.Add(uint8(id.Kind), parts[id.Kind])
 		return parts[id.Kind]
 	}))
 	f.Fuzz(func(t *testing.T, kind uint8, data []byte) {
-		node := chaintest.NewNode(t, reference, chain.Config{})
+		node := chaintest.NewNode(t, reference, singlePartConfig)
 		err := restoreParts(node, func(id chain.PartID) []byte {
 			if uint8(id.Kind) == kind {
 				return data

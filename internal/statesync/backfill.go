@@ -12,7 +12,8 @@ const (
 	// backfillInterval limits backfill to about 20 MB/s, so that it leaves the core and the disk to consensus.
 	backfillInterval = 50 * time.Millisecond
 	// The pause doubles with each consecutive failure.
-	maxBackfillDoublings = 7
+	maxBackfillDoublings  = 5
+	failuresBeforeWarning = 7
 )
 
 // backfill fetches what a snapshot skipped, one request at a time.
@@ -93,9 +94,9 @@ func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (er
 			s.chain.BackfillHashes(gap, run, s.finishBackfill)
 		}
 	default:
-		run := new(chain.Run)
-		if err = codec.Decode(body, run); err == nil {
-			s.chain.BackfillBlocks(gap, run, s.finishBackfill)
+		var runs runList
+		if err = codec.Decode(body, &runs); err == nil {
+			s.chain.BackfillBlocks(gap, runs, s.finishBackfill)
 		}
 	}
 	if err != nil {
@@ -109,11 +110,14 @@ func (s *Syncer) finishBackfill(now time.Time, err error) {
 	b.isBusy = false
 	if err != nil {
 		b.failureCount++
-		if b.failureCount == maxBackfillDoublings {
+		if b.failureCount == failuresBeforeWarning {
 			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying",
 				"height", b.gap.NextBlock, "reason", err)
 		}
 		b.source = peer.ID{}
+		for _, source := range s.sources.list() { // Those that have the blocks answer with an offer.
+			s.sendInventory(source)
+		}
 	} else {
 		b.failureCount = 0
 		if len(s.chain.ListGaps()) == 0 {

@@ -29,6 +29,7 @@ type cluster struct {
 	nodes     []*testNode
 	sources   []*testNode
 	random    *rand.Rand
+	limits    chain.Limits // Of the nodes that are added from now on.
 	// filterMessage may alter a message in flight, and returns false to drop it.
 	filterMessage func(message *peertest.Message, header envelope) bool
 }
@@ -45,6 +46,7 @@ type testNode struct {
 func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
 	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}).NewChain(t, 0)
 	c := &cluster{t: t, now: reference.Network.Genesis.Time.Time(), reference: reference, random: rand.New(rand.NewPCG(seed, 0))}
+	c.limits.SnapshotAnswerBytes = 1 // Each part is one answer, so that a fault can interrupt a small snapshot.
 	for range sourceCount {
 		c.sources = append(c.sources, c.addNode(Config{}))
 	}
@@ -52,7 +54,7 @@ func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
 }
 
 func (c *cluster) addNode(config Config) *testNode {
-	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chain.Config{}), id: peer.ID{byte(len(c.nodes) + 1)}}
+	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chain.Config{Limits: c.limits}), id: peer.ID{byte(len(c.nodes) + 1)}}
 	config.Chain = node.Chain
 	config.Network = c.mailbox.NewNetwork(node.id)
 	config.Executor = node.Executor

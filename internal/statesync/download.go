@@ -41,7 +41,7 @@ type download struct {
 	// lag that block sync accepts, so the node finishes even if snapshots fail or take too long.
 	snapshotCount int
 	allowedAt     time.Time
-	// The outstanding request for a part is repeated at resendAt, and fails at silenceDeadline.
+	// The outstanding request for parts is repeated at resendAt, and fails at silenceDeadline.
 	resendAt, silenceDeadline time.Time
 	lateRequests              []request // For blocks; timed out, oldest first.
 }
@@ -155,7 +155,7 @@ func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) err
 	case header.kind == kindBusy:
 		s.failDownload(now, errBusy)
 	case header.kind == kindData && d.restore != nil:
-		d.restore.AddPart(body, s.finishPart)
+		d.restore.AddParts(body, s.finishParts)
 	case header.kind == kindData:
 		return s.enqueueRuns(now, &queuedRun{
 			done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) },

@@ -220,14 +220,30 @@ func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
 	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
 		isRepeated := seenRequests[header.requestID]
 		seenRequests[header.requestID] = true
-		return header.kind != kindGetPart || isRepeated
+		return header.kind != kindGetParts || isRepeated
 	}
 	c.runUntil(3*time.Second, func() bool {
-		return joiner.download.restore != nil && joiner.download.restore.GetNextPart().Kind == chain.PartChunks
+		return joiner.download.restore != nil && joiner.download.restore.GetNextRequest().Kind == chain.PartChunk
 	})
 	require.NotContains(t, joiner.log.String(), "cannot sync")
 	c.findNode(joiner.download.source).isDown, c.filterMessage = true, nil
 	c.waitForTip(joiner, 1200*time.Millisecond)
+}
+
+func TestSmallSnapshotAndItsBackfillTakeOneRequestEach(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendEpochs(30)
+	c.limits = chain.Limits{}
+	joiner, requestCounts := c.addNode(Config{MaxCatchUpBytes: snapshotLag}), map[messageKind]int{}
+	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
+		requestCounts[header.kind]++
+		return true
+	}
+	c.waitForTip(joiner, time.Second)
+	c.runUntil(time.Second, joiner.IsHistoryComplete)
+	joiner.RequireHistory()
+	require.Equal(t, 1, requestCounts[kindGetParts])
+	require.Equal(t, 1, requestCounts[kindGetBackfill])
 }
 
 func TestSnapshotWaitsForSlowSource(t *testing.T) {

@@ -12,7 +12,7 @@ const (
 	// link still works: a late answer is used too.
 	blocksTimeout   = 750 * time.Millisecond
 	maxLateRequests = 16
-	// bulkTimeout applies to backfill and to one part of a snapshot.
+	// bulkTimeout applies to backfill and to one request for parts of a snapshot.
 	bulkTimeout = 5 * time.Second
 	// A peer that failed is avoided for a while, unless all sources have failed. Silence counts for
 	// little: after a partition, the silent peers may be the only ones that have the blocks.

@@ -82,8 +82,7 @@ func (s *Syncer) needsOffer(now time.Time, followerHeight uint64) bool {
 	return s.backfill.failureCount > 0 || (isStuck && followerHeight > s.getHeight())
 }
 
-func (s *Syncer) handleOffer(now time.Time, from peer.ID, height uint64) {
-	s.backfill.offeringSource = from
+func (s *Syncer) handleBlocksOffer(now time.Time, from peer.ID, height uint64) {
 	if height > s.getHeight() && s.config.MayServe(from) {
 		s.recordClaim(now, from, height)
 	}
@@ -95,8 +94,13 @@ func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error
 	if err := codec.Decode(body, &report); err != nil {
 		return err
 	}
-	if (height < s.getHeight() || s.chain.CanFillGap(&report.Inventory)) && s.config.MayServe(from) {
-		s.sendMessage(from, kindOffer, 0, nil)
+	if s.config.MayServe(from) {
+		if height < s.getHeight() {
+			s.sendMessage(from, kindOfferBlocks, 0, nil)
+		}
+		if s.chain.CanFillGap(&report.Inventory) {
+			s.sendMessage(from, kindOfferBackfill, 0, nil)
+		}
 	}
 	h := &s.handover
 	if height < h.height || !slices.Contains(h.successors, from) {

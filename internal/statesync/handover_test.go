@@ -92,3 +92,17 @@ func TestMembersThatAllLostTheirDataSyncFromTheirFollower(t *testing.T) {
 		c.waitForTip(member, 5*time.Second)
 	}
 }
+
+func TestBackfillFindsTheOnlySourceWithTheNextBlock(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	holder := c.replaceSources(12)
+	c.appendBlocks(20) // Every source has some blocks of the joiner's gap.
+	joiner := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.waitForTip(joiner, time.Second)
+	c.runFor(time.Minute)
+	c.sources = append(c.sources, holder)
+	c.filterMessage = func(message *peertest.Message, header envelope) bool {
+		return header.kind != kindGetBackfill || message.From == joiner.id
+	}
+	c.runUntil(3*backfillInterval<<maxBackfillDoublings+time.Second, joiner.IsHistoryComplete)
+}

@@ -21,20 +21,23 @@ const (
 	kindGetInventory                        // Answered by kindInventory.
 	kindInventory                           // An inventoryReport. It also follows kindStatus if the sender needs an offer.
 	kindFeed                                // A runList.
-	// The sender stores blocks that the receiver's inventory lacks. It opens the connection for them.
-	kindOffer
-	kindGetBlocks   // A rangeRequest for a runList.
-	kindGetBackfill // A rangeRequest for a chain.Run, which starts at the source's first block if that is later.
-	kindGetHashes   // A rangeRequest for a chain.HashRun.
-	kindGetPart     // A chain.PartID.
-	kindData        // The answer to a request.
-	kindRefusal     // The source lacks the data, or the requester is too far behind.
-	kindBusy        // The source is serving too many requests.
-	kindWorking     // The source is still preparing the answer to a repeated request.
+	// An offer answers an inventory, and opens the connection for the blocks.
+	kindOfferBlocks   // The sender is ahead of the receiver.
+	kindOfferBackfill // The sender can continue one of the receiver's gaps.
+	kindGetBlocks     // A rangeRequest for a runList.
+	kindGetBackfill   // A rangeRequest for a runList, which starts at the source's first block if that is later.
+	kindGetHashes     // A rangeRequest for a chain.HashRun.
+	kindGetParts      // A chain.PartRequest.
+	kindData          // The answer to a request.
+	kindRefusal       // The source lacks the data, or the requester is too far behind.
+	kindBusy          // The source is serving too many requests.
+	kindWorking       // The source is still preparing the answer to a repeated request.
 )
 
-// envelopeBytes is the size of an encoded envelope.
-const envelopeBytes = 22
+const (
+	envelopeBytes = 22 // The size of an encoded envelope.
+	lengthBytes   = 4  // Bounds the prefix of a block or part.
+)
 
 // envelope starts every message. The body follows without a length, so that it is never copied.
 type envelope struct {
@@ -86,12 +89,14 @@ func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
 // encodeMessage returns the message with this envelope and body, which may be nil.
 func (e envelope) encodeMessage(body codec.Value) []byte {
 	capacity := 64
-	switch blocks := body.(type) {
-	case *chain.Run:
-		capacity += estimateRunBytes(blocks)
+	switch list := body.(type) {
+	case *chain.PartList:
+		for _, part := range *list {
+			capacity += lengthBytes + len(part)
+		}
 	case *runList:
-		for index := range *blocks {
-			capacity += estimateRunBytes(&(*blocks)[index])
+		for index := range *list {
+			capacity += estimateRunBytes(&(*list)[index])
 		}
 	}
 	payload := codec.Append(make([]byte, 0, capacity), &e)
@@ -120,7 +125,7 @@ func (l *runList) Code(c *codec.Codec) {
 
 // estimateRunBytes returns about the size of the encoded run.
 func estimateRunBytes(run *chain.Run) int {
-	const proofBytes, lengthBytes = 4096, 4
+	const proofBytes = 4096
 	byteCount := proofBytes
 	for _, block := range run.Blocks {
 		byteCount += lengthBytes + len(block)

@@ -57,8 +57,8 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 			s.sendInventory(from)
 		}
 		return nil
-	case kindGetPart:
-		return s.servePart(now, from, header, body)
+	case kindGetParts:
+		return s.serveParts(now, from, header, body)
 	default:
 		return s.serveRange(from, header, body)
 	}
@@ -94,13 +94,13 @@ func (s *Syncer) finishRequest(to peer.ID, header envelope, answer []byte, err e
 	s.config.Network.Send(to, peer.TopicSync, answer)
 }
 
-func (s *Syncer) servePart(now time.Time, from peer.ID, header envelope, body []byte) error {
-	var id chain.PartID
-	if err := codec.Decode(body, &id); err != nil || !s.admitRequest(from, header) {
+func (s *Syncer) serveParts(now time.Time, from peer.ID, header envelope, body []byte) error {
+	var query chain.PartRequest
+	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
 		return err
 	}
-	s.chain.ServePart(now, id, func(part []byte, err error) {
-		s.finishRequest(from, header, append(s.newEnvelope(kindData, header.requestID).encodeMessage(nil), part...), err)
+	s.chain.ServeParts(now, query, func(parts chain.PartList, err error) {
+		s.finishRequest(from, header, s.newEnvelope(kindData, header.requestID).encodeMessage(&parts), err)
 	})
 	return nil
 }
@@ -128,7 +128,7 @@ func (s *Syncer) readRange(kind messageKind, query rangeRequest) (codec.Value, e
 	case kindGetHashes:
 		return s.chain.ReadHashRun(query.firstHeight, query.limit)
 	case kindGetBackfill:
-		return s.chain.ReadRun(max(query.firstHeight, s.chain.GetFirstHeight()), targetRunBytes)
+		return s.readRuns(max(query.firstHeight, s.chain.GetFirstHeight()))
 	default:
 		height := s.getHeight()
 		if height > query.firstHeight &&

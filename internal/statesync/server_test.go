@@ -9,13 +9,12 @@ import (
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/peer/peertest"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 func TestServerRefusesUnknownPeer(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	source := c.sources[0]
-	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetPart} {
+	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetParts} {
 		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.newEnvelope(kind, 1).encodeMessage(nil)),
 			ErrNotPermitted)
 	}
@@ -78,8 +77,10 @@ func FuzzHandle(f *testing.F) {
 		joiner.RequireHistory()
 	}
 	runJoiner(f, func(message *peertest.Message, messageIndex uint8) { f.Add(messageIndex, message.Payload) })
-	f.Add(uint8(6),
-		codec.Append(codec.Encode(&envelope{kind: kindGetPart}), &chain.PartID{Kind: chain.PartOutbox, Destination: 9, Index: 1 << 63}))
+	for _, kind := range []chain.PartKind{chain.PartEpoch, chain.PartChunk, chain.PartOutbox} {
+		request := &chain.PartRequest{PartID: chain.PartID{Kind: kind, Destination: 9, Index: 1 << 63}, MinBytes: 1}
+		f.Add(uint8(6), envelope{kind: kindGetParts}.encodeMessage(request))
+	}
 	f.Fuzz(func(t *testing.T, replacedIndex uint8, payload []byte) {
 		isReplaced := false
 		runJoiner(t, func(message *peertest.Message, messageIndex uint8) {

@@ -6,7 +6,7 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 )
 
-// A source may need seconds for one part, but a validator that the quorum needs cannot wait that long
+// A source may need seconds for one answer, but a validator that the quorum needs cannot wait that long
 // for a dead one. So the request is repeated, and a live source answers each repetition.
 const (
 	partResendInterval = 300 * time.Millisecond
@@ -20,12 +20,12 @@ func (s *Syncer) beginSnapshot(now time.Time, sourceHeight uint64) {
 	s.config.Logger.Info("downloading a snapshot", "source", d.source, "height", s.getHeight(), "source_height", sourceHeight)
 	d.restore = s.chain.BeginRestore()
 	d.snapshotCount++
-	s.requestPart(now)
+	s.requestParts(now)
 }
 
-func (s *Syncer) requestPart(now time.Time) {
+func (s *Syncer) requestParts(now time.Time) {
 	d := &s.download
-	s.sendRequest(now, &d.exchange, kindGetPart, new(d.restore.GetNextPart()))
+	s.sendRequest(now, &d.exchange, kindGetParts, new(d.restore.GetNextRequest()))
 	d.resendAt = now.Add(partResendInterval)
 	s.handleWorking(now, d.request)
 }
@@ -46,16 +46,16 @@ func (s *Syncer) tickPartRequest(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !now.Before(d.resendAt) {
-		s.sendMessage(d.source, kindGetPart, d.id, new(d.restore.GetNextPart()))
+		s.sendMessage(d.source, kindGetParts, d.id, new(d.restore.GetNextRequest()))
 		d.resendAt = now.Add(partResendInterval)
 	}
 	return peer.PickEarliest(d.resendAt, d.silenceDeadline)
 }
 
-func (s *Syncer) finishPart(now time.Time, isFinished bool, err error) {
+func (s *Syncer) finishParts(now time.Time, isFinished bool, err error) {
 	d := &s.download
 	if !isFinished {
-		s.requestPart(now)
+		s.requestParts(now)
 		return
 	}
 	d.restore = nil

@@ -100,8 +100,10 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 		s.sendInventory(from)
 	case kindInventory:
 		return s.handleInventory(from, header.height, body)
-	case kindOffer:
-		s.handleOffer(now, from, header.height)
+	case kindOfferBlocks:
+		s.handleBlocksOffer(now, from, header.height)
+	case kindOfferBackfill:
+		s.backfill.offeringSource = from
 	case kindWorking:
 		s.handleWorking(now, request{from, header.requestID})
 	case kindFeed:
