@@ -24,6 +24,7 @@ type Engine struct {
 	log      voteLog
 	timeouts timeoutPolicy
 	recovery recoveryState
+	silences silenceLog
 	epoch    *epochState
 
 	previousCommittee  *protocol.Committee
@@ -40,7 +41,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if config.FindInvalidSignatures == nil {
 		config.FindInvalidSignatures = signature.FindInvalid
 	}
-	e := &Engine{config: config, nextPeriodicAt: now}
+	e := &Engine{config: config, silences: silenceLog{}, nextPeriodicAt: now}
 	if err := e.log.load(&e.config); err != nil {
 		return nil, err
 	}
@@ -58,6 +59,7 @@ func (e *Engine) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byt
 	if err := codec.Decode(payload, message); err != nil {
 		return err
 	}
+	e.silences.recordMessage(now, from)
 	if message.Sender.Epoch != e.epoch.number {
 		e.handleOtherEpoch(from, message, len(payload))
 		return nil

@@ -13,7 +13,7 @@ const (
 	baseViewTimeout       = 750 * time.Millisecond // From the proposal, or from the end of the idle wait.
 	baseDetectionInterval = 500 * time.Millisecond // After which a leader counts as silent.
 	baseCollectorWait     = 50 * time.Millisecond  // After which a nullify vote for a collector goes to all members.
-	baseResendInterval    = 300 * time.Millisecond // Of nullify votes and unanswered probes.
+	baseResendInterval    = 300 * time.Millisecond // Of nullify votes and probes.
 
 	periodicInterval        = 125 * time.Millisecond // Paces every retry.
 	leaderHeartbeatInterval = 200 * time.Millisecond // Two fit into baseDetectionInterval, with a margin.
@@ -23,7 +23,6 @@ const (
 	recoveryWait            = 50 * time.Millisecond  // Replaces IdleInterval while a prober needs blocks to pass its fence.
 	lateVoteWait            = 100 * time.Millisecond // From a quorum for a closing block to its certificate.
 	warmWait                = time.Second            // For active responders, before a probe ends cold.
-	probeInterval           = time.Second            // After which a probe asks its responders again.
 	logRetryInterval        = time.Second            // After a failed write.
 	minResponseInterval     = periodicInterval / 2   // Between certificate responses to one member.
 )

@@ -17,11 +17,10 @@ const (
 
 // probeRound collects the replies to one nonce. A member's later reply replaces its earlier one.
 type probeRound struct {
-	nonce       uint64
-	responders  []responderState // By member index.
-	sentAt      time.Time
-	broadcastAt time.Time
-	coldSince   time.Time // Zero unless the replies so far satisfy the cold condition.
+	nonce      uint64
+	responders []responderState // By member index.
+	sentAt     time.Time
+	coldSince  time.Time // Zero unless the replies so far satisfy the cold condition.
 }
 
 func (e *Engine) sendProbe(now time.Time) {
@@ -37,15 +36,9 @@ func (e *Engine) sendProbe(now time.Time) {
 		return
 	}
 	probe.sentAt = now
-	isBroadcast := now.Sub(probe.broadcastAt) >= probeInterval
-	if isBroadcast {
-		probe.broadcastAt = now
-	}
 	payload := e.encodeMessage(&Message{ProbeNonce: probe.nonce})
-	for index, responder := range probe.responders {
-		if index != e.epoch.selfIndex && (isBroadcast || responder == responderSilent) {
-			e.config.Network.Send(e.epoch.members[index].id, peer.TopicConsensus, payload)
-		}
+	for _, id := range e.epoch.otherMemberIDs {
+		e.config.Network.Send(id, peer.TopicConsensus, payload)
 	}
 }
 

@@ -36,6 +36,9 @@ func (e *Engine) advanceRecovery(now time.Time) {
 		if !recovery.hasCaughtUp {
 			recovery.hasCaughtUp, recovery.caughtUpAt = true, now
 		}
+		if epoch.isMember() {
+			e.loadParent(now, epoch.notarizedView) // The first vote above the fence will probably need that block.
+		}
 		if epoch.view > recovery.fence {
 			recovery.isCold, recovery.probe = false, nil
 			e.setPhase(PhaseActive)
@@ -45,6 +48,9 @@ func (e *Engine) advanceRecovery(now time.Time) {
 
 func (e *Engine) setPhase(phase Phase) {
 	e.recovery.phase = phase
+	if phase >= PhaseActive {
+		clear(e.silences) // Nobody is being probed.
+	}
 	e.config.Logger.Info("recovery advanced", "phase", phase.String(), "epoch", e.epoch.number, "view", e.epoch.view,
 		"fence", e.recovery.fence, "is_cold", e.recovery.isCold, "is_log_complete", e.log.signer.IsComplete)
 }
@@ -52,7 +58,11 @@ func (e *Engine) setPhase(phase Phase) {
 // evaluateProbe ends the probe round if it is warm or cold. The first such round sets the fence.
 func (e *Engine) evaluateProbe(now time.Time) {
 	recovery, epoch, probe := &e.recovery, e.epoch, e.recovery.probe
-	if probe == nil || e.log.isAheadOf(epoch.number) {
+	if probe == nil {
+		return
+	}
+	e.updateSilences(now)
+	if e.log.isAheadOf(epoch.number) {
 		return
 	}
 	if epoch.isMember() {
@@ -64,19 +74,17 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	sumStakeFrom := func(lowest responderState) uint64 {
 		return epoch.sumStake(func(index int) bool { return probe.responders[index] >= lowest })
 	}
-	activeStake := sumStakeFrom(responderActive)
-	repliedStake := sumStakeFrom(responderIncomplete)
-	isWarm := protocol.IntersectsQuorums(activeStake, epoch.totalStake)
+	isWarm := protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
 	if !isWarm {
 		hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
-		if !protocol.IsQuorum(repliedStake, epoch.totalStake) || !hasCompleteThird {
+		if !protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake) || !hasCompleteThird {
 			probe.coldSince = time.Time{}
 			return
 		}
 		if probe.coldSince.IsZero() {
 			probe.coldSince = now
 		}
-		if !protocol.IsQuorum(repliedStake-activeStake, epoch.totalStake) && !e.isDue(now, probe.coldSince.Add(warmWait)) {
+		if e.canTurnWarm(now) && !e.isDue(now, probe.coldSince.Add(warmWait)) {
 			return
 		}
 	}
@@ -87,6 +95,14 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
 		e.setPhase(PhaseFenced)
 	}
+}
+
+// canTurnWarm reports whether the active responders and the members that may still reply hold a third of the stake.
+func (e *Engine) canTurnWarm(now time.Time) bool {
+	responders := e.recovery.probe.responders
+	return protocol.IntersectsQuorums(e.epoch.sumStake(func(index int) bool {
+		return responders[index] == responderActive || (responders[index] == responderSilent && !e.isAbsent(now, index))
+	}), e.epoch.totalStake)
 }
 
 // confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its

@@ -128,6 +128,39 @@ func TestColdProbeWaitsForActiveResponders(t *testing.T) {
 	c.requireBlocks(1, time.Second)
 }
 
+// startColdProbeBehindLaggard leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
+func startColdProbeBehindLaggard(t *testing.T) *testCluster {
+	c := newTestCluster(t, []uint64{1, 1, 1, 1})
+	c.epochDuration = 2 * time.Second
+	c.startNodes(c.nodes...)
+	c.RunFor(3 * time.Second)
+	c.killNodes(c.nodes[0], c.nodes[1], c.nodes[3])
+	c.RunFor(time.Second)
+	c.nodes[0].wipeDisk()
+	c.nodes[0].isFetching = true
+	c.startNodes(c.nodes[:2]...)
+	return c
+}
+
+func TestWaitForActiveRespondersOverlapsCatchingUp(t *testing.T) {
+	c := startColdProbeBehindLaggard(t)
+	c.requireStall(2 * warmWait)
+	c.nodes[0].isFetching = false
+	c.requireBlocks(1, warmWait/2)
+}
+
+func TestSilenceDuringAPartitionDoesNotShortenTheWaitForActiveResponders(t *testing.T) {
+	c := startColdProbeBehindLaggard(t)
+	c.requireStall(2 * warmWait)
+	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return true })
+	c.requireStall(warmWait)
+	c.nodes[0].isFetching, c.getDelay = false, fixDelay(time.Millisecond)
+	c.RunFor(warmWait - 50*time.Millisecond)
+	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
+	assert.Equal(t, PhaseProbing, c.nodes[1].getStatus().Phase)
+	c.requireBlocks(1, time.Second)
+}
+
 func TestResponderThatWithholdsItsVotesCannotKeepProbesWarm(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.nodes[0].withholdsVotes = true
