@@ -65,8 +65,10 @@ func (e *Engine) findBetterLeader(now time.Time, view uint64) *memberState {
 	if canLead && epoch.members[leaderIndex].remainingTurns == 0 {
 		return nil
 	}
-	// A leader that has just restarted takes its first turn within one rotation after its fence.
-	lastView := view + fenceDistance + uint64(len(epoch.leaderIndexes))
+	lastView := view + uint64(len(epoch.leaderIndexes)) - 1
+	if !canLead { // A leader that has just restarted takes its first turn within one rotation after its fence.
+		lastView += fenceDistance + 1
+	}
 	for laterView := view + 1; laterView <= lastView; laterView++ {
 		index := epoch.getLeaderIndex(laterView)
 		if e.canLead(now, index, laterView) && (!canLead || epoch.members[index].remainingTurns == 0) {
@@ -74,6 +76,14 @@ func (e *Engine) findBetterLeader(now time.Time, view uint64) *memberState {
 		}
 	}
 	return nil
+}
+
+// shouldSkipLeader reports whether to nullify the current view for a better leader. Once this validator has voted
+// for the proposal, finishing the view is faster than another, unless its leader has failed.
+func (e *Engine) shouldSkipLeader(now time.Time) bool {
+	epoch := e.epoch
+	isUnderWay := !epoch.round.votedAt.IsZero() && e.canLead(now, epoch.getLeaderIndex(epoch.view), epoch.view)
+	return !isUnderWay && e.findBetterLeader(now, epoch.view) != nil
 }
 
 // findNullifyCollector returns the leader that forms the nullification of a skipped view, which saves an

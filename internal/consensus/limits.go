@@ -23,7 +23,7 @@ const (
 	recoveryWait            = 50 * time.Millisecond  // Replaces IdleInterval while a prober needs blocks to pass its fence.
 	lateVoteWait            = 100 * time.Millisecond // From a quorum for a closing block to its certificate.
 	warmWait                = time.Second            // For active responders, before a probe ends cold.
-	logRetryInterval        = time.Second            // After a failed write.
+	logRetryInterval        = 250 * time.Millisecond // After a failed write.
 	minResponseInterval     = periodicInterval / 2   // Between certificate responses to one member.
 )
 

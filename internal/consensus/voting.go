@@ -98,7 +98,7 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 		return true
 	case !e.isActiveIn(epoch.view):
 		return e.recovery.isCold && e.log.signer.IsComplete
-	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.findBetterLeader(now, epoch.view) != nil:
+	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
 		return true
 	case e.isDue(now, e.getViewDeadline()):
 		epoch.round.timedOutAt = now

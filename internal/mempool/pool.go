@@ -35,10 +35,11 @@ type entry struct {
 	payload          []byte
 	transactionCount int
 	// transactions loses its invalid signatures when isVerified is set.
-	transactions []*protocol.Transaction
-	isVerified   bool
-	isRemoved    bool
-	receivedAt   time.Time
+	transactions      []*protocol.Transaction
+	isVerified        bool
+	isRemoved         bool
+	receivedAt        time.Time // An inventory renews it.
+	verificationDueAt time.Time
 }
 
 // source is the queue of one gateway, or of one leader from which batches were fetched.
@@ -109,12 +110,13 @@ func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible f
 		p.removeEntry(queue.entries[0])
 	}
 	added := &entry{
-		id:               id,
-		source:           queue,
-		payload:          payload,
-		transactionCount: len(batch.Transactions),
-		transactions:     batch.Transactions,
-		receivedAt:       now,
+		id:                id,
+		source:            queue,
+		payload:           payload,
+		transactionCount:  len(batch.Transactions),
+		transactions:      batch.Transactions,
+		receivedAt:        now,
+		verificationDueAt: now.Add(maxVerificationDelay),
 	}
 	queue.entries = append(queue.entries, added)
 	queue.transactionCount += added.transactionCount
@@ -167,7 +169,7 @@ func (p *Pool) Tick(now time.Time) {
 	}
 	p.sources = slices.DeleteFunc(p.sources, func(queue *source) bool { return len(queue.entries) == 0 })
 	p.dropRemovedFromQueue()
-	if !p.isLagging && p.hasFullVerifierJob() {
+	if !p.isLagging && p.isVerifierJobDue(now) {
 		p.StartVerifiers()
 	}
 }

@@ -95,6 +95,16 @@ func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
 	require.Empty(t, f.unverified)
 }
 
+func TestSmallBatchIsVerifiedWithoutAProposal(t *testing.T) {
+	f := newFixture()
+	id := f.addBatch(t, 1, 0, signTransfer(1))
+	_, err := f.CompareInventory(startTime.Add(maxVerificationDelay/2), codec.Encode(&Inventory{IDs: []protocol.Hash{id}}))
+	require.NoError(t, err)
+	f.Tick(startTime.Add(maxVerificationDelay))
+	f.executor.RunAll(startTime)
+	require.Equal(t, []protocol.Hash{id}, f.Select(nil, MaxBatchTransactions, 0))
+}
+
 func TestResolveNamesMissingBatches(t *testing.T) {
 	f := newFixture()
 	_, err := f.Resolve([]protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})

@@ -9,18 +9,19 @@ import (
 
 const (
 	// A signature check has a fixed cost of about 25 signatures, so fewer than minVerifierJobTransactions
-	// wait until a proposal needs them.
+	// wait until a proposal needs them, or for maxVerificationDelay, so that a leader that must propose at once has them.
 	minVerifierJobTransactions = 128
+	maxVerificationDelay       = 250 * time.Millisecond
 	// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
 	// cost less per signature, but delay their first batch.
 	verifierJobTransactions = 2048
 )
 
-func (p *Pool) hasFullVerifierJob() bool {
+func (p *Pool) isVerifierJobDue(now time.Time) bool {
 	transactionCount := 0
 	for _, queued := range p.unverified {
 		transactionCount += queued.transactionCount
-		if transactionCount >= minVerifierJobTransactions {
+		if transactionCount >= minVerifierJobTransactions || !now.Before(queued.verificationDueAt) {
 			return true
 		}
 	}

@@ -45,7 +45,6 @@ func (a *application) selectBatches() []protocol.Hash {
 
 // BuildProposal implements consensus.Application.
 func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]byte, error) {
-	a.pool.StartVerifiers() // For the next turn: the engine skips HasWork once the idle wait is over.
 	if err := a.chain.MoveHead(parentHash); err != nil {
 		return nil, err
 	}
