@@ -37,7 +37,7 @@ func (c testChain) BuildSlice(destination protocol.ShardID, peerEpoch, firstInde
 }
 
 // harness runs a relay for every member of two shards. The members of a shard share one chain, whose
-// blocks the last member proposes, and the first two members are the carriers.
+// blocks the last member proposes, and the first leaderCount members are the leaders.
 type harness struct {
 	t        *testing.T
 	now      time.Time
@@ -46,6 +46,7 @@ type harness struct {
 	mailbox  peertest.Mailbox
 	executor peertest.Executor
 
+	leaderCount          int
 	isDestinationStalled bool
 	// filterMessage may alter a message, and returns false to drop it.
 	filterMessage func(*peertest.Message) bool
@@ -57,6 +58,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{
 		t:             t,
 		now:           network.Genesis.Time.Time(),
+		leaderCount:   carrierCount,
 		relays:        map[peer.ID]*Relay{},
 		filterMessage: func(*peertest.Message) bool { return true },
 	}
@@ -107,7 +109,7 @@ func (h *harness) step() {
 			h.appendBlock(chain, protocol.Body{Slices: h.getRelay(members[3]).CollectSlices(MaxCreditLimit)})
 		}
 		for _, id := range members {
-			h.getRelay(id).Tick(h.now, Leaders{Online: members[:2], NextProposers: members[3:], CreditLimit: MaxCreditLimit})
+			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], NextProposers: members[3:], CreditLimit: MaxCreditLimit})
 		}
 	}
 	h.executor.RunAll(h.now)

@@ -21,6 +21,8 @@ const (
 	maxTipAge = 3 * time.Second
 	// dutyOverlap keeps a former carrier subscribed until its successor's stream runs.
 	dutyOverlap = 2 * time.Second
+	// maxDutyDuration restarts a duty that never ends, as in a shard with at most carrierCount online leaders.
+	maxDutyDuration = 2 * carrierTerm
 )
 
 // importer is the destination's side of one channel.
@@ -28,13 +30,12 @@ type importer struct {
 	inbox
 	config *Config
 
-	carriesUntil time.Time
-	member       peer.ID // The source member that serves the subscription.
-	isTried      bool    // Whether member served an earlier duty.
-	hasDelivered bool    // Whether member delivered a slice during the last duty.
-	heardAt      time.Time
-	sentAt       time.Time
-	sent         subscription
+	carriesUntil  time.Time
+	member        peer.ID   // The source member that serves the subscription.
+	dutyStartedAt time.Time // Zero before the first duty.
+	heardAt       time.Time
+	sentAt        time.Time
+	sent          subscription
 
 	// While isProbing, the first member that answers the subscription becomes member.
 	isProbing   bool
@@ -63,7 +64,7 @@ func (m *importer) updateSubscription(now time.Time, isCarrier bool, committed, 
 	} else if !isSubscribed {
 		return
 	}
-	if !isSubscribed {
+	if !isSubscribed || now.Sub(m.dutyStartedAt) >= maxDutyDuration {
 		m.startDuty(now, head)
 	}
 	indexLimit := getCursor(committed, m.source).Index + windowEntries
@@ -76,15 +77,15 @@ func (m *importer) updateSubscription(now time.Time, isCarrier bool, committed, 
 	}
 }
 
-// startDuty opens a new stream. It replaces a member that answered keep-alives but withheld slices in the last duty.
+// startDuty opens a new stream with the next member. A member that withholds entries cannot be distinguished
+// from one whose outbox is idle, so no member serves two consecutive duties.
 func (m *importer) startDuty(now time.Time, head *ledger.Version) {
 	offset := 0
-	if m.isTried && !m.hasDelivered {
+	if !m.dutyStartedAt.IsZero() {
 		offset = 1
 	}
 	m.member = m.getMember(offset, head)
-	m.isTried, m.hasDelivered = true, false
-	m.heardAt = now
+	m.dutyStartedAt, m.heardAt = now, now
 	m.restartStream(now)
 }
 
@@ -136,6 +137,6 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *deliver
 		m.restartStream(now)
 		return nil
 	}
-	m.heardAt, m.hasDelivered = now, m.hasDelivered || received.Slice != nil
+	m.heardAt = now
 	return nil
 }

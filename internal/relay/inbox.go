@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -14,8 +15,13 @@ const (
 	// segmentEntries is the size of the largest delivered slice, and the size up to which small ones merge.
 	segmentEntries = 2048
 	maxSegments    = 64
+	// maxSliceEntries bounds a received slice, and thereby a segment. A selection takes up to MaxCreditLimit
+	// credits, one more segment and the channels' shares, which together must not exceed protocol.MaxBlockCredits.
+	maxSliceEntries = protocol.MaxBlockCredits - 2*MaxCreditLimit
 	// maxEarlySlices bounds the offers that wait for this validator to execute the block before them.
 	maxEarlySlices = 4
+	// maxEarlySliceBytes admits MaxCreditLimit entries and one more segment, all with the longest reference.
+	maxEarlySliceBytes = 2 << 20
 )
 
 var errGap = errors.New("slice starts beyond the buffered entries")
@@ -94,9 +100,12 @@ func joinSlices(first, second protocol.Slice) protocol.Slice {
 	return second
 }
 
-// add verifies and buffers slice. It ignores one that adds nothing or exceeds the window, and returns
-// errGap for one that does not connect.
+// add verifies and buffers slice. It ignores one that adds nothing or exceeds the window or maxSliceEntries,
+// and returns errGap for one that does not connect.
 func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error {
+	if len(slice.Entries) > maxSliceEntries {
+		return nil
+	}
 	end, acknowledged := b.getEnd(), head.Channels[b.source].Acknowledged
 	if end.isBefore(getStart(&slice)) {
 		return errGap
@@ -131,18 +140,25 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 
 // addOffer is add for a slice from this shard, whose sender may have executed one block more than head.
 func (b *inbox) addOffer(slice protocol.Slice, committed, head *ledger.Version) error {
-	err := b.add(slice, committed, head)
-	if errors.Is(err, errGap) {
-		b.earlySlices = append(b.earlySlices[max(0, len(b.earlySlices)+1-maxEarlySlices):], slice)
+	if err := b.add(slice, committed, head); !errors.Is(err, errGap) {
+		return err
+	}
+	// The slice is unverified and may never connect. A copy does not keep the rest of its message in memory.
+	encoded := codec.Encode(&slice)
+	if len(encoded) > maxEarlySliceBytes {
 		return nil
 	}
-	return err
+	var copied protocol.Slice
+	if err := codec.Decode(encoded, &copied); err != nil {
+		return err
+	}
+	b.earlySlices = append(b.earlySlices[max(0, len(b.earlySlices)+1-maxEarlySlices):], copied)
+	return nil
 }
 
+// retryEarlySlices drops an invalid slice without an error, because its sender is no longer known.
 func (b *inbox) retryEarlySlices(committed, head *ledger.Version) {
-	earlySlices := b.earlySlices
-	b.earlySlices = nil
-	for _, slice := range earlySlices {
-		_ = b.addOffer(slice, committed, head) // An invalid slice is dropped; its sender is no longer known.
-	}
+	b.earlySlices = slices.DeleteFunc(b.earlySlices, func(slice protocol.Slice) bool {
+		return !errors.Is(b.add(slice, committed, head), errGap)
+	})
 }

@@ -69,7 +69,7 @@ func (s *selection) appendSlices(collected []protocol.Slice, known progress) []p
 }
 
 // CollectSlices returns the slices for a proposal on top of the state's head. They usually hold at most
-// one segment more than creditLimit, and never more than twice that.
+// one segment more than creditLimit, and never more than protocol.MaxBlockCredits.
 func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
 	_, head := r.alignInboxes()
 	for _, selected := range r.selectSegments(head, creditLimit, func(*importer) bool { return true }) {

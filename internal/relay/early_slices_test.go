@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"math"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func measureHeapBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// The slices never connect, so they stay unverified. The small one aliases the payload that holds the padded one.
+func TestEarlySlicesRetainLittleMemory(t *testing.T) {
+	h := newHarness(t)
+	h.sendTransfers(1)
+	members := h.listMembers(destinationShard)
+	proposer := h.getRelay(members[3])
+	small := h.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 1)
+	small.Source.Header.Epoch = math.MaxUint64
+	initialBytes := measureHeapBytes()
+	for range maxEarlySlices {
+		padded := small
+		padded.Remainder = make(protocol.Proof, 1_000_000)
+		require.NoError(t, proposer.Handle(h.now, members[2], codec.Encode(&message{Offer: []protocol.Slice{small, padded}})))
+	}
+	require.Less(t, measureHeapBytes()-initialBytes, int64(16<<20))
+	runtime.KeepAlive(h)
+}
