@@ -148,6 +148,11 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 	if firstHeight < gap.NextBlock || (firstHeight > gap.NextBlock && !maySkip) {
 		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
 	}
+	if firstHeight >= gap.End { // The loop checks no block, but this one justifies giving up the whole gap.
+		if err := c.checkHeaderHash(&blocks[0].Header); err != nil {
+			return 0, 0, err
+		}
+	}
 	firstHeight = min(firstHeight, gap.End)
 	for index, block := range blocks[:min(uint64(len(blocks)), gap.End-firstHeight)] {
 		// A retired quorum can sign any block of its epoch, so the certificate alone is not enough.
@@ -171,6 +176,9 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 }
 
 func (c *Chain) checkHeaderHash(header *protocol.Header) error {
+	if tipHeight := c.GetCommitted().Header.Height; header.Height > tipHeight { // Its missing row is no damage.
+		return fmt.Errorf("%w: header hash at height %d, the tip is at %d", ErrUnavailable, header.Height, tipHeight)
+	}
 	hash, err := c.files.history.table.Get(computeNodeRow(0, header.Height))
 	if err != nil {
 		return c.checkRowRead(err, c.manifest.Load().hasAllHeaderHashes())

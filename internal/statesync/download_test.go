@@ -246,6 +246,18 @@ func TestSmallSnapshotAndItsBackfillTakeOneRequestEach(t *testing.T) {
 	require.Equal(t, 1, requestCounts[kindGetBackfill])
 }
 
+func TestOvertakenSnapshotIsAbandoned(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendEpochs(30)
+	member := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.runUntil(time.Second, func() bool {
+		return member.download.restore != nil && member.download.restore.GetNextRequest().Index > 1
+	})
+	member.AdvanceToTip() // As by consensus.
+	c.appendBlocks(1)
+	c.waitForTip(member, 10*stepDuration)
+}
+
 func TestSnapshotWaitsForSlowSource(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.appendEpochs(3)

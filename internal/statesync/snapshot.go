@@ -55,8 +55,11 @@ func (s *Syncer) tickPartRequest(now time.Time) time.Time {
 func (s *Syncer) finishParts(now time.Time, isFinished bool, err error) {
 	d := &s.download
 	if !isFinished {
-		s.requestParts(now)
-		return
+		if d.restore.GetNextRequest().Height > s.getHeight() {
+			s.requestParts(now)
+			return
+		}
+		d.restore.Abort() // The chain has overtaken the snapshot.
 	}
 	d.restore = nil
 	if err != nil {
