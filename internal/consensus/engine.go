@@ -98,6 +98,8 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 	}
 	if message.RequestView != 0 {
 		e.answerRequest(now, sender, message.RequestView)
+	} else if e.isStuckBehind(now, message) {
+		e.answerRequest(now, sender, e.epoch.view)
 	}
 	if message.ProbeReply != nil {
 		e.addProbeReply(now, memberIndex, message)

@@ -59,6 +59,11 @@ func (e *Engine) requestCertificates(now time.Time, view uint64) {
 	epoch.requestedAt = now
 }
 
+// isStuckBehind reports whether the sender of message is still voting in a view that this validator left long ago.
+func (e *Engine) isStuckBehind(now time.Time, message *Message) bool {
+	return len(message.Votes) > 0 && message.Sender.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > e.timeouts.getResendInterval()
+}
+
 func (e *Engine) answerRequest(now time.Time, requester *memberState, highestView uint64) {
 	epoch := e.epoch
 	if now.Sub(requester.answeredAt) < minResponseInterval {

@@ -70,6 +70,17 @@ func (s *epochState) findParentView() (view uint64, isKnown bool) {
 	return view, true
 }
 
+// findParent returns the block that the current view extends. header is nil while a certificate or block is being fetched.
+func (e *Engine) findParent(now time.Time) (view uint64, header *protocol.Header, hash protocol.Hash) {
+	view, isKnown := e.epoch.findParentView()
+	if !isKnown {
+		e.requestCertificates(now, view)
+		return view, nil, hash
+	}
+	header, hash = e.loadParent(now, view)
+	return view, header, hash
+}
+
 // getIdleWait returns the longest time from the newest notarization to the next proposal.
 func (s *epochState) getIdleWait() time.Duration {
 	if s.notarizedView > s.finalizedView {
@@ -84,12 +95,7 @@ func (e *Engine) proposeIfDue(now time.Time) {
 		!epoch.round.proposalAt.IsZero() || epoch.round.hasNullified {
 		return
 	}
-	parentView, isKnown := epoch.findParentView()
-	if !isKnown {
-		e.requestCertificates(now, parentView)
-		return
-	}
-	parent, parentHash := e.loadParent(now, parentView)
+	parentView, parent, parentHash := e.findParent(now)
 	if parent == nil {
 		return
 	}

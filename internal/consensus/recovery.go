@@ -37,7 +37,7 @@ func (e *Engine) advanceRecovery(now time.Time) {
 			recovery.hasCaughtUp, recovery.caughtUpAt = true, now
 		}
 		if epoch.isMember() {
-			e.loadParent(now, epoch.notarizedView) // The first vote above the fence will probably need that block.
+			e.findParent(now) // The first vote above the fence will probably need that block.
 		}
 		if epoch.view > recovery.fence {
 			recovery.isCold, recovery.probe = false, nil

@@ -121,9 +121,10 @@ func (e *Engine) formCertificate(now time.Time, vote *protocol.Vote) {
 			certificate.AddSignature(index, entry.vote.Signature)
 		}
 	}
-	isCollector := e.isCollector(now, vote)
+	// Notarize votes reach a member other than the leader only in a fault, and then possibly no other.
+	shouldPublish := e.isCollector(now, vote) || vote.Kind == protocol.VoteNotarize
 	e.addCertificate(now, certificate, e.config.Self)
-	if isCollector {
+	if shouldPublish {
 		e.broadcastMessage(now, &Message{Certificates: []*protocol.Certificate{certificate}})
 	}
 }

@@ -88,9 +88,9 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 	case fetchBatchReply:
 		return f.pool.AddIf(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
 	case fetchBlockRequest:
-		f.sendReply(now, from, &fetchMessage{Kind: fetchBlockReply, Hash: message.Hash, Block: f.chain.GetPendingBlock(message.Hash)})
+		f.serveBlocks(now, from, message.Hash, message.Height)
 	case fetchBlockReply:
-		return f.handleBlock(now, from, message.Hash, message.Block)
+		return f.handleBlocks(now, from, message.Hash, message.Blocks)
 	}
 	return nil
 }

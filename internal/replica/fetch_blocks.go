@@ -20,6 +20,9 @@ const (
 	// maxOrphans bounds the fetched blocks that wait for their parent. Blocks are fetched from the newest
 	// backwards, so the newest one is evicted, and is fetched again after the older ones are imported.
 	maxOrphans = 16
+	// maxAncestorSize bounds the transfers and credits of the ancestors that accompany a requested block. They
+	// save a round trip each after a disk loss, but a requester that is merely slow already has them.
+	maxAncestorSize = 1024
 )
 
 type blockFetch struct {
@@ -70,7 +73,7 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 	if state.attemptCount == 1 {
 		state.memberOffset = f.config.Random.IntN(protocol.MaxCommitteeSize)
 		if source != f.self && source != (peer.ID{}) {
-			f.send(source, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+			f.requestBlock(source, hash)
 			return state.dueAt
 		}
 	}
@@ -88,42 +91,77 @@ func (f *fetcher) askNextMember(hash protocol.Hash, state *blockFetch) {
 	}
 	state.remainingMembers--
 	state.memberOffset++
-	member := members[state.memberOffset%len(members)]
-	f.send(member, &fetchMessage{Kind: fetchBlockRequest, Hash: hash})
+	f.requestBlock(members[state.memberOffset%len(members)], hash)
 }
 
-func (f *fetcher) handleBlock(now time.Time, from peer.ID, hash protocol.Hash, block *protocol.Block) error {
+func (f *fetcher) requestBlock(member peer.ID, hash protocol.Hash) {
+	f.send(member, &fetchMessage{Kind: fetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height})
+}
+
+func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, hash protocol.Hash, requesterHeight uint64) {
+	reply, ancestorSize := &fetchMessage{Kind: fetchBlockReply, Hash: hash}, 0
+	for block := f.chain.GetPendingBlock(hash); block != nil; block = f.chain.GetPendingBlock(block.Header.ParentHash) {
+		if len(reply.Blocks) > 0 {
+			ancestorSize += len(block.Body.Transactions) + countCredits(&block.Body)
+			if ancestorSize > maxAncestorSize || block.Header.Height <= requesterHeight || len(reply.Blocks) == maxOrphans {
+				break
+			}
+		}
+		reply.Blocks = append(reply.Blocks, block)
+	}
+	f.sendReply(now, requester, reply)
+}
+
+func (f *fetcher) handleBlocks(now time.Time, from peer.ID, hash protocol.Hash, blocks []*protocol.Block) error {
 	state := f.blocks[hash]
-	switch {
-	case state == nil || state.isVerifying:
+	if state == nil || state.isVerifying {
 		return nil
-	case block == nil:
+	}
+	if len(blocks) == 0 {
 		f.syncer.CatchUp(now, from)
 		if state.attemptCount > 1 {
 			f.askNextMember(hash, state)
 		}
 		return nil
-	case block.Header.Height <= f.chain.GetCommitted().Header.Height || f.chain.HasPendingBlock(hash):
-		return nil
-	case protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash:
-		return fmt.Errorf("fetched block does not have the hash %s", hash)
 	}
-	state.isVerifying = true
-	transactions := f.pool.ListUnverified(&block.Body)
+	var missing []orphan
+	for _, block := range blocks {
+		isOrphan := slices.ContainsFunc(f.orphans, func(waiting orphan) bool { return waiting.hash == hash })
+		if isOrphan || block.Header.Height <= f.chain.GetCommitted().Header.Height || f.chain.HasPendingBlock(hash) {
+			break
+		}
+		if protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash {
+			return fmt.Errorf("fetched block does not have the hash %s", hash)
+		}
+		missing = append(missing, orphan{hash, block})
+		hash = block.Header.ParentHash
+	}
+	if len(missing) > 0 {
+		state.isVerifying = true
+		f.verifyBlocks(missing)
+	}
+	return nil
+}
+
+// verifyBlocks adds a required block and its ancestors to the orphans once their signatures are verified.
+func (f *fetcher) verifyBlocks(fetched []orphan) {
+	var transactions []*protocol.Transaction
+	for _, entry := range fetched {
+		transactions = append(transactions, f.pool.ListUnverified(&entry.block.Body)...)
+	}
 	var invalidIndexes []int
 	f.config.Compute.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(time.Time) {
 		if len(invalidIndexes) > 0 {
-			f.config.Logger.Error("a certified block holds an invalid signature", "height", block.Header.Height, "hash", hash)
+			f.config.Logger.Error("a certified block holds an invalid signature", "transaction", transactions[invalidIndexes[0]].ID)
 			return
 		}
-		delete(f.blocks, hash)
-		f.orphans = append(f.orphans, orphan{hash, block})
+		delete(f.blocks, fetched[0].hash)
+		f.orphans = append(f.orphans, fetched...)
 		slices.SortStableFunc(f.orphans, func(first, second orphan) int {
 			return cmp.Compare(second.block.Header.Height, first.block.Header.Height)
 		})
 		f.orphans = f.orphans[max(0, len(f.orphans)-maxOrphans):]
 	})
-	return nil
 }
 
 // importOrphans imports the orphans whose parent is now stored.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/nalora/nalora/internal/mempool"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -23,7 +25,9 @@ type fetchMessage struct {
 	BatchIDs []protocol.Hash
 	Batch    []byte
 	Hash     protocol.Hash
-	Block    *protocol.Block // Nil in a reply if the block is finalized or unknown.
+	Height   uint64 // The requester's finalized height.
+	// Blocks holds the requested block and then ancestors above Height. It is empty if the block is finalized or unknown.
+	Blocks []*protocol.Block
 }
 
 func (m *fetchMessage) Code(c *codec.Codec) {
@@ -36,9 +40,13 @@ func (m *fetchMessage) Code(c *codec.Codec) {
 		c.Bytes(&m.Batch, mempool.MaxBatchBytes)
 	case fetchBlockRequest:
 		m.Hash.Code(c)
+		c.Varint(&m.Height)
 	case fetchBlockReply:
 		m.Hash.Code(c)
-		codec.Optional(c, &m.Block, (*protocol.Block).Code)
+		codec.List(c, &m.Blocks, maxOrphans, func(block **protocol.Block, c *codec.Codec) {
+			*block = cmp.Or(*block, new(protocol.Block))
+			(*block).Code(c)
+		})
 	default:
 		c.Failf("unknown fetch message kind %d", m.Kind)
 	}

@@ -23,7 +23,8 @@ func FuzzProposal(f *testing.F) {
 func FuzzFetchMessage(f *testing.F) {
 	codectest.Fuzz(f,
 		&fetchMessage{Kind: fetchBatchRequest, BatchIDs: []protocol.Hash{{1}}}, &fetchMessage{Kind: fetchBatchReply, Batch: []byte{1}},
-		&fetchMessage{Kind: fetchBlockRequest, Hash: protocol.Hash{1}}, &fetchMessage{Kind: fetchBlockReply, Block: &protocol.Block{}})
+		&fetchMessage{Kind: fetchBlockRequest, Hash: protocol.Hash{1}, Height: 2},
+		&fetchMessage{Kind: fetchBlockReply, Blocks: []*protocol.Block{{}, {}}})
 }
 
 func FuzzNoticeMessage(f *testing.F) {

@@ -100,10 +100,13 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 		return nil, err
 	}
 	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
-	creditCount := 0
+	a.blockLimit.recordExecution(len(body.Transactions), countCredits(&body))
+	return &result.Block.Header, nil
+}
+
+func countCredits(body *protocol.Body) (creditCount int) {
 	for index := range body.Slices {
 		creditCount += len(body.Slices[index].Entries)
 	}
-	a.blockLimit.recordExecution(len(body.Transactions), creditCount)
-	return &result.Block.Header, nil
+	return creditCount
 }
