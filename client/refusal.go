@@ -40,6 +40,7 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 	}
 	for index, pending := range refused {
 		pending.refusal = refusal
+		pending.isExposed = pending.isExposed || refusal.Code == api.RefusalCode_REFUSAL_CODE_PENDING
 		if isPermanent {
 			pending.refusedBy |= source.bit
 		} else {

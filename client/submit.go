@@ -56,7 +56,7 @@ type transfer struct {
 	refusedBy        uint64        // A bit for each gateway that refused it without a retry delay.
 	hasWaited        bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
 	deferredBy       uint64        // A bit for each gateway that refused it with a retry delay in the current round.
-	isExposed        bool          // A gateway received it and did not refuse it, so it may be in a pool.
+	isExposed        bool          // A gateway received it and left it unanswered or pending, so it may be in a pool.
 	expiryCheckCount uint8         // Of the failed attempts to prove that it expired.
 }
 

@@ -282,6 +282,19 @@ func TestRetryAfterIsHonored(t *testing.T) {
 	})
 }
 
+func TestPendingRefusalLeavesTheResultUnknown(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		for _, gateway := range n.shards[0].gateways {
+			gateway.fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_PENDING, "")})
+		}
+		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
+		recorder.submitTransaction(t, connected, n.signTransfer(0, 1))
+		time.Sleep(10 * time.Second)
+		connected.Close()
+		require.Equal(t, map[client.Status]int{client.StatusUnknown: 1}, recorder.statusCounts)
+	})
+}
+
 func TestCloseReportsTheLastKnownResults(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, recorder := n.newClient(client.Options{MaxPending: 2}), &resultRecorder{}

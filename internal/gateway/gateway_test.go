@@ -22,6 +22,7 @@ import (
 	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/gateway/pool"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -50,6 +51,32 @@ func TestSecondTierSettlesWithoutValidatorsKnowingItAndFailsOver(t *testing.T) {
 	c.startNodes(c.gateways[1])
 	c.stopNodes(c.gateways[0])
 	c.settlePayment(account)
+}
+
+func TestGatewayThatReachesNoLeaderAnswersPendingAndAnotherSettles(t *testing.T) {
+	c := newCluster(t, func(c *cluster) {
+		cutKey := c.gateways[0].Keys.Node.PublicKey()
+		// With equal stakes, the first two of the four validators lead.
+		for _, node := range c.ListNodes(devnet.RoleValidator)[:2] {
+			node.Config.Followers = slices.DeleteFunc(slices.Clone(node.Config.Followers), func(key protocol.PublicKey) bool {
+				return key == cutKey
+			})
+		}
+	})
+	c.startNodes(c.gateways[:2]...)
+	_, recipient := c.Spec.DeriveAccount(2)
+	payment := client.Payment{Recipient: recipient, Amount: 5, Nonce: 1}
+	transaction, err := c.openAccount(c.gateways[0], client.Options{}).SignPayment(c.ctx, payment)
+	require.NoError(t, err)
+	request := &api.SubmitOneRequest{Transaction: transaction.Bytes()}
+	_, err = connectAPI(c.gateways[0]).SubmitOne(c.ctx, request)
+	require.Equal(t, api.RefusalCode_REFUSAL_CODE_PENDING, api.FindRefusal(err).GetCode())
+	require.ErrorContains(t, err, pool.ErrUndelivered.Error())
+
+	c.waitForStatus(c.gateways[1], func(*api.GetStatusResponse) bool { return true })
+	response, err := connectAPI(c.gateways[1]).SubmitOne(c.ctx, request)
+	require.NoError(t, err)
+	require.EqualValues(t, client.StatusSettled, response.GetResult())
 }
 
 func TestResultsSurviveARestartAnEmptyDiskAndDamage(t *testing.T) {

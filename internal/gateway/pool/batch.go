@@ -52,6 +52,7 @@ func (p *Pool) SetCommittee(members []peer.ID) {
 
 // Tick starts signature checks and sends the batches that are due. It returns the time of the next, or the zero time.
 func (p *Pool) Tick(now time.Time) (deadline time.Time) {
+	p.checkDelivery(now)
 	p.startVerifiers(now)
 	if !now.Before(p.nextResendAt) {
 		p.nextResendAt = now.Add(resendCheckInterval)
@@ -148,6 +149,7 @@ func (p *Pool) FinishCommit(now time.Time, consumedIDs []protocol.Hash, blockAge
 		return true
 	})
 	p.window.recordCommit(now, blockAge, consumedCount)
+	p.recordDelivery(consumedCount)
 }
 
 // ReleaseAllBatches forms new batches after a snapshot, because the skipped blocks may have consumed any of the old.

@@ -29,6 +29,8 @@ var (
 	ErrSenderLimit = errors.New("the sender has reached its share of the transaction pool")
 	ErrNonceLimit  = errors.New("too many transactions with this sender and nonce are pending")
 	ErrSkipped     = errors.New("the validators repeatedly skipped the transaction")
+	// ErrUndelivered leaves the transaction in the pool, so it can still execute.
+	ErrUndelivered = errors.New("the shard finalizes blocks without this gateway's batches, repeat the request on another gateway")
 )
 
 // Config holds the dependencies of a Pool.
@@ -105,6 +107,10 @@ type Pool struct {
 	inventorySentAt time.Time
 	resentAt        map[peer.ID]time.Time // By member.
 	upstream        int                   // An index into Config.Upstreams.
+
+	answeredCountAtCommit uint64
+	undeliveredDuration   time.Duration // Of the commits since the last one that consumed a batch.
+	isUndelivered         bool          // While it is set, waiters get ErrUndelivered.
 }
 
 // New returns an empty pool.
@@ -149,6 +155,7 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
 		if entry.transaction.ID == transaction.ID {
 			entry.addWaiter(waiter)
+			p.releaseWaitersIfUndelivered(entry)
 			return nil, nil
 		}
 		variantCount++

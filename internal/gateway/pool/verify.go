@@ -55,6 +55,7 @@ func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 		if !entry.isRemoved {
 			entry.isVerified = true
 			p.queue.pushEntry(entry)
+			p.releaseWaitersIfUndelivered(entry)
 		}
 	}
 }

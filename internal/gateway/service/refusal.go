@@ -34,6 +34,7 @@ var refusalCauses = []struct {
 	{pool.ErrNonceLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{errLaneBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{pool.ErrUndelivered, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},

@@ -148,9 +148,11 @@ func (r *submission) refuseInvalidSignatures(indexes []uint32) {
 	}
 }
 
-// dependsOnState reports whether a refusal with err would tell something about the sender's account.
+// dependsOnState reports whether a refusal with err would tell something about the sender's account to
+// someone without its key. The pool gives pool.ErrUndelivered only after it has checked the key and the signature.
 func dependsOnState(err error) bool {
-	return !errors.Is(err, pool.ErrFull) && !errors.Is(err, pool.ErrSenderLimit) && !errors.Is(err, protocol.ErrInvalidSignature)
+	return !errors.Is(err, pool.ErrFull) && !errors.Is(err, pool.ErrSenderLimit) && !errors.Is(err, pool.ErrUndelivered) &&
+		!errors.Is(err, protocol.ErrInvalidSignature)
 }
 
 // examineOutcomes answers transactions that the state does not admit. A retry of executed bytes gets its
