@@ -48,5 +48,5 @@ the background leaves gaps, which enlarge the account's leaf. So the allocator i
 - Credits are awaited per destination, not per channel, which keeps 16 queues instead of 240. If one source is cut off from a destination, and a client
   with accounts on several shards has a backlog from it and nothing else in flight there, a transfer from another source waits its turn among the probes. It is credited on time but reported late.
 - A read that starts at a paused gateway waits 1.5 s before it asks another. A shorter delay would multiply the load when 200,000 wallets wake.
-- A gateway that follows the chain but reaches no leader looks alive while it answers retries, so a transfer can wait there for 6 s. With two such
-  gateways of three, 5 of about 2,000 transfers took 10.6 s.
+- A gateway looks alive while it answers retries, so a transfer can wait there for 6 s. With two of three gateways cut from the leaders, 5 of about 2,000
+  transfers took 10.6 s. Such a gateway now [reports that itself](undelivered-batches.md).
