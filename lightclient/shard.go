@@ -26,6 +26,7 @@ type shardState struct {
 	savedAt       time.Time
 	highestHeight uint64
 	openUntil     time.Time // Witnesses recently confirmed that the overdue trusted epoch is open.
+	provedEpoch   uint64    // The highest epoch whose start a witness proved while the client confirmed an open epoch.
 	// accepted holds recent headers, each under its height modulo maxCachedHeaders.
 	accepted map[uint64]*protocol.CertifiedHeader
 }

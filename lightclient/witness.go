@@ -100,20 +100,27 @@ func (s *shardState) getFirstWitnessDelay() time.Duration {
 	return witnessHedgeDelay
 }
 
-// examineDissent halts the client if witness can prove another chain than verified. It always returns an
-// error. It waits for that proof unless the witness has failed to give one before, so that a false
-// witness can delay only one epoch.
+// examineDissent halts the client if witness can prove another chain than verified. It always returns an error.
 func (s *shardState) examineDissent(witness *Gateway, trusted *protocol.StakeDocument, verified *page) error {
 	witness.health.RecordFailure(time.Now(), nil)
-	requestProof := func() {
-		ctx, cancel := context.WithTimeout(context.Background(), dissentTimeout)
-		defer cancel()
+	s.requestDissentProof(witness, func(ctx context.Context) {
 		if other, err := s.fetchPage(ctx, witness, trusted, verified.document.Epoch); err == nil && other.closing != verified.closing {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.haltOnConflict(&Evidence{Trusted: *trusted, First: Branch{Chain: verified.chain}, Second: Branch{Chain: other.chain}})
 		}
 		witness.hasDissented.Store(true)
+	})
+	return cmp.Or(s.checkHalted(), errors.New("it names another closing header and does not prove it"))
+}
+
+// requestDissentProof runs fetchProof within dissentTimeout. It waits for it unless witness has failed to
+// give a proof before, so that a false witness can delay the client only once.
+func (s *shardState) requestDissentProof(witness *Gateway, fetchProof func(context.Context)) {
+	requestProof := func() {
+		ctx, cancel := context.WithTimeout(context.Background(), dissentTimeout)
+		defer cancel()
+		fetchProof(ctx)
 	}
 	switch {
 	case witness.Shard != s.id: // It serves no chain of this shard.
@@ -122,22 +129,42 @@ func (s *shardState) examineDissent(witness *Gateway, trusted *protocol.StakeDoc
 	default:
 		requestProof()
 	}
-	return cmp.Or(s.checkHalted(), errors.New("it names another closing header and does not prove it"))
 }
 
 // confirmOpenEpoch establishes that the committee of an overdue epoch has not retired, as on a shard
-// that stalled before its boundary.
+// that stalled before its boundary. One witness that proves the end of the epoch outweighs all others.
 func (s *shardState) confirmOpenEpoch(ctx context.Context, source *Gateway, epoch uint64) error {
-	err := s.gatherWitnesses(ctx, source, epoch, nil, func(_ *Gateway, closingHash *protocol.Hash) error {
+	err := s.gatherWitnesses(ctx, source, epoch, nil, func(witness *Gateway, closingHash *protocol.Hash) error {
 		if closingHash != nil {
+			s.examineClosing(witness, epoch)
 			return ErrRetired
 		}
 		return nil
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err == nil && epoch < s.provedEpoch {
+		return fmt.Errorf("%w: a witness proved the end of epoch %d of shard %d", ErrRetired, epoch, s.id)
+	}
 	if err == nil && s.getCheckpoint().Document.Epoch == epoch {
 		s.openUntil = s.config.Now().Add(retirementGrace)
 	}
 	return err
+}
+
+// examineClosing raises provedEpoch if witness can prove that the trusted epoch has closed.
+func (s *shardState) examineClosing(witness *Gateway, epoch uint64) {
+	trusted := &s.getCheckpoint().Document
+	if trusted.Epoch != epoch {
+		return
+	}
+	s.requestDissentProof(witness, func(ctx context.Context) {
+		if _, err := s.fetchPage(ctx, witness, trusted, epoch+1); err != nil {
+			witness.hasDissented.Store(true)
+			return
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.provedEpoch, s.openUntil = max(s.provedEpoch, epoch+1), time.Time{}
+	})
 }

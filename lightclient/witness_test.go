@@ -113,6 +113,31 @@ func TestLateHeadersOfARetiredQuorumAreRefused(t *testing.T) {
 	}
 }
 
+func TestOneHonestWitnessRefutesAnOpenEpoch(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		fork := f.newFork(t)
+		header, err := fork.FetchHeader(t.Context())
+		require.NoError(t, err)
+		gateways := newGateways(0, fork, f.shards[0], fork, fork)
+		gateways[3].GetHealth().RecordFailure(time.Now(), nil) // It is asked last.
+		require.ErrorIs(t, f.newClient(t, gateways).VerifyHeader(t.Context(), gateways[0], header), lightclient.ErrRetired)
+	})
+}
+
+func TestUnprovedClosingDoesNotRefuteAnOpenEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, ledgertest.Options{})
+		f.clockOffset = 48 * time.Hour
+		header, err := f.shards[0].FetchHeader(t.Context())
+		require.NoError(t, err)
+		falseWitness := &mockProvider{Provider: f.shards[0], closingHash: &protocol.Hash{1}}
+		gateways := newGateways(0, f.shards[0], falseWitness, f.shards[0], f.shards[0])
+		gateways[3].GetHealth().RecordFailure(time.Now(), nil) // It is asked last.
+		require.NoError(t, f.newClient(t, gateways).VerifyHeader(t.Context(), gateways[0], header))
+		time.Sleep(time.Minute)
+	})
+}
+
 func buildHeaderEvidence(t testing.TB, f *fixture) *lightclient.Evidence {
 	f.appendBlockAfter(time.Second)
 	gateways := newGateways(0, f.shards[0])
