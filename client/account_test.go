@@ -177,6 +177,25 @@ func TestLookups(t *testing.T) {
 	})
 }
 
+func TestSameShardCreditDoesNotReplaceTheDebit(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{Fee: 2}, func(t *testing.T, n *mockNetwork) {
+		transaction := n.signTransfer(0, 1)
+		expected := executeTransaction(t, n.newClient(client.Options{}), transaction)
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{alterProof: func(proven *api.ProvenReceipts) {
+				debit := n.shards[0].byID[transaction.ID]
+				proven.ReceiptProof = codec.Encode(n.shards[0].Chain.ProveReceipts(debit.height, debit.index+1))
+			}})
+		}
+		for range 10 { // A new client asks the gateways in a new random order.
+			require.Equal(t, expected, executeTransaction(t, n.newClient(client.Options{}), transaction), "Execute")
+			result, err := n.newClient(client.Options{}).LookUpID(t.Context(), 0, transaction.ID)
+			require.NoError(t, err)
+			require.Equal(t, expected, result, "LookUpID")
+		}
+	})
+}
+
 func TestDelegationRotationAndRecovery(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, address := n.newClient(client.Options{}), n.GetAccount(0, 1).Address

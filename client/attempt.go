@@ -106,10 +106,11 @@ func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position
 	if int(index) >= len(a.batch) || a.batch[index] == nil || int(position) >= len(receipts) {
 		return nil
 	}
-	if lightclient.ClassifyReceipt(a.batch[index].Transaction, &receipts[position]) == StatusUnknown {
+	receipt := &receipts[position]
+	if lightclient.ClassifyReceipt(a.batch[index].Transaction, receipt) == StatusUnknown || isLocalCredit(receipt) {
 		return nil
 	}
-	return &receipts[position]
+	return receipt
 }
 
 // reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.

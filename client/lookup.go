@@ -74,8 +74,14 @@ func (c *Client) findReceipt(ctx context.Context, shard protocol.ShardID, id pro
 		response, err := service.GetReceipt(ctx, &api.GetReceiptRequest{TransactionId: id.String()})
 		return response.GetReceiptProof(), err
 	}, func(receipt *protocol.Receipt) bool {
-		return receipt.TransactionID == id && lightclient.ClassifyOwnReceipt(receipt) != StatusUnknown
+		return receipt.TransactionID == id && lightclient.ClassifyOwnReceipt(receipt) != StatusUnknown && !isLocalCredit(receipt)
 	})
+}
+
+// isLocalCredit reports whether receipt is the credit of a same-shard transfer. It has the transfer's ID
+// but not its fee, so the client requires the debit instead.
+func isLocalCredit(receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard == receipt.Account.Shard
 }
 
 // queryReceipt returns the first verified receipt that isAnswer accepts.
