@@ -53,7 +53,9 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 			delayed = append(delayed, pending)
 		case hasAlternative:
 			retried = append(retried, pending)
-		case pending.deferredBy == 0 && bits.OnesCount64(pending.refusedBy) >= min(2, len(l.routes)):
+		case (pending.deferredBy == 0 || protocol.NewTimestamp(now) > pending.Transaction.ValidUntil) &&
+			bits.OnesCount64(pending.refusedBy) >= min(2, len(l.routes)):
+			// After valid_until a deferral does not count, so one gateway cannot delay the result for ever.
 			ended = append(ended, pending)
 		default:
 			pending.deferredBy = 0

@@ -114,6 +114,20 @@ func TestExpiredTransferWhoseNonceIsThenUsedIsNotExecuted(t *testing.T) {
 	})
 }
 
+func TestExpiryIsProvedWhileOneGatewayAlwaysDefers(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT, "")})
+		account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1))
+		payment := client.Payment{Recipient: n.GetAccount(0, 2).Address, Amount: 1, ValidUntil: time.Now()}
+		time.Sleep(2 * idleBlockInterval)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err := account.Pay(ctx, payment)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusNotExecuted, result.Status)
+	})
+}
+
 func TestConcurrentRetriesAndConflictsEachGetAResult(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
