@@ -55,7 +55,7 @@ format:
 
 # The public packages must build for phones and browsers without cgo.
 cross-compile:
-	@set -e; for platform in android/arm64 ios/arm64 js/wasm; do \
+	@set -e; for platform in android/arm64 ios/arm64 linux/arm js/wasm; do \
 		echo "cross-compile $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client; \
 	done

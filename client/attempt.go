@@ -60,7 +60,7 @@ func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
 	for _, refusal := range message.GetRefusals() {
 		var refused []*transfer
 		for _, index := range refusal.GetIndexes() {
-			if int(index) < len(a.batch) && a.batch[index] != nil {
+			if index < uint32(len(a.batch)) && a.batch[index] != nil {
 				refused = append(refused, a.batch[index])
 				a.batch[index] = nil
 			}
@@ -103,7 +103,8 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 
 // findAnswer returns receipts[position] if it answers the unanswered element at index, or else nil.
 func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position uint32) *protocol.Receipt {
-	if int(index) >= len(a.batch) || a.batch[index] == nil || int(position) >= len(receipts) {
+	// On a 32-bit platform, int(index) can be negative.
+	if index >= uint32(len(a.batch)) || a.batch[index] == nil || position >= uint32(len(receipts)) {
 		return nil
 	}
 	receipt := &receipts[position]

@@ -164,6 +164,8 @@ func TestTransfersSettleWhileTwoOfThreeGatewaysFail(t *testing.T) {
 		"false refusal":  {refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "")},
 		"malformed":      {alterProof: func(proven *api.ProvenReceipts) { proven.ReceiptProof = proven.GetReceiptProof()[1:] }},
 		"bad positions":  {alterProof: func(proven *api.ProvenReceipts) { proven.ReceiptPositions[0] = 1 << 30 }},
+		"huge positions": {alterProof: func(proven *api.ProvenReceipts) { proven.ReceiptPositions[0] = 1 << 31 }},
+		"huge indexes":   {alterProof: func(proven *api.ProvenReceipts) { proven.Indexes[0] = 1 << 31 }},
 		"other receipts": {alterProof: func(proven *api.ProvenReceipts) { slices.Reverse(proven.GetIndexes()) }},
 		"altered": {
 			alterProof: alterReceipts(func(proof *protocol.ReceiptProof) { proof.Receipts[0].Kind = protocol.ReceiptRejected }),
