@@ -127,6 +127,9 @@ func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receip
 // FindByID returns the sender's receipt of a transaction, or the credit of a transfer from another shard.
 func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 	key, ordinal := splitID(&id)
+	if key == blockListKey { // Its entries point to blocks, not to chunks.
+		return Match{}, r.missingErr
+	}
 	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
 }
 

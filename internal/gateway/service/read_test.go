@@ -153,6 +153,9 @@ func TestLookupsByIDAndByNonce(t *testing.T) {
 	requireRefusal(t, "NOT_FOUND", err)
 	_, err = f.GetReceipt(f.ctx, &api.GetReceiptRequest{TransactionId: protocol.Hash{}.String()})
 	requireRefusal(t, "NOT_FOUND", err)
+	// The index has an entry for block 1 under the key 0 and the ordinal 1.
+	_, err = f.GetReceipt(f.ctx, &api.GetReceiptRequest{TransactionId: protocol.Hash{15: 1}.String()})
+	requireRefusal(t, "NOT_FOUND", err)
 	_, err = f.GetReceipt(f.ctx, &api.GetReceiptRequest{TransactionId: "12"})
 	requireRefusal(t, "MALFORMED", err)
 }
