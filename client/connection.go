@@ -49,7 +49,8 @@ func getService(source *lightclient.Gateway) api.GatewayServiceClient {
 func (n *connection) getService() api.GatewayServiceClient {
 	n.serviceOnce.Do(func() {
 		n.service = api.NewGatewayServiceClient(&n.transport, n.gateway.URL,
-			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
+			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil),
+			api.WithProtoFieldLimit(lightclient.MaxPageEntries))
 	})
 	return n.service
 }

@@ -26,6 +26,7 @@ type gatewayFault struct {
 	isWithholding bool                  // Sends only heartbeats on result streams, and no entries on a feed.
 	refusal       *api.Refusal          // Answers each element of a result stream.
 	laggingView   *protocol.AccountView // Answers GetAccount.
+	submitBody    []byte                // Is the whole body of each response to Submit.
 	alterProof    func(*api.ProvenReceipts)
 	selectEntries func([]receiptLocation) []receiptLocation
 }
@@ -56,6 +57,12 @@ func (g *mockGateway) newHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if g.getFault().isPaused {
 			<-request.Context().Done()
+			return
+		}
+		if body := g.getFault().submitBody; body != nil && request.URL.Path == api.GatewayServiceSubmitProcedure {
+			g.streamCount.Add(1)
+			writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+			_, _ = writer.Write(body)
 			return
 		}
 		mux.ServeHTTP(writer, request)

@@ -38,6 +38,7 @@ var refusalCauses = []struct {
 	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
+	{api.ErrTooManyFields, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
 	{errWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
 	{errNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{follower.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
@@ -73,7 +74,8 @@ func (s *Service) buildRefusal(err error) *api.Refusal {
 
 // convertError returns err as a Connect error with a refusal, unless it is nil or concerns the connection.
 func (s *Service) convertError(ctx context.Context, err error) error {
-	if _, isConnectErr := errors.AsType[*connect.Error](err); err == nil || isConnectErr || ctx.Err() != nil {
+	_, isConnectErr := errors.AsType[*connect.Error](err)
+	if err == nil || (isConnectErr && !errors.Is(err, api.ErrTooManyFields)) || ctx.Err() != nil {
 		return err
 	}
 	refusal := s.buildRefusal(err)

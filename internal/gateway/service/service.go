@@ -29,6 +29,8 @@ const (
 	// suspectTransactionsPerSecond is shared by all suspect clients. It takes at most a fifth of one core.
 	suspectTransactionsPerSecond = 4096
 	errorLogInterval             = time.Second
+	// maxRequestFields leaves room for the fields that a newer client adds to a full list.
+	maxRequestFields = api.MaxRequestElements + 64
 )
 
 // Config holds the dependencies of a Service.
@@ -85,6 +87,7 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 	// Proofs are hashes and signatures, which gzip only slows down.
 	path, handler := api.NewGatewayServiceHandler(s, connect.WithReadMaxBytes(api.MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil),
+		api.WithProtoFieldLimit(maxRequestFields), api.WithJSONFieldLimit(maxRequestFields),
 		connect.WithInterceptors(refusalInterceptor{s}))
 	mux.Handle(path, s.requireCaughtUp(handler))
 	mux.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", s.requireCaughtUp(s.serveImmutable("GetChain", s.getChain)))
