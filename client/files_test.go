@@ -173,3 +173,18 @@ func FuzzWalletFile(f *testing.F) {
 		require.Equal(t, err == nil, wallet.Key != nil)
 	})
 }
+
+func TestEvidenceSurvivesLaterSavesOfOtherProcesses(t *testing.T) {
+	directory, halted := t.TempDir(), buildHaltedSample()
+	require.NoError(t, client.NewFileStore(directory).SaveCheckpoint(halted))
+	for _, evidence := range []*lightclient.Evidence{
+		nil, {Trusted: halted.Document, First: halted.Evidence.Second, Second: halted.Evidence.First},
+	} {
+		later := *halted
+		later.Height, later.Evidence = halted.Height+1, evidence
+		require.NoError(t, client.NewFileStore(directory).SaveCheckpoint(&later))
+		loaded, err := client.NewFileStore(directory).LoadCheckpoint(sampleNetwork, halted.Document.Shard)
+		require.NoError(t, err)
+		require.Equal(t, halted, loaded)
+	}
+}

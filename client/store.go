@@ -14,7 +14,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// FileStore is a lightclient.Store with one file per network and shard.
+// evidenceSuffix extends a checkpoint's path to that of the first checkpoint with Evidence.
+const evidenceSuffix = ".evidence"
+
+// FileStore is a lightclient.Store with one file per network and shard. Processes may share it: a checkpoint
+// with Evidence goes to a second file, which takes precedence and which a later save does not replace.
 type FileStore struct {
 	directory string
 }
@@ -28,8 +32,12 @@ func (s *FileStore) buildPath(network protocol.NetworkID, shard protocol.ShardID
 
 // LoadCheckpoint implements lightclient.Store.
 func (s *FileStore) LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*lightclient.Checkpoint, error) {
-	checkpoint := &lightclient.Checkpoint{}
-	if isFound, err := readRecord(s.buildPath(network, shard), checkpoint); !isFound {
+	checkpoint, path := &lightclient.Checkpoint{}, s.buildPath(network, shard)
+	isFound, err := readRecord(path+evidenceSuffix, checkpoint)
+	if !isFound && err == nil {
+		isFound, err = readRecord(path, checkpoint)
+	}
+	if !isFound {
 		return nil, err
 	}
 	return checkpoint, nil
@@ -40,7 +48,15 @@ func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	return writeRecord(s.buildPath(checkpoint.Network, checkpoint.Document.Shard), checkpoint)
+	path := s.buildPath(checkpoint.Network, checkpoint.Document.Shard)
+	if checkpoint.Evidence != nil {
+		path += evidenceSuffix
+		// If two processes pass this check at once, the file holds the evidence of one of them.
+		if _, err := os.Stat(path); err == nil {
+			return nil
+		}
+	}
+	return writeRecord(path, checkpoint)
 }
 
 // readRecord decodes a file that writeRecord wrote. A missing file is not an error.

@@ -33,6 +33,7 @@ func (k *Checkpoint) Code(c *codec.Codec) {
 type Store interface {
 	// LoadCheckpoint returns nil if the store has no checkpoint for shard.
 	LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*Checkpoint, error)
-	// SaveCheckpoint must be atomic: after a crash the store holds the old or the new checkpoint.
+	// SaveCheckpoint must be atomic: after a crash the store holds the old or the new checkpoint. If clients
+	// share the store, a checkpoint without Evidence must not replace one with it.
 	SaveCheckpoint(checkpoint *Checkpoint) error
 }

@@ -18,7 +18,12 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const tokenLifetime = 20 * time.Minute
+const (
+	tokenLifetime = 20 * time.Minute
+	// evidenceSuffix extends a checkpoint's storage key to that of the first checkpoint with Evidence, so that
+	// other wallets with the same storage do not overwrite it.
+	evidenceSuffix = "/evidence"
+)
 
 // walletConfig is WalletOptions of web/src/types.ts, without its functions.
 type walletConfig struct {
@@ -87,7 +92,11 @@ func buildStorageKey(network protocol.NetworkID, shard protocol.ShardID) string 
 
 // LoadCheckpoint implements lightclient.Store.
 func (w *wallet) LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*lightclient.Checkpoint, error) {
-	stored, err := awaitPromise(w.host.Call("loadItem", buildStorageKey(network, shard)))
+	key := buildStorageKey(network, shard)
+	stored, err := awaitPromise(w.host.Call("loadItem", key+evidenceSuffix))
+	if err == nil && stored.IsNull() {
+		stored, err = awaitPromise(w.host.Call("loadItem", key))
+	}
 	if err != nil || stored.IsNull() {
 		return nil, err
 	}
@@ -97,8 +106,14 @@ func (w *wallet) LoadCheckpoint(network protocol.NetworkID, shard protocol.Shard
 
 // SaveCheckpoint implements lightclient.Store.
 func (w *wallet) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
-	encoded := base64.StdEncoding.EncodeToString(codec.Encode(checkpoint))
-	_, err := awaitPromise(w.host.Call("saveItem", buildStorageKey(checkpoint.Network, checkpoint.Document.Shard), encoded))
+	key := buildStorageKey(checkpoint.Network, checkpoint.Document.Shard)
+	if checkpoint.Evidence != nil {
+		key += evidenceSuffix
+		if stored, err := awaitPromise(w.host.Call("loadItem", key)); err == nil && !stored.IsNull() {
+			return nil
+		}
+	}
+	_, err := awaitPromise(w.host.Call("saveItem", key, base64.StdEncoding.EncodeToString(codec.Encode(checkpoint))))
 	return err
 }
 
