@@ -105,6 +105,39 @@ func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 	})
 }
 
+func TestGatewayThatSendsEntriesSlowlyIsReplaced(t *testing.T) {
+	const entryCount, entryDelay = 30, 3900 * time.Millisecond
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payEachSecond(t, n, openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), entryCount)
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{entryDelay: entryDelay})
+		}
+		for range 10 { // A new client asks the gateways in a new random order.
+			startedAt := time.Now()
+			amounts, err := readAmounts(t, openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), client.Period{})
+			require.NoError(t, err)
+			require.Equal(t, listAmounts(1, entryCount), amounts)
+			require.Less(t, time.Since(startedAt), gatewaysPerShard*entryDelay, "ReadStatement")
+
+			startedAt = time.Now()
+			account, errDone := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), errors.New("done")
+			require.ErrorIs(t, account.FollowEntries(t.Context(), 0, func(entry *protocol.Receipt) error {
+				if entry.Sequence == entryCount {
+					return errDone
+				}
+				return nil
+			}), errDone)
+			require.Less(t, time.Since(startedAt), gatewaysPerShard*entryDelay, "FollowEntries")
+		}
+
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{entryDelay: entryDelay})
+		amounts, err := readAmounts(t, openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)), client.Period{})
+		require.NoError(t, err, "every gateway is slow")
+		require.Equal(t, listAmounts(1, entryCount), amounts)
+		time.Sleep(entryDelay) // The last handler ends.
+	})
+}
+
 func TestFeedResumesAndOutlastsWithholdingGateways(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{EpochDuration: 7 * time.Second, Stakes: []uint64{1}}, func(t *testing.T, n *mockNetwork) {
 		connected := n.newClient(client.Options{})

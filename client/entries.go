@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// entryTimeout is how long a stream may go without a verified message. A feed gets one each second.
+	// entryTimeout is the largest timeout for a stream's next message. Waiting reduces that timeout, each entry
+	// adds timeoutPerEntry, and the proof that there are no more entries restores it. A full page of 1,024
+	// entries restores it too, and a feed gets that proof each second.
 	entryTimeout    = 4 * time.Second
+	timeoutPerEntry = 4 * time.Millisecond
 	entryRetryDelay = 500 * time.Millisecond
 	// maxFailedRounds ends a statement after this many rounds over all gateways without a new entry.
 	maxFailedRounds = 3
@@ -86,6 +89,7 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 	}
 	streamCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	deadline := time.Now().Add(entryTimeout)
 	watchdog := time.AfterFunc(entryTimeout, func() { cancel(errNoProgress) })
 	defer watchdog.Stop()
 	request := &api.StreamEntriesRequest{
@@ -102,12 +106,17 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 			return errors.Join(context.Cause(streamCtx), err)
 		}
 		watchdog.Stop() // A slow handleEntry is not the gateway's failure.
+		timeout := time.Until(deadline) + time.Duration(len(message.GetReceipts())+1)*timeoutPerEntry
+		if timeout > entryTimeout || len(message.GetReceiptProof()) == 0 {
+			timeout = entryTimeout
+		}
 		if err := r.handleMessage(ctx, source, message); err != nil || r.isDone {
 			cancel(nil)
 			return err
 		}
 		r.messageCount++
-		watchdog.Reset(entryTimeout)
+		deadline = time.Now().Add(timeout)
+		watchdog.Reset(timeout)
 	}
 	return errEntriesEnded
 }

@@ -27,6 +27,7 @@ type gatewayFault struct {
 	refusal       *api.Refusal          // Answers each element of a result stream.
 	laggingView   *protocol.AccountView // Answers GetAccount.
 	submitBody    []byte                // Is the whole body of each response to Submit.
+	entryDelay    time.Duration         // Precedes each page, which then has one entry.
 	alterProof    func(*api.ProvenReceipts)
 	selectEntries func([]receiptLocation) []receiptLocation
 }
@@ -256,6 +257,9 @@ func (g *mockGateway) buildPage(address protocol.Address, sequence *uint64, star
 		return nil
 	}
 	entries = entries[:min(len(entries), mockPageEntries)]
+	if fault.entryDelay > 0 {
+		entries = entries[:1]
+	}
 	last := entries[len(entries)-1]
 	page := &api.StreamEntriesResponse{ReceiptProof: codec.Encode(g.shard.Chain.ProveReceipts(last.height, last.index))}
 	for _, entry := range entries[:len(entries)-1] {
@@ -276,6 +280,7 @@ func (g *mockGateway) StreamEntries(
 		var page *api.StreamEntriesResponse
 		g.runLocked(ctx, func() { page = g.buildPage(token.Address, &sequence, protocol.Timestamp(request.GetStartTimeUs())) })
 		if page != nil {
+			time.Sleep(g.getFault().entryDelay)
 			err = stream.Send(page)
 		} else if err = stream.Send(&api.StreamEntriesResponse{AccountView: codec.Encode(view)}); request.GetFollow() {
 			time.Sleep(time.Second)
