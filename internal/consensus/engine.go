@@ -89,7 +89,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 			return err
 		}
 	}
-	sender.recordStatus(now, message.Sender, e.epoch.view)
+	e.recordStatus(now, sender, message.Sender)
 	for index := range message.Votes {
 		e.addVote(now, memberIndex, &message.Votes[index])
 	}
@@ -98,7 +98,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 	}
 	if message.RequestView != 0 {
 		e.answerRequest(now, sender, message.RequestView)
-	} else if e.isStuckBehind(now, message) {
+	} else if e.isStuckBehind(now, &message.Sender) {
 		e.answerRequest(now, sender, e.epoch.view)
 	}
 	if message.ProbeReply != nil {

@@ -59,9 +59,10 @@ func (e *Engine) requestCertificates(now time.Time, view uint64) {
 	epoch.requestedAt = now
 }
 
-// isStuckBehind reports whether the sender of message is still voting in a view that this validator left long ago.
-func (e *Engine) isStuckBehind(now time.Time, message *Message) bool {
-	return len(message.Votes) > 0 && message.Sender.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > e.timeouts.getResendInterval()
+// isStuckBehind reports whether a member's status shows a view that this validator left so long ago that the
+// certificate has probably not reached that member.
+func (e *Engine) isStuckBehind(now time.Time, status *SenderStatus) bool {
+	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > periodicInterval
 }
 
 func (e *Engine) answerRequest(now time.Time, requester *memberState, highestView uint64) {

@@ -27,11 +27,15 @@ type memberState struct {
 	remainingTurns int           // Of that demotion.
 }
 
-func (m *memberState) recordStatus(now time.Time, status SenderStatus, currentView uint64) {
-	if status.View >= currentView || status.View > m.status.View {
-		m.responsiveAt = now
+func (e *Engine) recordStatus(now time.Time, member *memberState, status SenderStatus) {
+	expectedView := e.epoch.view
+	if now.Sub(e.epoch.round.enteredAt) < baseResendInterval {
+		expectedView-- // The certificate may still be on its way to the member.
 	}
-	m.status, m.heardAt = status, now
+	if status.View >= expectedView || status.View > member.status.View {
+		member.responsiveAt = now
+	}
+	member.status, member.heardAt = status, now
 }
 
 func (m *memberState) isOnline(now time.Time) bool { return now.Sub(m.heardAt) < onlineInterval }
