@@ -40,9 +40,8 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 	epoch, round := e.epoch, &e.epoch.round
 	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
 	hasTimedOut := vote.View == epoch.view && !round.timedOutAt.IsZero()
-	// A certificate long after the timeout, or one that needed fenced members, shows that the quorum was missing, not
-	// that anyone was slow.
-	wasSlow := hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout() && !e.isShortOfActiveStake(now)
+	// If the certificate comes long after the timeout, or a member is fenced, the quorum was probably missing and nobody was slow.
+	wasSlow := hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout() && !epoch.hasFencedMember(now)
 	if wasSlow {
 		e.timeouts.increaseBackoff()
 	}

@@ -140,6 +140,7 @@ func (e *Engine) Tick(now time.Time) time.Time {
 		e.proposeIfDue(now)
 		e.nullifyIfDue(now)
 	}
+	e.broadcastFinalizeVotes(now)
 	e.announceStatusChange(now)
 	e.log.flush(now, e.listRetainedCertificates)
 	return e.nextTickAt

@@ -39,7 +39,8 @@ type epochState struct {
 	isLagging                 bool      // committedAt is so long ago that this validator should not lead.
 	closingTally              *delayedTally
 
-	ownProposalVote *SignedVote // The notarize vote for this validator's newest proposal.
+	ownProposalVote *SignedVote    // The notarize vote for this validator's newest proposal.
+	finalizeVotes   []finalizeVote // This validator's, oldest first.
 	broadcastAt     time.Time
 	broadcastStatus SenderStatus
 	requestedAt     time.Time

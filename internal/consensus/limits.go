@@ -13,7 +13,7 @@ const (
 	baseViewTimeout       = 750 * time.Millisecond // From the proposal, or from the end of the idle wait.
 	baseDetectionInterval = 500 * time.Millisecond // After which a leader counts as silent.
 	baseCollectorWait     = 50 * time.Millisecond  // After which a nullify vote for a collector goes to all members.
-	baseResendInterval    = 300 * time.Millisecond // Of nullify votes and probes.
+	baseResendInterval    = 300 * time.Millisecond // Of votes and probes.
 
 	periodicInterval        = 125 * time.Millisecond // Paces every retry.
 	leaderHeartbeatInterval = 200 * time.Millisecond // Two fit into baseDetectionInterval, with a margin.

@@ -70,6 +70,38 @@ func TestNullifyVotesGoToEveryoneIfTheCollectorMissesThem(t *testing.T) {
 	assert.Less(t, c.requireBlocks(30, 5*time.Second), 300*time.Millisecond)
 }
 
+func TestMembersFinalizeWithoutTheirLeaders(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.dropMessages(func(_, to *testNode, message *Message) bool {
+		return to.index < 3 && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize
+	})
+	assert.Less(t, c.requireBlocks(20, 5*time.Second), 500*time.Millisecond)
+}
+
+func TestMemberThatMissesEveryPublishedCertificateStillVotes(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes[3])
+	c.hasWork = false
+	c.requireBlocks(3, 5*time.Second)
+	nullifiedViewCount := c.nodes[2].getStatus().NullifiedViewCount
+	c.dropMessages(func(from, to *testNode, message *Message) bool {
+		return from.index == 0 && to.index == 1 && len(message.Certificates) > 0 && message.Proposal == nil
+	})
+	c.requireBlocks(10, 15*time.Second)
+	assert.Equal(t, nullifiedViewCount, c.nodes[2].getStatus().NullifiedViewCount)
+}
+
+func TestTimeoutForLackOfAQuorumDemotesNoLeader(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes[3])
+	c.requireBlocks(3, time.Second)
+	c.startNodes(c.nodes[2]) // Node 3 still counts as online, so the fence is passed only after a timeout.
+	c.requireRecovery(2*time.Second, c.nodes[2])
+	for _, node := range c.nodes[:2] {
+		assert.Len(t, node.engine.ListUpcomingLeaders(c.getTime(), 2), 2)
+	}
+}
+
 func TestDistantValidatorsNeedNoTimeout(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.getDelay = fixDelay(100 * time.Millisecond)

@@ -42,6 +42,9 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 		if kind == protocol.VoteNotarize && epoch.getLeaderIndex(view) == epoch.selfIndex {
 			epoch.ownProposalVote = signed
 		}
+		if kind == protocol.VoteFinalize {
+			epoch.finalizeVotes = append(epoch.finalizeVotes, finalizeVote{signed, now.Add(e.timeouts.getResendInterval())})
+		}
 		e.addVote(now, epoch.selfIndex, signed)
 	})
 }
@@ -73,6 +76,27 @@ func (e *Engine) recordSentVote(now time.Time, signed *SignedVote) {
 		round.resendAt = now.Add(e.timeouts.getCollectorWait())
 	default:
 		round.resendAt = now.Add(e.timeouts.getResendInterval())
+	}
+}
+
+// finalizeVote is a vote that only the leader of its view has received so far.
+type finalizeVote struct {
+	*SignedVote
+	broadcastAt time.Time
+}
+
+// broadcastFinalizeVotes lets every member form a finalization that its leader has failed to publish.
+func (e *Engine) broadcastFinalizeVotes(now time.Time) {
+	epoch := e.epoch
+	for ; len(epoch.finalizeVotes) > 0; epoch.finalizeVotes = epoch.finalizeVotes[1:] {
+		oldest := epoch.finalizeVotes[0]
+		if oldest.Vote.View <= epoch.finalizedView {
+			continue
+		}
+		if !e.isDue(now, oldest.broadcastAt) {
+			return
+		}
+		e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, oldest.Vote.View), Votes: []SignedVote{*oldest.SignedVote}})
 	}
 }
 
