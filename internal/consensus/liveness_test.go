@@ -78,17 +78,29 @@ func TestMembersFinalizeWithoutTheirLeaders(t *testing.T) {
 	assert.Less(t, c.requireBlocks(20, 5*time.Second), 500*time.Millisecond)
 }
 
-func TestMemberThatMissesEveryPublishedCertificateStillVotes(t *testing.T) {
+func TestNotarizationThatReachesOneMemberSpreadsBeforeAnyTimeout(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
-	c.killNodes(c.nodes[3])
-	c.hasWork = false
-	c.requireBlocks(3, 5*time.Second)
-	nullifiedViewCount := c.nodes[2].getStatus().NullifiedViewCount
+	isLeaderCut := false
 	c.dropMessages(func(from, to *testNode, message *Message) bool {
-		return from.index == 0 && to.index == 1 && len(message.Certificates) > 0 && message.Proposal == nil
+		isPublication := from.index == 0 && len(message.Certificates) == 1 && message.Certificates[0].Vote.Kind == protocol.VoteNotarize &&
+			message.Proposal == nil
+		if isPublication && !isLeaderCut {
+			isLeaderCut = to.index == 3
+			return !isLeaderCut
+		}
+		return isLeaderCut && (from.index == 0 || to.index == 0)
 	})
-	c.requireBlocks(10, 15*time.Second)
-	assert.Equal(t, nullifiedViewCount, c.nodes[2].getStatus().NullifiedViewCount)
+	require.True(t, c.RunUntil(time.Second, func() bool { return isLeaderCut }))
+	assert.Less(t, c.requireBlocks(1, time.Second), baseDetectionInterval)
+}
+
+func TestDeadLeaderDoesNotDelayAFencedMember(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes[0])
+	c.hasWork = false
+	c.requireBlocks(2, 3*time.Second)
+	c.startNodes(c.nodes[2])
+	c.requireBlocks(1, baseDetectionInterval)
 }
 
 func TestTimeoutForLackOfAQuorumDemotesNoLeader(t *testing.T) {
@@ -96,7 +108,7 @@ func TestTimeoutForLackOfAQuorumDemotesNoLeader(t *testing.T) {
 	c.killNodes(c.nodes[3])
 	c.requireBlocks(3, time.Second)
 	c.startNodes(c.nodes[2]) // Node 3 still counts as online, so the fence is passed only after a timeout.
-	c.requireRecovery(2*time.Second, c.nodes[2])
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return c.nodes[2].getStatus().Phase == PhaseActive }))
 	for _, node := range c.nodes[:2] {
 		assert.Len(t, node.engine.ListUpcomingLeaders(c.getTime(), 2), 2)
 	}

@@ -51,13 +51,13 @@ func (e *Engine) getSenderStatus() SenderStatus {
 }
 
 // sumActiveStake returns the stake that can vote in the current view, among the members that satisfy isPresent.
-func (e *Engine) sumActiveStake(isPresent func(*memberState) bool) uint64 {
+func (e *Engine) sumActiveStake(isPresent func(memberIndex int) bool) uint64 {
 	epoch := e.epoch
 	return epoch.sumStake(func(index int) bool {
 		if index == epoch.selfIndex {
 			return e.isActiveIn(epoch.view)
 		}
-		return epoch.members[index].status.isActiveIn(epoch.view) && isPresent(&epoch.members[index])
+		return epoch.members[index].status.isActiveIn(epoch.view) && isPresent(index)
 	})
 }
 
@@ -68,10 +68,15 @@ func (e *Engine) isShortOfActiveStake(now time.Time) bool {
 	if !epoch.hasFencedMember(now) {
 		return false
 	}
-	isPresent := func(member *memberState) bool { return member.isOnline(now) }
-	if epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil { // Every member that receives has just broadcast a vote.
-		responsiveSince := epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval())
-		isPresent = func(member *memberState) bool { return member.responsiveAt.After(responsiveSince) }
+	isPresent := func(index int) bool {
+		member := &epoch.members[index]
+		switch {
+		case slices.Contains(epoch.leaderIndexes, index):
+			return now.Before(e.getSilenceDeadline(index))
+		case epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil: // Every member that receives has just broadcast a vote.
+			return member.responsiveAt.After(epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval()))
+		}
+		return member.isOnline(now)
 	}
 	return !protocol.IsQuorum(e.sumActiveStake(isPresent), epoch.totalStake)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 type responderState uint8
@@ -86,7 +87,11 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
 	epoch, member := e.epoch, &e.epoch.members[memberIndex]
 	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
-	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > IdleInterval+e.timeouts.getViewTimeout() && !epoch.hasNullifyVote(memberIndex) {
+	timeout := warmWait // Without an active quorum, an active member nullifies at once.
+	if protocol.IsQuorum(e.sumActiveStake(func(int) bool { return true }), epoch.totalStake) {
+		timeout = IdleInterval + e.timeouts.getViewTimeout()
+	}
+	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex) {
 		member.hasWithheldNullify = true
 	}
 	return member.hasWithheldNullify

@@ -97,12 +97,13 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	}
 }
 
-// canTurnWarm reports whether the active responders and the members that may still reply hold a third of the stake.
+// canTurnWarm reports whether the active responders, and the members that may still reply as active, hold a third of the stake.
 func (e *Engine) canTurnWarm(now time.Time) bool {
-	responders := e.recovery.probe.responders
-	return protocol.IntersectsQuorums(e.epoch.sumStake(func(index int) bool {
-		return responders[index] == responderActive || (responders[index] == responderSilent && !e.isAbsent(now, index))
-	}), e.epoch.totalStake)
+	epoch, responders := e.epoch, e.recovery.probe.responders
+	return protocol.IntersectsQuorums(epoch.sumStake(func(index int) bool {
+		isAwaited := responders[index] == responderSilent && epoch.members[index].status.isActiveIn(epoch.view)
+		return responders[index] == responderActive || (isAwaited && !e.isAbsent(now, index))
+	}), epoch.totalStake)
 }
 
 // confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its

@@ -50,7 +50,7 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	}
 	if epoch.isMember() {
 		status.OwnStake = epoch.members[epoch.selfIndex].stake
-		status.ActiveStake = e.sumActiveStake(func(member *memberState) bool { return member.isOnline(now) })
+		status.ActiveStake = e.sumActiveStake(func(index int) bool { return epoch.members[index].isOnline(now) })
 		status.OnlineStake = epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || epoch.members[index].isOnline(now) })
 	}
 	return status

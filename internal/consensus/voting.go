@@ -119,6 +119,11 @@ func (e *Engine) shouldNullify(now time.Time) bool {
 	epoch := e.epoch
 	switch {
 	case epoch.isNullifiedByThird(epoch.view):
+		// The others' timeout counts as this validator's, so that all members demote the same leaders.
+		proposalAt := epoch.round.proposalAt
+		if e.isActiveIn(epoch.view) && !proposalAt.IsZero() && now.Sub(proposalAt) > baseDetectionInterval {
+			epoch.round.timedOutAt = now
+		}
 		return true
 	case !e.isActiveIn(epoch.view):
 		return e.recovery.isCold && e.log.signer.IsComplete
