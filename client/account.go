@@ -16,8 +16,12 @@ import (
 // DefaultValidity is the time for which a transaction without a ValidUntil can execute.
 const DefaultValidity = 10 * time.Minute
 
-// ErrReadOnly means that an Account with a delegation was asked to sign for the account.
-var ErrReadOnly = errors.New("a delegate can only read")
+var (
+	// ErrReadOnly means that an Account with a delegation was asked to sign for the account.
+	ErrReadOnly = errors.New("a delegate can only read")
+	// ErrNoNonceAllocator means that an Account without AccountConfig.Nonces was asked to reserve a nonce.
+	ErrNoNonceAllocator = errors.New("cannot reserve a nonce: AccountConfig.Nonces is nil, expected an allocator such as NewFileAllocator")
+)
 
 // AccountConfig describes an account and how to sign for it. Address and Signer are mandatory.
 type AccountConfig struct {
@@ -25,7 +29,8 @@ type AccountConfig struct {
 	Signer  Signer
 	// Delegation, if not nil, makes the Account a reader whose Signer holds Delegation.Delegate.
 	Delegation *protocol.Delegation
-	// Nonces defaults to a counter in memory, which suits an account that one process pays from.
+	// Nonces is needed to reserve a nonce; see NewFileAllocator. If it is nil, the Account can only read and
+	// send payments that have a Nonce.
 	Nonces NonceAllocator
 }
 
@@ -41,9 +46,6 @@ type Account struct {
 
 // OpenAccount performs no I/O.
 func (c *Client) OpenAccount(config AccountConfig) *Account {
-	if config.Nonces == nil {
-		config.Nonces = &memoryAllocator{}
-	}
 	return &Account{client: c, config: config, tokens: map[protocol.Scope]*protocol.ReadToken{}}
 }
 
@@ -61,7 +63,11 @@ func (a *Account) GetBalance(ctx context.Context) (*Balance, error) {
 
 // ReserveNonces returns the first of count consecutive unused nonces. Use them soon: the ledger accepts
 // no nonce more than protocol.NonceWindow above the highest used one, and voids those as far below it.
+// Without AccountConfig.Nonces the error is ErrNoNonceAllocator.
 func (a *Account) ReserveNonces(ctx context.Context, count uint64) (first uint64, err error) {
+	if a.config.Nonces == nil {
+		return 0, ErrNoNonceAllocator
+	}
 	if count == 0 || count > protocol.NonceWindow {
 		return 0, fmt.Errorf("%w: count is %d, expected 1 to %d", protocol.ErrInvalidNonce, count, protocol.NonceWindow)
 	}
@@ -82,8 +88,8 @@ type Payment struct {
 	Recipient protocol.Address
 	Amount    uint64 // In minor units.
 	Reference []byte // At most protocol.MaxReferenceBytes, which reach the payee.
-	// Nonce is reserved automatically if it is 0. At most one transaction ever executes under a nonce, so
-	// a payment whose nonce is stored with it can be signed and sent again at any time.
+	// Nonce is reserved from AccountConfig.Nonces if it is 0. At most one transaction ever executes under a nonce,
+	// so a payment whose nonce is stored with it can be signed and sent again at any time.
 	Nonce      uint64
 	ValidUntil time.Time // The default is DefaultValidity from now.
 }
@@ -150,6 +156,7 @@ func (a *Account) Pay(ctx context.Context, payment Payment) (Result, error) {
 
 // ExecuteOperation is Pay for a transaction other than a transfer. To rotate keys, pass
 // protocol.NewSetAccountKeysOperation, and open the account with the new Signer once that is settled.
+// It requires AccountConfig.Nonces.
 func (a *Account) ExecuteOperation(ctx context.Context, operation protocol.Operation) (Result, error) {
 	validUntil := protocol.NewTimestamp(time.Now().Add(DefaultValidity))
 	transaction, err := a.signContent(ctx, operation.NewContent(a.client.network.ID, a.config.Address, 0, validUntil))

@@ -294,6 +294,32 @@ func TestInvalidPaymentReservesNoNonce(t *testing.T) {
 	})
 }
 
+func TestAccountWithoutAllocatorReservesNoNonce(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
+		payment := client.Payment{Recipient: n.GetAccount(0, 2).Address, Amount: 1}
+		// Every request needs a signature, so this signer would turn any I/O into another error.
+		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
+		_, err := account.ReserveNonces(t.Context(), 1)
+		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
+		_, err = account.SignPayment(t.Context(), payment)
+		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
+		_, err = account.Pay(t.Context(), payment)
+		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
+		_, err = account.ExecuteOperation(t.Context(), protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: owner.Key.PublicKey()}))
+		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
+
+		account = connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: client.NewKeySigner(owner.Key)})
+		payment.Nonce = 1
+		result, err := account.Pay(t.Context(), payment)
+		require.NoError(t, err)
+		require.Equal(t, client.StatusSettled, result.Status)
+		amounts, err := readAmounts(t, account, client.Period{})
+		require.NoError(t, err)
+		require.Equal(t, []uint64{1}, amounts)
+	})
+}
+
 // openLaggingPayee returns an account with two entries, which for one second no gateway shows in its balance.
 func openLaggingPayee(t *testing.T, n *mockNetwork) *client.Account {
 	payee := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))

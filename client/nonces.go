@@ -19,10 +19,11 @@ const lockRetryDelay = 2 * time.Millisecond
 var tagNonceCounter = codec.Tag{Domain: "NC", Version: 1}
 
 // NonceAllocator hands out the nonces of one account. All processes that pay from an account must share
-// one. If they do not, payments collide and end as StatusNotExecuted; nothing is paid twice.
+// one, and it must be durable: Account.Pay treats two payments with the same nonce, recipient, amount and
+// reference as one payment.
 type NonceAllocator interface {
 	// ReserveNonces returns the first of count consecutive nonces that are above highestUsed and above
-	// every nonce that it has returned before. A shared allocator stores that fact before it returns.
+	// every nonce that it has returned before, also before a restart. It stores them durably before it returns.
 	ReserveNonces(ctx context.Context, count, highestUsed uint64) (first uint64, err error)
 }
 
@@ -32,23 +33,6 @@ type nonceCounter uint64
 func (n *nonceCounter) Code(c *codec.Codec) {
 	c.Tag(tagNonceCounter)
 	c.Uint64((*uint64)(n))
-}
-
-func (n *nonceCounter) advanceCounter(count, highestUsed uint64) (first uint64) {
-	first = max(uint64(*n), highestUsed) + 1
-	*n = nonceCounter(first + count - 1)
-	return first
-}
-
-type memoryAllocator struct {
-	mutex   sync.Mutex
-	counter nonceCounter
-}
-
-func (a *memoryAllocator) ReserveNonces(_ context.Context, count, highestUsed uint64) (uint64, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.counter.advanceCounter(count, highestUsed), nil
 }
 
 type fileAllocator struct {
@@ -77,6 +61,7 @@ func (a *fileAllocator) ReserveNonces(ctx context.Context, count, highestUsed ui
 	if _, err := readRecord(a.path, &counter); err != nil {
 		return 0, err
 	}
-	first := counter.advanceCounter(count, highestUsed)
+	first := max(uint64(counter), highestUsed) + 1
+	counter = nonceCounter(first + count - 1)
 	return first, writeRecord(a.path, &counter)
 }

@@ -40,7 +40,11 @@ func fillAccount(c *cluster, connected *client.Client, accountIndex, transferCou
 	key, address := c.Spec.DeriveAccount(accountIndex)
 	_, recipient := c.Spec.DeriveAccount(6)
 	account := &benchmarkAccount{
-		Account: connected.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)}),
+		Account: connected.OpenAccount(client.AccountConfig{
+			Address: address,
+			Signer:  client.NewKeySigner(key),
+			Nonces:  client.NewFileAllocator(c.t.TempDir(), connected.GetNetwork().ID, address),
+		}),
 		results: make([]client.Result, transferCount),
 	}
 	var pending sync.WaitGroup

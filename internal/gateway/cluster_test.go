@@ -116,7 +116,9 @@ func (c *cluster) openAccount(node *devnet.Node, options client.Options) *client
 	require.NoError(c.t, err)
 	c.t.Cleanup(connection.Close)
 	key, address := c.Spec.DeriveAccount(0)
-	return connection.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+	return connection.OpenAccount(client.AccountConfig{
+		Address: address, Signer: client.NewKeySigner(key), Nonces: client.NewFileAllocator(c.t.TempDir(), network.ID, address),
+	})
 }
 
 func (c *cluster) settlePayment(account *client.Account) client.Result {
