@@ -299,14 +299,15 @@ func TestAccountWithoutAllocatorReservesNoNonce(t *testing.T) {
 		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
 		payment := client.Payment{Recipient: n.GetAccount(0, 2).Address, Amount: 1}
 		// Every request needs a signature, so this signer would turn any I/O into another error.
-		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
+		signer := failingSigner{client.NewKeySigner(owner.Key)}
+		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: signer})
 		_, err := account.ReserveNonces(t.Context(), 1)
 		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
 		_, err = account.SignPayment(t.Context(), payment)
 		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
 		_, err = account.Pay(t.Context(), payment)
 		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
-		_, err = account.ExecuteOperation(t.Context(), protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: owner.Key.PublicKey()}))
+		_, err = account.ExecuteOperation(t.Context(), protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: signer.PublicKey()}))
 		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
 
 		account = connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: client.NewKeySigner(owner.Key)})
