@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"syscall/js"
 	"time"
 
@@ -14,7 +15,12 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const paymentValidity = 10 * time.Minute
+const (
+	paymentValidity = 10 * time.Minute
+	// maxValidityJitter makes the transactions differ if two wallets of one account sign equal payments under one
+	// nonce at the same clock reading. One transaction would execute once, and be reported to both as settled.
+	maxValidityJitter = time.Minute
+)
 
 func (w *wallet) signPayment(paymentJSON string) (any, error) {
 	var payment struct {
@@ -25,7 +31,7 @@ func (w *wallet) signPayment(paymentJSON string) (any, error) {
 	err := json.Unmarshal([]byte(paymentJSON), &payment)
 	content := protocol.TransactionContent{
 		Network: w.network, Sender: w.address, Key: w.key, Recipient: payment.Recipient, Amount: payment.Amount, Nonce: 1,
-		ValidUntil: protocol.NewTimestamp(time.Now().Add(paymentValidity)), Payload: []byte(payment.Reference),
+		ValidUntil: protocol.NewTimestamp(time.Now().Add(paymentValidity - rand.N(maxValidityJitter))), Payload: []byte(payment.Reference),
 	}
 	if err == nil {
 		err = content.Validate(w.network, w.shardCount)
