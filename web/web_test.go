@@ -26,10 +26,10 @@ import (
 
 const sleepEpochs = 548
 
-func runScript(t *testing.T, name, pageURL string) []byte {
+func runScript(t *testing.T, name string, pageURLs ...string) []byte {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, "node", filepath.Join("test", name), pageURL).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "node", append([]string{filepath.Join("test", name)}, pageURLs...)...).CombinedOutput()
 	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test` installs:\n%s", output)
 	return output
 }
@@ -94,6 +94,14 @@ func TestPageWakesAfterEighteenMonths(t *testing.T) {
 		view.Header.Certificate.Signatures[0][0]++
 	}}.servePage(t)
 	require.Regexp(t, "^Not verified: .*invalid signature", readVerdict(lyingURL))
+}
+
+func TestEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
+	network := ledgertest.NewNetwork(ledgertest.Options{Time: protocol.NewTimestamp(time.Now())})
+	serveHistory := func() string {
+		return historyGateway{shard: clienttest.NewShards(t, network)[0], alterView: func(*protocol.AccountView) {}}.servePage(t)
+	}
+	runScript(t, "fork.js", serveHistory(), serveHistory())
 }
 
 func TestPageAndPackagePayEachOtherOnTheDevnet(t *testing.T) {

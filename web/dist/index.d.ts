@@ -11,7 +11,7 @@ export declare class Wallet {
     static open({ signer, storage, ...config }: WalletOptions): Promise<Wallet>;
     /** Catches up with the account's shard and proves the balance. Check `isStale`. */
     getBalance(): Promise<Balance>;
-    /** Signs a payment that can execute within 10 minutes. It sends nothing. */
+    /** Signs a payment that expires after 9 to 10 minutes. It sends nothing. */
     signPayment({ recipient, amount, reference }: Payment): Promise<SignedPayment>;
     /** Waits up to 30 seconds on each of the payment's shards for its verified result. */
     submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult>;

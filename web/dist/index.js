@@ -52,7 +52,7 @@ export class Wallet {
         const balance = JSON.parse(await this.#handle.getBalance().catch(convertError));
         return { ...balance, amount: BigInt(balance.amount), time: new Date(balance.time) };
     }
-    /** Signs a payment that can execute within 10 minutes. It sends nothing. */
+    /** Signs a payment that expires after 9 to 10 minutes. It sends nothing. */
     async signPayment({ recipient, amount, reference }) {
         const payment = JSON.stringify({ recipient: String(recipient), amount: String(amount), reference });
         return JSON.parse(await this.#handle.signPayment(payment).catch(convertError));

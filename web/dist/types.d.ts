@@ -75,7 +75,7 @@ export interface PaymentResult {
 /**
  * - invalid_input: an option or a payment is invalid, and nothing was sent.
  * - unconfirmed: too few witnesses agreed on a new epoch.
- * - conflict: the shard has two certified histories. The stored checkpoint holds the evidence.
+ * - conflict: the shard has two certified histories. The storage holds the evidence, under a key that ends in "/evidence".
  * - unavailable: no gateway gave a valid answer.
  */
 export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "unavailable";

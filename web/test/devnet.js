@@ -1,6 +1,7 @@
 // Usage: node devnet.js PAGE_URL. Pays from the page in Chromium to a wallet of the npm package in Node.js.
 
 import assert from "node:assert/strict";
+import { mock } from "node:test";
 import { NaloraError, Wallet, createSigner } from "@nalora/light-client";
 import { runInBrowser } from "./browser.js";
 
@@ -46,4 +47,14 @@ await runInBrowser(async (page) => {
   assert.equal(debitedCount, 1);
   assert.equal((await payee.getBalance()).amount, 2000n);
   await waitForText("balance", "998,000");
+
+  // Two wallets of one account sign equal payments under one nonce in the same millisecond. Only one may be reported as settled.
+  const wallets = [await Wallet.open({ network, signer, shard: 1 }), await Wallet.open({ network, signer, shard: 1 })];
+  const payment = { recipient: (await page.textContent("#address")) ?? "", amount: 1n };
+  mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const signedPayments = await Promise.all(wallets.map((wallet) => wallet.signPayment(payment)));
+  mock.timers.reset();
+  const results = await Promise.all(signedPayments.map((signed) => payee.submitPayment(signed)));
+  const settledCount = results.filter((result) => result.status === "settled").length;
+  assert.equal((await payee.getBalance()).amount, 2000n - BigInt(settledCount));
 });

@@ -1,0 +1,35 @@
+// Usage: node fork.js PAGE_URL PAGE_URL. The gateways of the two pages serve different histories of one shard.
+
+import assert from "node:assert/strict";
+import { Wallet, createSigner } from "@nalora/light-client";
+
+const [firstUrl, secondUrl] = process.argv.slice(2);
+const network = await (await fetch(new URL("network.json", firstUrl))).json();
+const keys = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+const items = new Map();
+const options = {
+  network,
+  signer: await createSigner(keys),
+  storage: /** @type {import("@nalora/light-client").CheckpointStorage} */ ({
+    getItem: (key) => items.get(key) ?? null,
+    setItem: (key, value) => void items.set(key, value),
+  }),
+};
+const [haltedWallet, otherWallet] = [await Wallet.open(options), await Wallet.open(options)];
+
+// Two concurrent reads get the two headers of one height. The first request waits until the second is sent.
+const originalFetch = fetch;
+let releaseFirstRequest = () => {};
+let requestCount = 0;
+globalThis.fetch = async (url, request) => {
+  if (++requestCount === 1) {
+    await new Promise((resolve) => (releaseFirstRequest = () => resolve(null)));
+    return originalFetch(new URL(new URL(String(url)).pathname, secondUrl), request);
+  }
+  releaseFirstRequest();
+  return originalFetch(url, request);
+};
+await assert.rejects(Promise.all([haltedWallet.getBalance(), haltedWallet.getBalance()]), { code: "conflict" });
+
+await otherWallet.getBalance(); // It saves a checkpoint without evidence.
+await assert.rejects((await Wallet.open(options)).getBalance(), { code: "conflict" });
