@@ -95,11 +95,13 @@ func TestNotarizationThatReachesOneMemberSpreadsBeforeAnyTimeout(t *testing.T) {
 }
 
 func TestDeadLeaderDoesNotDelayAFencedMember(t *testing.T) {
-	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c := startTestCluster(t, stallStakes)
 	c.killNodes(c.nodes[0])
 	c.hasWork = false
-	c.requireBlocks(2, 3*time.Second)
-	c.startNodes(c.nodes[2])
+	c.RunFor(time.Second)
+	require.True(t, c.RunUntil(3*time.Second, func() bool { return c.nodes[3].getStatus().View%3 == 0 })) // Node 2 leads.
+	c.RunFor(10 * time.Millisecond)
+	c.startNodes(c.nodes[5:]...)
 	c.requireBlocks(1, baseDetectionInterval)
 }
 

@@ -103,6 +103,9 @@ func (e *Engine) proposeIfDue(now time.Time) {
 	if !isClosed && epoch.proberFenceView > 0 && epoch.finalizedView <= epoch.proberFenceView {
 		wait = recoveryWait
 	}
+	if parentView > epoch.finalizedView && epoch.isNullifiedByThird(parentView) {
+		wait = 0 // Only a later view can finalize the parent.
+	}
 	if !e.isDue(now, epoch.notarizedAt.Add(wait)) && (isClosed || !e.config.Application.HasWork(now)) {
 		return
 	}

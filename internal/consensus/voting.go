@@ -96,7 +96,8 @@ func (e *Engine) broadcastFinalizeVotes(now time.Time) {
 		if !e.isDue(now, oldest.broadcastAt) {
 			return
 		}
-		e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, oldest.Vote.View), Votes: []SignedVote{*oldest.SignedVote}})
+		certificates := epoch.appendCertificates(nil, oldest.Vote.View)
+		e.broadcastMessage(now, &Message{Certificates: certificates, Votes: []SignedVote{*oldest.SignedVote}})
 	}
 }
 
