@@ -66,6 +66,31 @@ public directory.
 - When all validators of a shard lost their data, they never asked the gateways, which held the chain. A stuck node now asks a polling peer that is ahead for an offer.
   That cannot bring back a block that was notarized but that no gateway received.
 
+## A header that was never verified
+
+Found while rewriting the order of snapshot parts, after every other check had passed. The receiver verified the header's certificate when its walk
+through the epoch changes reached the header's epoch. For a header that closed epoch 2^64-1, the following epoch wrapped to 0, so no change seemed to
+be missing, and the walk never started. One Byzantine source could make a lagging node install any state. A test confirmed it on `54f8fe8`.
+
+Bit flips and the fuzzer could not find it: the header and the manifest must be altered consistently. The manifest is now refused unless a flag says
+that the certificate was verified. `node-review.md` and `client-review.md` have the search for others of this kind.
+
+## Round trips
+
+Each kind of part, each outbox and each epoch of backfill was a round trip. On 100 ms links a state of five accounts took 1.0 to 1.2 s.
+
+| Option | Verdict |
+| --- | --- |
+| A window of outstanding requests | The receiver knows the next part only after the header and the manifest, so three round trips remain, and answers need reordering. |
+| Answers that grow to 8 MiB | On paper, TCP's slow start takes as many round trips as this saves. Not built. |
+| **The source appends the following parts up to 1 MiB** | One round trip for a small state; for 16 shards it saves about 18. Both sides share one function for the order. |
+
+The minimum size also stops a source from prolonging a download with chunks of one account.
+
+Backfill now uses the run lists of block sync. With 68 short epochs it had taken 3.7 s, longer than the time between two turnovers, so joiners queued behind each
+other. Offers were imprecise too: any peer that was one block ahead, or had any block of the gap, made one. A failing node now asks all sources, and only one with
+the next block offers. In 3,000 seeds on 100 ms links, runs that needed over 6 s to converge fell from 58 to 15.
+
 ## Not needed
 
 Storing a closing certificate that grows with late signatures was planned. The closing leader waits for late votes before it publishes instead, so the certificate is immutable.
