@@ -28,4 +28,4 @@ These doubts were neither confirmed nor fixed. Each costs time, except the last.
 - A backfill source that sends one block every 5 s is never replaced.
 - A Byzantine peer may monopolize the hint for catching up, the claim slot or directory referrals.
 - One peer can keep both served snapshots of a source in use for an hour.
-- Two Byzantine members can tell a retired validator that they store its blocks. Operators are told to keep a leaver's disk.
+- Two Byzantine members can tell a retired validator that they store its blocks. Operators are told to keep `data/` unless a gateway of theirs has those blocks.

@@ -83,7 +83,7 @@ Each kind of part, each outbox and each epoch of backfill was a round trip. On 1
 | --- | --- |
 | A window of outstanding requests | The receiver knows the next part only after the header and the manifest, so three round trips remain, and answers need reordering. |
 | Answers that grow to 8 MiB | On paper, TCP's slow start takes as many round trips as this saves. Not built. |
-| **The source appends the following parts up to 1 MiB** | One round trip for a small state; for 16 shards it saves about 18. Both sides share one function for the order. |
+| **The source appends the following parts up to 1 MiB** | One round trip for a small state; for 16 shards it saves about 18 (computed). Both sides share one function for the order. |
 
 The minimum size also stops a source from prolonging a download with chunks of one account.
 
