@@ -39,6 +39,16 @@ func TestBootstrapFromSeedsThenStaysQuietAndSparse(t *testing.T) {
 	}
 }
 
+func TestAddressesSpreadSoonAfterAPartitionSinceTheStart(t *testing.T) {
+	for duration := 4 * time.Second; duration < 14*time.Second; duration += time.Second {
+		c := newCluster(t, 2, 4)
+		c.isPartitioned = true
+		c.runFor(duration)
+		c.isPartitioned = false
+		c.waitForConvergence(3 * maxIncompletePollInterval)
+	}
+}
+
 func TestCandidatesKnowAllAddressesAndConnectBeforeTheBoundary(t *testing.T) {
 	c := startCluster(t, 3, 4)
 	candidates := c.addCandidates(1, 3)

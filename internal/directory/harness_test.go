@@ -26,17 +26,18 @@ const (
 // cluster runs directories on a simulated network. Like the transport, it delivers a message only if the
 // sender has the recipient's current address or the two have exchanged a message since they started.
 type cluster struct {
-	t          testing.TB
-	now        time.Time
-	genesis    *protocol.Genesis
-	nodes      []*testNode
-	nodesByID  map[peer.ID]*testNode
-	committees [][]*testNode // The newest, by shard.
-	gateways   []*testNode   // One per shard; they are the seeds.
-	changes    [][]*protocol.EpochChange
-	inFlight   []func()
-	links      map[[2]*Directory]bool
-	sentCount  int
+	t             testing.TB
+	now           time.Time
+	genesis       *protocol.Genesis
+	nodes         []*testNode
+	nodesByID     map[peer.ID]*testNode
+	committees    [][]*testNode // The newest, by shard.
+	gateways      []*testNode   // One per shard; they are the seeds.
+	changes       [][]*protocol.EpochChange
+	inFlight      []func()
+	links         map[[2]*Directory]bool
+	sentCount     int
+	isPartitioned bool // Drops the messages between shards.
 }
 
 type testNode struct {
@@ -126,7 +127,7 @@ func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	require.LessOrEqual(c.t, len(payload), peer.MaxDirectoryPayloadBytes)
 	c.sentCount++
 	c.inFlight = append(c.inFlight, func() {
-		if sender == nil || recipient.directory == nil ||
+		if sender == nil || recipient.directory == nil || (c.isPartitioned && n.config.Shard != recipient.config.Shard) ||
 			(!c.links[[2]*Directory{sender, recipient.directory}] && !n.hasAddressOf(recipient)) {
 			return
 		}

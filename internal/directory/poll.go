@@ -11,6 +11,8 @@ import (
 const (
 	minPollInterval = 100 * time.Millisecond
 	maxPollInterval = 5 * time.Second
+	// maxIncompletePollInterval applies while something is missing, because a handoff may be waiting for it.
+	maxIncompletePollInterval = time.Second
 	// overdueDelay is the time after the end of an epoch within which a push normally delivers its change.
 	overdueDelay     = 700 * time.Millisecond
 	referralInterval = 500 * time.Millisecond
@@ -43,9 +45,13 @@ func (d *Directory) pollPeers(now time.Time) time.Time {
 		d.scheduleOverdueCheck(now)
 	}
 	if !now.Before(p.lastPollAt.Add(p.interval)) {
-		d.sendRequest(d.choosePollTargets(now)...)
+		incompleteShards, maxInterval := d.listIncompleteShards(now), maxPollInterval
+		if len(incompleteShards) > 0 {
+			maxInterval = maxIncompletePollInterval
+		}
+		d.sendRequest(d.choosePollTargets(incompleteShards)...)
 		p.lastPollAt = now
-		p.interval = min(max(2*p.interval, minPollInterval), maxPollInterval)
+		p.interval = min(max(2*p.interval, minPollInterval), maxInterval)
 		p.pollCount++
 	}
 	if p.hasReferrals && !now.Before(p.nextReferralAt) {
@@ -87,13 +93,13 @@ func (d *Directory) listIncompleteShards(now time.Time) (incomplete []protocol.S
 
 // choosePollTargets returns one node of the own shard. While something is missing, and occasionally otherwise,
 // it adds a seed and a member of another shard in turn.
-func (d *Directory) choosePollTargets(now time.Time) []peer.ID {
+func (d *Directory) choosePollTargets(incompleteShards []protocol.ShardID) []peer.ID {
 	neighbors := listContactKeys(d.config.Upstreams)
 	if len(neighbors) == 0 {
 		neighbors = d.listShardPeers()
 	}
 	targets := d.appendRandomPeer(nil, neighbors)
-	shards, turn := d.listIncompleteShards(now), d.poller.pollCount
+	shards, turn := incompleteShards, d.poller.pollCount
 	if len(shards) == 0 {
 		if turn%remotePollPeriod != 0 {
 			return targets
