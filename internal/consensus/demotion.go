@@ -28,7 +28,7 @@ func (e *Engine) recordCollectionTime(leader *memberState, duration time.Duratio
 	leader.collectionTime = duration
 	for _, index := range e.epoch.leaderIndexes {
 		other := e.epoch.members[index].collectionTime
-		if other > 0 && index != e.epoch.selfIndex && shorter > slowLeaderFactor*other+slowLeaderMargin+delaysPerView*e.timeouts.lateness {
+		if other > 0 && index != e.epoch.selfIndex && shorter > e.timeouts.addViewDelays(slowLeaderFactor*other+slowLeaderMargin) {
 			return true
 		}
 	}

@@ -62,7 +62,7 @@ func (e *Engine) requestCertificates(now time.Time, view uint64) {
 // isStuckBehind reports whether a member's status shows a view that this validator left so long ago that the
 // certificate has probably not reached that member.
 func (e *Engine) isStuckBehind(now time.Time, status *SenderStatus) bool {
-	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > periodicInterval
+	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > e.timeouts.addViewDelays(periodicInterval)
 }
 
 func (e *Engine) answerRequest(now time.Time, requester *memberState, highestView uint64) {

@@ -36,8 +36,13 @@ func (p *timeoutPolicy) applyBackoff(base time.Duration) time.Duration {
 	return base * time.Duration(2+p.backoffLevel) / 2
 }
 
+// addViewDelays extends base by the scheduling delays of a whole view.
+func (p *timeoutPolicy) addViewDelays(base time.Duration) time.Duration {
+	return base + delaysPerView*p.lateness
+}
+
 func (p *timeoutPolicy) getViewTimeout() time.Duration {
-	return p.applyBackoff(baseViewTimeout) + delaysPerView*p.lateness
+	return p.addViewDelays(p.applyBackoff(baseViewTimeout))
 }
 
 func (p *timeoutPolicy) getDetectionInterval() time.Duration {

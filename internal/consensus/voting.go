@@ -43,7 +43,7 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 			epoch.ownProposalVote = signed
 		}
 		if kind == protocol.VoteFinalize {
-			epoch.finalizeVotes = append(epoch.finalizeVotes, finalizeVote{signed, now.Add(e.timeouts.getResendInterval())})
+			epoch.finalizeVotes = append(epoch.finalizeVotes, finalizeVote{signed, now.Add(e.timeouts.addViewDelays(baseResendInterval))})
 		}
 		e.addVote(now, epoch.selfIndex, signed)
 	})
