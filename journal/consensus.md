@@ -13,6 +13,9 @@ Notarize and finalize votes go to the leader; nullify votes go to everyone. With
 (computed). The measured figure is 175, because 9 leaders' heartbeats add 55 at 20 blocks/s. Every message carries the sender's status, so a broadcast replaces a
 heartbeat, and catching up needs no protocol of its own: whoever hears of a later view asks for the certificates.
 
+Finalize votes went only to the leader, so a leader that died or lost packets after publishing a notarization cost another view, and a lossy one could do so in every
+turn. A member now broadcasts its vote if no finalization comes within 300 ms. Sending it to the next leader as well was rejected: it costs a message in every block.
+
 Several consecutive views per leader would let a notarization and the next proposal share a packet. It was not built: a dead leader would cost that many nullify
 rounds, and nullifying several views in one vote would break the fence's bound of H+2.
 
@@ -70,6 +73,8 @@ the event loop may by then be executing the next block.
 - A validator signs nothing, not even nullify, until it has committed the newest block that its probe found. Otherwise it would be active while it downloads a snapshot,
   and its turns as leader would time out.
 - The 1 s wait for warm counts from when the cold condition first holds, not from the start of the probe. After a partition heals, the probe may be minutes old.
+  But a wiped validator then waited only after its snapshot, which broke the 3 s bound. So silence is also timed per member across epochs, while a quorum is audible.
+  Timing it from the first reply of anyone was rejected: two validators with old disks hear each other first.
 - Leaders skip the idle wait for three views after a probe. With 2 s epochs, an idle shard finalized three blocks an epoch, so a candidate never saw one above its fence
   and never became ready (simulator seeds 422 and 781 at commit 417bb4d).
 - The model lets Byzantine validators answer probes, but checks liveness only with them silent. One that claims to be active and never nullifies keeps the probe warm, while

@@ -56,7 +56,8 @@ The schedule was fixed in advance, and the last 536 machines took 9 minutes to j
 gateway for up to 90 s, and the candidates started as late. The check rightly reported that nothing settled there. Afterwards all 4,502,287 transfers
 settled and all 160 validators were replaced. The repeat took the time of a wake-up with separate gateways for wallets, which was therefore not run.
 
-Three later fixes of rare stalls, which the simulator found, have not run on separate machines. It ran 100,000 seeds on `efc029b`, on the wallets'
+No change after `efc029b` has run on separate machines: the fixes of rare stalls in `simulator.md`, and those in `node-review.md`, `client-review.md` and
+`undelivered-batches.md`. The simulator ran 100,000 seeds on `efc029b`, on the wallets'
 machines, and three of them violated `LIVENESS`. That work overlapped the last minute of load in `combined-full` and the first two of the turnover.
 
 In `stall-full` the 13 other shards had a p99 of 162 to 210 ms, shard 13 of 271 and shard 4 of 427. Shard 13's block rate fell from 34 to about 25 a second between

@@ -50,20 +50,49 @@ within the first 100 seeds, except the last one above. It needs a rare coinciden
 | 1 of 100,000 | Over 3 s to resume | A member that could send but not receive counted as active, so fenced members waited for two timeouts |
 | 1 of 100,000 | A gap over 3 s | One validator alone saw a third of nullify votes, and withheld the notarize vote that the others needed |
 | 1 of 100,000 | A transfer waited over 8 s | Small batches are verified on demand, and a leader that always proposed at once never asked |
+| 2 of 100,000 | Over 3 s to resume | Five sequential snapshot parts, and only then a wait of 1 s for active responders |
+| 1 of 100,000 | A backfill took over 20 s | One round trip per epoch, imprecise offers, and a pause of 6.4 s; see `state-sync.md` |
+| 1 of 20,000 | A gap over 3 s | A lossy leader published notarizations but no finalization, while the healthy leader was demoted |
+| 1 of 100,000 | A credit waited over 8 s | Shards isolated since their start knew no address of each other, and polled only every 5 s |
 
-None was a violation of safety.
+None was a violation of safety. The simulator missed one: see "A header that was never verified" in `state-sync.md`.
 
-## Open: three seeds of 100,000
+## Reaching 100,000 seeds
 
-On `b3dd28d`, 6 of the 66,000 seeds that completed failed. On `efc029b` and on `590f1db`, 3 of 100,000 did. Each fix changes the timing of other seeds, so
-every pass had new ones. The checker's limits were left as they are.
+Each fix changes the timing of other seeds, so trimming one round trip at a time only moved the failures. The checker's limits were never changed.
 
-- **22200 and 99700** are the rest of one kind: a wiped validator that the quorum needs, over 100 ms links. In 22200 the certificate is about 30 ms late. The time
-  goes to learning of the lag and collecting refusals (0.5 to 0.8 s), five sequential snapshot parts (1.0 to 1.2 s), a probe that starts only after the
-  snapshot (0.2 s, or 1.2 s if it waits for active responders), and the fence. Trimming single round trips has only moved the failures to other seeds.
-  The next steps are to request snapshot parts in a window, and to probe the directory's newest committee during the download.
-- **39400** is a backfill whose pause had doubled to 6.4 s while every source was still backfilling itself. A source that completes should end that pause,
-  and backfill should cross epochs in one answer, as block sync does.
+| Commit | Failed |
+| --- | --- |
+| `b3dd28d` | 6 of the 66,000 that completed |
+| `efc029b`, `590f1db` | 3 of 100,000 each |
+| `4ff83bd` | 1 of 100,000, the missing addresses |
+| `4b6e2bd` | None of 100,000 |
+
+A pass takes 23 minutes on 32 cores, too long to steer by. Two temporary changes, by build overlay, gave an answer in three minutes. One reported every gap from
+1.9 s on, so that near misses could be read. The other called `injectDelay` for the whole run, since most failures had 100 ms links. That made them about
+100 times as frequent. The seeds were 200,001 and up, outside the range that must pass.
+
+| With 100 ms links throughout, after adding | Seeds | Gaps over 3 s | Gaps from 2.5 s on |
+| --- | --- | --- | --- |
+| Nothing (`54f8fe8`) | 3,000 | 8 | 34 |
+| One answer per small snapshot; the wait for warm and the parent's fetch overlap catching up | 3,000 | 1 | 11 |
+| No demotion for a missing quorum; no skip after voting; the vote log is retried after 250 ms | 8,000 | 7 | 27 |
+| Blocks are fetched with their ancestors; any member that forms a notarization publishes it | 10,000 | 3 | 22 |
+| Certificates go unasked to a member that is a view behind | 15,000 | 3 | 33 |
+| Finalize votes are broadcast after 300 ms | 15,000 | 6 | 16 |
+| Restarted members are not awaited, withholders only for 1 s; members share a timeout's demotion | 15,000 | 1 | 27 |
+| A silent leader does not count as active stake; a fenced member demotes nobody | 15,000 | 1 | 10 |
+
+The counts of failures are too small to rank single steps; the near misses fell from 11 to 0.7 per 1,000 seeds. In the last failure both leaders crashed, one after the other and
+each just after proposing, while every member was recovering. Each such crash costs a detection interval, which no leader-based protocol avoids.
+
+- **A wrong guess.** Small batches were to be verified 250 ms after their arrival. But each inventory renewed that time, and 104 of 8,000 seeds then missed the 8 s limit. The
+  deadline is now a field of its own.
+- **A regression that only real processes showed.** With 400 validators on 32 cores, the unasked certificates and finalize votes added about two messages per member and block,
+  and p50 was 630 to 750 ms against 462 to 685 ms. Both waits now grow with the process's scheduling delay, which gives 398 to 509 ms against 402 to 474 ms in six alternating runs.
+  One shard at 60,000/s and four at 100,000/s did not change.
+- **Not changed.** With 1 s epochs and 100 ms links, a committee that has restarted can stay in recovery, because every block closes its epoch. It then certifies once a second.
+  Ignoring demotions after a failed view was rejected on paper: eight slow leaders would cost eight timeouts.
 
 ## Wrong checks
 
