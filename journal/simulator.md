@@ -28,7 +28,7 @@ without it.
 | A fenced validator nullifies at once | Both certificates need a late notarization as well; 4,000 seeds did not produce one | A direct check of each nullify vote that contradicts a finalize vote |
 
 The last one once seemed caught a second time, by a missed 3 s bound that its other timing had exposed. Each mutation now names the promise that it must violate. All 18 are caught
-within the first 100 seeds, except the last one above. It needs a rare coincidence, and after later changes of timing its first seed was 4,320.
+within the first 30 seeds, except the last two above, which need a rare coincidence. On `4b6e2bd` their first seeds are 650 and 4,712.
 
 ## Bugs found
 

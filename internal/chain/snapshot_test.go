@@ -193,6 +193,19 @@ func TestRestoreRefusesUncertifiedHeaderThatClosesTheLargestEpoch(t *testing.T) 
 	require.Zero(t, node.GetHeight())
 }
 
+func TestRestoreRefusesCertifiedHeaderWithOtherStakeDocuments(t *testing.T) {
+	reference := buildReference(t, 1, 2)
+	source, node := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	source.AdvanceToTip()
+	header := source.Tip().Header
+	header.Documents.Root[0] ^= 1
+	require.ErrorContains(t, restoreAnswers(node, func(request chain.PartRequest) chain.PartList {
+		parts := readParts(t, source, request)
+		parts[0] = codec.Encode(reference.Network.CertifyHeader(&header, &source.GetCommitted().Committee.Document))
+		return parts
+	}), "other stake documents")
+}
+
 func TestRestoreRefusesShortAndOverlongAnswers(t *testing.T) {
 	reference := buildReference(t, 2, 2)
 	source, node := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})

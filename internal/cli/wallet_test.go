@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,7 +63,7 @@ func TestWalletCommands(t *testing.T) {
 	require.Equal(t, "897", user.readBalance("next.key"))
 	user.waitUntil("every gateway refuses the delegation", func() bool {
 		_, stderr, _ := user.tryCommand(readAsBob...)
-		return strings.Contains(stderr, "invalid_token")
+		return regexp.MustCompile(`invalid_token.*\([^,]+, [^,]+, [^,]+\)`).MatchString(stderr) // It names all three.
 	})
 
 	// A stalled destination leaves a payment debited.
