@@ -4,29 +4,35 @@
 
 The benchmark's history check and the simulator come from the authors of the product, and share their assumptions. The independent
 check is model-written, as the product is, but separately and from the documents. Its recorder and checker are not in this repository.
-They use the public packages and commands, and nothing of `internal/`.
+They use the public packages and commands. Only the reader of vote logs, for diagnosis, uses `internal/`.
 
 ## Promises
 
-Facts are those of the 35 recorded runs on `590f1db`. One rule failed, in one run: see finding 8.
+Facts are those of the 54 recorded runs on `4b6e2bd`. Two rules failed, both in the run that repeats the seed of finding 8. The rule of 3 s allows
+no extra time for large states or for several leaders that fail in a row, although the documents do.
 
 | Promise | Checkable statement | Facts |
 | --- | --- | --- |
-| `FINALITY` | Each result from the SDK, the JSON API of any gateway or a lookup agrees with the ledger after SIGKILL of every node | 3,275,901 |
-| | All gateways show one header per height, headers link to their parents, and closing headers name the next document | 445,323 |
-| `EXACTLY-ONCE` | Each debit has one equal credit, and each credit one debit | 4,304,112 |
-| | A nonce executes once, inside its window and never after it is void; what executes was sent, validly signed and unexpired | 1,471,277 each |
-| | Fees, rejections and final balances equal a model; balances and bonds add up to the supply | 2,947,778; 35 |
-| | `nalora pay` and `nalora proxy`, killed at random, pay each row and idempotency key once | 159,416 |
-| `LIVENESS` | Certificates are at most 3 s apart while a quorum is running and connected, counted from process start. The longest gap was 2.4 s. | 62,082 |
-| | Each valid transfer gets a final result; within 10 s if its shards have a quorum and a gateway (**612 failed**) | 1,265,332; 174,909 |
-| `THRESHOLD` | Each certificate has more than 2/3 of the stake; no new block is certified in a period without a quorum | 65,293; 479 |
-| `LIGHT-CLIENT` | An accepted balance equals the model at exactly its header, which is in the one history | 469,766 |
-| | It is at most 10 s old or marked stale, and never older than what that client has verified | 234,883; 232,465 |
-| `ISOLATION` | Between undisturbed shards, each transfer settles within 3 s. The slowest took 1.2 s. | 264,733 |
-| Statements | Entries form a hash chain; periods, feeds and each gateway's statements are complete; each gateway finds each receipt | 2,967,199; 29,180; 45,354 |
-| Privacy | Missing, forged, expired, narrow, foreign and revoked tokens get no account data, and valid ones do | 5,040 |
-| Recovery | A restarted gateway answers no lower than a reachable validator was before it started | 484 |
+| `FINALITY` | Each result from the SDK, the JSON API of any gateway or a lookup agrees with the ledger after SIGKILL of every node | 4,656,804 |
+| | All gateways show one header per height, headers link to their parents, and closing headers name the next document | 778,429 |
+| `EXACTLY-ONCE` | Each debit has one equal credit, and each credit one debit | 6,108,978 |
+| | A nonce executes once, inside its window and never after it is void; what executes was sent, validly signed and unexpired | 2,088,445 each |
+| | Fees, rejections and final balances equal a model; balances and bonds add up to the supply | 4,184,910; 54 |
+| | `nalora pay` and `nalora proxy`, killed at random, pay each row and idempotency key once | 267,508 |
+| | Equal payments of two clients that share a file allocator each execute once; without an allocator, `Pay` fails | 10,670 |
+| `LIVENESS` | Certificates are at most 3 s apart while a quorum is running and connected, counted from process start. The longest gap was 1.8 s. | 109,620 |
+| | Each valid transfer gets a final result; within 10 s if its shards have a quorum and a gateway (**590 failed**) | 1,746,163; 317,971 |
+| | A transfer that a fault has delayed ends within 15 s of such service (**497 failed**) | 195,708 |
+| | While one or two of three gateways reach no leader, they answer `PENDING`, and each transfer ends within 3 s. The slowest took 1.6 s. | 14; 24,432 |
+| | After a partition between all shards since their first start, each transfer ends within 10 s. The slowest took 1.1 s. | 8,873 |
+| | While carriers rotate for 90 s over source members of which 2 in 7 are dead, each transfer ends within 3 s. The slowest took 0.9 s. | 29,422 |
+| `THRESHOLD` | Each certificate has more than 2/3 of the stake; no new block is certified in a period without a quorum | 114,013; 484 |
+| `LIGHT-CLIENT` | An accepted balance equals the model at exactly its header, which is in the one history | 801,746 |
+| | It is at most 10 s old or marked stale, and never older than what that client has verified | 400,873; 396,964 |
+| `ISOLATION` | Between undisturbed shards, each transfer settles within 3 s. The slowest took 0.9 s. | 419,748 |
+| Statements | Entries form a hash chain; periods, feeds and each gateway's statements are complete; each gateway finds each receipt | 4,233,259; 46,171; 54,748 |
+| Privacy | Missing, forged, expired, narrow, foreign and revoked tokens get no account data, and valid ones do | 7,776 |
+| Recovery | A restarted gateway answers no lower than a reachable validator was before it started | 656 |
 
 A run also fails if a node exits by itself, is not ready 25 s after the last fault, or `nalora audit` fails.
 
@@ -36,18 +42,21 @@ A run also fails if a node exits by itself, is not ready 25 s after the last fau
   namespace, so a partition silently drops packets and TCP has to reconnect. The product's own fault rules leave connections open.
 - **Clients.** Three SDK clients send 3 to 4,000 submissions/s, open-loop and skewed: transfers, overdrafts, retries, conflicts,
   expiries, bad signatures and nonce jumps. Wallets read balances, statements and feeds, also from the genesis and from stored checkpoints.
-- **Faults**, drawn from a seed and overlapping, 726 in those runs: SIGKILL, SIGTERM, SIGSTOP and restart loops, of nodes, committees and all
+- **Faults**, drawn from a seed and overlapping, 835 in those runs: SIGKILL, SIGTERM, SIGSTOP and restart loops, of nodes, committees and all
   shards; cuts of nodes, single links, shards and clients; empty, old and `--restored` disks; flipped, truncated and deleted files; failing
   writes; twins; a gateway that alters, replays and withholds; stalls of 35 to 40 s followed by up to 100,000 transfers; epochs from 1 s, with
   faults at boundaries and key steps; key rotation; and turnover by the operators' commands. Most plans keep lost disks within the
   limits of `docs/operate/recovery.md`.
+- **Targeted faults.** 35 times, a validator that the quorum needed lost its disk: 13 times with block sync, 15 with a state of 17 KB, which is a snapshot of one answer,
+  and 7 with 10 MB. The longest gap in those runs was 1.4 s, and 1.9 s in two benchmark runs with added delays of 50 and 100 ms. 30 leaders were killed just after a write to
+  their vote log, 25 of them in their own view; 16 of those views were not final 100 ms later. The longest gap was 1.1 s.
 - **Checker.** It verifies certificates with `crypto/ed25519` and its own vote encoding, and replays statements against its own model. It uses
-  the product's decoders. It caught each of 22 doctored records, with the expected rule.
-- **Small thresholds.** A minute of load reaches no checkpoint or snapshot. So 8 of the 35 runs use a build with a checkpoint every 48
+  the product's decoders. It caught each of 25 doctored records, with the expected rule.
+- **Small thresholds.** A minute of load reaches no checkpoint or snapshot. So 11 of the 54 runs use a build with a checkpoint every 48
   blocks, a snapshot beyond 96 KiB of lag, and small segments and index files. One run of 150 s at 4,000/s uses the real thresholds.
-- **Benchmark.** `nalora-bench run` ran `peak-small`, `stall-small` with each disk, `turnover-small`, `wake-small` and 20 new scenarios, with
+- **Benchmark.** `nalora-bench run` ran `peak-small`, `stall-small` with each disk, `turnover-small`, `wake-small` and 22 other scenarios, with
   committees of 1 to 25, fees, traces of every kind and every fault type. A second checker, which caught 5 of 5 doctored histories, recomputed
-  balances and latencies from their 1,525,554 rows. All 26 agree with that model. 25 exit with 0, and the other is finding 5. Under a fork by a retired quorum, 58 of 200
+  balances and latencies from their 1,540,449 rows. All 28 agree with that model. 27 exit with 0, and the other is finding 5. Under a fork by a retired quorum, 57 of 200
   wallets halted with evidence, and the rest verified their balance.
 
 | Commit | Checked |
@@ -56,8 +65,9 @@ A run also fails if a node exits by itself, is not ready 25 s after the last fau
 | `b3dd28d` | Everything: 34 recorded runs without a violation, and the 26 benchmark runs |
 | `efc029b` | Everything again: 35 recorded runs without a violation, and the 26 benchmark runs |
 | `bcc7b0d` | 16 recorded runs with lost disks, turnover and key steps. One gave finding 7. In another the audit reported a block that the check had damaged, as it should. |
-| `590f1db` | Everything again, as above, with finding 8 |
+| `590f1db` | Everything again: 35 recorded runs, one with finding 8, and the 26 benchmark runs |
 | `1588ce5` | Three runs with turnover, without a violation. Its product code differs from `590f1db` only by the fix of finding 7. |
+| `4b6e2bd` | Everything, with 17 new runs for the changes since `590f1db`: 52 recorded runs with new seeds and without a violation, the seeds of findings 6 and 8, and 28 benchmark runs. Seven short trials of the new plans passed before, and are not counted. `bca833a` has the same product code. |
 
 ## Findings
 
@@ -68,11 +78,23 @@ No run showed a fork, a wrong balance, a changed result, or a lost or repeated p
 | 1 | An expired transfer ended as `refused`, never final, if its nonce was used again before the SDK proved the expiry | Fixed in `493a005` |
 | 2 | A restarted gateway served a state 4 s old, because it took a source that was still catching up for the tip | Fixed in `51a6f2c` |
 | 3 | The report counted transfers from senders that could not pay the fee as infinitely slow | Fixed in `bf6f336` |
-| 4 | When all validators lost `data/`, the shard stalled for good although its gateways had the chain. The documents promised otherwise. | **Partly fixed** in `2f99082`: validators sync from a gateway. 2 of 6 runs since then still stalled, probably because a notarized block was on the wiped disks only. It is now a documented limit. |
+| 4 | When all validators lost `data/`, the shard stalled for good although its gateways had the chain. The documents promised otherwise. | **Partly fixed** in `2f99082`: validators sync from a gateway. The shard still stalls if a notarized block was on the wiped disks only, as in 7 of 28 wipes [below](#the-cause-of-finding-4). That is a documented limit. |
 | 5 | 34% returned with empty disks as another 33% died. The shard waited for that 33%, since complete vote logs held under 1/3, and the benchmark reports `LIVENESS` violated. | By design, and documented. It occurs in every run of that scenario. |
-| 6 | With each gateway cut from some validators, five transfers took 10.6 s although one gateway worked. A gateway that reaches no leader accepts transfers that it cannot deliver. | **Open.** Seen in 1 of 5 runs of that plan. Certification was not affected. |
+| 6 | With each gateway cut from some validators, five transfers took 10.6 s although one gateway worked. A gateway that reaches no leader accepts transfers that it cannot deliver. | Fixed in `679b6a8`; see `undelivered-batches.md`. That plan passes with its failing seed and a new one, as do 8 cuts from all leaders. |
 | 7 | A leaver that was killed just after its exit restarted with the role `member` and a missing key, although it could stop | Status output only. Fixed in `ea6ad51`. |
-| 8 | With a shard isolated, one of its three gateways cut off and epochs of 1 s, clients got no result for up to 35 s while the shard certified | By design: a new epoch needs two witnesses, only one was left, and reads failed as `unconfirmed`. The check's rule is stricter than the documents, and was not changed. List more than three operators per shard for slack. |
+| 8 | With a shard isolated, one of its three gateways cut off and epochs of 1 s, clients got no result for up to 35 s while the shard certified | By design: a new epoch needs two witnesses, only one was left, and reads failed as `unconfirmed`. The same seed on `4b6e2bd` gives the same errors and waits of over 37 s. The check's rules are stricter than the documents, and were not changed. List more than three operators per shard for slack. |
+
+### The cause of finding 4
+
+Three runs, at 3, 400 and 2,000 submissions/s, killed a whole committee and moved every `data/` aside. About half of the kills were timed just after a vote, so
+the share of stalls is not that of random crashes. Before each restart, the check compared the vote logs with the gateways' newest header.
+
+| The vote logs held | Wipes | Outcome |
+| --- | --- | --- |
+| No certified block beyond the gateways' | 21 | The gateways had three more blocks within 2.2 s |
+| A notarization of the next view, in one to four of the four logs | 7 | No block for 6 s, nor after another restart. Returning one validator's old `data/` resumed the shard each time. |
+
+So the cause is confirmed. A leader extends the highest notarized block, and one vote log that holds its certificate is enough. No result changed in these runs.
 
 ## Wrong guesses
 
@@ -90,12 +112,22 @@ No run showed a fork, a wrong balance, a changed result, or a lost or repeated p
 | The simulator's check for malformed messages | It exempts sync messages that a Byzantine corrupter receives | Accepted. Malformed answers from honest nodes still fail 10 of 10 seeds. |
 | `TestCatchUpProgressesWhenEveryAnswerIsLate` | 128 epochs instead of 2, since an answer spans 64 | Accepted. It fails if late answers are dropped. |
 | `TestJoinerLogsWhyNoSourceHelps` | It corrupts every run of an answer | Accepted, with the same assertions. No test covered an invalid run before the last; `95951e4` adds one. |
+| `TestReplacesSilentSourceMembers` | It follows the product's timeout from 1.5 s to 500 ms | Accepted. The deadline is stricter. It fails if the product waits three times or a fifth as long. |
+| `TestWalletCommands` | One `invalid_token` instead of three, since equal errors are grouped | **Rejected.** It passed when the first such refusal ended a query. Since `bca833a` it requires three gateways' names, and fails then. |
+| Snapshot tests of `chain` and `statesync` | They use the new requests, most with one part per answer; the relabelled part is now the older snapshot's first | Accepted. Of 11 mutations, the old and new tests catch the same 7. With the default answer size, only three tests fail, which need separate answers. |
+| Fuzz targets for part requests, fetch messages and `Handle` | New message formats | Accepted. Each old seed has a successor, and there are more. |
+| Fixtures of `client`, `gateway`, `relay`, `directory` and `web` | An explicit nonce allocator, and options that default to the old behaviour | Accepted. No assertion changed. Other edits only add cases. |
+
+Of the four mutations that survived, one removed the check of a snapshot's documents root, for which `bca833a` adds a test. Two removed an fsync that saving the manifest
+repeats. One ignored a chunk's error, and the restore still failed. `internal/simulation` has not changed since `590f1db`.
 
 ## Not checked
 
 - Power loss, clock skew and Byzantine validators other than twins. SIGKILL keeps unsynced writes. The simulator found liveness bugs in
   `b3dd28d` and `efc029b` that this check had passed; see `simulator.md`.
 - That serving wallets does not slow agreement. Wallets and validators shared five cores, and `wake-small` raised the p99 by factors of
-  1.3, 1.6 and 1.4 in three runs. That promise needs separate machines.
+  1.3, 1.6 and 1.4 in three earlier runs, and by 1.8 on `4b6e2bd`. That promise needs separate machines.
 - Delay and loss in the recorded runs, whose kernel has no `netem`. The benchmark runs have region delays.
 - Retention, TLS on gateways, and the WebAssembly client.
+- The fixes of `node-review.md` and most of `client-review.md`, which need forged messages, colluding witnesses or a source member that withholds entries. Only their own tests cover them.
+- Several leaders that crash in a row during their own turns, except by chance, and a needed validator's snapshot of more than 10 MB.
