@@ -66,7 +66,7 @@ Each fix changes the timing of other seeds, so trimming one round trip at a time
 | `b3dd28d` | 6 of the 66,000 that completed |
 | `efc029b`, `590f1db` | 3 of 100,000 each |
 | `4ff83bd` | 1 of 100,000, the missing addresses |
-| `4b6e2bd` | None of 100,000 |
+| `4b6e2bd` | None of 100,000, and none of the next 100,000, which ran after the last change. A fifth of those had run on an earlier build, and showed the lossy leader. |
 
 A pass takes 23 minutes on 32 cores, too long to steer by. Two temporary changes, by build overlay, gave an answer in three minutes. One reported every gap from
 1.9 s on, so that near misses could be read. The other called `injectDelay` for the whole run, since most failures had 100 ms links. That made them about
