@@ -29,7 +29,7 @@ type receiptLog struct {
 }
 
 func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Timestamp, candidates *protocol.Body) {
-	capacity := countCredits(candidates) + len(candidates.Transactions) + 1
+	capacity := CountCredits(candidates) + len(candidates.Transactions) + 1
 	for _, transaction := range candidates.Transactions {
 		if transaction.Recipient.Shard == accounts.shard {
 			capacity++

@@ -84,7 +84,7 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 	}{
 		{"batches", len(body.BatchIDs), protocol.MaxBlockBatches},
 		{"slices", len(body.Slices), protocol.MaxBlockSlices},
-		{"credits", countCredits(body), protocol.MaxBlockCredits},
+		{"credits", CountCredits(body), protocol.MaxBlockCredits},
 		{"notices", len(body.Notices), protocol.MaxBlockNotices},
 		{"transactions", len(body.Transactions), protocol.MaxBlockTransfers},
 	} {
@@ -95,7 +95,8 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 	return nil
 }
 
-func countCredits(body *protocol.Body) (count int) {
+// CountCredits returns the number of entries in the slices of body.
+func CountCredits(body *protocol.Body) (count int) {
 	for index := range body.Slices {
 		count += len(body.Slices[index].Entries)
 	}
@@ -139,8 +140,8 @@ func checkReplay(block *protocol.Block, result *Result) error {
 		return result.SkippedSlices[0]
 	case len(result.SkippedNotices) > 0:
 		return result.SkippedNotices[0]
-	case countCredits(&block.Body) != countCredits(&result.Block.Body):
-		return fmt.Errorf("%d entries of its slices are already credited", countCredits(&block.Body)-countCredits(&result.Block.Body))
+	case CountCredits(&block.Body) != CountCredits(&result.Block.Body):
+		return fmt.Errorf("%d entries of its slices are already credited", CountCredits(&block.Body)-CountCredits(&result.Block.Body))
 	case result.Block.Header != block.Header:
 		return fmt.Errorf("execution yields the header %s, expected %s", result.Version.Hash, protocol.HashValue(&block.Header))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -102,7 +103,7 @@ func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, hash protocol.Ha
 	reply, ancestorSize := &fetchMessage{Kind: fetchBlockReply, Hash: hash}, 0
 	for block := f.chain.GetPendingBlock(hash); block != nil; block = f.chain.GetPendingBlock(block.Header.ParentHash) {
 		if len(reply.Blocks) > 0 {
-			ancestorSize += len(block.Body.Transactions) + countCredits(&block.Body)
+			ancestorSize += len(block.Body.Transactions) + ledger.CountCredits(&block.Body)
 			if ancestorSize > maxAncestorSize || block.Header.Height <= requesterHeight || len(reply.Blocks) == maxOrphans {
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/mempool"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
@@ -100,13 +101,6 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 		return nil, err
 	}
 	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
-	a.blockLimit.recordExecution(len(body.Transactions), countCredits(&body))
+	a.blockLimit.recordExecution(len(body.Transactions), ledger.CountCredits(&body))
 	return &result.Block.Header, nil
-}
-
-func countCredits(body *protocol.Body) (creditCount int) {
-	for index := range body.Slices {
-		creditCount += len(body.Slices[index].Entries)
-	}
-	return creditCount
 }
