@@ -5,10 +5,13 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
+	"math/big"
+	"regexp"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/nalora/nalora/protocol"
 )
@@ -33,6 +36,34 @@ func addNonceFlag(command *cobra.Command, target *uint64, usage string) {
 		}
 		return nil
 	})
+}
+
+// decimalInteger restricts an integer flag to base 10. By itself, pflag reads 0100 as octal and 0x10 as hexadecimal.
+type decimalInteger struct{ pflag.Value }
+
+func (d decimalInteger) Set(text string) error {
+	value, isDecimal := new(big.Int).SetString(text, 10)
+	if !isDecimal {
+		return errors.New("expected a decimal integer")
+	}
+	if d.Value.Set(value.String()) != nil {
+		return fmt.Errorf("out of range for %s", d.Type())
+	}
+	return nil
+}
+
+var integerTypePattern = regexp.MustCompile(`^u?int\d*$`)
+
+// makeIntegerFlagsDecimal applies decimalInteger to the integer flags of command and all its descendants.
+func makeIntegerFlagsDecimal(command *cobra.Command) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		if integerTypePattern.MatchString(flag.Value.Type()) {
+			flag.Value = decimalInteger{flag.Value}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		makeIntegerFlagsDecimal(subcommand)
+	}
 }
 
 // positiveDuration is a pflag.Value.

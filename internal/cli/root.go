@@ -54,6 +54,7 @@ func Execute(root *cobra.Command) int {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	addUsageToArgumentErrors(root)
+	makeIntegerFlagsDecimal(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
