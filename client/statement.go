@@ -8,9 +8,17 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/failover"
-	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
+
+const (
+	// periodEndTimeout bounds the wait of a statement for a block at the end of its period.
+	periodEndTimeout   = 30 * time.Second
+	periodPollInterval = 200 * time.Millisecond
+)
+
+// ErrPeriodNotEnded means that no verified block has reached the end of a period, which can therefore still gain entries.
+var ErrPeriodNotEnded = errors.New("the period has not ended on the ledger")
 
 // Period is the block times from Start up to but not including End. A zero time is no bound.
 type Period struct {
@@ -22,7 +30,7 @@ type Statement struct {
 	EntryCount uint64
 	// LastSequence is that of the newest entry before CompleteUntil, or 0. FollowEntries continues from it.
 	LastSequence uint64
-	// CompleteUntil is the end of the period, or if that is later, the time just after Current's header.
+	// CompleteUntil is the end of the period, or for a period without one, the time just after Current's header.
 	CompleteUntil time.Time
 	BalanceChange int64    // The sum of the entries' ComputeBalanceChange.
 	Current       *Balance // The account when the statement was started.
@@ -30,6 +38,7 @@ type Statement struct {
 
 // ReadStatement calls visitEntry for each entry of period, in order. Each entry is verified before that
 // call, and memory does not grow with their number. Only a nil error proves that none is missing.
+// If period has an End, it waits up to 30 s for the shard to certify that time, and otherwise fails with ErrPeriodNotEnded.
 func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry func(*protocol.Receipt) error) (*Statement, error) {
 	start, end := protocol.Timestamp(0), protocol.Timestamp(math.MaxInt64)
 	if !period.Start.IsZero() {
@@ -42,10 +51,7 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 		return nil, fmt.Errorf("period ends at %s, expected a time after its start %s",
 			end.Time().Format(time.RFC3339), start.Time().Format(time.RFC3339))
 	}
-	current, err := a.GetBalance(ctx)
-	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale && stale.Balance.Header.Time+1 >= end {
-		current, err = stale.Balance, nil
-	}
+	current, err := a.getClosingState(ctx, period.End)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +81,26 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 		return nil, err
 	}
 	return statement, nil
+}
+
+// getClosingState returns a state of the account that includes every entry before end, or the current one if end is zero.
+func (a *Account) getClosingState(ctx context.Context, end time.Time) (*Balance, error) {
+	if end.IsZero() {
+		return a.GetBalance(ctx)
+	}
+	for deadline := time.Now().Add(periodEndTimeout); ; {
+		balance, err := acceptStale(a.GetBalance(ctx))
+		if err != nil {
+			return nil, err
+		}
+		if balance.Header.Time+1 >= protocol.NewTimestamp(end) { // Block times increase strictly.
+			return balance, nil
+		}
+		if end.After(deadline) || time.Now().After(deadline) || !failover.Sleep(ctx, periodPollInterval) {
+			return nil, errors.Join(context.Cause(ctx), fmt.Errorf("%w: it ends at %s, and the newest block is of %s", ErrPeriodNotEnded,
+				end.UTC().Format(time.RFC3339Nano), balance.Header.Time.Time().Format(time.RFC3339Nano)))
+		}
+	}
 }
 
 // FollowEntries calls visitEntry for each verified entry after the sequence number afterSequence, in order

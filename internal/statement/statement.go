@@ -125,11 +125,13 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 	}
 	summary := jsonview.NewStatement(proved)
 	if request.NeedsBalances && summary.ClosingBalance == nil {
-		later, err := account.ReadStatement(ctx, client.Period{Start: proved.CompleteUntil}, func(*protocol.Receipt) error { return nil })
+		// Another gateway can answer this read from an older block, so its end is that of the proved balance.
+		laterPeriod := client.Period{Start: proved.CompleteUntil, End: (proved.Current.Header.Time + 1).Time()}
+		later, err := account.ReadStatement(ctx, laterPeriod, func(*protocol.Receipt) error { return nil })
 		if err != nil {
 			return nil, fmt.Errorf("read the entries after the period: %w", err)
 		}
-		summary.SetClosingBalance(later.Current.Account.Balance - uint64(later.BalanceChange))
+		summary.SetClosingBalance(proved.Current.Account.Balance - uint64(later.BalanceChange))
 	}
 	encoded, err := json.Marshal(summary)
 	writeJSONSyntax(`],"summary":` + string(encoded) + "}\n")
