@@ -107,6 +107,10 @@ func (o *devnetOptions) runDevnet(command *cobra.Command) (err error) {
 		return err
 	}
 	defer local.Close()
+	if conflicts := local.Network.PortConflicts; len(conflicts) > 0 {
+		command.PrintErrf("%s moved to other ports, because the previous ones are in use: %v\n",
+			formatCount(len(conflicts), "server"), conflicts[0])
+	}
 	check, err := local.RunCheck(startContext)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,8 +88,9 @@ type Local struct {
 	Faucet     *Faucet
 	WalletURL  string // Of the wallet page.
 
-	routes  *http.ServeMux
-	closers []func()
+	routes     *http.ServeMux
+	closers    []func()
+	serverPort int // Of the faucet and the wallet page.
 }
 
 // StartLocal creates or reopens the network of spec in directory, starts its validators and gateways
@@ -99,7 +101,9 @@ func StartLocal(ctx context.Context, directory string, spec Spec, supervisor *Su
 		return nil, err
 	}
 	local := &Local{Network: network, Supervisor: supervisor, routes: http.NewServeMux()}
-	for _, step := range []func(context.Context) error{local.lockDirectory, local.startServer, local.startNodes, local.connectClient} {
+	for _, step := range []func(context.Context) error{
+		local.lockDirectory, local.placeServers, local.startServer, local.startNodes, local.connectClient,
+	} {
 		if err := step(ctx); err != nil {
 			local.Close()
 			return nil, err
@@ -128,27 +132,33 @@ func (l *Local) lockDirectory(context.Context) error {
 	return config.EncodeFile(filepath.Join(directory, specFileName), specFile{specFileVersion, l.Network.Spec})
 }
 
-func (l *Local) startServer(context.Context) error {
-	port, err := l.Network.ReservePorts(1)
-	if err != nil {
-		return err
+// placeServers reserves the ports of the faucet and the nodes, by preference those of the previous start.
+func (l *Local) placeServers(context.Context) (err error) {
+	if previous, err := client.LoadNetwork(l.Network.ClientConfigPath()); err == nil {
+		if faucet, err := url.Parse(previous.Faucet); err == nil {
+			l.serverPort = l.Network.reclaimPorts(faucet.Host, 1)
+		}
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
+	if err = l.Network.PlaceLocally(); err == nil && l.serverPort == 0 {
+		l.serverPort, err = l.Network.ReservePorts(1)
+	}
+	return err
+}
+
+func (l *Local) startServer(context.Context) error {
+	listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(l.serverPort)))
 	if err != nil {
 		return err
 	}
 	server := &http.Server{Handler: l.routes, ReadHeaderTimeout: httpHeaderTimeout}
 	go func() { _ = server.Serve(listener) }() // Returns when the server is closed.
 	l.closers = append(l.closers, func() { _ = server.Close() })
-	url := "http://" + listener.Addr().String()
-	l.Network.FaucetURL, l.WalletURL = url+"/faucet", url+web.WalletPath
+	baseURL := "http://" + listener.Addr().String()
+	l.Network.FaucetURL, l.WalletURL = baseURL+"/faucet", baseURL+web.WalletPath
 	return nil
 }
 
 func (l *Local) startNodes(ctx context.Context) error {
-	if err := l.Network.PlaceLocally(); err != nil {
-		return err
-	}
 	if err := l.Network.Write(l.Network.Nodes); err != nil {
 		return err
 	}

@@ -75,6 +75,8 @@ type Network struct {
 	// HistorySlicesPath, if set before Write, names the output of WriteHistorySlices. Write then generates
 	// the history of only its nodes' shards.
 	HistorySlicesPath string
+	// PortConflicts has one error for each server that could not keep the port of its previous start.
+	PortConflicts []error
 
 	allocations map[protocol.ShardID]protocol.Allocations
 	ports       portAllocator
@@ -160,12 +162,36 @@ func (n *Network) ClientConfigPath() string {
 	return filepath.Join(n.Directory, provision.ClientConfigFileName)
 }
 
-// PlaceLocally places every node on loopback ports that stay reserved until Close.
+// PlaceLocally places every node on loopback ports that stay reserved until Close. A node whose directory
+// exists keeps its ports, unless another program has taken one.
 func (n *Network) PlaceLocally() error {
-	return n.Place(func(*Node) (Placement, error) {
-		firstPort, err := n.ReservePorts(PortsPerNode)
+	keptPorts := map[*Node]int{}
+	for _, node := range n.Nodes { // All come first, so that no node that moves takes another's ports.
+		if settings, err := config.Load(node.ConfigPath()); err == nil {
+			keptPorts[node] = n.reclaimPorts(settings.Listen, PortsPerNode)
+		}
+	}
+	return n.Place(func(node *Node) (_ Placement, err error) {
+		firstPort := keptPorts[node]
+		if firstPort == 0 {
+			firstPort, err = n.ReservePorts(PortsPerNode)
+		}
 		return Placement{Host: loopbackHost, FirstPort: firstPort}, err
 	})
+}
+
+// reclaimPorts reserves count ports from that of address, which an earlier start used. It returns the first, or 0
+// if it reserved none.
+func (n *Network) reclaimPorts(address string, count int) (firstPort int) {
+	previous, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return 0
+	}
+	if err := n.ports.reserveRangeAt(int(previous.Port()), count); err != nil {
+		n.PortConflicts = append(n.PortConflicts, err)
+		return 0
+	}
+	return int(previous.Port())
 }
 
 // ReservePorts returns the first of count consecutive loopback ports that stay reserved until Close.

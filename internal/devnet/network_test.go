@@ -126,3 +126,19 @@ func TestInvalidSpecIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestReopenedNetworkKeepsEveryPortThatIsFree(t *testing.T) {
+	directory := t.TempDir()
+	network := newLocalNetwork(t, directory, newSpec())
+	require.NoError(t, network.Write(network.Nodes))
+	occupant, err := net.Listen("tcp", network.Nodes[0].Config.AdminListen)
+	require.NoError(t, err)
+	defer occupant.Close()
+	network.Close()
+
+	reopened := newLocalNetwork(t, directory, newSpec())
+	require.Len(t, reopened.PortConflicts, 1)
+	for index, node := range reopened.Nodes {
+		require.Equal(t, index > 0, node.Config.Listen == network.Nodes[index].Config.Listen, node.Name)
+	}
+}

@@ -3,33 +3,53 @@ package devnet
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 )
 
-// The range lies below the ephemeral ports, so no outgoing connection takes the port of a stopped node.
+// The range lies below the default ephemeral ports of every common system, the lowest of which is 16,000.
 const (
-	firstLocalPort = 17400
-	lastLocalPort  = 32767
+	firstLocalPort = 8192
+	lastLocalPort  = 15999
+	localPortCount = lastLocalPort - firstLocalPort + 1
 )
 
 // portAllocator reserves a TCP port by holding the UDP port of the same number. Concurrent networks
 // therefore never choose the same port, and a reservation ends with its process.
 type portAllocator struct {
-	skippedCount int // Ports from firstLocalPort that were reserved or found busy.
+	nextPort     int // Zero before the first search.
 	reservations []io.Closer
 }
 
+// reserveRange searches from a random port, so that a new network rarely takes the ports of a stopped one.
 func (a *portAllocator) reserveRange(count int) (firstPort int, err error) {
-	rangeBegin := len(a.reservations)
-	for port := firstLocalPort + a.skippedCount; port <= lastLocalPort; port++ {
-		a.skippedCount++
-		if err = a.reservePort(port); err != nil {
-			a.releaseFrom(rangeBegin)
-		} else if len(a.reservations) == rangeBegin+count {
-			return port - count + 1, nil
+	if a.nextPort == 0 {
+		a.nextPort = firstLocalPort + rand.IntN(localPortCount)
+	}
+	for range localPortCount {
+		if a.nextPort+count-1 > lastLocalPort {
+			a.nextPort = firstLocalPort
 		}
+		firstPort = a.nextPort
+		if err = a.reserveRangeAt(firstPort, count); err == nil {
+			a.nextPort += count
+			return firstPort, nil
+		}
+		a.nextPort++
 	}
 	return 0, fmt.Errorf("no %d consecutive free ports between %d and %d (last error: %w)", count, firstLocalPort, lastLocalPort, err)
+}
+
+// reserveRangeAt reserves all count ports from firstPort, or none.
+func (a *portAllocator) reserveRangeAt(firstPort, count int) error {
+	previousCount := len(a.reservations)
+	for port := firstPort; port < firstPort+count; port++ {
+		if err := a.reservePort(port); err != nil {
+			a.releaseFrom(previousCount)
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *portAllocator) reservePort(port int) error {
@@ -39,6 +59,11 @@ func (a *portAllocator) reservePort(port int) error {
 		return err
 	}
 	a.reservations = append(a.reservations, reservation)
+	binding, err := excludeFromEphemeralPorts(&net.TCPAddr{IP: host, Port: port})
+	if err != nil {
+		return err
+	}
+	a.reservations = append(a.reservations, binding)
 	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: host, Port: port})
 	if err != nil {
 		return err
