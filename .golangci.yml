@@ -55,6 +55,7 @@ linters:
           files: ["${base-path}/lightclient/**", "${base-path}/client/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/nalora/nalora/internal/atomicfile
             - github.com/nalora/nalora/internal/config
             - github.com/nalora/nalora/internal/failover
             - github.com/nalora/nalora/internal/genesis

@@ -53,11 +53,14 @@ docs:
 format:
 	$(GOLANGCI_LINT) fmt
 
-# The public packages must build for phones and browsers without cgo.
+# The public packages must build for phones and browsers without cgo, and the nalora command for every desktop system.
 cross-compile:
 	@set -e; for platform in android/arm64 ios/arm64 linux/arm js/wasm; do \
 		echo "cross-compile $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client; \
+	done; for platform in windows/amd64 darwin/arm64; do \
+		echo "cross-compile $$platform"; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./client ./examples/... ./cmd/nalora; \
 	done
 
 release:

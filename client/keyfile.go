@@ -3,12 +3,11 @@ package client
 import (
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -42,15 +41,10 @@ func CreateWalletFile(path string, wallet WalletKey) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := atomicfile.Create(path, append(data, '\n'), 0o600); err != nil {
 		return fmt.Errorf("create the wallet file: %w", err)
 	}
-	_, err = file.Write(append(data, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write the wallet file: %w", err), os.Remove(path))
-	}
-	return syncDirectory(filepath.Dir(path))
+	return nil
 }
 
 // LoadWalletFile reads a file that CreateWalletFile wrote. It refuses one that other users can access.
@@ -65,8 +59,11 @@ func LoadWalletFile(path string) (WalletKey, error) {
 	if err != nil {
 		return WalletKey{}, err
 	}
-	if mode := info.Mode(); !mode.IsRegular() || mode.Perm()&0o077 != 0 {
-		return WalletKey{}, fmt.Errorf("wallet file %s has mode %s, expected a regular file of mode 0600", path, mode)
+	if !info.Mode().IsRegular() {
+		return WalletKey{}, fmt.Errorf("wallet file %s has mode %s, expected a regular file", path, info.Mode())
+	}
+	if err := atomicfile.CheckPrivate(path, 0o600); err != nil {
+		return WalletKey{}, fmt.Errorf("wallet file %w", err)
 	}
 	var content walletFile
 	if json.NewDecoder(io.LimitReader(file, maxWalletFileBytes)).Decode(&content) != nil || content.Address == nil {

@@ -7,8 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -79,16 +78,5 @@ func readRecord(path string, value codec.Value) (isFound bool, err error) {
 
 // writeRecord atomically and durably replaces the file at path with the encoding of value and its SHA-256.
 func writeRecord(path string, value codec.Value) error {
-	if err := renameio.WriteFile(path, codec.AppendChecksum(codec.Encode(value)), 0o600); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.WriteBytes(path, codec.AppendChecksum(codec.Encode(value)), 0o600)
 }

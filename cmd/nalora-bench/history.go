@@ -3,9 +3,9 @@ package main
 import (
 	"bytes"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/host"
 )
@@ -34,7 +34,7 @@ func newHistoryCommand() *cobra.Command {
 			if err := host.WriteHistory(&content, s, inventory, start); err != nil {
 				return err
 			}
-			return renameio.WriteFile(outputPath, content.Bytes(), 0o644)
+			return atomicfile.WriteBytes(outputPath, content.Bytes(), 0o644)
 		},
 	}
 	flags.register(command)

@@ -18,9 +18,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -96,5 +95,5 @@ func assignNonce(ctx context.Context, account *client.Account, path string) (uin
 	if err != nil {
 		return 0, err
 	}
-	return nonce, renameio.WriteFile(path, strconv.AppendUint(nil, nonce, 10), 0o600)
+	return nonce, atomicfile.WriteBytes(path, strconv.AppendUint(nil, nonce, 10), 0o600)
 }

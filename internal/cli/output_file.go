@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/nalora/nalora/internal/atomicfile"
 )
 
 // maxHeaderBytes exceeds the first line of every output file.
@@ -42,16 +42,5 @@ func checkReplaceable(path string, headers ...string) error {
 
 // replaceFile atomically creates or replaces the file at path, with mode 0600, unless writeContent fails.
 func replaceFile(path string, writeContent func(io.Writer) error) error {
-	output, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
-	if pathErr, isPathErr := errors.AsType[*fs.PathError](err); isPathErr {
-		err = pathErr.Err // Its path is that of the temporary file.
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	defer func() { _ = output.Cleanup() }() // Does nothing after the rename.
-	if err := writeContent(output); err != nil {
-		return err
-	}
-	return output.CloseAtomicallyReplace()
+	return atomicfile.Write(path, 0o600, writeContent)
 }

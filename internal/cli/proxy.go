@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/proxy"
 )
 
@@ -96,15 +96,12 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 
 // loadOrCreateToken lets a group read the file, so that a service under another user can share it.
 func loadOrCreateToken(path string) (string, error) {
-	info, err := os.Stat(path)
+	err := atomicfile.CheckPrivate(path, 0o640)
 	if errors.Is(err, fs.ErrNotExist) {
 		token := rand.Text()
-		return token, renameio.WriteFile(path, []byte(token+"\n"), 0o600)
+		return token, atomicfile.WriteBytes(path, []byte(token+"\n"), 0o600)
 	} else if err != nil {
-		return "", err
-	}
-	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return "", fmt.Errorf("token file %s has mode %04o, expected 0600 or 0640", path, mode)
+		return "", fmt.Errorf("token file: %w", err)
 	}
 	content, err := os.ReadFile(path)
 	token := strings.TrimSpace(string(content))

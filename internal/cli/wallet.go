@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
@@ -101,7 +100,7 @@ func (w *openedWallet) lockCommandDirectory(commandName string) (directory strin
 	if err := store.MakeDirectory(vfs.Default, directory); err != nil {
 		return "", nil, err
 	}
-	directoryLock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	directoryLock := store.NewDirectoryLock(directory)
 	if isLocked, err := directoryLock.TryLock(); err != nil {
 		return "", nil, fmt.Errorf("lock %s: %w", directory, err)
 	} else if !isLocked {

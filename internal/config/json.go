@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/google/renameio/v2"
+	"github.com/nalora/nalora/internal/atomicfile"
 )
 
 // DecodeJSONFile parses the JSON object at path into target, which must have a field named version. It
@@ -36,5 +36,5 @@ func EncodeJSONFile(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, append(data, '\n'), 0o644)
+	return atomicfile.WriteBytes(path, append(data, '\n'), 0o644)
 }

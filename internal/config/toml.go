@@ -8,8 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/nalora/nalora/internal/atomicfile"
 )
 
 // DecodeFile parses the TOML file at path into target. It refuses unknown keys, and its errors name
@@ -61,7 +62,7 @@ func EncodeFile(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, data, 0o644)
+	return atomicfile.WriteBytes(path, data, 0o644)
 }
 
 // ResolvePaths makes each non-empty relative path relative to the directory of the file at filePath.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -37,12 +36,6 @@ func (p *Process) Wait() *os.ProcessState {
 	return p.command.ProcessState
 }
 
-// Pause freezes the process.
-func (p *Process) Pause() error { return p.command.Process.Signal(syscall.SIGSTOP) }
-
-// Resume continues a paused process.
-func (p *Process) Resume() error { return p.command.Process.Signal(syscall.SIGCONT) }
-
 // Kill ends the process with SIGKILL and waits for its exit.
 func (p *Process) Kill() {
 	p.isExitRequested.Store(true)
@@ -53,9 +46,7 @@ func (p *Process) Kill() {
 // Stop asks the process to shut down, kills it after stopTimeout, and waits for its exit.
 func (p *Process) Stop() {
 	p.isExitRequested.Store(true)
-	// Both signals fail only after the exit.
-	_ = p.command.Process.Signal(syscall.SIGTERM)
-	_ = p.Resume()
+	p.requestExit()
 	select {
 	case <-p.done:
 	case <-time.After(stopTimeout):

@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -60,5 +59,5 @@ func LoadAllocations(path string) (protocol.Allocations, error) {
 
 // WriteAllocations atomically writes an allocations file that only its owner can read.
 func WriteAllocations(path string, allocations protocol.Allocations) error {
-	return renameio.WriteFile(path, codec.Encode(&allocations), 0o600)
+	return atomicfile.WriteBytes(path, codec.Encode(&allocations), 0o600)
 }

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -48,12 +48,10 @@ func readKeyFile(fileSystem vfs.FS, path string) (key *protocol.PrivateKey, epoc
 		return nil, 0, fmt.Errorf("read key file: %w", err)
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, 0, err
-	}
-	if mode := info.Mode().Perm(); file.Fd() != vfs.InvalidFd && mode&0o077 != 0 {
-		return nil, 0, fmt.Errorf("key file %s has mode %04o, expected 0600", path, mode)
+	if isOperatingSystemFile(file) {
+		if err := atomicfile.CheckPrivate(path, 0o600); err != nil {
+			return nil, 0, fmt.Errorf("key file %w", err)
+		}
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
 	if err != nil {
@@ -93,15 +91,9 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 		return err
 	}
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := createPrivateFile(fileSystem, temporaryPath)
 	if err != nil {
 		return fmt.Errorf("create key file: %w", err)
-	}
-	// vfs.FS has no mode parameter, and only files of the operating system have a mode.
-	if file.Fd() != vfs.InvalidFd {
-		if err := syscall.Fchmod(int(file.Fd()), 0o600); err != nil {
-			return errors.Join(fmt.Errorf("set mode 0600 on %s: %w", temporaryPath, err), file.Close())
-		}
 	}
 	_, err = file.Write(append(data, '\n'))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
@@ -111,6 +103,26 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 		return err
 	}
 	return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// isOperatingSystemFile reports whether file has permissions, which the files of a simulated disk lack.
+func isOperatingSystemFile(file vfs.File) bool { return file.Fd() != vfs.InvalidFd }
+
+// createPrivateFile replaces path with an empty file that no other user can ever have opened.
+// vfs.FS.Create cannot do that: it has no mode parameter.
+func createPrivateFile(fileSystem vfs.FS, path string) (vfs.File, error) {
+	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	if !isOperatingSystemFile(directory) {
+		return fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	}
+	if err := atomicfile.WriteBytes(path, nil, 0o600); err != nil {
+		return nil, err
+	}
+	return fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 // eraseFile calls unlinkFile, which must durably replace or remove the existing file at path, and

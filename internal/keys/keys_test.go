@@ -55,7 +55,7 @@ func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
 
 	require.NoError(t, os.Chmod(path, 0o640))
 	_, err = keys.ReadFile(vfs.Default, path)
-	require.ErrorContains(t, err, "mode 0640, expected 0600")
+	require.ErrorContains(t, err, "mode 0640, expected mode 0600")
 }
 
 func FuzzReadFile(f *testing.F) {

@@ -1,7 +1,6 @@
 package httplimit
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,9 +14,7 @@ type cpuSample struct {
 
 // takeCPUSample leaves the machine's times at zero on a system without /proc.
 func takeCPUSample(now time.Time) cpuSample {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	sample := cpuSample{takenAt: now, process: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}
+	sample := cpuSample{takenAt: now, process: readProcessCPUTime().Seconds()}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		statistics, _ := proc.Stat()
 		total := statistics.CPUTotal

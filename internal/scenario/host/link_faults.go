@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/transport"
 )
@@ -23,7 +23,7 @@ func (r *runner) scheduleLinkFaults(ctx context.Context) error {
 			group.Go(func() error {
 				encoded, err := json.Marshal(rules)
 				if err == nil {
-					err = renameio.WriteFile(n.node.Config.Testing.LinkFaults, encoded, 0o600)
+					err = atomicfile.WriteBytes(n.node.Config.Testing.LinkFaults, encoded, 0o600)
 				}
 				if err == nil && n.running != nil {
 					_, err = n.callAdmin(ctx, http.MethodPut, "/faults", encoded)

@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/nalora/nalora/internal/atomicfile"
 )
 
 // FileExtension ends the name of a host's record.
@@ -30,7 +31,7 @@ func WriteFile(path string, host *Host) error {
 	if err := errors.Join(gob.NewEncoder(compressor).Encode(host), compressor.Close()); err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, buffer.Bytes(), 0o644)
+	return atomicfile.WriteBytes(path, buffer.Bytes(), 0o644)
 }
 
 // ReadFile reads what WriteFile wrote.

@@ -8,12 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/scenario/check"
 	"github.com/nalora/nalora/internal/scenario/history"
 	"github.com/nalora/nalora/internal/scenario/record"
@@ -71,16 +71,10 @@ func writePlots(directory string, r *Report) (plots []plot, err error) {
 }
 
 func writeFile(path string, writeContent func(*bufio.Writer) error) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644), renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	output := bufio.NewWriterSize(file, writeBufferBytes)
-	if err := errors.Join(writeContent(output), output.Flush()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return file.CloseAtomicallyReplace()
+	return atomicfile.Write(path, 0o644, func(file io.Writer) error {
+		output := bufio.NewWriterSize(file, writeBufferBytes)
+		return errors.Join(writeContent(output), output.Flush())
+	})
 }
 
 // writeHistory formats rows itself: no field needs quoting, and a run can have tens of millions.
