@@ -17,39 +17,49 @@ type Account struct {
 	Nonces      Nonces
 	EntryCount  uint64 // The number of receipts of this account.
 	EntryHash   Hash   // The hash of its newest receipt, which chains to all earlier ones.
+	// PaymentKeys selects version 2 of the format once the account has used a key.
+	PaymentKeys KeyChain
 }
 
 // Code implements codec.Value.
 func (a *Account) Code(c *codec.Codec) {
-	a.codePrefix(c)
+	isExtended := a.codePrefix(c)
 	a.Nonces.Unused.Code(c)
-	a.codeSuffix(c)
+	a.codeSuffix(c, isExtended)
 }
 
-func (a *Account) codePrefix(c *codec.Codec) {
-	c.Tag(tagAccount)
+func (a *Account) codePrefix(c *codec.Codec) (isExtended bool) {
+	isExtended = c.ExtensibleTag(tagAccount, a.PaymentKeys.Count > 0)
 	a.Address.Code(c)
 	a.Key.codeOptional(c)
 	a.RecoveryKey.codeOptional(c)
 	c.Uint64(&a.Balance)
 	c.Varint(&a.Nonces.Highest)
+	return isExtended
 }
 
-func (a *Account) codeSuffix(c *codec.Codec) {
+func (a *Account) codeSuffix(c *codec.Codec, isExtended bool) {
 	c.Varint(&a.EntryCount)
 	a.EntryHash.Code(c)
+	if isExtended {
+		if a.PaymentKeys.Code(c); a.PaymentKeys.Count == 0 {
+			c.Failf("account of version 2 has no payment key")
+		}
+	} else if c.IsDecoding() {
+		a.PaymentKeys = KeyChain{}
+	}
 }
 
 // EncodeHashInput writes the message of ComputeHash. It does not read Nonces.Unused: unusedHash must be
 // their ComputeHash, which a caller can keep between blocks.
 func (a *Account) EncodeHashInput(c *codec.Codec, unusedHash *Hash) {
-	a.codePrefix(c)
+	isExtended := a.codePrefix(c)
 	hasUnused := *unusedHash != Hash{}
 	c.Bool(&hasUnused)
 	if hasUnused {
 		unusedHash.Code(c)
 	}
-	a.codeSuffix(c)
+	a.codeSuffix(c, isExtended)
 }
 
 // ComputeHash returns the account's hash in the state tree: that of its encoding with the unused nonces

@@ -9,6 +9,7 @@ var (
 	ErrInvalidAddress     = errors.New("invalid address")
 	ErrInvalidAmount      = errors.New("invalid amount")
 	ErrInvalidNonce       = errors.New("invalid nonce")
+	ErrInvalidPaymentKey  = errors.New("invalid payment key")
 	ErrInvalidPayload     = errors.New("invalid payload")
 	ErrInvalidSignature   = errors.New("invalid signature")
 	ErrInvalidCertificate = errors.New("invalid certificate")

@@ -23,6 +23,16 @@ const (
 	maxReceiptsPerProof = 4 * MaxBlockTransfers
 )
 
+// Limits of payment keys.
+const (
+	MaxPaymentKeyBytes = 255 // Of the name that HashPaymentKey takes.
+	// MaxRecentKeys is the number of a shard's newest payment keys that its state holds at most.
+	MaxRecentKeys = 1 << 19
+	// KeyedNonceBase plus n is the nonce that the ledger gives an account's n-th transaction with a payment key.
+	// A nonce that the sender chooses is at most KeyedNonceBase, so the two kinds never collide.
+	KeyedNonceBase = 1_000_000_000_000
+)
+
 // Limits on the work of one block. A candidate beyond one is skipped, and can execute in a later block.
 const (
 	// MaxBlockStakingOperations bounds the signatures that execution verifies one at a time.

@@ -27,11 +27,16 @@ const (
 	ReceiptRelease
 	// ReceiptForfeit: the union account received Amount, the bond of a validator that Counterparty owned.
 	ReceiptForfeit
+	// ReceiptCancelled: a KindCancel used Nonce, and PaymentKey if it has one, and paid Fee.
+	ReceiptCancelled
+	// ReceiptImported: a KindImport used PaymentKey and paid Fee. The key names the transfer of Amount to
+	// Counterparty with Reference under ImportedNonce. No money moved.
+	ReceiptImported
 )
 
 var receiptKindNames = [...]string{
 	ReceiptDebit: "debit", ReceiptCredit: "credit", ReceiptRejected: "rejected", ReceiptVoid: "void",
-	ReceiptFees: "fees", ReceiptRelease: "release", ReceiptForfeit: "forfeit",
+	ReceiptFees: "fees", ReceiptRelease: "release", ReceiptForfeit: "forfeit", ReceiptCancelled: "cancelled", ReceiptImported: "imported",
 }
 
 func (k ReceiptKind) String() string { return formatEnum(receiptKindNames[:], uint8(k)) }
@@ -93,11 +98,15 @@ type Receipt struct {
 	OutboxIndex   uint64 // Of a cross-shard debit or credit: the entry's index in its channel.
 	Reference     []byte
 	Voided        NonceRanges
+	// PaymentKey is set only in the sender's receipt, whose Nonce is then above KeyedNonceBase. It selects
+	// version 2 of the format.
+	PaymentKey    PaymentKey
+	ImportedNonce uint64
 }
 
 // Code implements codec.Value.
 func (r *Receipt) Code(c *codec.Codec) {
-	c.Tag(tagReceipt)
+	isExtended := c.ExtensibleTag(tagReceipt, !r.PaymentKey.IsZero())
 	c.Uint8((*uint8)(&r.Kind))
 	c.Uint8((*uint8)(&r.Reason))
 	c.Uint8((*uint8)(&r.Operation))
@@ -113,18 +122,43 @@ func (r *Receipt) Code(c *codec.Codec) {
 	c.Varint(&r.OutboxIndex)
 	c.Bytes(&r.Reference, MaxReferenceBytes)
 	r.Voided.Code(c)
+	if isExtended {
+		r.PaymentKey.Code(c)
+		c.Varint(&r.ImportedNonce)
+	} else if c.IsDecoding() {
+		r.PaymentKey, r.ImportedNonce = PaymentKey{}, 0
+	}
 }
 
-// UsesNonce reports whether the transaction TransactionID used the nonce Nonce of Account. No other
-// transaction can execute under that nonce.
-func (r *Receipt) UsesNonce() bool { return r.Kind == ReceiptDebit || r.Kind == ReceiptRejected }
+// UsesNonce reports whether the transaction TransactionID used the nonce Nonce of Account, and PaymentKey
+// if it is not zero. No other transaction can execute under either.
+func (r *Receipt) UsesNonce() bool {
+	return r.Kind == ReceiptDebit || r.Kind == ReceiptRejected || r.Kind == ReceiptCancelled || r.Kind == ReceiptImported
+}
+
+// GetKeyNumber returns the length of the account's KeyChain that ends with PaymentKey, which must not be zero.
+func (r *Receipt) GetKeyNumber() uint64 { return r.Nonce - KeyedNonceBase }
+
+// Consumes reports whether the receipt uses the payment key of transaction, or without one uses or voids its
+// nonce. If transaction is not the one that the receipt names, it can never execute.
+func (r *Receipt) Consumes(transaction *TransactionContent) bool {
+	switch {
+	case r.Account != transaction.Sender:
+		return false
+	case !transaction.PaymentKey.IsZero():
+		return r.PaymentKey == transaction.PaymentKey
+	case r.Kind == ReceiptVoid:
+		return r.Voided.Contains(transaction.Nonce)
+	}
+	return r.UsesNonce() && r.Nonce == transaction.Nonce
+}
 
 // ComputeBalanceChange returns the amount by which the receipt changed the balance of Account.
 func (r *Receipt) ComputeBalanceChange() int64 {
 	switch r.Kind {
 	case ReceiptDebit:
 		return -int64(r.Amount + r.Fee)
-	case ReceiptRejected:
+	case ReceiptRejected, ReceiptCancelled, ReceiptImported:
 		return -int64(r.Fee)
 	default:
 		return int64(r.Amount)

@@ -57,6 +57,10 @@ func NewChangeValidatorKeysOperation(nodeKey PublicKey, next KeyProof) Operation
 	return Operation{Kind: KindChangeValidatorKeys, Payload: codec.Encode(&KeyChange{nodeKey, next})}
 }
 
+type emptyPayload struct{}
+
+func (*emptyPayload) Code(*codec.Codec) {}
+
 // DecodePayload returns the payload of a transaction other than a transfer: *AccountKeys, *Resolution,
 // *KeyProof, *KeyChange, or a node key as *PublicKey. Errors wrap ErrInvalidPayload.
 func (t *TransactionContent) DecodePayload() (codec.Value, error) {
@@ -70,6 +74,8 @@ func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 		payload = new(KeyProof)
 	case KindChangeValidatorKeys:
 		payload = new(KeyChange)
+	case KindCancel:
+		payload = new(emptyPayload)
 	case KindBond, KindUnbond, KindLeave:
 		payload = new(PublicKey)
 	default:

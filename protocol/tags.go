@@ -17,6 +17,9 @@ var (
 	tagDocument    = codec.Tag{Domain: "SD", Version: 1}
 	tagGenesis     = codec.Tag{Domain: "GE", Version: 1}
 	tagHeader      = codec.Tag{Domain: "HE", Version: 1}
+	tagKeyChain    = codec.Tag{Domain: "KC", Version: 1}
+	tagPaymentKey  = codec.Tag{Domain: "KY", Version: 1}
+	tagTariff      = codec.Tag{Domain: "TF", Version: 1}
 	tagNonceGroup  = codec.Tag{Domain: "NG", Version: 1}
 	tagNonceGroups = codec.Tag{Domain: "NU", Version: 1}
 	tagOutboxEntry = codec.Tag{Domain: "OE", Version: 1}

@@ -12,7 +12,7 @@ import (
 // TransactionKind selects how a transaction's Recipient, Amount and Payload are interpreted.
 type TransactionKind uint8
 
-// Transaction kinds. All but KindTransfer are made from an Operation, and their Recipient is their Sender.
+// Transaction kinds. All but KindTransfer and KindImport are made from an Operation, and their Recipient is their Sender.
 const (
 	// KindTransfer pays Amount to Recipient. Its Payload is the payment reference.
 	KindTransfer TransactionKind = iota
@@ -23,19 +23,27 @@ const (
 	KindUnbond
 	KindLeave
 	KindChangeValidatorKeys
+	// KindCancel uses its payment key or nonce and does nothing else, so that no other transaction can.
+	KindCancel
+	// KindImport records that PaymentKey names the transfer with this content under the sender's Nonce. It
+	// uses the key and not the nonce, and moves no money.
+	KindImport
 )
 
 var transactionKindNames = [...]string{
-	"transfer", "set_account_keys", "resolution", "register", "bond", "unbond", "leave", "change_validator_keys",
+	"transfer", "set_account_keys", "resolution", "register", "bond", "unbond", "leave", "change_validator_keys", "cancel", "import",
 }
 
 func (k TransactionKind) String() string { return formatEnum(transactionKindNames[:], uint8(k)) }
 
 // IsStaking reports whether transactions of kind k operate on the Registry.
-func (k TransactionKind) IsStaking() bool { return k >= KindResolution }
+func (k TransactionKind) IsStaking() bool { return k >= KindResolution && k <= KindChangeValidatorKeys }
+
+// HasReference reports whether transactions of kind k describe a transfer: a Recipient, an Amount and a reference.
+func (k TransactionKind) HasReference() bool { return k == KindTransfer || k == KindImport }
 
 func (k TransactionKind) hasAmount() bool {
-	return k == KindTransfer || k == KindRegister || k == KindBond || k == KindUnbond
+	return k.HasReference() || k == KindRegister || k == KindBond || k == KindUnbond
 }
 
 // TransactionContent is the signed part of a transaction.
@@ -46,23 +54,44 @@ type TransactionContent struct {
 	Key        PublicKey // The key that signs.
 	Recipient  Address
 	Amount     uint64
-	Nonce      uint64    // From 1; see Nonces.
+	Nonce      uint64    // From 1; see Nonces. It is 0 with a PaymentKey, except in a KindImport.
 	ValidUntil Timestamp // The latest block time at which the transaction can execute.
 	Payload    []byte
+	// HasMaxFee selects version 2 of the format, which has the remaining fields. Version 1 pays any fee.
+	HasMaxFee bool
+	MaxFee    uint64 // The transaction is skipped while the fee is higher.
+	// PaymentKey, if not zero, takes the role of the nonce. The signer states that it is not among the
+	// sender's first KeyPoint keys, and the ledger checks the later ones. A KeyPoint of 0 is always true.
+	PaymentKey PaymentKey
+	KeyPoint   uint64
 }
 
 // Code implements codec.Value. The encoding is the message that Key signs.
 func (t *TransactionContent) Code(c *codec.Codec) {
-	c.Tag(tagTransaction)
+	isExtended := c.ExtensibleTag(tagTransaction, t.HasMaxFee)
 	t.Network.Code(c)
 	c.Uint8((*uint8)(&t.Kind))
 	t.Sender.Code(c)
 	t.Key.Code(c)
 	t.Recipient.Code(c)
-	c.Uint64(&t.Amount)
-	c.Uint64(&t.Nonce)
+	if isExtended {
+		c.Varint(&t.Amount)
+		c.Varint(&t.Nonce)
+	} else {
+		c.Uint64(&t.Amount)
+		c.Uint64(&t.Nonce)
+	}
 	t.ValidUntil.Code(c)
 	c.Bytes(&t.Payload, MaxPayloadBytes)
+	if c.IsDecoding() {
+		t.HasMaxFee, t.MaxFee, t.PaymentKey, t.KeyPoint = isExtended, 0, PaymentKey{}, 0
+	}
+	if isExtended {
+		c.Varint(&t.MaxFee)
+		if t.PaymentKey.codeOptional(c); !t.PaymentKey.IsZero() {
+			c.Varint(&t.KeyPoint)
+		}
+	}
 }
 
 // Validate checks everything that depends on neither state, time nor the signature.
@@ -72,15 +101,21 @@ func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
 		return fmt.Errorf("%w: transaction is for %s, expected %s", ErrWrongNetwork, t.Network, network)
 	case int(max(t.Sender.Shard, t.Recipient.Shard)) >= shardCount:
 		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, max(t.Sender.Shard, t.Recipient.Shard), shardCount)
-	case t.Nonce == 0:
-		return fmt.Errorf("%w: nonces start at 1", ErrInvalidNonce)
-	case t.Kind > KindChangeValidatorKeys:
+	case t.Kind > KindImport:
 		return fmt.Errorf("%w: unknown transaction kind %d", ErrInvalidPayload, t.Kind)
+	case !t.HasMaxFee && (!t.PaymentKey.IsZero() || t.Kind >= KindCancel):
+		return fmt.Errorf("%w: a payment key and the kinds cancel and import need a fee limit", ErrInvalidPayload)
+	case t.Kind == KindImport && t.PaymentKey.IsZero():
+		return fmt.Errorf("%w: an import needs one", ErrInvalidPaymentKey)
+	case !t.PaymentKey.IsZero() && t.Kind != KindImport && t.Nonce != 0:
+		return fmt.Errorf("%w %d: expected none together with a payment key", ErrInvalidNonce, t.Nonce)
+	case (t.PaymentKey.IsZero() || t.Kind == KindImport) && (t.Nonce == 0 || t.Nonce > KeyedNonceBase):
+		return fmt.Errorf("%w %d: expected 1 to %d; higher nonces belong to payment keys", ErrInvalidNonce, t.Nonce, uint64(KeyedNonceBase))
 	case t.Kind.hasAmount() && (t.Amount == 0 || t.Amount > MaxAmount):
 		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidAmount, t.Amount, uint64(MaxAmount))
 	case !t.Kind.hasAmount() && t.Amount != 0:
 		return fmt.Errorf("%w %d: expected 0 for kind %s", ErrInvalidAmount, t.Amount, t.Kind)
-	case t.Kind != KindTransfer:
+	case !t.Kind.HasReference():
 		return t.validateOperation()
 	case len(t.Payload) > MaxReferenceBytes:
 		return fmt.Errorf("%w: reference has %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxReferenceBytes)
@@ -90,7 +125,7 @@ func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
 
 // GetDebitAmount returns what a successful transaction takes from its sender's balance, apart from the fee.
 func (t *TransactionContent) GetDebitAmount() uint64 {
-	if t.Kind == KindUnbond {
+	if t.Kind == KindUnbond || t.Kind == KindImport {
 		return 0
 	}
 	return t.Amount

@@ -101,6 +101,20 @@ func (c *Codec) Tag(tag Tag) {
 	}
 }
 
+// ExtensibleTag is Tag for a format whose next version adds fields. It codes that version if isExtended,
+// which decoding ignores, and reports whether the additional fields follow. To keep one encoding per
+// value, the caller must refuse an extended encoding of a value that does not need it.
+func (c *Codec) ExtensibleTag(tag Tag, isExtended bool) bool {
+	if c.decoding {
+		isExtended = len(c.buffer) >= 4 && c.buffer[3] > tag.Version
+	}
+	if isExtended {
+		tag.Version++
+	}
+	c.Tag(tag)
+	return isExtended
+}
+
 // Fixed codes len(value) bytes without a length prefix.
 func (c *Codec) Fixed(value []byte) {
 	if !c.decoding {
