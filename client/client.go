@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -34,6 +35,8 @@ type Options struct {
 	MaxPending   int // Submit blocks while this many transactions have no result.
 	// DialGateway replaces the TCP dialer. address is the host and port of gateway.URL.
 	DialGateway func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+	// TLSConfig configures https gateways, for example with a private authority's RootCAs. Nil trusts the system's.
+	TLSConfig *tls.Config
 }
 
 // Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.
@@ -68,6 +71,7 @@ func New(network *Network, options Options) (*Client, error) {
 	}
 	for _, gateway := range network.Gateways {
 		opened := newConnection(c.ctx, gateway, options.DialGateway)
+		opened.tlsConfig = options.TLSConfig
 		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)
 		config.Gateways = append(config.Gateways, &opened.source)
 	}

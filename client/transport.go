@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -39,6 +40,7 @@ type transport struct {
 	clientCtx context.Context // Ends with Client.Close.
 	gateway   Gateway
 	dial      dialFunc
+	tlsConfig *tls.Config
 	state     atomic.Int32
 
 	// These are created on first use, because a wallet uses few of a network's gateways.
@@ -49,7 +51,7 @@ type transport struct {
 func (t *transport) newHTTPTransport(idleTimeout time.Duration) *http.Transport {
 	return &http.Transport{
 		Protocols: new(http.Protocols), DialContext: t.dialGateway, DisableCompression: true,
-		IdleConnTimeout: idleTimeout, TLSHandshakeTimeout: dialTimeout,
+		IdleConnTimeout: idleTimeout, TLSHandshakeTimeout: dialTimeout, TLSClientConfig: t.tlsConfig.Clone(),
 		// Requests that arrive during the first dial share it instead of each opening a connection.
 		MaxConnsPerHost: 1,
 	}

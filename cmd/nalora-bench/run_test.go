@@ -111,7 +111,7 @@ func tryScenario(t *testing.T, overrides ...string) (directory string, err error
 
 func TestTraceWithEveryKind(t *testing.T) {
 	t.Parallel()
-	_, directory := runScenario(t, "load.trace=kinds.csv", "duration=2s")
+	_, directory := runScenario(t, "load.trace=kinds.csv", "duration=2s", "network.client_tls=false")
 	var results []string
 	for _, row := range readCSV(t, filepath.Join(directory, report.HistoryFile)) {
 		results = append(results, row[10])

@@ -60,6 +60,9 @@ func (n *Node) AdminURL() string { return "http://" + n.Config.AdminListen }
 func (n *Node) APIURL() string {
 	host, _, _ := net.SplitHostPort(n.Config.Advertise)
 	_, port, _ := net.SplitHostPort(n.Config.APIListen)
+	if n.Config.Gateway.TLSCertificate != "" {
+		return "https://" + net.JoinHostPort(host, port)
+	}
 	return "http://" + net.JoinHostPort(host, port)
 }
 

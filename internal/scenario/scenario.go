@@ -55,6 +55,7 @@ type Network struct {
 	Latency                 string `toml:"latency" json:"latency"`
 	ValidatorCores          int    `toml:"validator_cores" json:"validator_cores"`
 	GatewayCores            int    `toml:"gateway_cores" json:"gateway_cores"`
+	ClientTLS               bool   `toml:"client_tls" json:"client_tls"`
 }
 
 // GetShard returns the shard of the account with the given index.
@@ -100,7 +101,7 @@ func newDefaultScenario() *Scenario {
 		Network: Network{
 			GatewaysPerShard: 3, FirmBalance: 100_000_000_000_000, WalletBalance: 100_000_000_000,
 			EpochDuration: Duration{24 * time.Hour}, HistoryTurnoverInterval: 30,
-			Latency: LatencyNone, ValidatorCores: 1, GatewayCores: 4,
+			Latency: LatencyNone, ValidatorCores: 1, GatewayCores: 4, ClientTLS: true,
 		},
 		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1},
 	}

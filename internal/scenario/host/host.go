@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/authority"
 	"github.com/nalora/nalora/internal/scenario/lie"
 	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/internal/scenario/record"
@@ -55,6 +56,7 @@ type runner struct {
 	setupTime   time.Time
 	network     *devnet.Network
 	endpoints   map[scenario.Process]scenario.Endpoint
+	authority   *authority.Authority
 	environment load.Environment
 	supervisor  devnet.Supervisor
 	journal     *journal

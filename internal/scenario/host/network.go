@@ -16,6 +16,8 @@ import (
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/historygen"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/authority"
+	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -85,6 +87,10 @@ func (r *runner) createNetwork() (err error) {
 	}
 	var ownNodes []*devnet.Node
 	for _, node := range r.network.Nodes {
+		if node.Role == devnet.RoleGateway && r.Scenario.Network.ClientTLS { // Clients on every host need its URL.
+			node.Config.Gateway.TLSCertificate = filepath.Join(node.Directory, "certificate.pem")
+			node.Config.Gateway.TLSKey = filepath.Join(node.Directory, "certificate-key.pem")
+		}
 		if !slices.Contains(r.host.Processes, getProcess(node)) {
 			continue
 		}
@@ -96,15 +102,32 @@ func (r *runner) createNetwork() (err error) {
 	if err = errors.Join(err, r.network.Write(ownNodes)); err != nil {
 		return fmt.Errorf("write the network: %w", err)
 	}
+	if err := r.issueCertificates(); err != nil {
+		return err
+	}
 	if !r.isLocal() {
 		syscall.Sync() // The host must be able to restart its nodes after a power loss.
 	}
-	r.environment.Scenario = r.Scenario
-	if r.environment.Network, err = client.LoadNetwork(r.network.ClientConfigPath()); err != nil {
+	clientNetwork, err := client.LoadNetwork(r.network.ClientConfigPath())
+	if err != nil {
 		return err
 	}
+	r.environment = load.NewEnvironment(r.Scenario, clientNetwork, r.authority)
 	r.redirectToProxies()
 	return nil
+}
+
+// issueCertificates writes the TLS files of this host's gateways.
+func (r *runner) issueCertificates() (err error) {
+	if r.authority, err = authority.New(r.Scenario.Seed); err != nil {
+		return err
+	}
+	for _, n := range r.nodes {
+		if settings := &n.node.Config.Gateway; settings.TLSCertificate != "" {
+			err = errors.Join(err, r.authority.IssueCertificate(r.endpoints[n.process].Address, settings.TLSCertificate, settings.TLSKey))
+		}
+	}
+	return err
 }
 
 // assignEndpoint returns the placement of node: that of the inventory, or on one machine free loopback ports.

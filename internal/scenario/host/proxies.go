@@ -1,10 +1,12 @@
 package host
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
@@ -31,7 +33,8 @@ func (r *runner) findProxyAddress(process scenario.Process) string {
 func (r *runner) redirectToProxies() {
 	for index, node := range r.network.ListNodes(devnet.RoleGateway) {
 		if address := r.findProxyAddress(getProcess(node)); address != "" {
-			r.environment.Network.Gateways[index].URL = "http://" + address
+			scheme, _, _ := strings.Cut(node.APIURL(), "://")
+			r.environment.Network.Gateways[index].URL = scheme + "://" + address
 		}
 	}
 }
@@ -42,7 +45,7 @@ func (r *runner) startProxies() error {
 		if address == "" {
 			continue
 		}
-		listener, err := net.Listen("tcp", config.DeriveListenAddress(address))
+		listener, err := listenAsGateway(config.DeriveListenAddress(address), &n.node.Config.Gateway)
 		if err != nil {
 			return fmt.Errorf("proxy of %s: %w", n.process, err)
 		}
@@ -52,6 +55,18 @@ func (r *runner) startProxies() error {
 		}))
 	}
 	return nil
+}
+
+// listenAsGateway listens on address with the TLS certificate of settings, if it has one.
+func listenAsGateway(address string, settings *config.Gateway) (net.Listener, error) {
+	if settings.TLSCertificate == "" {
+		return net.Listen("tcp", address)
+	}
+	certificate, err := tls.LoadX509KeyPair(settings.TLSCertificate, settings.TLSKey)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", address, &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}})
 }
 
 // listConsensusKeys returns every key that a validator of shard has had, or can have by the run's end.

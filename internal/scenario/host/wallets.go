@@ -11,7 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/authority"
 	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/internal/scenario/record"
 )
@@ -25,7 +27,8 @@ const walletNiceness = 19
 // walletJob is the first JSON value that a wallet process reads. It answers true once it is prepared,
 // reads the start time, and answers with its records. It exits when its input ends.
 type walletJob struct {
-	Environment         load.Environment
+	Scenario            *scenario.Scenario
+	Network             *client.Network
 	Index, ProcessCount int
 }
 
@@ -48,7 +51,11 @@ func ServeWallets(ctx context.Context, input io.Reader, output io.Writer) error 
 			_, _ = io.Copy(io.Discard, input) // It returns when the parent closes the pipe or dies.
 		}
 	}()
-	group, err := load.NewWalletGroup(ctx, job.Environment, job.Index, job.ProcessCount)
+	issuer, err := authority.New(job.Scenario.Seed)
+	if err != nil {
+		return err
+	}
+	group, err := load.NewWalletGroup(ctx, load.NewEnvironment(job.Scenario, job.Network, issuer), job.Index, job.ProcessCount)
 	if err == nil {
 		err = encoder.Encode(true)
 	}
@@ -96,7 +103,8 @@ func (r *runner) startWallets(ctx context.Context, index int) error {
 	return errors.Join(
 		syscall.Setpriority(syscall.PRIO_PGRP, process.command.Process.Pid, walletNiceness),
 		json.NewEncoder(input).Encode(walletJob{
-			Environment:  r.environment,
+			Scenario:     r.Scenario,
+			Network:      r.environment.Network,
 			Index:        index,
 			ProcessCount: r.Inventory.CountProcesses(scenario.RoleWallets),
 		}),

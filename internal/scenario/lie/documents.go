@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -50,7 +49,7 @@ func (p *Proxy) newDocumentHandler(
 
 // fetchPath returns the gateway's true answer, or nil.
 func (p *Proxy) fetchPath(ctx context.Context, path string) []byte {
-	body, _ := load.FetchBody(ctx, p.Gateway.URL+path)
+	body, _ := p.FetchBody(ctx, p.Gateway.URL+path)
 	return body
 }
 

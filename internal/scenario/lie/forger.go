@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/load"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -48,7 +47,7 @@ func (f *forger) getDocuments(ctx context.Context, lastEpoch uint64) []*protocol
 		}
 	}
 	var err error
-	if f.documents, err = load.ExtendDocuments(ctx, f.Network, f.Gateway, f.documents, lastEpoch); err != nil {
+	if f.documents, err = f.ExtendDocuments(ctx, f.Gateway, f.documents, lastEpoch); err != nil {
 		return nil
 	}
 	return f.documents[:lastEpoch+1]

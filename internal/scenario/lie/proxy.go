@@ -61,12 +61,13 @@ type connectionIndexKey struct{}
 func Serve(listener net.Listener, config Config) *Proxy {
 	p := &Proxy{
 		Config: config, lieCounts: map[scenario.LieMode]int64{}, oldestViews: map[protocol.Address][]byte{},
-		upstream: api.NewGatewayServiceClient(load.DirectClient, config.Gateway.URL, connect.WithAcceptCompression("gzip", nil, nil)),
+		upstream: api.NewGatewayServiceClient(config.GetDirectClient(), config.Gateway.URL,
+			connect.WithAcceptCompression("gzip", nil, nil)),
 	}
 	p.forger = &forger{Config: &p.Config}
 	target, _ := url.Parse(config.Gateway.URL) // The test network generated it.
 	relay := httputil.NewSingleHostReverseProxy(target)
-	relay.Transport = load.DirectClient.Transport
+	relay.Transport = config.GetDirectClient().Transport
 	relay.FlushInterval = -1
 	relay.ErrorLog = log.New(io.Discard, "", 0)
 	routes := http.NewServeMux()
@@ -79,13 +80,14 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	routes.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
 	routes.Handle("GET /v1/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
 	p.server = http.Server{
-		Handler: routes, ReadHeaderTimeout: readHeaderTimeout, Protocols: new(http.Protocols),
+		Handler: routes, ReadHeaderTimeout: readHeaderTimeout, Protocols: new(http.Protocols), ErrorLog: relay.ErrorLog,
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
 			return context.WithValue(ctx, connectionIndexKey{}, p.connectionCount.Add(1))
 		},
 	}
 	p.server.Protocols.SetHTTP1(true)
 	p.server.Protocols.SetUnencryptedHTTP2(true)
+	p.server.Protocols.SetHTTP2(true)
 	go func() { _ = p.server.Serve(listener) }() // It returns at Close.
 	return p
 }

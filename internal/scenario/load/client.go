@@ -5,6 +5,7 @@ package load
 import (
 	"context"
 	"net"
+	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/authority"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/protocol"
 )
@@ -22,7 +24,21 @@ const tokenLifetime = 10 * time.Minute
 type Environment struct {
 	Scenario *scenario.Scenario
 	Network  *client.Network
+
+	authority    *authority.Authority
+	directClient *http.Client
 }
+
+// NewEnvironment returns the environment of the clients of network, which trust the gateways' issuer.
+func NewEnvironment(s *scenario.Scenario, network *client.Network, issuer *authority.Authority) Environment {
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, TLSClientConfig: issuer.NewClientConfig()}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return Environment{Scenario: s, Network: network, authority: issuer, directClient: &http.Client{Transport: transport}}
+}
+
+// GetDirectClient returns a client without injected delays, for the benchmark's own preparations.
+func (e Environment) GetDirectClient() *http.Client { return e.directClient }
 
 type dialFunc = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error)
 
@@ -55,6 +71,7 @@ func (e Environment) NewClient(homeShard int) (*client.Client, error) {
 	return client.New(e.selectGateways(e.Scenario.Load.Gateways), client.Options{
 		DialGateway: e.newDialer(homeShard),
 		MaxPending:  scenario.MaxRows,
+		TLSConfig:   e.authority.NewClientConfig(),
 	})
 }
 

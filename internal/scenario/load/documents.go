@@ -13,20 +13,13 @@ import (
 
 const maxPageBytes = 32 << 20
 
-// DirectClient reaches gateways without injected delays. It serves the benchmark's own preparations.
-var DirectClient = func() *http.Client {
-	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: transport}
-}()
-
 // FetchBody returns the body of a successful GET.
-func FetchBody(ctx context.Context, url string) ([]byte, error) {
+func (e Environment) FetchBody(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := DirectClient.Do(request)
+	response, err := e.directClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -39,16 +32,16 @@ func FetchBody(ctx context.Context, url string) ([]byte, error) {
 
 // ExtendDocuments appends the verified stake documents up to lastEpoch to documents, which holds those
 // of gateway's shard by epoch and can be empty.
-func ExtendDocuments(
-	ctx context.Context, network *client.Network, gateway client.Gateway, documents []*protocol.StakeDocument, lastEpoch uint64,
+func (e Environment) ExtendDocuments(
+	ctx context.Context, gateway client.Gateway, documents []*protocol.StakeDocument, lastEpoch uint64,
 ) ([]*protocol.StakeDocument, error) {
 	if len(documents) == 0 {
-		documents = append(documents, &network.Genesis.BuildCommittee(gateway.Shard).Document)
+		documents = append(documents, &e.Network.Genesis.BuildCommittee(gateway.Shard).Document)
 	}
 	for firstEpoch := uint64(len(documents) - 1); firstEpoch < lastEpoch; firstEpoch = uint64(len(documents) - 1) {
 		path := protocol.ChainPath(gateway.Shard, protocol.ChainStrict, firstEpoch,
 			min(lastEpoch, firstEpoch+protocol.ChainStrict.PageEpochs()))
-		body, err := FetchBody(ctx, gateway.URL+path)
+		body, err := e.FetchBody(ctx, gateway.URL+path)
 		var chain protocol.Chain
 		if err == nil {
 			err = codec.Decode(body, &chain)
@@ -61,7 +54,7 @@ func ExtendDocuments(
 		}
 		for index := range chain.Steps {
 			trusted := documents[len(documents)-1]
-			next, _, err := (&protocol.Chain{Steps: chain.Steps[index : index+1]}).Verify(network.ID,
+			next, _, err := (&protocol.Chain{Steps: chain.Steps[index : index+1]}).Verify(e.Network.ID,
 				trusted, trusted.Epoch+1, protocol.ChainStrict)
 			if err != nil {
 				return documents, err

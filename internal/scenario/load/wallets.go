@@ -56,7 +56,7 @@ func NewWalletGroup(ctx context.Context, environment Environment, index, process
 				lastEpoch := uint64(network.HistoryEpochs - environment.Scenario.Wakes[wakeIndex].MinSleepEpochs)
 				gateway := environment.Network.Gateways[shard*network.GatewaysPerShard+index%network.GatewaysPerShard]
 				if err := retryUntilDone(ctx, func() (err error) {
-					documents[shard], err = ExtendDocuments(ctx, environment.Network, gateway, documents[shard], lastEpoch)
+					documents[shard], err = environment.ExtendDocuments(ctx, gateway, documents[shard], lastEpoch)
 					return err
 				}); err != nil {
 					return nil, fmt.Errorf("fetch the checkpoints of shard %d: %w", shard, err)
@@ -124,6 +124,7 @@ func (g *WalletGroup) wakeWallet(
 	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account))
 	sdk, err := client.New(network, client.Options{
 		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
+		TLSConfig: g.authority.NewClientConfig(),
 		DialGateway: func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
 			connection, err := dial(ctx, gateway, address)
 			if err != nil {
