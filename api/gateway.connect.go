@@ -46,6 +46,12 @@ const (
 	// GatewayServiceGetNonceReceiptProcedure is the fully-qualified name of the GatewayService's
 	// GetNonceReceipt RPC.
 	GatewayServiceGetNonceReceiptProcedure = "/nalora.v1.GatewayService/GetNonceReceipt"
+	// GatewayServiceGetKeyReceiptProcedure is the fully-qualified name of the GatewayService's
+	// GetKeyReceipt RPC.
+	GatewayServiceGetKeyReceiptProcedure = "/nalora.v1.GatewayService/GetKeyReceipt"
+	// GatewayServiceListPaymentKeysProcedure is the fully-qualified name of the GatewayService's
+	// ListPaymentKeys RPC.
+	GatewayServiceListPaymentKeysProcedure = "/nalora.v1.GatewayService/ListPaymentKeys"
 	// GatewayServiceGetAccountProcedure is the fully-qualified name of the GatewayService's GetAccount
 	// RPC.
 	GatewayServiceGetAccountProcedure = "/nalora.v1.GatewayService/GetAccount"
@@ -55,6 +61,9 @@ const (
 	// GatewayServiceGetPeerCommitteeProcedure is the fully-qualified name of the GatewayService's
 	// GetPeerCommittee RPC.
 	GatewayServiceGetPeerCommitteeProcedure = "/nalora.v1.GatewayService/GetPeerCommittee"
+	// GatewayServiceGetTariffProcedure is the fully-qualified name of the GatewayService's GetTariff
+	// RPC.
+	GatewayServiceGetTariffProcedure = "/nalora.v1.GatewayService/GetTariff"
 	// GatewayServiceGetStatusProcedure is the fully-qualified name of the GatewayService's GetStatus
 	// RPC.
 	GatewayServiceGetStatusProcedure = "/nalora.v1.GatewayService/GetStatus"
@@ -79,12 +88,19 @@ type GatewayServiceClient interface {
 	GetReceipt(context.Context, *GetReceiptRequest) (*GetReceiptResponse, error)
 	// GetNonceReceipt returns the receipt that used or voided a nonce of an account.
 	GetNonceReceipt(context.Context, *GetNonceReceiptRequest) (*GetNonceReceiptResponse, error)
+	// GetKeyReceipt returns the receipt that used a payment key of an account.
+	GetKeyReceipt(context.Context, *GetKeyReceiptRequest) (*GetKeyReceiptResponse, error)
+	// ListPaymentKeys returns consecutive payment keys of an account, in the order of their use. They
+	// carry no proof: the client extends its hash chain up to a state that GetAccount proves.
+	ListPaymentKeys(context.Context, *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error)
 	// GetAccount proves the state or the absence of an account under the newest certified header.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest) (*connect.ServerStreamForClient[StreamEntriesResponse], error)
 	// GetPeerCommittee proves which committee this shard's state records for another shard.
 	GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error)
+	// GetTariff proves the fee and the currency that apply to the next block.
+	GetTariff(context.Context, *GetTariffRequest) (*GetTariffResponse, error)
 	// GetStatus describes the shard as this gateway sees it. It holds no account data.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// WatchHeaders streams every certified header that the gateway receives.
@@ -135,6 +151,20 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		getKeyReceipt: connect.NewClient[GetKeyReceiptRequest, GetKeyReceiptResponse](
+			httpClient,
+			baseURL+GatewayServiceGetKeyReceiptProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetKeyReceipt")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listPaymentKeys: connect.NewClient[ListPaymentKeysRequest, ListPaymentKeysResponse](
+			httpClient,
+			baseURL+GatewayServiceListPaymentKeysProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ListPaymentKeys")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		getAccount: connect.NewClient[GetAccountRequest, GetAccountResponse](
 			httpClient,
 			baseURL+GatewayServiceGetAccountProcedure,
@@ -152,6 +182,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceGetPeerCommitteeProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("GetPeerCommittee")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getTariff: connect.NewClient[GetTariffRequest, GetTariffResponse](
+			httpClient,
+			baseURL+GatewayServiceGetTariffProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetTariff")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -178,9 +215,12 @@ type gatewayServiceClient struct {
 	watchCredits     *connect.Client[WatchCreditsRequest, WatchCreditsResponse]
 	getReceipt       *connect.Client[GetReceiptRequest, GetReceiptResponse]
 	getNonceReceipt  *connect.Client[GetNonceReceiptRequest, GetNonceReceiptResponse]
+	getKeyReceipt    *connect.Client[GetKeyReceiptRequest, GetKeyReceiptResponse]
+	listPaymentKeys  *connect.Client[ListPaymentKeysRequest, ListPaymentKeysResponse]
 	getAccount       *connect.Client[GetAccountRequest, GetAccountResponse]
 	streamEntries    *connect.Client[StreamEntriesRequest, StreamEntriesResponse]
 	getPeerCommittee *connect.Client[GetPeerCommitteeRequest, GetPeerCommitteeResponse]
+	getTariff        *connect.Client[GetTariffRequest, GetTariffResponse]
 	getStatus        *connect.Client[GetStatusRequest, GetStatusResponse]
 	watchHeaders     *connect.Client[WatchHeadersRequest, WatchHeadersResponse]
 }
@@ -222,6 +262,24 @@ func (c *gatewayServiceClient) GetNonceReceipt(ctx context.Context, req *GetNonc
 	return nil, err
 }
 
+// GetKeyReceipt calls nalora.v1.GatewayService.GetKeyReceipt.
+func (c *gatewayServiceClient) GetKeyReceipt(ctx context.Context, req *GetKeyReceiptRequest) (*GetKeyReceiptResponse, error) {
+	response, err := c.getKeyReceipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPaymentKeys calls nalora.v1.GatewayService.ListPaymentKeys.
+func (c *gatewayServiceClient) ListPaymentKeys(ctx context.Context, req *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error) {
+	response, err := c.listPaymentKeys.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetAccount calls nalora.v1.GatewayService.GetAccount.
 func (c *gatewayServiceClient) GetAccount(ctx context.Context, req *GetAccountRequest) (*GetAccountResponse, error) {
 	response, err := c.getAccount.CallUnary(ctx, connect.NewRequest(req))
@@ -239,6 +297,15 @@ func (c *gatewayServiceClient) StreamEntries(ctx context.Context, req *StreamEnt
 // GetPeerCommittee calls nalora.v1.GatewayService.GetPeerCommittee.
 func (c *gatewayServiceClient) GetPeerCommittee(ctx context.Context, req *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error) {
 	response, err := c.getPeerCommittee.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTariff calls nalora.v1.GatewayService.GetTariff.
+func (c *gatewayServiceClient) GetTariff(ctx context.Context, req *GetTariffRequest) (*GetTariffResponse, error) {
+	response, err := c.getTariff.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -275,12 +342,19 @@ type GatewayServiceHandler interface {
 	GetReceipt(context.Context, *GetReceiptRequest) (*GetReceiptResponse, error)
 	// GetNonceReceipt returns the receipt that used or voided a nonce of an account.
 	GetNonceReceipt(context.Context, *GetNonceReceiptRequest) (*GetNonceReceiptResponse, error)
+	// GetKeyReceipt returns the receipt that used a payment key of an account.
+	GetKeyReceipt(context.Context, *GetKeyReceiptRequest) (*GetKeyReceiptResponse, error)
+	// ListPaymentKeys returns consecutive payment keys of an account, in the order of their use. They
+	// carry no proof: the client extends its hash chain up to a state that GetAccount proves.
+	ListPaymentKeys(context.Context, *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error)
 	// GetAccount proves the state or the absence of an account under the newest certified header.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest, *connect.ServerStream[StreamEntriesResponse]) error
 	// GetPeerCommittee proves which committee this shard's state records for another shard.
 	GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error)
+	// GetTariff proves the fee and the currency that apply to the next block.
+	GetTariff(context.Context, *GetTariffRequest) (*GetTariffResponse, error)
 	// GetStatus describes the shard as this gateway sees it. It holds no account data.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// WatchHeaders streams every certified header that the gateway receives.
@@ -327,6 +401,20 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceGetKeyReceiptHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetKeyReceiptProcedure,
+		svc.GetKeyReceipt,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetKeyReceipt")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceListPaymentKeysHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceListPaymentKeysProcedure,
+		svc.ListPaymentKeys,
+		connect.WithSchema(gatewayServiceMethods.ByName("ListPaymentKeys")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetAccountProcedure,
 		svc.GetAccount,
@@ -344,6 +432,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceGetPeerCommitteeProcedure,
 		svc.GetPeerCommittee,
 		connect.WithSchema(gatewayServiceMethods.ByName("GetPeerCommittee")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceGetTariffHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetTariffProcedure,
+		svc.GetTariff,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetTariff")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -372,12 +467,18 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetReceiptHandler.ServeHTTP(w, r)
 		case GatewayServiceGetNonceReceiptProcedure:
 			gatewayServiceGetNonceReceiptHandler.ServeHTTP(w, r)
+		case GatewayServiceGetKeyReceiptProcedure:
+			gatewayServiceGetKeyReceiptHandler.ServeHTTP(w, r)
+		case GatewayServiceListPaymentKeysProcedure:
+			gatewayServiceListPaymentKeysHandler.ServeHTTP(w, r)
 		case GatewayServiceGetAccountProcedure:
 			gatewayServiceGetAccountHandler.ServeHTTP(w, r)
 		case GatewayServiceStreamEntriesProcedure:
 			gatewayServiceStreamEntriesHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPeerCommitteeProcedure:
 			gatewayServiceGetPeerCommitteeHandler.ServeHTTP(w, r)
+		case GatewayServiceGetTariffProcedure:
+			gatewayServiceGetTariffHandler.ServeHTTP(w, r)
 		case GatewayServiceGetStatusProcedure:
 			gatewayServiceGetStatusHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchHeadersProcedure:
@@ -411,6 +512,14 @@ func (UnimplementedGatewayServiceHandler) GetNonceReceipt(context.Context, *GetN
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetNonceReceipt is not implemented"))
 }
 
+func (UnimplementedGatewayServiceHandler) GetKeyReceipt(context.Context, *GetKeyReceiptRequest) (*GetKeyReceiptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetKeyReceipt is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ListPaymentKeys(context.Context, *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.ListPaymentKeys is not implemented"))
+}
+
 func (UnimplementedGatewayServiceHandler) GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetAccount is not implemented"))
 }
@@ -421,6 +530,10 @@ func (UnimplementedGatewayServiceHandler) StreamEntries(context.Context, *Stream
 
 func (UnimplementedGatewayServiceHandler) GetPeerCommittee(context.Context, *GetPeerCommitteeRequest) (*GetPeerCommitteeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetPeerCommittee is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetTariff(context.Context, *GetTariffRequest) (*GetTariffResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetTariff is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {

@@ -47,7 +47,7 @@ const (
 	RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER RefusalCode = 11
 	// The sender's balance is below the fee.
 	RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE RefusalCode = 12
-	// The newest header is later than valid_until and the nonce is unused. GetAccount proves both.
+	// The newest header is later than valid_until, and the nonce or payment key is unused.
 	RefusalCode_REFUSAL_CODE_EXPIRED RefusalCode = 13
 	// valid_until is more than 24 hours after the newest header.
 	RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG RefusalCode = 14
@@ -57,7 +57,7 @@ const (
 	RefusalCode_REFUSAL_CODE_OVERLOADED RefusalCode = 16
 	// The client's address exceeded its request rate.
 	RefusalCode_REFUSAL_CODE_RATE_LIMITED RefusalCode = 17
-	// The gateway has not caught up with its shard, or with the requested height or epoch.
+	// The gateway has not caught up with its shard, or with the requested height, epoch or key point.
 	RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP RefusalCode = 18
 	// The answer lies in blocks that this gateway has not indexed. Another gateway may have it.
 	RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE RefusalCode = 19
@@ -69,6 +69,11 @@ const (
 	RefusalCode_REFUSAL_CODE_PENDING RefusalCode = 22
 	// The gateway failed, for instance to read its disk.
 	RefusalCode_REFUSAL_CODE_INTERNAL RefusalCode = 23
+	// The shard has forgotten a payment key that the sender used after the transaction's key point.
+	// Sign again with a later point.
+	RefusalCode_REFUSAL_CODE_STALE_POINT RefusalCode = 24
+	// The fee is higher than the transaction's fee limit.
+	RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT RefusalCode = 25
 )
 
 // Enum value maps for RefusalCode.
@@ -98,6 +103,8 @@ var (
 		21: "REFUSAL_CODE_NOT_FOUND",
 		22: "REFUSAL_CODE_PENDING",
 		23: "REFUSAL_CODE_INTERNAL",
+		24: "REFUSAL_CODE_STALE_POINT",
+		25: "REFUSAL_CODE_FEE_ABOVE_LIMIT",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":        0,
@@ -124,6 +131,8 @@ var (
 		"REFUSAL_CODE_NOT_FOUND":          21,
 		"REFUSAL_CODE_PENDING":            22,
 		"REFUSAL_CODE_INTERNAL":           23,
+		"REFUSAL_CODE_STALE_POINT":        24,
+		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
 	}
 )
 
@@ -361,7 +370,7 @@ func (x *HeaderSummary) GetTimeUs() int64 {
 // ReceiptSummary is the readable form of a protocol.Receipt.
 type ReceiptSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "debit", "credit", "rejected", "void", "fees", "release" or "forfeit".
+	// "debit", "credit", "rejected", "void", "fees", "release", "forfeit", "cancelled" or "imported".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a rejection, for instance "insufficient_funds".
 	Reason   string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -376,6 +385,10 @@ type ReceiptSummary struct {
 	Fee           uint64 `protobuf:"varint,10,opt,name=fee,proto3" json:"fee,omitempty"`
 	OutboxIndex   uint64 `protobuf:"varint,11,opt,name=outbox_index,json=outboxIndex,proto3" json:"outbox_index,omitempty"`
 	Reference     []byte `protobuf:"bytes,12,opt,name=reference,proto3" json:"reference,omitempty"`
+	// Hexadecimal. Only the sender's receipt of a keyed transaction has it.
+	PaymentKey string `protobuf:"bytes,13,opt,name=payment_key,json=paymentKey,proto3" json:"payment_key,omitempty"`
+	// Of an import: the nonce of the transfer that payment_key names.
+	ImportedNonce uint64 `protobuf:"varint,14,opt,name=imported_nonce,json=importedNonce,proto3" json:"imported_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +507,20 @@ func (x *ReceiptSummary) GetReference() []byte {
 	return nil
 }
 
+func (x *ReceiptSummary) GetPaymentKey() string {
+	if x != nil {
+		return x.PaymentKey
+	}
+	return ""
+}
+
+func (x *ReceiptSummary) GetImportedNonce() uint64 {
+	if x != nil {
+		return x.ImportedNonce
+	}
+	return 0
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.Transaction; at most 4,096.
@@ -543,8 +570,8 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 type SubmitResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Refusals []*Refusal             `protobuf:"bytes,1,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// For each answered transaction, the receipt that consumed its nonce: its own (debit or rejected),
-	// or, if it is not executed, another transaction's or a void receipt.
+	// For each answered transaction, the receipt that consumed its payment key, or without one its
+	// nonce: its own, another transaction's (such as another signing of the payment), or a void receipt.
 	Results       []*ProvenReceipts `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,7 +671,8 @@ type SubmitOneResponse struct {
 	// protocol.ReceiptProof.
 	ReceiptProof []byte          `protobuf:"bytes,1,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
 	Receipt      *ReceiptSummary `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// "settled", "debited", "rejected" or "not_executed".
+	// "settled", "debited", "rejected", "not_executed" or "conflict". If another signing of the same
+	// payment executed, this is the result of that signing.
 	Result        string `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1066,6 +1094,221 @@ func (x *GetNonceReceiptResponse) GetReceipt() *ReceiptSummary {
 	return nil
 }
 
+type GetKeyReceiptRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// protocol.ReadToken, which names the account.
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Hexadecimal: protocol.HashPaymentKey of the payment's name.
+	PaymentKey    string `protobuf:"bytes,2,opt,name=payment_key,json=paymentKey,proto3" json:"payment_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyReceiptRequest) Reset() {
+	*x = GetKeyReceiptRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyReceiptRequest) ProtoMessage() {}
+
+func (x *GetKeyReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyReceiptRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetKeyReceiptRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *GetKeyReceiptRequest) GetPaymentKey() string {
+	if x != nil {
+		return x.PaymentKey
+	}
+	return ""
+}
+
+type GetKeyReceiptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// protocol.ReceiptProof.
+	ReceiptProof  []byte          `protobuf:"bytes,1,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
+	Receipt       *ReceiptSummary `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyReceiptResponse) Reset() {
+	*x = GetKeyReceiptResponse{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyReceiptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyReceiptResponse) ProtoMessage() {}
+
+func (x *GetKeyReceiptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyReceiptResponse.ProtoReflect.Descriptor instead.
+func (*GetKeyReceiptResponse) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetKeyReceiptResponse) GetReceiptProof() []byte {
+	if x != nil {
+		return x.ReceiptProof
+	}
+	return nil
+}
+
+func (x *GetKeyReceiptResponse) GetReceipt() *ReceiptSummary {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type ListPaymentKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// protocol.ReadToken, which names the account.
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The number of the account's keys to skip.
+	AfterCount uint64 `protobuf:"varint,2,opt,name=after_count,json=afterCount,proto3" json:"after_count,omitempty"`
+	// 1 to 65,536. The gateway waits up to 2 s until the account has after_count + count keys.
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentKeysRequest) Reset() {
+	*x = ListPaymentKeysRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentKeysRequest) ProtoMessage() {}
+
+func (x *ListPaymentKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListPaymentKeysRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListPaymentKeysRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *ListPaymentKeysRequest) GetAfterCount() uint64 {
+	if x != nil {
+		return x.AfterCount
+	}
+	return 0
+}
+
+func (x *ListPaymentKeysRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type ListPaymentKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly count keys of 16 bytes each, concatenated.
+	PaymentKeys   []byte `protobuf:"bytes,1,opt,name=payment_keys,json=paymentKeys,proto3" json:"payment_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPaymentKeysResponse) Reset() {
+	*x = ListPaymentKeysResponse{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPaymentKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPaymentKeysResponse) ProtoMessage() {}
+
+func (x *ListPaymentKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPaymentKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListPaymentKeysResponse) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListPaymentKeysResponse) GetPaymentKeys() []byte {
+	if x != nil {
+		return x.PaymentKeys
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.ReadToken, which names the account.
@@ -1080,7 +1323,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1335,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1348,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAccountRequest) GetToken() []byte {
@@ -1132,19 +1375,20 @@ func (x *GetAccountRequest) GetMinHeight() uint64 {
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.AccountView under the newest header.
-	AccountView   []byte         `protobuf:"bytes,1,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
-	Header        *HeaderSummary `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
-	Exists        bool           `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
-	Balance       uint64         `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
-	HighestNonce  uint64         `protobuf:"varint,5,opt,name=highest_nonce,json=highestNonce,proto3" json:"highest_nonce,omitempty"`
-	EntryCount    uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountView     []byte         `protobuf:"bytes,1,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
+	Header          *HeaderSummary `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Exists          bool           `protobuf:"varint,3,opt,name=exists,proto3" json:"exists,omitempty"`
+	Balance         uint64         `protobuf:"varint,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	HighestNonce    uint64         `protobuf:"varint,5,opt,name=highest_nonce,json=highestNonce,proto3" json:"highest_nonce,omitempty"`
+	EntryCount      uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	PaymentKeyCount uint64         `protobuf:"varint,7,opt,name=payment_key_count,json=paymentKeyCount,proto3" json:"payment_key_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1400,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1413,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountResponse) GetAccountView() []byte {
@@ -1214,6 +1458,13 @@ func (x *GetAccountResponse) GetEntryCount() uint64 {
 	return 0
 }
 
+func (x *GetAccountResponse) GetPaymentKeyCount() uint64 {
+	if x != nil {
+		return x.PaymentKeyCount
+	}
+	return 0
+}
+
 type StreamEntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.ReadToken, which names the account.
@@ -1233,7 +1484,7 @@ type StreamEntriesRequest struct {
 
 func (x *StreamEntriesRequest) Reset() {
 	*x = StreamEntriesRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1496,7 @@ func (x *StreamEntriesRequest) String() string {
 func (*StreamEntriesRequest) ProtoMessage() {}
 
 func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1509,7 @@ func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesRequest.ProtoReflect.Descriptor instead.
 func (*StreamEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamEntriesRequest) GetToken() []byte {
@@ -1313,7 +1564,7 @@ type StreamEntriesResponse struct {
 
 func (x *StreamEntriesResponse) Reset() {
 	*x = StreamEntriesResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1576,7 @@ func (x *StreamEntriesResponse) String() string {
 func (*StreamEntriesResponse) ProtoMessage() {}
 
 func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1589,7 @@ func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesResponse.ProtoReflect.Descriptor instead.
 func (*StreamEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamEntriesResponse) GetReceipts() [][]byte {
@@ -1371,7 +1622,7 @@ type GetPeerCommitteeRequest struct {
 
 func (x *GetPeerCommitteeRequest) Reset() {
 	*x = GetPeerCommitteeRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1634,7 @@ func (x *GetPeerCommitteeRequest) String() string {
 func (*GetPeerCommitteeRequest) ProtoMessage() {}
 
 func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1647,7 @@ func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetPeerCommitteeRequest) GetPeerShard() uint32 {
@@ -1416,7 +1667,7 @@ type GetPeerCommitteeResponse struct {
 
 func (x *GetPeerCommitteeResponse) Reset() {
 	*x = GetPeerCommitteeResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1679,7 @@ func (x *GetPeerCommitteeResponse) String() string {
 func (*GetPeerCommitteeResponse) ProtoMessage() {}
 
 func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,12 +1692,164 @@ func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetPeerCommitteeResponse) GetPeerCommitteeProof() []byte {
 	if x != nil {
 		return x.PeerCommitteeProof
+	}
+	return nil
+}
+
+// Currency is the readable form of a protocol.Currency. It is absent if the network names none.
+type Currency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Such as "EUR".
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// One major unit is 10^decimals minor units. All amounts count minor units.
+	Decimals      uint32 `protobuf:"varint,2,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Currency) Reset() {
+	*x = Currency{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Currency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Currency) ProtoMessage() {}
+
+func (x *Currency) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Currency.ProtoReflect.Descriptor instead.
+func (*Currency) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Currency) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Currency) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
+type GetTariffRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTariffRequest) Reset() {
+	*x = GetTariffRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTariffRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTariffRequest) ProtoMessage() {}
+
+func (x *GetTariffRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTariffRequest.ProtoReflect.Descriptor instead.
+func (*GetTariffRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
+}
+
+type GetTariffResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// protocol.TariffProof under the newest header.
+	TariffProof   []byte    `protobuf:"bytes,1,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariff_proof,omitempty"`
+	Fee           uint64    `protobuf:"varint,2,opt,name=fee,proto3" json:"fee,omitempty"`
+	Currency      *Currency `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTariffResponse) Reset() {
+	*x = GetTariffResponse{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTariffResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTariffResponse) ProtoMessage() {}
+
+func (x *GetTariffResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTariffResponse.ProtoReflect.Descriptor instead.
+func (*GetTariffResponse) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *GetTariffResponse) GetTariffProof() []byte {
+	if x != nil {
+		return x.TariffProof
+	}
+	return nil
+}
+
+func (x *GetTariffResponse) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *GetTariffResponse) GetCurrency() *Currency {
+	if x != nil {
+		return x.Currency
 	}
 	return nil
 }
@@ -1466,7 +1869,7 @@ type ChannelSummary struct {
 
 func (x *ChannelSummary) Reset() {
 	*x = ChannelSummary{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1881,7 @@ func (x *ChannelSummary) String() string {
 func (*ChannelSummary) ProtoMessage() {}
 
 func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1894,7 @@ func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSummary.ProtoReflect.Descriptor instead.
 func (*ChannelSummary) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChannelSummary) GetPeerShard() uint32 {
@@ -1537,7 +1940,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1952,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1965,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 type GetStatusResponse struct {
@@ -1591,14 +1994,15 @@ type GetStatusResponse struct {
 	// Admitted transactions without a result.
 	PoolSize uint64 `protobuf:"varint,16,opt,name=pool_size,json=poolSize,proto3" json:"pool_size,omitempty"`
 	// Whether the receipts of all blocks are indexed.
-	HistoryComplete bool `protobuf:"varint,17,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
+	HistoryComplete bool      `protobuf:"varint,17,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
+	Currency        *Currency `protobuf:"bytes,18,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +2014,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +2027,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetNetworkId() string {
@@ -1745,6 +2149,13 @@ func (x *GetStatusResponse) GetHistoryComplete() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetCurrency() *Currency {
+	if x != nil {
+		return x.Currency
+	}
+	return nil
+}
+
 type WatchHeadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with the retained headers above this height. With 0 it starts with the newest.
@@ -1755,7 +2166,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +2178,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +2191,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -1800,7 +2211,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2223,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2236,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -1853,7 +2264,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2276,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2289,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -1941,7 +2352,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\xd7\x02\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\"\x9f\x03\n" +
 	"\x0eReceiptSummary\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -1955,7 +2366,10 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x03fee\x18\n" +
 	" \x01(\x04R\x03fee\x12!\n" +
 	"\foutbox_index\x18\v \x01(\x04R\voutboxIndex\x12\x1c\n" +
-	"\treference\x18\f \x01(\fR\treference\"3\n" +
+	"\treference\x18\f \x01(\fR\treference\x12\x1f\n" +
+	"\vpayment_key\x18\r \x01(\tR\n" +
+	"paymentKey\x12%\n" +
+	"\x0eimported_nonce\x18\x0e \x01(\x04R\rimportedNonce\"3\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"u\n" +
 	"\x0eSubmitResponse\x12.\n" +
@@ -1986,12 +2400,26 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\"s\n" +
 	"\x17GetNonceReceiptResponse\x12#\n" +
 	"\rreceipt_proof\x18\x01 \x01(\fR\freceiptProof\x123\n" +
-	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"u\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"M\n" +
+	"\x14GetKeyReceiptRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1f\n" +
+	"\vpayment_key\x18\x02 \x01(\tR\n" +
+	"paymentKey\"q\n" +
+	"\x15GetKeyReceiptResponse\x12#\n" +
+	"\rreceipt_proof\x18\x01 \x01(\fR\freceiptProof\x123\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"e\n" +
+	"\x16ListPaymentKeysRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1f\n" +
+	"\vafter_count\x18\x02 \x01(\x04R\n" +
+	"afterCount\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"<\n" +
+	"\x17ListPaymentKeysResponse\x12!\n" +
+	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"\xe1\x01\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"\x8d\x02\n" +
 	"\x12GetAccountResponse\x12!\n" +
 	"\faccount_view\x18\x01 \x01(\fR\vaccountView\x120\n" +
 	"\x06header\x18\x02 \x01(\v2\x18.nalora.v1.HeaderSummaryR\x06header\x12\x16\n" +
@@ -1999,7 +2427,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\abalance\x18\x04 \x01(\x04R\abalance\x12#\n" +
 	"\rhighest_nonce\x18\x05 \x01(\x04R\fhighestNonce\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
-	"entryCount\"\xaf\x01\n" +
+	"entryCount\x12*\n" +
+	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\xaf\x01\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
@@ -2014,7 +2443,15 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\rR\tpeerShard\"L\n" +
 	"\x18GetPeerCommitteeResponse\x120\n" +
-	"\x14peer_committee_proof\x18\x01 \x01(\fR\x12peerCommitteeProof\"\xb2\x01\n" +
+	"\x14peer_committee_proof\x18\x01 \x01(\fR\x12peerCommitteeProof\":\n" +
+	"\bCurrency\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
+	"\bdecimals\x18\x02 \x01(\rR\bdecimals\"\x12\n" +
+	"\x10GetTariffRequest\"y\n" +
+	"\x11GetTariffResponse\x12!\n" +
+	"\ftariff_proof\x18\x01 \x01(\fR\vtariffProof\x12\x10\n" +
+	"\x03fee\x18\x02 \x01(\x04R\x03fee\x12/\n" +
+	"\bcurrency\x18\x03 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\"\xb2\x01\n" +
 	"\x0eChannelSummary\x12\x1d\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\rR\tpeerShard\x12\x1f\n" +
@@ -2025,7 +2462,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"inbox_size\x18\x04 \x01(\x04R\tinboxSize\x12\x1d\n" +
 	"\n" +
 	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\x05\n" +
+	"\x10GetStatusRequest\"\xc0\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
@@ -2047,7 +2484,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x0elatency_p50_ms\x18\x0e \x01(\x01R\flatencyP50Ms\x12$\n" +
 	"\x0elatency_p99_ms\x18\x0f \x01(\x01R\flatencyP99Ms\x12\x1b\n" +
 	"\tpool_size\x18\x10 \x01(\x04R\bpoolSize\x12)\n" +
-	"\x10history_complete\x18\x11 \x01(\bR\x0fhistoryComplete\"8\n" +
+	"\x10history_complete\x18\x11 \x01(\bR\x0fhistoryComplete\x12/\n" +
+	"\bcurrency\x18\x12 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\"8\n" +
 	"\x13WatchHeadersRequest\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\"J\n" +
 	"\x14WatchHeadersResponse\x122\n" +
@@ -2059,7 +2497,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"arrived_us\x18\x03 \x01(\x03R\tarrivedUs\x12+\n" +
 	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12!\n" +
 	"\fcredit_count\x18\x05 \x01(\x04R\vcreditCount\x125\n" +
-	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xf5\x05\n" +
+	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xb5\x06\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -2085,18 +2523,23 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x1aREFUSAL_CODE_INVALID_TOKEN\x10\x14\x12\x1a\n" +
 	"\x16REFUSAL_CODE_NOT_FOUND\x10\x15\x12\x18\n" +
 	"\x14REFUSAL_CODE_PENDING\x10\x16\x12\x19\n" +
-	"\x15REFUSAL_CODE_INTERNAL\x10\x172\xc8\x06\n" +
+	"\x15REFUSAL_CODE_INTERNAL\x10\x17\x12\x1c\n" +
+	"\x18REFUSAL_CODE_STALE_POINT\x10\x18\x12 \n" +
+	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x192\xcd\b\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +
 	"\fWatchCredits\x12\x1e.nalora.v1.WatchCreditsRequest\x1a\x1f.nalora.v1.WatchCreditsResponse0\x01\x12N\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.nalora.v1.GetReceiptRequest\x1a\x1d.nalora.v1.GetReceiptResponse\"\x03\x90\x02\x02\x12]\n" +
-	"\x0fGetNonceReceipt\x12!.nalora.v1.GetNonceReceiptRequest\x1a\".nalora.v1.GetNonceReceiptResponse\"\x03\x90\x02\x02\x12N\n" +
+	"\x0fGetNonceReceipt\x12!.nalora.v1.GetNonceReceiptRequest\x1a\".nalora.v1.GetNonceReceiptResponse\"\x03\x90\x02\x02\x12W\n" +
+	"\rGetKeyReceipt\x12\x1f.nalora.v1.GetKeyReceiptRequest\x1a .nalora.v1.GetKeyReceiptResponse\"\x03\x90\x02\x02\x12]\n" +
+	"\x0fListPaymentKeys\x12!.nalora.v1.ListPaymentKeysRequest\x1a\".nalora.v1.ListPaymentKeysResponse\"\x03\x90\x02\x02\x12N\n" +
 	"\n" +
 	"GetAccount\x12\x1c.nalora.v1.GetAccountRequest\x1a\x1d.nalora.v1.GetAccountResponse\"\x03\x90\x02\x02\x12T\n" +
 	"\rStreamEntries\x12\x1f.nalora.v1.StreamEntriesRequest\x1a .nalora.v1.StreamEntriesResponse0\x01\x12`\n" +
 	"\x10GetPeerCommittee\x12\".nalora.v1.GetPeerCommitteeRequest\x1a#.nalora.v1.GetPeerCommitteeResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\tGetTariff\x12\x1b.nalora.v1.GetTariffRequest\x1a\x1c.nalora.v1.GetTariffResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tGetStatus\x12\x1b.nalora.v1.GetStatusRequest\x1a\x1c.nalora.v1.GetStatusResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\fWatchHeaders\x12\x1e.nalora.v1.WatchHeadersRequest\x1a\x1f.nalora.v1.WatchHeadersResponse0\x01B\x1eZ\x1cgithub.com/nalora/nalora/apib\x06proto3"
 
@@ -2113,7 +2556,7 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_nalora_v1_gateway_proto_goTypes = []any{
 	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
 	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
@@ -2131,18 +2574,25 @@ var file_nalora_v1_gateway_proto_goTypes = []any{
 	(*GetReceiptResponse)(nil),       // 13: nalora.v1.GetReceiptResponse
 	(*GetNonceReceiptRequest)(nil),   // 14: nalora.v1.GetNonceReceiptRequest
 	(*GetNonceReceiptResponse)(nil),  // 15: nalora.v1.GetNonceReceiptResponse
-	(*GetAccountRequest)(nil),        // 16: nalora.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 17: nalora.v1.GetAccountResponse
-	(*StreamEntriesRequest)(nil),     // 18: nalora.v1.StreamEntriesRequest
-	(*StreamEntriesResponse)(nil),    // 19: nalora.v1.StreamEntriesResponse
-	(*GetPeerCommitteeRequest)(nil),  // 20: nalora.v1.GetPeerCommitteeRequest
-	(*GetPeerCommitteeResponse)(nil), // 21: nalora.v1.GetPeerCommitteeResponse
-	(*ChannelSummary)(nil),           // 22: nalora.v1.ChannelSummary
-	(*GetStatusRequest)(nil),         // 23: nalora.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 24: nalora.v1.GetStatusResponse
-	(*WatchHeadersRequest)(nil),      // 25: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),     // 26: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),            // 27: nalora.v1.HeaderArrival
+	(*GetKeyReceiptRequest)(nil),     // 16: nalora.v1.GetKeyReceiptRequest
+	(*GetKeyReceiptResponse)(nil),    // 17: nalora.v1.GetKeyReceiptResponse
+	(*ListPaymentKeysRequest)(nil),   // 18: nalora.v1.ListPaymentKeysRequest
+	(*ListPaymentKeysResponse)(nil),  // 19: nalora.v1.ListPaymentKeysResponse
+	(*GetAccountRequest)(nil),        // 20: nalora.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 21: nalora.v1.GetAccountResponse
+	(*StreamEntriesRequest)(nil),     // 22: nalora.v1.StreamEntriesRequest
+	(*StreamEntriesResponse)(nil),    // 23: nalora.v1.StreamEntriesResponse
+	(*GetPeerCommitteeRequest)(nil),  // 24: nalora.v1.GetPeerCommitteeRequest
+	(*GetPeerCommitteeResponse)(nil), // 25: nalora.v1.GetPeerCommitteeResponse
+	(*Currency)(nil),                 // 26: nalora.v1.Currency
+	(*GetTariffRequest)(nil),         // 27: nalora.v1.GetTariffRequest
+	(*GetTariffResponse)(nil),        // 28: nalora.v1.GetTariffResponse
+	(*ChannelSummary)(nil),           // 29: nalora.v1.ChannelSummary
+	(*GetStatusRequest)(nil),         // 30: nalora.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 31: nalora.v1.GetStatusResponse
+	(*WatchHeadersRequest)(nil),      // 32: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 33: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 34: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -2154,37 +2604,46 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	2,  // 6: nalora.v1.WatchCreditsResponse.results:type_name -> nalora.v1.ProvenReceipts
 	4,  // 7: nalora.v1.GetReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
 	4,  // 8: nalora.v1.GetNonceReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
-	3,  // 9: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
-	3,  // 10: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
-	22, // 11: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
-	27, // 12: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
-	3,  // 13: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	22, // 14: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
-	5,  // 15: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
-	7,  // 16: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
-	10, // 17: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
-	12, // 18: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
-	14, // 19: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
-	16, // 20: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
-	18, // 21: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	20, // 22: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
-	23, // 23: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	25, // 24: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 25: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 26: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 27: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	13, // 28: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	15, // 29: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	17, // 30: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	19, // 31: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	21, // 32: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
-	24, // 33: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	26, // 34: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 9: nalora.v1.GetKeyReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
+	3,  // 10: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
+	26, // 11: nalora.v1.GetTariffResponse.currency:type_name -> nalora.v1.Currency
+	3,  // 12: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
+	29, // 13: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
+	26, // 14: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
+	34, // 15: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	3,  // 16: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
+	29, // 17: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	5,  // 18: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
+	7,  // 19: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
+	10, // 20: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
+	12, // 21: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
+	14, // 22: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
+	16, // 23: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
+	18, // 24: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
+	20, // 25: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
+	22, // 26: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
+	24, // 27: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	27, // 28: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
+	30, // 29: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	32, // 30: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 31: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 32: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 33: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	13, // 34: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	15, // 35: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	17, // 36: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
+	19, // 37: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
+	21, // 38: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	23, // 39: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	25, // 40: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	28, // 41: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
+	31, // 42: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	33, // 43: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	31, // [31:44] is the sub-list for method output_type
+	18, // [18:31] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_nalora_v1_gateway_proto_init() }
@@ -2198,7 +2657,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,6 +6,7 @@ import "time"
 const (
 	MaxRequestElements = 4096    // Transactions in Submit, and credits in WatchCredits.
 	MaxRequestBytes    = 2 << 20 // Of one encoded request message.
+	MaxPageKeys        = 1 << 16 // Payment keys in one ListPaymentKeys.
 )
 
 // HeartbeatInterval is the longest time for which a working gateway leaves a stream silent.

@@ -32,6 +32,11 @@ func splitID(id *protocol.Hash) (key, ordinal uint64) {
 	return binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])
 }
 
+// splitPaymentKey returns the key and the ordinal of a payment key of the account with accountKey.
+func splitPaymentKey(accountKey uint64, paymentKey *protocol.PaymentKey) (key, ordinal uint64) {
+	return accountKey ^ binary.BigEndian.Uint64(paymentKey[:]), binary.BigEndian.Uint64(paymentKey[8:])
+}
+
 // IsRemoteCredit reports whether receipt completes a cross-shard transfer.
 func IsRemoteCredit(receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard != receipt.Account.Shard
@@ -48,6 +53,10 @@ func appendIndexEntries(entries []index.Entry, position store.Position, receipts
 		addToList(listEntries, receipt.Sequence)
 		if receipt.UsesNonce() {
 			addToList(listNonces, receipt.Nonce)
+		}
+		if !receipt.PaymentKey.IsZero() {
+			key, ordinal := splitPaymentKey(accountKey, &receipt.PaymentKey)
+			entries = append(entries, index.Entry{Key: key, Ordinal: ordinal, Value: location})
 		}
 		if len(receipt.Voided) > 0 {
 			addToList(listVoids, receipt.Voided[len(receipt.Voided)-1].Last)

@@ -133,6 +133,31 @@ func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
 }
 
+// FindByKey returns the receipt that used a payment key of sender.
+func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentKey) (Match, error) {
+	key, ordinal := splitPaymentKey(computeAccountKey(&sender), &paymentKey)
+	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool {
+		return receipt.Account == sender && receipt.PaymentKey == paymentKey
+	})
+}
+
+// ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
+func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
+	const keyBytes = len(protocol.PaymentKey{})
+	keys, missingCount, first := make([]byte, count*keyBytes), count, protocol.KeyedNonceBase+afterCount+1
+	err := r.scanMatches(computeAccountKey(&account)+listNonces, first, first+uint64(count)-1, count, func(match Match) bool {
+		if offset := match.Receipt.Nonce - first; match.Receipt.Account == account && offset < uint64(count) {
+			copy(keys[int(offset)*keyBytes:], match.Receipt.PaymentKey[:])
+			missingCount--
+		}
+		return true
+	})
+	if err == nil && missingCount > 0 {
+		err = r.missingErr
+	}
+	return keys, err
+}
+
 // FindByNonce returns the receipt that used or voided a nonce of sender.
 func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, error) {
 	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {

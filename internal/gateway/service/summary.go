@@ -26,6 +26,10 @@ func summarizeReceipt(receipt *protocol.Receipt) *api.ReceiptSummary {
 	summary := &api.ReceiptSummary{
 		Kind: receipt.Kind.String(), Account: receipt.Account.String(), Sequence: receipt.Sequence, TimeUs: int64(receipt.Time),
 		Nonce: receipt.Nonce, Amount: receipt.Amount, Fee: receipt.Fee, OutboxIndex: receipt.OutboxIndex, Reference: receipt.Reference,
+		ImportedNonce: receipt.ImportedNonce,
+	}
+	if !receipt.PaymentKey.IsZero() {
+		summary.PaymentKey = receipt.PaymentKey.String()
 	}
 	if receipt.Reason != protocol.ReasonNone {
 		summary.Reason = receipt.Reason.String()
