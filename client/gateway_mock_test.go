@@ -28,20 +28,24 @@ type gatewayFault struct {
 	laggingView   *protocol.AccountView // Answers GetAccount.
 	submitBody    []byte                // Is the whole body of each response to Submit.
 	entryDelay    time.Duration         // Precedes each page, which then has one entry.
+	keyDelay      time.Duration         // Precedes each page of payment keys.
+	lacksKeys     bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
+	alterKeys     func([]byte) []byte
 	alterProof    func(*api.ProvenReceipts)
 	selectEntries func([]receiptLocation) []receiptLocation
 }
 
 type mockGateway struct {
 	api.UnimplementedGatewayServiceHandler
-	shard        *mockShard
-	name         string
-	listener     *pipeListener
-	server       *http.Server
-	fault        atomic.Pointer[gatewayFault]
-	streamCount  atomic.Int64
-	streamTimes  []time.Time  // The lock of shard guards it.
-	elementCount atomic.Int64 // In all requests for result streams.
+	shard          *mockShard
+	name           string
+	listener       *pipeListener
+	server         *http.Server
+	fault          atomic.Pointer[gatewayFault]
+	streamCount    atomic.Int64
+	streamTimes    []time.Time  // The lock of shard guards it.
+	elementCount   atomic.Int64 // In all requests for result streams.
+	listedKeyCount atomic.Int64 // In all requests for payment keys.
 }
 
 func (g *mockGateway) getFault() gatewayFault {
@@ -155,7 +159,7 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 	}, func(index uint32) (receiptLocation, *api.Refusal) {
 		transaction, state := transactions[index], g.shard.Chain.State
-		location := g.shard.byNonce[nonceKey{transaction.Sender, transaction.Nonce}]
+		location := g.shard.findConsumer(transaction)
 		switch err := state.CheckTransaction(transaction, state.Head().Header.Time); {
 		case slices.Contains(invalidIndexes, int(index)):
 			return receiptLocation{}, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "invalid signature")

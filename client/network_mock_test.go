@@ -41,6 +41,7 @@ type mockShard struct {
 	entries   map[protocol.Address][]receiptLocation
 	byID      map[protocol.Hash]receiptLocation // The sender's receipt, or a cross-shard credit.
 	byNonce   map[nonceKey]receiptLocation
+	byKey     map[accountKey]receiptLocation
 	gateways  []*mockGateway
 }
 
@@ -73,6 +74,9 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 			if location.UsesNonce() {
 				s.byID[location.TransactionID] = location
 				s.byNonce[nonceKey{location.Account, location.Nonce}] = location
+				if !location.PaymentKey.IsZero() {
+					s.byKey[accountKey{location.Account, location.PaymentKey}] = location
+				}
 			} else if location.Kind == protocol.ReceiptCredit && location.Counterparty.Shard != chain.Shard {
 				s.byID[location.TransactionID] = location
 			}
@@ -113,6 +117,7 @@ func runOnNetwork(t *testing.T, options ledgertest.Options, test func(*testing.T
 			n.shards = append(n.shards, &mockShard{
 				Shard: shard, entries: map[protocol.Address][]receiptLocation{},
 				byID: map[protocol.Hash]receiptLocation{}, byNonce: map[nonceKey]receiptLocation{},
+				byKey: map[accountKey]receiptLocation{},
 			})
 			for index := range gatewaysPerShard {
 				gateway := n.startGateway(n.shards[id], fmt.Sprintf("gateway-%d-%d.test", id, index))

@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"context"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/protocol"
+)
+
+type accountKey struct {
+	sender protocol.Address
+	key    protocol.PaymentKey
+}
+
+// findConsumer returns the receipt that used the payment key or the nonce of transaction, if there is one.
+func (s *mockShard) findConsumer(transaction *protocol.Transaction) receiptLocation {
+	if transaction.PaymentKey.IsZero() {
+		return s.byNonce[nonceKey{transaction.Sender, transaction.Nonce}]
+	}
+	return s.byKey[accountKey{transaction.Sender, transaction.PaymentKey}]
+}
+
+func (g *mockGateway) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptRequest) (*api.GetKeyReceiptResponse, error) {
+	token, _, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
+	if err != nil {
+		return nil, err
+	}
+	var key protocol.PaymentKey
+	_ = key.UnmarshalText([]byte(request.GetPaymentKey()))
+	proof, err := g.proveReceipt(ctx, func() receiptLocation { return g.shard.byKey[accountKey{token.Address, key}] })
+	return &api.GetKeyReceiptResponse{ReceiptProof: proof}, err
+}
+
+func (g *mockGateway) ListPaymentKeys(ctx context.Context, request *api.ListPaymentKeysRequest) (*api.ListPaymentKeysResponse, error) {
+	token, _, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
+	if err != nil {
+		return nil, err
+	}
+	fault, response := g.getFault(), &api.ListPaymentKeysResponse{}
+	if fault.lacksKeys {
+		return nil, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "history is incomplete").BuildError()
+	}
+	g.runLocked(ctx, func() {
+		for offset := range uint64(request.GetCount()) {
+			nonce := protocol.KeyedNonceBase + request.GetAfterCount() + offset + 1
+			if location := g.shard.byNonce[nonceKey{token.Address, nonce}]; location.Receipt != nil {
+				response.PaymentKeys = append(response.PaymentKeys, location.PaymentKey[:]...)
+			}
+		}
+	})
+	g.listedKeyCount.Add(int64(request.GetCount()))
+	if fault.alterKeys != nil {
+		response.PaymentKeys = fault.alterKeys(response.GetPaymentKeys())
+	}
+	time.Sleep(fault.keyDelay)
+	return response, nil
+}
