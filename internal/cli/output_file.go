@@ -10,10 +10,8 @@ import (
 	"strings"
 
 	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/spreadsheet"
 )
-
-// maxHeaderBytes exceeds the first line of every output file.
-const maxHeaderBytes = 256
 
 // checkReplaceable fails unless path is absent, empty, or an earlier output of the same command, which
 // starts with one of headers. A mistyped --output therefore destroys no key and no input.
@@ -32,9 +30,9 @@ func checkReplaceable(path string, headers ...string) error {
 		return err
 	}
 	defer file.Close()
-	prefix, err := io.ReadAll(io.LimitReader(file, maxHeaderBytes))
-	startsFile := func(header string) bool { return strings.HasPrefix(string(prefix), header) }
-	if err != nil || len(prefix) == 0 || slices.ContainsFunc(headers, startsFile) {
+	firstLine, err := spreadsheet.ReadFirstLine(file)
+	startsFile := func(header string) bool { return strings.HasPrefix(firstLine, header) }
+	if err != nil || info.Size() == 0 || slices.ContainsFunc(headers, startsFile) {
 		return err
 	}
 	return fmt.Errorf("%s exists and is not an output of this command; move it, or pass another --output", path)

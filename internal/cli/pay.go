@@ -17,12 +17,11 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/payout"
-	"github.com/nalora/nalora/internal/spreadsheet"
 )
 
 type payOptions struct {
 	wallet                walletFlags
-	format                spreadsheet.AmountFormat
+	file                  payout.FileOptions
 	run                   payout.Options
 	outputPath, batchName string
 	isDryRun              bool
@@ -38,9 +37,9 @@ type payoutOutput struct {
 func newPayCommand() *cobra.Command {
 	options := &payOptions{}
 	command := &cobra.Command{
-		Use:   "pay FILE.csv",
-		Short: "Pay every row of a CSV file exactly once",
-		Long: `Pay every row of a CSV file exactly once.
+		Use:   "pay FILE",
+		Short: "Pay every row of a CSV or .xlsx file exactly once",
+		Long: `Pay every row of a CSV or .xlsx file exactly once.
 
 The file has the columns recipient, amount and optionally reference. It is validated completely before
 anything is paid. After a crash, a timeout or a correction, run the same command again: no row is paid twice.
@@ -54,10 +53,12 @@ A file that repeats recent payments is refused. The exit code is 0 only if every
 	options.wallet.addFlags(command)
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
-	flags.IntVar(&options.format.Decimals, "decimals", 0,
+	flags.IntVar(&options.file.Decimals, "decimals", 0,
 		"read amounts as major units with this many decimals (default: whole minor units)")
-	flags.StringVar(&options.format.DecimalSeparator, "decimal-separator", "",
+	flags.StringVar(&options.file.DecimalSeparator, "decimal-separator", "",
 		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
+	flags.StringVar(&options.file.Encoding, "encoding", "", "the `name` of a CSV file's encoding, such as windows-1252 (default: UTF-8)")
+	flags.StringVar(&options.file.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
 	flags.StringVar(&options.batchName, "batch", "",
 		"the `name` of this payout; a batch pays each of its rows once (default: the absolute path of FILE)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the file and print its totals, without using the network")
@@ -92,10 +93,12 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer wallet.client.Close()
-	file, err := payout.ReadFile(path, o.format, len(wallet.client.GetNetwork().Genesis.Shards))
+	o.file.ShardCount = len(wallet.client.GetNetwork().Genesis.Shards)
+	file, err := payout.ReadFile(path, o.file)
 	if err != nil {
 		return err
 	}
+	printOmissions(command, file.Omissions)
 	directory, lock, err := wallet.lockCommandDirectory("pay")
 	if err != nil {
 		return err
@@ -145,6 +148,24 @@ func (o *payOptions) printDryRun(command *cobra.Command, journal *payout.Journal
 	return printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary},
 		"The file is valid: %s for %d minor units (%s). This run paid nothing.",
 		formatCount(summary.RowCount, "row"), summary.Total, formatStatusCounts(summary))
+}
+
+// printOmissions tells a person what the file contains besides its payments.
+func printOmissions(command *cobra.Command, omissions payout.Omissions) {
+	if isJSON(command) {
+		return
+	}
+	if len(omissions.IgnoredColumns) > 0 {
+		command.PrintErrf("Ignored columns: %s.\n", formatList("%.40q", omissions.IgnoredColumns))
+	}
+	printLines := func(description string, lines []int) {
+		if len(lines) > 0 {
+			command.PrintErrf("Lines %s: %s.\n", description, formatList("%d", lines))
+		}
+	}
+	printLines("that are skipped because their amount is 0", omissions.ZeroLines)
+	printLines("that are skipped because they have neither an address nor an amount", omissions.NoteLines)
+	printLines("with a total, which adds up", omissions.TotalLines)
 }
 
 func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary) {

@@ -15,7 +15,7 @@ import (
 )
 
 func parseCSV(t *testing.T, text string) (rows []map[string]string) {
-	records, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+	records, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(text, "\ufeff"))).ReadAll()
 	require.NoError(t, err)
 	for _, record := range records[1:] {
 		row := map[string]string{}

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
+
+const maxListedItems = 10
 
 // isJSON reports whether the user passed --json.
 func isJSON(command *cobra.Command) bool {
@@ -36,4 +39,16 @@ func formatCount(count int, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", count, noun)
+}
+
+// formatList formats the first maxListedItems of items with format, and counts the others.
+func formatList[T any](format string, items []T) string {
+	var texts []string
+	for _, item := range items[:min(len(items), maxListedItems)] {
+		texts = append(texts, fmt.Sprintf(format, item))
+	}
+	if len(items) > maxListedItems {
+		texts = append(texts, fmt.Sprintf("and %d more", len(items)-maxListedItems))
+	}
+	return strings.Join(texts, ", ")
 }

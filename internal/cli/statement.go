@@ -13,6 +13,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
+	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/internal/statement"
 )
 
@@ -28,12 +29,13 @@ func newStatementCommand() *cobra.Command {
 	options := &statementOptions{}
 	command := &cobra.Command{
 		Use:   "statement",
-		Short: "Write an account's verified entries as CSV or JSON",
-		Long: `Write an account's verified entries as CSV or JSON.
+		Short: "Write an account's verified entries as CSV, JSON or .xlsx",
+		Long: `Write an account's verified entries as CSV, JSON or .xlsx.
 
 The exit code is 0 only if the entries are proved to be all those of the period, and only then does the
---output file appear. With --follow the command is a feed that runs until it is interrupted.`,
-		Example: `  nalora statement --from 2027-05-01 --before 2027-06-01 --balances --output may-statement.csv
+--output file appear. If the shard has not reached --before, the command waits up to 30 s, and then fails.
+With --follow the command is a feed that runs until it is interrupted.`,
+		Example: `  nalora statement --from 2027-05-01 --before 2027-06-01 --balances --output may-statement.xlsx
   nalora statement --follow --after 1200 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runStatement(command) },
@@ -45,7 +47,7 @@ The exit code is 0 only if the entries are proved to be all those of the period,
 	flags.BoolVar(&options.request.NeedsBalances, "balances", false,
 		"also verify all later entries, to prove the opening and closing balances of a past period")
 	flags.StringVar((*string)(&options.request.Format), "format", "",
-		`"csv" or "json" (default: json for a .json output, or for standard output with --json)`)
+		`"csv", "json" or "xlsx" (default: the extension of --output, or json for standard output with --json, or else csv)`)
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the `file` to write (default: standard output)")
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep writing new entries; JSON then has one entry per line")
 	flags.Uint64Var(&options.afterSequence, "after", 0, "with --follow: resume after the entry with this `sequence` number")
@@ -56,8 +58,12 @@ The exit code is 0 only if the entries are proved to be all those of the period,
 }
 
 func (o *statementOptions) getDefaultFormat(command *cobra.Command) statement.Format {
-	if (o.outputPath == "" && isJSON(command)) || strings.EqualFold(filepath.Ext(o.outputPath), ".json") {
+	if o.outputPath == "" && isJSON(command) {
 		return statement.FormatJSON
+	}
+	extension := statement.Format(strings.ToLower(strings.TrimPrefix(filepath.Ext(o.outputPath), ".")))
+	if extension == statement.FormatJSON || extension == statement.FormatXLSX {
+		return extension
 	}
 	return statement.FormatCSV
 }
@@ -86,7 +92,7 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 		return o.writeStatementFile(command, wallet.account)
 	}
 	summary, err := statement.Write(command.Context(), command.OutOrStdout(), wallet.account, o.request)
-	if err == nil && o.request.Format == statement.FormatCSV {
+	if err == nil && o.request.Format != statement.FormatJSON {
 		command.PrintErrln(formatStatementSummary(summary))
 	}
 	return err
@@ -98,6 +104,11 @@ func (o *statementOptions) writeStatementFile(command *cobra.Command, account *c
 	}
 	var summary *jsonview.Statement
 	err := replaceFile(o.outputPath, func(output io.Writer) (err error) {
+		if o.request.Format == statement.FormatCSV {
+			if _, err := io.WriteString(output, spreadsheet.ByteOrderMark); err != nil {
+				return err
+			}
+		}
 		summary, err = statement.Write(command.Context(), output, account, o.request)
 		return err
 	})

@@ -1,8 +1,12 @@
 package payout
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/nalora/nalora/internal/spreadsheet"
@@ -12,11 +16,13 @@ import (
 // MaxRows bounds one file.
 const MaxRows = 1_000_000
 
-var columns = []spreadsheet.Column{
-	{Names: []string{"recipient", "address", "recipientaddress", "payee", "to"}, IsRequired: true},
-	{Names: []string{"amount"}, IsRequired: true},
-	{Names: []string{"reference", "paymentreference", "ref", "memo"}},
-}
+var (
+	totalLabelPattern = regexp.MustCompile(
+		`(?i)^(grand |sub[ -]?)?(totals?|totale|totaal|sum|summe|zwischensumme|gesamt(summe|betrag)?)\b|\btotal:?$`)
+	// lostTextPattern matches what a spreadsheet or a typist leaves instead of a cell's text: an error value, a rounded
+	// number, or a ditto mark.
+	lostTextPattern = regexp.MustCompile(`^(#(N/A|NV|[A-Z/0]+[!?]|##+)|\d([.,]\d+)?E\+\d\d|[- ]*("|''|〃|“|”|„|(?i:ditto))[- ]*)$`)
+)
 
 // Payment is the content of a row.
 type Payment struct {
@@ -40,45 +46,158 @@ type File struct {
 	Path  string
 	Rows  []Row
 	Total uint64
+	Omissions
 }
 
-// ReadFile validates the whole file at path for a network of shardCount shards.
-func ReadFile(path string, format spreadsheet.AmountFormat, shardCount int) (*File, error) {
-	if err := format.Validate(); err != nil {
+// Omissions lists what a file contains besides its payments, so that nothing is dropped silently.
+type Omissions struct {
+	IgnoredColumns []string `json:"ignored_columns,omitzero"`
+	ZeroLines      []int    `json:"zero_lines,omitzero"`  // Rows with the amount 0.
+	TotalLines     []int    `json:"total_lines,omitzero"` // Rows with a total that adds up.
+	NoteLines      []int    `json:"note_lines,omitzero"`  // Rows with neither an address nor an amount.
+}
+
+// FileOptions describe how a file is written, and the network that it is for.
+type FileOptions struct {
+	spreadsheet.Options
+	spreadsheet.AmountFormat
+	Currency   protocol.Currency
+	ShardCount int
+}
+
+// totalRow is a row that states a total, with the sums that it can refer to.
+type totalRow struct {
+	line                         int
+	amount, sumAbove, sectionSum uint64
+}
+
+type fileReader struct {
+	*File
+	shardCount int
+	amounts    *spreadsheet.AmountColumn
+	totalRows  []totalRow
+}
+
+// ReadFile validates the whole file at path.
+func ReadFile(path string, options FileOptions) (*File, error) {
+	if err := options.Validate(); err != nil {
 		return nil, err
+	}
+	if currency := options.Currency; !currency.IsZero() && options.Decimals != 0 && options.Decimals != int(currency.Decimals) {
+		return nil, fmt.Errorf("--decimals is %d, but the network's currency %s has %d", options.Decimals, currency.Code, currency.Decimals)
 	}
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	file := &File{Path: path}
-	err = spreadsheet.Read(input, columns, func(cells spreadsheet.Row) (err error) {
-		if len(file.Rows) == MaxRows {
-			return fmt.Errorf("%w: the limit is %d, so split the file", spreadsheet.ErrTooManyRows, MaxRows)
-		}
-		row := Row{Line: cells.Line, Payment: Payment{Reference: strings.Clone(cells.Cells[2])}}
-		if row.Recipient, err = protocol.ParseAddress(cells.Cells[0]); err != nil {
-			return err
-		}
-		row.Amount, err = format.ParseAmount(cells.Cells[1])
-		shardErr := row.Recipient.Shard.Validate(shardCount)
-		switch {
-		case err != nil:
-			return err
-		case shardErr != nil:
-			return fmt.Errorf("recipient is on %w", shardErr)
-		case len(row.Reference) > protocol.MaxReferenceBytes:
-			return fmt.Errorf("reference has %d bytes, the limit is %d", len(row.Reference), protocol.MaxReferenceBytes)
-		case row.Amount > protocol.MaxAmount-file.Total:
-			return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))
-		}
-		file.Rows = append(file.Rows, row)
-		file.Total += row.Amount
-		return nil
-	})
-	if err != nil {
+	reader := &fileReader{File: &File{Path: path}, shardCount: options.ShardCount}
+	if err := reader.readTable(input, options); err != nil {
 		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
 	}
-	return file, nil
+	return reader.File, nil
+}
+
+func (r *fileReader) readTable(input *os.File, options FileOptions) error {
+	table, err := spreadsheet.Open(input, listColumns(options.Currency.Code), options.Options)
+	if err != nil {
+		return err
+	}
+	r.IgnoredColumns = table.ListIgnoredHeadings()
+	if r.amounts, err = spreadsheet.NewAmountColumn(table, columnAmount, options.AmountFormat, options.Currency); err != nil {
+		return err
+	}
+	if err := errors.Join(table.VisitRows(r.readRow), r.amounts.CheckSplitAmounts()); err != nil {
+		return err
+	}
+	if len(r.Rows) == 0 {
+		return errors.New("no row has both a recipient and an amount above 0")
+	}
+	return r.checkTotals(options.Currency)
+}
+
+func (r *fileReader) readRow(source spreadsheet.Row) error {
+	if len(r.Rows) == MaxRows && source.HasCell(resemblesAddress) {
+		return fmt.Errorf("%w: the limit is %d, so split the file", spreadsheet.ErrTooManyRows, MaxRows)
+	}
+	recipient, err := protocol.ParseAddress(source.Cells[columnRecipient])
+	if err != nil {
+		return r.readRowWithoutRecipient(source, err)
+	}
+	row := Row{Line: source.Line, Payment: Payment{Recipient: recipient, Reference: strings.Clone(source.Cells[columnReference])}}
+	row.Amount, err = r.readAmount(source)
+	shardErr := recipient.Shard.Validate(r.shardCount)
+	switch {
+	case err != nil:
+		return err
+	case row.Amount == 0:
+		r.ZeroLines = append(r.ZeroLines, row.Line)
+		return nil
+	case shardErr != nil:
+		return fmt.Errorf("recipient is on %w", shardErr)
+	case len(row.Reference) > protocol.MaxReferenceBytes:
+		return fmt.Errorf("reference has %d bytes, the limit is %d", len(row.Reference), protocol.MaxReferenceBytes)
+	case lostTextPattern.MatchString(row.Reference):
+		return fmt.Errorf("reference %q is a ditto mark, a spreadsheet's error or a rounded number; write out its text", row.Reference)
+	case row.Amount > protocol.MaxAmount-r.Total:
+		return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))
+	}
+	r.Rows = append(r.Rows, row)
+	r.Total += row.Amount
+	return nil
+}
+
+func (r *fileReader) readAmount(source spreadsheet.Row) (uint64, error) {
+	if err := r.amounts.CheckCurrency(source.Cells[columnCurrency]); err != nil {
+		return 0, err
+	}
+	return r.amounts.ReadAmount(source)
+}
+
+// readRowWithoutRecipient accepts a note or a total, and otherwise explains addressErr.
+func (r *fileReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr error) error {
+	recipientText, amountText := source.Cells[columnRecipient], source.Cells[columnAmount]
+	isOtherText := func(cell string) bool {
+		return cell != "" && cell != amountText && cell != source.Cells[columnCurrency]
+	}
+	switch {
+	case source.HasCell(resemblesAddress) && !resemblesAddress(recipientText):
+		return fmt.Errorf("the recipient is %.40q, and an address is in another column; quote any cell that contains the delimiter",
+			recipientText)
+	case resemblesAddress(recipientText):
+		return addressErr
+	case amountText == "":
+		r.NoteLines = append(r.NoteLines, source.Line)
+		return nil
+	// Below a single row, an equal amount without a label is as likely a payment that lacks its recipient.
+	case source.HasCell(totalLabelPattern.MatchString) || (len(r.Rows) > 1 && !source.HasCell(isOtherText)):
+		return r.readTotal(source)
+	case recipientText == "":
+		return errors.New("the recipient is empty")
+	}
+	return fmt.Errorf("%w %.100q: expected an address that starts with nal1", protocol.ErrInvalidAddress, recipientText)
+}
+
+func (r *fileReader) readTotal(source spreadsheet.Row) (err error) {
+	total := totalRow{line: source.Line, sumAbove: r.Total, sectionSum: r.Total}
+	if len(r.totalRows) > 0 {
+		total.sectionSum -= r.totalRows[len(r.totalRows)-1].sumAbove
+	}
+	if !source.HasCell(totalLabelPattern.MatchString) {
+		total.sectionSum = total.sumAbove // A section can have a single row.
+	}
+	total.amount, err = r.readAmount(source)
+	r.totalRows, r.TotalLines = append(r.totalRows, total), append(r.TotalLines, total.line)
+	return err
+}
+
+// checkTotals requires that each total is that of the file, of the rows above it, or of those since the previous total.
+func (r *fileReader) checkTotals(currency protocol.Currency) error {
+	for _, total := range r.totalRows {
+		if !slices.Contains([]uint64{r.Total, total.sumAbove, total.sectionSum}, total.amount) {
+			return fmt.Errorf("line %d has no recipient, and is not a correct total: it has %s, and the rows add up to %s", total.line,
+				currency.FormatAmount(total.amount), currency.FormatAmount(cmp.Or(total.sectionSum, total.sumAbove, r.Total)))
+		}
+	}
+	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/payout"
-	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -220,22 +218,6 @@ func TestRefusedRowKeepsItsTransaction(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Len(t, ledger.results, 1, "a refusal is not final, so the transaction may still execute")
-}
-
-func TestReadFileNamesEveryInvalidLine(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "payout.csv")
-	rows := []string{
-		"Recipient;Amount;Reference", "@;1;valid", "@x;1;", "@;1.234;", "@;1;" + strings.Repeat("é", 33),
-		protocol.NewAddress(2, protocol.PublicKey{}).String() + ";1;", "@;9223372036854775807;", "Total;3;",
-	}
-	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(strings.Join(rows, "\r\n"), "@", recipient.String())), 0o600))
-	_, err := payout.ReadFile(path, spreadsheet.AmountFormat{}, 2)
-	for _, expected := range []string{
-		"line 3: invalid address", `line 4: invalid amount "1.234": ambiguous`, "line 5: reference has 66 bytes",
-		"line 6: recipient is on unknown shard 2", "line 7: the amounts add up", `line 8: invalid address "Total"`,
-	} {
-		require.ErrorContains(t, err, expected)
-	}
 }
 
 func TestVersion1JournalOpens(t *testing.T) {

@@ -25,11 +25,12 @@ type Summary struct {
 	// IdenticalRowCount is the number of rows that equal an earlier row of the file. Each is a separate payment.
 	IdenticalRowCount int       `json:"identical_rows"`
 	LastSettledTime   time.Time `json:"last_settled,omitzero"`
+	Omissions
 }
 
 // Summarize returns the current summary.
 func (j *Journal) Summarize() Summary {
-	summary := Summary{RowCount: len(j.States), Total: j.File.Total, StatusCounts: map[client.Status]int{}}
+	summary := Summary{RowCount: len(j.States), Total: j.File.Total, StatusCounts: map[client.Status]int{}, Omissions: j.File.Omissions}
 	var lastSettledTime protocol.Timestamp
 	for _, state := range j.States {
 		summary.StatusCounts[state.Status]++
@@ -52,7 +53,7 @@ func (j *Journal) Summarize() Summary {
 func (j *Journal) WriteResults(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	// The writer keeps its first error for Error.
-	_ = writer.Write(strings.Split(ResultsHeader, ","))
+	_ = writer.Write(strings.Split(spreadsheet.ByteOrderMark+ResultsHeader, ","))
 	for index, state := range j.States {
 		var id, nonce, blockTime string
 		if state.ID != (protocol.Hash{}) {

@@ -1,6 +1,7 @@
 package spreadsheet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,7 +13,11 @@ import (
 
 var (
 	errAmbiguousNumber = errors.New("ambiguous, because the separator can mark thousands or decimals; pass --decimal-separator")
-	errNotNumber       = errors.New("expected a number without a sign, exponent or currency")
+	errNotNumber       = errors.New("expected a number such as 1250, 1,250.50 or 1.250,50")
+	errOutOfRange      = fmt.Errorf("expected 1 to %d minor units", uint64(protocol.MaxAmount))
+
+	negativePattern = regexp.MustCompile(`^[-−(]\D{0,4}\d|\d-$`)
+	exponentPattern = regexp.MustCompile(`^\d([.,]\d+)?E[+-]\d+$`)
 )
 
 // maxDecimals keeps one major unit within protocol.MaxAmount.
@@ -29,13 +34,14 @@ type AmountFormat struct {
 // numberPatterns match a number for each decimal separator. The submatches are the whole and fractional parts.
 var numberPatterns = map[string]*regexp.Regexp{".": compileNumberPattern(`\.`, ","), ",": compileNumberPattern(",", `\.`)}
 
-// compileNumberPattern admits ungrouped digits, or groups of three with one kind of separator.
+// compileNumberPattern admits ungrouped digits, or groups with one kind of separator: of three, or as in India, 12,34,567.
+// A dash can stand for a fraction of zero, as in 12,-.
 func compileNumberPattern(decimalSeparator, groupSeparator string) *regexp.Regexp {
-	wholePattern := `\d+`
-	for _, separator := range []string{groupSeparator, `[ \x{a0}\x{202f}]`, `['’]`} {
+	wholePattern := `\d+|[1-9]\d?(?:` + groupSeparator + `\d\d)+` + groupSeparator + `\d{3}`
+	for _, separator := range []string{groupSeparator, `[ \x{a0}\x{2009}\x{202f}]`, `['’]`} {
 		wholePattern += `|[1-9]\d{0,2}(?:` + separator + `\d{3})+`
 	}
-	return regexp.MustCompile(`^(` + wholePattern + `)(?:` + decimalSeparator + `(\d+))?$`)
+	return regexp.MustCompile(`^(` + wholePattern + `)(?:` + decimalSeparator + `(?:(\d+)|[-–]{1,2}))?$`)
 }
 
 // Validate checks the range of each field.
@@ -49,25 +55,55 @@ func (f AmountFormat) Validate() error {
 	return nil
 }
 
-// ParseAmount returns text in minor units. It never rounds. Errors wrap protocol.ErrInvalidAmount.
+// ParseAmount returns text in minor units, at least 1. It never rounds. Errors wrap protocol.ErrInvalidAmount.
 func (f AmountFormat) ParseAmount(text string) (uint64, error) {
-	whole, fraction, err := f.splitNumber(text)
+	amount, err := f.parseNumber(text)
+	if err == nil && amount == 0 {
+		err = errOutOfRange
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w %.40q: %w", protocol.ErrInvalidAmount, text, err)
 	}
+	return amount, nil
+}
+
+// parseNumber is ParseAmount, but admits 0.
+func (f AmountFormat) parseNumber(text string) (uint64, error) {
+	whole, fraction, err := f.splitNumber(text)
+	if err != nil {
+		return 0, f.explainInvalidNumber(text, err)
+	}
 	if f.Decimals == 0 && fraction != "" {
-		return 0, fmt.Errorf("%w %.40q: amounts are whole minor units; for major units pass --decimals", protocol.ErrInvalidAmount, text)
+		return 0, errors.New("amounts are whole minor units; for major units pass --decimals")
 	}
 	fraction = strings.TrimRight(fraction, "0")
 	if len(fraction) > f.Decimals {
-		return 0, fmt.Errorf("%w %.40q: more than %d decimals", protocol.ErrInvalidAmount, text, f.Decimals)
+		return 0, fmt.Errorf("%s has more than %d decimals; round it", text, f.Decimals)
 	}
 	amount, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", f.Decimals-len(fraction)), 10, 63)
-	if err != nil || amount == 0 {
-		return 0, fmt.Errorf("%w %.40q: expected 1 to %d minor units", protocol.ErrInvalidAmount, text, uint64(protocol.MaxAmount))
+	if err != nil {
+		return 0, errOutOfRange
 	}
 	return amount, nil
 }
+
+// explainInvalidNumber returns the specific reason why splitNumber refused text, or else err.
+func (f AmountFormat) explainInvalidNumber(text string, err error) error {
+	_, _, undeclaredErr := AmountFormat{}.splitNumber(text)
+	switch {
+	case text == "":
+		return errors.New("the cell is empty")
+	case negativePattern.MatchString(text):
+		return errors.New("expected a positive number")
+	case exponentPattern.MatchString(text):
+		return errors.New("a spreadsheet has rounded it to scientific notation; give the cell a number format")
+	case undeclaredErr == nil:
+		return fmt.Errorf("expected the decimal separator %q", f.DecimalSeparator)
+	}
+	return err
+}
+
+func isDigits(text string) bool { return text != "" && keepDigits(text) == text }
 
 func keepDigits(text string) string {
 	return strings.Map(func(character rune) rune {
@@ -80,8 +116,14 @@ func keepDigits(text string) string {
 
 // splitNumber returns the digits before and after the decimal separator.
 func (f AmountFormat) splitNumber(text string) (whole, fraction string, err error) {
-	if text != "" && keepDigits(text) == text {
+	if isDigits(text) {
 		return text, "", nil
+	}
+	// The most common form needs no pattern: a fraction of other than 3 digits cannot be a group.
+	if index := strings.IndexAny(text, cmp.Or(f.DecimalSeparator, ".,")); index >= 0 {
+		if whole, fraction := text[:index], text[index+1:]; isDigits(whole) && isDigits(fraction) && len(fraction) != 3 {
+			return whole, fraction, nil
+		}
 	}
 	for separator, pattern := range numberPatterns {
 		match := pattern.FindStringSubmatch(text)

@@ -1,91 +1,139 @@
-// Package spreadsheet reads CSV files as spreadsheets save them, and writes cells that stay text.
+// Package spreadsheet reads tables from CSV files and workbooks as people save them, and writes cells that stay text.
+//
+// A reader never guesses: input that has two readings is an error that names the line and the fix.
 package spreadsheet
 
 import (
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
-
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"strings"
 )
 
 const (
-	// MaxFileBytes bounds the file that Read holds in memory.
+	// MaxFileBytes bounds the file that Open holds in memory, and the unpacked size of a workbook.
 	MaxFileBytes = 512 << 20
 	// maxTitleLines is the number of lines that can precede the header.
 	maxTitleLines = 20
-	// maxHeaderBytes bounds the text that is parsed for each candidate header and delimiter.
-	maxHeaderBytes = 1 << 20
+	// sampleLineCount is the number of leading lines in which the header and the first values of its columns are searched.
+	sampleLineCount = 2 * maxTitleLines
 	// maxReportedErrors bounds the invalid rows that one error lists.
 	maxReportedErrors = 20
-	delimiters        = ",;\t|"
 )
 
-// ErrTooManyRows ends Read at the row whose visit returns it.
+// ErrTooManyRows ends VisitRows at the row whose visit returns it.
 var ErrTooManyRows = errors.New("too many rows")
 
-// Column describes a column that a header can name.
-type Column struct {
-	Names      []string // In lower case, without spaces or punctuation. Errors use the first.
-	IsRequired bool
+// Options describe what a file does not state itself.
+type Options struct {
+	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. The default is UTF-8.
+	SheetName string // The sheet of a workbook. The default is the only visible sheet with the required columns.
 }
 
-// Row is one data row.
-type Row struct {
-	Line  int      // In the file, from 1.
-	Cells []string // One per Column, trimmed; empty if the column is absent. Valid only during the visit.
+// record is one CSV record, or one row of a sheet.
+type record struct {
+	line   int      // From 1.
+	cells  []string // As a spreadsheet displays them.
+	values []string // In a workbook: the cells without their number formats.
+	text   []byte   // In comma-separated text: the record as it is written.
+	err    error
 }
 
-// Read calls visitRow for each data row of input. It skips a byte order mark, lines above the header,
-// blank rows and unknown columns; the delimiter is the one that yields a header with the required
-// columns. It continues after an invalid row, and its error lists such rows by line. A file without rows is an error.
-func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
-	data, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), MaxFileBytes+1))
+// source is a sheet of a workbook, or a CSV file under one delimiter.
+type source struct {
+	sheetName string
+	sample    []record // The first sampleLineCount lines.
+	// readRecords yields the records that follow header. Each is valid until the next.
+	readRecords func(header record) iter.Seq[record]
+}
+
+// unsupportedFormats maps the first bytes of a file to its description.
+var unsupportedFormats = map[string]string{"\xd0\xcf\x11\xe0": "an .xls or password-protected workbook", "%PDF": "a PDF document"}
+
+// Open reads a CSV file or an .xlsx workbook, and finds the header that names columns.
+func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
+	data, err := io.ReadAll(io.LimitReader(input, MaxFileBytes+1))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(data) > MaxFileBytes {
-		return fmt.Errorf("file exceeds the limit of %d bytes", MaxFileBytes)
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes", MaxFileBytes)
 	}
-	if !bytes.Contains(data, []byte("\n")) { // Excel's "CSV (Macintosh)".
-		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	for signature, description := range unsupportedFormats {
+		if bytes.HasPrefix(data, []byte(signature)) {
+			return nil, fmt.Errorf("the file is %s; save it as .xlsx without a password, or as CSV UTF-8", description)
+		}
 	}
-	table, err := findHeader(data, columns)
+	var sources []source
+	switch {
+	case bytes.HasPrefix(data, []byte(workbookSignature)):
+		sources, err = openSheets(data, options.SheetName)
+	case options.SheetName != "":
+		err = errors.New("--sheet requires an .xlsx workbook, but the file is text")
+	default:
+		sources, err = openText(data, options.Encoding)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return findTable(sources, columns)
+}
+
+// Read is Open with the default options, followed by VisitRows.
+func Read(input io.Reader, columns []Column, visitRow func(Row) error) error {
+	table, err := Open(input, columns, Options{})
 	if err != nil {
 		return err
 	}
+	return table.VisitRows(visitRow)
+}
+
+// ReadFirstLine returns the start of a text file without its byte order mark, or the first row of a workbook
+// with commas between its cells. It returns "" for any other ZIP archive.
+func ReadFirstLine(input io.Reader) (string, error) {
+	data, err := io.ReadAll(io.LimitReader(input, maxHeaderBytes))
+	if err != nil || !bytes.HasPrefix(data, []byte(workbookSignature)) {
+		return strings.TrimPrefix(string(data), ByteOrderMark), err
+	}
+	remainder, err := io.ReadAll(io.LimitReader(input, MaxFileBytes))
+	if sheets, _ := openSheets(append(data, remainder...), ""); len(sheets) == 1 && len(sheets[0].sample) > 0 {
+		return strings.Join(sheets[0].sample[0].cells, ","), err
+	}
+	return "", err
+}
+
+// VisitRows calls visitRow for each row below the header, except blank rows and repetitions of the header. It continues
+// after an invalid row, and its error lists such rows by line. A table without rows is an error.
+func (t *Table) VisitRows(visitRow func(Row) error) error {
 	var failures []error
-	row := Row{Cells: make([]string, len(columns))}
-	for len(failures) < maxReportedErrors {
-		record, err := table.reader.Read()
-		if errors.Is(err, io.EOF) {
-			if row.Line == 0 && len(failures) == 0 {
-				return errors.New("no rows follow the header")
-			}
-			return errors.Join(failures...)
-		}
-		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
-			failures = append(failures, fmt.Errorf("line %d: %w", table.skippedLineCount+parseErr.StartLine, parseErr.Err))
+	row := Row{Cells: make([]string, len(t.fieldIndexes)), table: t}
+	for row.record = range t.source.readRecords(t.header) {
+		err := row.record.err
+		if cells := row.record.cells; err == nil && (!slices.ContainsFunc(cells, isFilled) || slices.Equal(cells, t.header.cells)) {
 			continue
 		}
-		if !slices.ContainsFunc(record, isFilled) {
-			continue
+		row.Line = row.record.line
+		if err == nil {
+			err = t.selectCells(row.record, row.Cells)
 		}
-		line, _ := table.reader.FieldPos(0)
-		row.Line = table.skippedLineCount + line
-		if err = table.selectCells(record, row.Cells); err == nil {
+		if err == nil {
 			err = visitRow(row)
 		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}
 		if errors.Is(err, ErrTooManyRows) {
-			return errors.Join(failures...)
+			break
+		}
+		if len(failures) == maxReportedErrors {
+			return errors.Join(append(failures, fmt.Errorf("stopped after %d invalid rows", maxReportedErrors))...)
 		}
 	}
-	return errors.Join(append(failures, fmt.Errorf("stopped after %d invalid rows", maxReportedErrors))...)
+	if row.Line == 0 {
+		return errors.New("no rows follow the header")
+	}
+	return errors.Join(append(failures, t.checkRowLengths())...)
 }

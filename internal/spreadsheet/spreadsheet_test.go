@@ -51,13 +51,13 @@ func TestReadAcceptsSpreadsheetExports(t *testing.T) {
 
 func TestReadNamesInvalidLines(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                              "no header with the columns recipient and amount",
+		"":                              "the file is empty",
 		"recipient,amount\n,\n":         "no rows follow the header",
-		"a,1\n":                         "no header",
+		"a,1\n":                         "no header with the columns recipient and amount",
 		"recipient,payee,amount\n":      "two recipient columns",
 		"recipient,amount,\na,1,234\n":  "line 2: the row has more cells",
-		"title\nrecipient,amount\na,\"": "line 3: extraneous or missing",
-		"recipient,amount\n\xe9,1":      "line 2: cell \"\\xe9\" is not UTF-8",
+		"title\nrecipient,amount\na,\"": "line 3: a quotation mark",
+		"recipient,amount\n\xe9,1":      "line 2: cell \"\ufffd\" is not UTF-8",
 		"recipient,amount\ninvalid,1\na,1\ninvalid,1":            "line 2: invalid recipient\nline 4: invalid recipient",
 		"recipient,amount\n" + strings.Repeat("invalid,1\n", 99): "line 21: invalid recipient\nstopped after 20",
 	} {
@@ -90,18 +90,20 @@ func TestParseAmount(t *testing.T) {
 		{major, "0,05", 5, ""},
 		{major, "1.234,50", 123450, ""},
 		{major, "1,234.50", 123450, ""},
+		{major, "1,25,000.00", 12500000, ""},
+		{major, "12,-", 1200, ""},
 		{point, "1,230", 123000, ""},
 		{comma, "1,230", 123, ""},
 		{minor, "1,234", 0, "ambiguous"},
 		{major, "1.230", 0, "ambiguous"},
 		{minor, "100.00", 0, "--decimals"},
 		{major, "0.125", 0, "more than 2 decimals"},
-		{point, "12,50", 0, "expected a number"},
+		{point, "12,50", 0, "expected the decimal separator"},
 		{minor, "1,234 567", 0, "expected a number"},
-		{minor, "1.2E+07", 0, "expected a number"},
-		{minor, "-5", 0, "expected a number"},
+		{minor, "1.2E+07", 0, "scientific notation"},
+		{minor, "-5", 0, "expected a positive number"},
 		{minor, "$5", 0, "expected a number"},
-		{minor, "", 0, "expected a number"},
+		{minor, "", 0, "the cell is empty"},
 		{minor, "0", 0, "expected 1 to"},
 		{major, "92233720368547758.08", 0, "expected 1 to"},
 	} {
@@ -140,6 +142,8 @@ func TestEscapeText(t *testing.T) {
 		"": "", "invoice 7": "invoice 7", "Märzlohn": "Märzlohn", "market-1a": "market-1a",
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "'x": "''x",
 		"007": "'007", "1e5": "'1e5", "MAR1": "'MAR1", "May 2027": "'May 2027", "TRUE": "'TRUE",
+		"Mai 2027": "'Mai 2027", "janv.-27": "'janv.-27", "Mrz 27": "'Mrz 27", "май 2027": "'май 2027", "WAHR": "'WAHR", "CHF 5": "'CHF 5",
+		"Monday, May 3": "'Monday, May 3", "Gehalt Mai 2027": "Gehalt Mai 2027", "PO 4500": "PO 4500", "May": "May",
 		"a;=1+1": "a;'=1+1", "a\n=1\x1b\xff": "a\ufffd=1\ufffd\ufffd",
 	} {
 		require.Equal(t, expected, spreadsheet.EscapeText(value))

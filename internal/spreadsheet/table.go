@@ -2,7 +2,8 @@ package spreadsheet
 
 import (
 	"bytes"
-	"encoding/csv"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,98 +11,113 @@ import (
 	"unicode/utf8"
 )
 
-// table reads the rows below a header.
-type table struct {
-	reader           *csv.Reader
-	skippedLineCount int   // Lines above the reader's input.
-	fieldCount       int   // Up to the last named column.
-	fieldIndexes     []int // By Column; -1 if absent.
+const quoteAdvice = "quote any cell that contains the delimiter"
+
+var errRowsInCell = errors.New(`a quoted cell continues over the following rows; remove the quotation mark (") that starts it, ` +
+	"such as a ditto mark")
+
+// Table is the rows below a header.
+type Table struct {
+	source          source
+	header          record
+	fieldIndexes    []int             // By Column; -1 if absent.
+	namedFieldCount int               // Up to the last named column.
+	isValue         func(string) bool // Recognizes a cell of a row.
+
+	// In comma-separated text: the first lines with more fields than the header, and with at most as many.
+	longLine, regularLine int
 }
 
-func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
+// Row is one row of a Table. It is valid only during its visit.
+type Row struct {
+	Line  int      // In the file, from 1.
+	Cells []string // One per Column, trimmed; empty if the column is absent.
 
-func normalizeName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsLetter(character) || unicode.IsDigit(character) {
-			return unicode.ToLower(character)
-		}
-		return -1
-	}, name)
+	record record
+	table  *Table
 }
 
-func newReader(data []byte, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(data))
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	reader.TrimLeadingSpace = delimiter != '\t' // Trimming would merge the tabs around an empty cell.
-	return reader
+// HasCell reports whether isMatch accepts any cell of the row, those of ignored columns included.
+func (r Row) HasCell(isMatch func(cell string) bool) bool {
+	return slices.ContainsFunc(r.record.cells, func(cell string) bool { return isMatch(trimCell(cell)) })
 }
 
-func findHeader(data []byte, columns []Column) (*table, error) {
-	for lineIndex := 0; lineIndex <= maxTitleLines && len(data) > 0; lineIndex++ {
-		for _, delimiter := range delimiters {
-			header, err := newReader(data[:min(len(data), maxHeaderBytes)], delimiter).Read()
-			if err != nil {
-				continue
-			}
-			result, err := matchHeader(header, columns)
-			if err != nil {
-				return nil, err
-			}
-			if result != nil {
-				result.reader, result.skippedLineCount = newReader(data, delimiter), lineIndex
-				_, err = result.reader.Read() // The header again.
-				return result, err
-			}
-		}
-		_, data, _ = bytes.Cut(data, []byte("\n"))
+// trimCell removes spaces, and the invisible characters that copying from a web page leaves.
+func trimCell(cell string) string {
+	return strings.TrimFunc(cell, func(character rune) bool {
+		return unicode.IsSpace(character) || (character >= utf8.RuneSelf && unicode.Is(unicode.Cf, character))
+	})
+}
+
+func isFilled(cell string) bool { return trimCell(cell) != "" }
+
+// getCell returns the trimmed cell at index, which is empty if index is out of range.
+func getCell(cells []string, index int) string {
+	if index < 0 || index >= len(cells) {
+		return ""
 	}
-	var requiredNames []string
-	for _, column := range columns {
-		if column.IsRequired {
-			requiredNames = append(requiredNames, column.Names[0])
-		}
-	}
-	return nil, fmt.Errorf("no header with the columns %s in the first %d lines; expected CSV text, not a workbook",
-		strings.Join(requiredNames, " and "), maxTitleLines+1)
+	return trimCell(cells[index])
 }
 
-// matchHeader returns nil if header lacks a required column.
-func matchHeader(header []string, columns []Column) (*table, error) {
-	result := &table{fieldIndexes: slices.Repeat([]int{-1}, len(columns))}
-	var ambiguity error
-	for fieldIndex, name := range header {
-		if isFilled(name) {
-			result.fieldCount = fieldIndex + 1
-		}
-		index := slices.IndexFunc(columns, func(column Column) bool { return slices.Contains(column.Names, normalizeName(name)) })
-		if index < 0 {
-			continue
-		}
-		if previous := result.fieldIndexes[index]; previous >= 0 {
-			ambiguity = fmt.Errorf("the header has two %s columns, %q and %q; rename one", columns[index].Names[0], header[previous], name)
-		}
-		result.fieldIndexes[index] = fieldIndex
-	}
-	for index, column := range columns {
-		if column.IsRequired && result.fieldIndexes[index] < 0 {
-			return nil, nil
+// GetHeading returns the text with which the header names the column at columnIndex, or "" if it is absent.
+func (t *Table) GetHeading(columnIndex int) string {
+	return getCell(t.header.cells, t.fieldIndexes[columnIndex])
+}
+
+// ListIgnoredHeadings describes the columns of the file that no Column matches.
+func (t *Table) ListIgnoredHeadings() (headings []string) {
+	for index := range t.namedFieldCount {
+		if !slices.Contains(t.fieldIndexes, index) {
+			headings = append(headings, cmp.Or(getCell(t.header.cells, index), fmt.Sprint("column ", index+1)))
 		}
 	}
-	return result, ambiguity
+	return headings
 }
 
-func (t *table) selectCells(record, cells []string) error {
-	if len(record) > t.fieldCount && slices.ContainsFunc(record[t.fieldCount:], isFilled) {
-		return fmt.Errorf("the row has more cells than the header's %d; quote any cell that contains %q", t.fieldCount, t.reader.Comma)
+func (t *Table) selectCells(from record, cells []string) error {
+	if slices.ContainsFunc(from.cells, t.containsRows) {
+		return errRowsInCell
+	}
+	if len(from.cells) > t.namedFieldCount && slices.ContainsFunc(from.cells[t.namedFieldCount:], isFilled) {
+		return fmt.Errorf("the row has more cells than the header's %d; name every column, and %s", t.namedFieldCount, quoteAdvice)
+	}
+	if from.text != nil && len(from.cells) > len(t.header.cells) {
+		t.longLine = cmp.Or(t.longLine, from.line)
+	} else {
+		t.regularLine = cmp.Or(t.regularLine, from.line)
 	}
 	for index, fieldIndex := range t.fieldIndexes {
-		cells[index] = ""
-		if fieldIndex >= 0 && fieldIndex < len(record) {
-			cells[index] = strings.TrimSpace(record[fieldIndex])
-		}
-		if !utf8.ValidString(cells[index]) || strings.ContainsRune(cells[index], utf8.RuneError) {
-			return fmt.Errorf("cell %.80q is not UTF-8; save the file as CSV UTF-8", cells[index])
+		cells[index] = getCell(from.cells, fieldIndex)
+		if strings.ContainsRune(cells[index], utf8.RuneError) {
+			return fmt.Errorf("cell %.80q is not UTF-8; save the file as CSV UTF-8, or pass its --encoding, such as windows-1252",
+				cells[index])
 		}
 	}
 	return nil
+}
+
+// containsRows reports whether cell spans lines and holds a delimited value, as the text between two ditto marks does.
+func (t *Table) containsRows(cell string) bool {
+	if t.source.sheetName != "" || !strings.Contains(cell, "\n") || !strings.ContainsAny(cell, delimiters) {
+		return false
+	}
+	isSeparator := func(character rune) bool { return strings.ContainsRune(delimiters+"\n", character) }
+	return slices.ContainsFunc(strings.FieldsFunc(cell, isSeparator), func(part string) bool { return t.isValue(trimCell(part)) })
+}
+
+// checkRowLengths fails if only some rows have more fields than the header: an unquoted comma has then shifted their cells.
+func (t *Table) checkRowLengths() error {
+	if t.longLine == 0 || t.regularLine == 0 {
+		return nil
+	}
+	return fmt.Errorf("line %d: the row has more cells than the header and line %d; %s", t.longLine, t.regularLine, quoteAdvice)
+}
+
+// getUnquotedSuccessor returns the cell after the column at columnIndex, if only a bare comma separates the two.
+func (r Row) getUnquotedSuccessor(columnIndex int) string {
+	successor := getCell(r.record.cells, r.table.fieldIndexes[columnIndex]+1)
+	if successor == "" || !bytes.Contains(r.record.text, []byte(r.Cells[columnIndex]+","+successor)) {
+		return ""
+	}
+	return successor
 }

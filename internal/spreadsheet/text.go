@@ -2,19 +2,50 @@ package spreadsheet
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/goodsign/monday"
 )
 
+// ByteOrderMark starts a CSV file that is meant for a spreadsheet. Without it, Excel assumes the system's legacy encoding.
+const ByteOrderMark = "\ufeff"
+
+// minMonthAbbreviation is the length of the shortest prefix of a month's name that spreadsheets recognize.
+const minMonthAbbreviation = 3
+
 var (
-	// convertedWordPattern matches text that starts with a letter, and that spreadsheets convert to a boolean or a date.
-	convertedWordPattern = regexp.MustCompile(
-		`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ .,/-]*\d[\d .,/:-]*)\s*$`,
-	)
 	// embeddedFormulaPattern matches what becomes a formula where the semicolon is the delimiter.
 	embeddedFormulaPattern = regexp.MustCompile(`;([ "]*[=+@-])`)
+	booleanWords           = strings.Fields(`true false wahr falsch vrai faux verdadero falso verdadeiro vero waar onwaar sant falskt
+		sand falsk sann usann tosi epätosi prawda fałsz pravda nepravda igaz hamis doğru yanliş yanlış истина ложь`)
 )
+
+// getDateWords returns the words that dates contain in any language, each with whether it is a month.
+var getDateWords = sync.OnceValue(func() map[string]bool {
+	isMonth := map[string]bool{"am": false, "pm": false, "de": false, "mrz": true}
+	for _, locale := range monday.ListLocales() {
+		for _, name := range splitWords(strings.Join(slices.Concat(monday.GetLongDays(locale), monday.GetShortDays(locale)), " ")) {
+			if !isMonth[name] {
+				isMonth[name] = false
+			}
+		}
+		for _, name := range splitWords(strings.Join(slices.Concat(monday.GetLongMonths(locale), monday.GetShortMonths(locale)), " ")) {
+			letters := []rune(name)
+			for length := min(minMonthAbbreviation, len(letters)); length <= len(letters); length++ {
+				isMonth[string(letters[:length])] = true
+			}
+		}
+	}
+	return isMonth
+})
+
+func splitWords(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) })
+}
 
 // EscapeText returns value as a CSV cell that a spreadsheet keeps as text. It prefixes an apostrophe
 // to anything that could be read as a formula, number, date or boolean, and replaces control
@@ -35,9 +66,22 @@ func EscapeText(value string) string {
 	return value
 }
 
-// IsConvertible reports whether a spreadsheet could read value as a formula, number, date or boolean,
+// IsConvertible reports whether a spreadsheet in any locale could read value as a formula, number, date or boolean,
 // and so save it as different text.
 func IsConvertible(value string) bool {
-	first, _ := utf8.DecodeRuneInString(value)
-	return value != "" && (!unicode.IsLetter(first) || convertedWordPattern.MatchString(value))
+	if first, _ := utf8.DecodeRuneInString(value); !unicode.IsLetter(first) {
+		return value != ""
+	}
+	if !strings.ContainsFunc(value, unicode.IsDigit) {
+		return slices.Contains(booleanWords, strings.ToLower(strings.TrimSpace(value)))
+	}
+	words, hasMonth := splitWords(value), false
+	for _, word := range words {
+		isMonth, isDateWord := getDateWords()[word]
+		if !isDateWord {
+			return len(words) == 1 && isCurrencyName(word, "")
+		}
+		hasMonth = hasMonth || isMonth
+	}
+	return hasMonth
 }

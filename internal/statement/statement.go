@@ -1,25 +1,18 @@
-// Package statement writes an account's verified entries as CSV or JSON, in constant memory.
+// Package statement writes an account's verified entries as CSV, JSON or a workbook, in constant memory.
 package statement
 
 import (
-	"bufio"
 	"context"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
-	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
-
-const outputBufferBytes = 64 << 10
 
 // Format is an output format.
 type Format string
@@ -28,9 +21,10 @@ type Format string
 const (
 	FormatCSV  Format = "csv"
 	FormatJSON Format = "json"
+	FormatXLSX Format = "xlsx"
 )
 
-// CSVHeader and JSONHeader start a statement in each format.
+// CSVHeader and JSONHeader start a statement. A workbook has the columns of CSVHeader.
 const (
 	CSVHeader  = "sequence,time,kind,counterparty,amount,fee,balance_change,reference,id,nonce,reason"
 	JSONHeader = `{"entries":[`
@@ -63,63 +57,15 @@ func ParsePeriod(from, before string) (period client.Period, err error) {
 	return period, err
 }
 
-// entryWriter buffers entries in one format. JSON has one entry per line.
-type entryWriter struct {
-	buffer    *bufio.Writer
-	csvWriter *csv.Writer // Nil for JSON.
-}
-
-func newEntryWriter(output io.Writer, format Format) (*entryWriter, error) {
-	writer := &entryWriter{buffer: bufio.NewWriterSize(output, outputBufferBytes)}
-	switch format {
-	case FormatJSON:
-		return writer, nil
-	case FormatCSV:
-		writer.csvWriter = csv.NewWriter(writer.buffer) // Adopts the buffer.
-		return writer, writer.csvWriter.Write(strings.Split(CSVHeader, ","))
-	}
-	return nil, fmt.Errorf("format is %q, expected %q or %q", format, FormatCSV, FormatJSON)
-}
-
-func (w *entryWriter) writeEntry(receipt *protocol.Receipt) error {
-	entry := jsonview.NewEntry(receipt)
-	if w.csvWriter == nil {
-		return json.NewEncoder(w.buffer).Encode(&entry)
-	}
-	var counterparty, id, nonce string
-	if entry.Counterparty != (protocol.Address{}) {
-		counterparty = entry.Counterparty.String()
-	}
-	if entry.Nonce != 0 {
-		id, nonce = entry.ID.String(), strconv.FormatUint(entry.Nonce, 10)
-	}
-	return w.csvWriter.Write([]string{
-		strconv.FormatUint(entry.Sequence, 10), entry.Time.Format(time.RFC3339Nano), entry.Kind, counterparty,
-		strconv.FormatUint(entry.Amount, 10), strconv.FormatUint(entry.Fee, 10), strconv.FormatInt(entry.BalanceChange, 10),
-		spreadsheet.EscapeText(string(receipt.Reference)), id, nonce, entry.Reason,
-	})
-}
-
 // Write writes the entries of request.Period, and returns their summary if they are proved complete. JSON is
 // the object {"entries", "summary"}, and stays unterminated after an error.
 func Write(ctx context.Context, output io.Writer, account *client.Account, request Request) (*jsonview.Statement, error) {
-	writer, err := newEntryWriter(output, request.Format)
+	writer, err := newStatementWriter(output, request.Format)
 	if err != nil {
 		return nil, err
 	}
-	// The buffer keeps its first error for Flush.
-	writeJSONSyntax := func(text string) {
-		if request.Format == FormatJSON {
-			_, _ = writer.buffer.WriteString(text)
-		}
-	}
-	writeJSONSyntax(JSONHeader)
-	separator := "\n"
-	proved, err := account.ReadStatement(ctx, request.Period, func(receipt *protocol.Receipt) error {
-		writeJSONSyntax(separator)
-		separator = ","
-		return writer.writeEntry(receipt)
-	})
+	defer writer.Close()
+	proved, err := account.ReadStatement(ctx, request.Period, writer.writeEntry)
 	if err != nil {
 		return nil, fmt.Errorf("the statement is incomplete: %w", err)
 	}
@@ -133,18 +79,25 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 		}
 		summary.SetClosingBalance(proved.Current.Account.Balance - uint64(later.BalanceChange))
 	}
-	encoded, err := json.Marshal(summary)
-	writeJSONSyntax(`],"summary":` + string(encoded) + "}\n")
-	return &summary, errors.Join(err, writer.buffer.Flush())
+	return &summary, writer.finishStatement(&summary)
 }
 
 // Follow writes each entry after afterSequence as soon as it is verified, until ctx ends or an error occurs.
+// JSON has one entry per line.
 func Follow(ctx context.Context, output io.Writer, format Format, account *client.Account, afterSequence uint64) error {
-	writer, err := newEntryWriter(output, format)
-	if err != nil {
-		return err
+	var writeEntry func(*protocol.Receipt) error
+	switch format {
+	case FormatJSON:
+		writeEntry = func(receipt *protocol.Receipt) error {
+			return json.NewEncoder(output).Encode(jsonview.NewEntry(receipt))
+		}
+	case FormatCSV:
+		writer := newCSVWriter(output)
+		writeEntry = func(receipt *protocol.Receipt) error {
+			return errors.Join(writer.writeEntry(receipt), writer.buffer.Flush())
+		}
+	default:
+		return fmt.Errorf("the format of a feed is %q, expected %q or %q", format, FormatCSV, FormatJSON)
 	}
-	return account.FollowEntries(ctx, afterSequence, func(receipt *protocol.Receipt) error {
-		return errors.Join(writer.writeEntry(receipt), writer.buffer.Flush())
-	})
+	return account.FollowEntries(ctx, afterSequence, writeEntry)
 }

@@ -1,0 +1,118 @@
+package spreadsheet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// workbookSignature starts every .xlsx file, as it does any ZIP archive.
+const workbookSignature = "PK\x03\x04"
+
+// valueQueueLength is the number of rows by which the reader of a sheet's values can lead the reader of its displayed cells.
+const valueQueueLength = 64
+
+var errHiddenRow = errors.New("the row is hidden or filtered out; unhide it or delete it")
+
+func openWorkbook(data []byte) (*excelize.File, error) {
+	// With equal limits no part is unpacked to a temporary file, so the workbook needs no Close.
+	workbook, err := excelize.OpenReader(bytes.NewReader(data), excelize.Options{
+		UnzipSizeLimit: MaxFileBytes, UnzipXMLSizeLimit: MaxFileBytes, ShortDatePattern: "yyyy-mm-dd",
+	})
+	if errors.Is(err, io.EOF) || (err == nil && workbook.SheetCount == 0) {
+		err = errors.New("it has another format, such as .ods or .numbers")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the file is not a readable .xlsx workbook: %w; save it as .xlsx or as CSV UTF-8", err)
+	}
+	return workbook, nil
+}
+
+// openSheets returns a source for the sheet sheetName, or if that is empty, for each visible sheet.
+func openSheets(data []byte, sheetName string) (sources []source, err error) {
+	workbook, err := openWorkbook(data)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range workbook.GetSheetList() {
+		if isVisible, _ := workbook.GetSheetVisible(name); !strings.EqualFold(name, sheetName) && (sheetName != "" || !isVisible) {
+			continue
+		}
+		sheet := source{sheetName: name, readRecords: func(header record) iter.Seq[record] {
+			return readSheetRecords(data, workbook, name, header.line)
+		}}
+		for row := range readSheetRows(workbook, name, excelize.Options{}) {
+			if sheet.sample = append(sheet.sample, row); len(sheet.sample) == sampleLineCount {
+				break
+			}
+		}
+		sources = append(sources, sheet)
+	}
+	if len(sources) == 0 {
+		return nil, fmt.Errorf("--sheet is %q, expected one of %q", sheetName, workbook.GetSheetList())
+	}
+	return sources, nil
+}
+
+func readSheetRows(workbook *excelize.File, sheetName string, options excelize.Options) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		rows, err := workbook.Rows(sheetName)
+		line := 1
+		for ; err == nil && rows.Next(); line++ {
+			row := record{line: line}
+			isHidden := rows.GetRowOpts().Hidden
+			if row.cells, row.err = rows.Columns(options); isHidden && slices.ContainsFunc(row.cells, isFilled) {
+				row.err = errHiddenRow
+			}
+			if !yield(row) {
+				return
+			}
+		}
+		if err == nil {
+			err = rows.Close()
+		}
+		if err != nil {
+			yield(record{line: line, err: err})
+		}
+	}
+}
+
+// readSheetRecords yields the rows after headerLine. One pass of the library returns either the displayed cells or their values,
+// so a second pass runs concurrently, on its own copy of the workbook.
+func readSheetRecords(data []byte, workbook *excelize.File, sheetName string, headerLine int) iter.Seq[record] {
+	return func(yield func(record) bool) {
+		valueWorkbook, err := openWorkbook(data)
+		if err != nil {
+			yield(record{line: headerLine, err: err})
+			return
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		valueRows := make(chan record, valueQueueLength)
+		go func() {
+			defer close(valueRows)
+			for row := range readSheetRows(valueWorkbook, sheetName, excelize.Options{RawCellValue: true}) {
+				select {
+				case valueRows <- row:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}()
+		for row := range readSheetRows(workbook, sheetName, excelize.Options{}) {
+			valueRow := <-valueRows
+			row.values, row.err = valueRow.cells, cmp.Or(row.err, valueRow.err)
+			if row.line > headerLine && !yield(row) {
+				return
+			}
+		}
+	}
+}
