@@ -18,13 +18,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/proxy"
 )
 
 const (
 	defaultProxyListen   = "127.0.0.1:7410"
 	minProxyTokenBytes   = 16
-	proxyReadTimeout     = 10 * time.Second
+	maxProxyConnections  = 8192
 	proxyShutdownTimeout = 5 * time.Second
 )
 
@@ -113,13 +114,11 @@ func loadOrCreateToken(path string) (string, error) {
 
 // serveUntilDone cancels the requests in progress when ctx ends, and waits for their responses.
 func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: proxyReadTimeout,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-	}
+	maxConnections := httpserver.ComputeConnectionLimit(maxProxyConnections)
+	server := httpserver.New(handler)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(listener) }()
+	go func() { failure <- server.Serve(httpserver.NewListener(listener, maxConnections)) }()
 	select {
 	case err := <-failure:
 		return err

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/nalora/nalora/internal/httpserver"
 )
 
 const (
-	loopCallTimeout    = 2 * time.Second
-	adminHeaderTimeout = 10 * time.Second
-	adminIdleTimeout   = 2 * time.Minute
+	loopCallTimeout     = 2 * time.Second
+	maxAdminConnections = 64
 )
 
 var errNotRunning = errors.New("the node is starting or stopping")
@@ -47,12 +48,10 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	n.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.Admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{
-		Handler: n.Admin, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout,
-		ErrorLog: slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn),
-	}
+	server := httpserver.New(n.Admin)
+	server.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn)
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(httpserver.NewListener(listener, maxAdminConnections)); !errors.Is(err, http.ErrServerClosed) {
 			n.Logger.Error("admin endpoint stopped", "error", err)
 		}
 	}()

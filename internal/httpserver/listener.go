@@ -1,0 +1,129 @@
+package httpserver
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/fairshare"
+)
+
+const (
+	// connectionIdleUnit is about one round trip, for which a connection in use waits for its client.
+	connectionIdleUnit = 100 * time.Millisecond
+	// fullPollInterval is how often a new source's connection retries while no other one can be closed for it.
+	fullPollInterval = 10 * time.Millisecond
+	// maxReservedFiles covers a node's peer connections and its data files.
+	maxReservedFiles = 4096
+)
+
+// ComputeConnectionLimit returns maxConnections, or fewer if the process's limit on open files requires it. Half of
+// that limit, up to maxReservedFiles, stays free for the process's files and other connections.
+func ComputeConnectionLimit(maxConnections int) int {
+	fileLimit := getOpenFileLimit()
+	return int(min(uint64(maxConnections), fileLimit-min(fileLimit/2, maxReservedFiles)))
+}
+
+// Listener bounds the number of open connections, and shares them between sources as a fairshare.Pool does.
+type Listener struct {
+	net.Listener
+	pool   *fairshare.Pool
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// NewListener wraps inner, which must be a TCP listener.
+func NewListener(inner net.Listener, maxConnections int) *Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Listener{Listener: inner, pool: fairshare.NewPool(int64(maxConnections), connectionIdleUnit), ctx: ctx, cancel: cancel}
+}
+
+// Accept implements net.Listener. Its result is an idle *Connection.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		connection := &Connection{TCPConn: accepted.(*net.TCPConn)}
+		connection.ctx, connection.cancel = context.WithCancel(context.Background())
+		if l.acquireSlot(connection) {
+			return connection, nil
+		}
+		_ = connection.Close()
+	}
+}
+
+// acquireSlot waits only for a source without connections. Later connections then wait in the kernel.
+func (l *Listener) acquireSlot(connection *Connection) bool {
+	source := fairshare.NewSource(connection.GetRemoteAddress().Addr())
+	connection.lease = l.pool.NewLease(source, func() { _ = connection.Close() })
+	for !connection.lease.Resize(1) {
+		if l.pool.HasLease(source) || l.ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(fullPollInterval)
+	}
+	connection.lease.SetIdle(true)
+	return true
+}
+
+// Close implements net.Listener. It also ends the wait of Accept for a free slot.
+func (l *Listener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+// Connection is a connection of a Listener. It is idle unless it has a complete request in progress.
+type Connection struct {
+	*net.TCPConn
+	// ChargeRead, if it is set, runs after each read of byteCount bytes and can delay it. Its ctx ends with the connection.
+	ChargeRead func(ctx context.Context, byteCount int) error
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	lease  *fairshare.Lease
+
+	mutex        sync.Mutex
+	requestCount int
+}
+
+// GetRemoteAddress returns the client's address and port.
+func (c *Connection) GetRemoteAddress() netip.AddrPort {
+	remote := c.RemoteAddr().(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(remote.Addr().Unmap().WithZone(""), remote.Port())
+}
+
+// RunBusy calls wait, during which the connection waits for the server and is not idle. Its ctx ends with the connection.
+func (c *Connection) RunBusy(wait func(ctx context.Context) error) error {
+	c.addRequests(1)
+	defer c.addRequests(-1)
+	return wait(c.ctx)
+}
+
+func (c *Connection) addRequests(count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasIdle := c.requestCount == 0
+	if c.requestCount += count; wasIdle || c.requestCount == 0 {
+		c.lease.SetIdle(!wasIdle)
+	}
+}
+
+// Read implements net.Conn.
+func (c *Connection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	if count > 0 && c.ChargeRead != nil && c.ChargeRead(c.ctx, count) != nil {
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+// Close implements net.Conn.
+func (c *Connection) Close() error {
+	c.cancel()
+	defer c.lease.Release()
+	return c.TCPConn.Close()
+}

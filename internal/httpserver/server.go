@@ -1,0 +1,86 @@
+// Package httpserver holds what every HTTP server of the project needs against slow and silent clients: timeouts
+// for each phase of a connection, and a limit on connections that is shared between their sources.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// ReadTimeout bounds the TLS handshake, and the headers and body of one request.
+	ReadTimeout = 15 * time.Second
+	// WriteTimeout is the longest time for which a client may block one write of a response.
+	WriteTimeout   = 10 * time.Second
+	idleTimeout    = time.Minute
+	maxHeaderBytes = 16 << 10
+)
+
+type connectionKey struct{}
+
+// New returns a server for handler. It must serve a Listener.
+func New(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: trackRequests(handler), ConnContext: attachConnection,
+		ReadTimeout: ReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	}
+}
+
+// GetConnection returns the connection of a request's context.
+func GetConnection(ctx context.Context) *Connection { return ctx.Value(connectionKey{}).(*Connection) }
+
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// trackRequests applies WriteTimeout, and marks a connection as busy from the end of a request's body to the end of its handler.
+func trackRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body := &trackedBody{ReadCloser: request.Body, connection: GetConnection(request.Context())}
+		if request.ContentLength == 0 {
+			body.markComplete()
+		}
+		defer body.endRequest()
+		tracked := *request // The server inspects the type of the original's Body.
+		tracked.Body = body
+		next.ServeHTTP(&timedWriter{ResponseWriter: writer}, &tracked)
+		if request.ProtoMajor == 1 {
+			// The server writes the buffered rest of the response after the handler returns.
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(WriteTimeout))
+		}
+	})
+}
+
+type trackedBody struct {
+	io.ReadCloser
+	connection *Connection
+	isComplete bool
+}
+
+func (b *trackedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err == io.EOF {
+		b.markComplete()
+	}
+	return count, err
+}
+
+func (b *trackedBody) markComplete() {
+	if !b.isComplete {
+		b.isComplete = true
+		b.connection.addRequests(1)
+	}
+}
+
+func (b *trackedBody) endRequest() {
+	if b.isComplete {
+		b.connection.addRequests(-1)
+	}
+}
