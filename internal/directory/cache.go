@@ -28,7 +28,7 @@ type cachedShard struct {
 	Committee       protocol.Committee
 	PreviousMembers protocol.Directory
 	Changes         []*protocol.EpochChange // At most the newest.
-	Records         []record
+	Records         []Record
 }
 
 // Code implements codec.Value.
@@ -39,7 +39,7 @@ func (f *cache) Code(c *codec.Codec) {
 		shard.Committee.Code(c)
 		shard.PreviousMembers.Code(c)
 		codeChanges(c, &shard.Changes)
-		codec.List(c, &shard.Records, maxSectionRecords, (*record).Code)
+		codec.List(c, &shard.Records, maxSectionRecords, (*Record).Code)
 		if len(shard.Committee.Directory.NodeKeys) == 0 {
 			c.Failf("committee of shard %d is empty", shard.Committee.Document.Shard)
 		}

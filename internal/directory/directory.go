@@ -53,7 +53,7 @@ type Directory struct {
 	self          peer.ID
 	shards        []shardState
 	memberShards  map[peer.ID]protocol.ShardID // Of the newest and previous committees.
-	records       map[peer.ID]*record          // Of members, candidates, referrals and this node.
+	records       map[peer.ID]*Record          // Of members, candidates, referrals and this node.
 	candidates    []peer.ID
 	formerMembers []peer.ID
 	relayPeers    []peer.ID
@@ -80,7 +80,7 @@ func Open(config Config) (*Directory, error) {
 	}
 	d := &Directory{
 		config: config, network: config.Genesis.ComputeNetworkID(), self: config.Key.PublicKey(),
-		shards: make([]shardState, len(config.Genesis.Shards)), records: map[peer.ID]*record{},
+		shards: make([]shardState, len(config.Genesis.Shards)), records: map[peer.ID]*Record{},
 	}
 	for index := range d.shards {
 		d.shards[index].committee = config.Genesis.BuildCommittee(protocol.ShardID(index))
@@ -166,7 +166,7 @@ func (d *Directory) SetRelayPeers(ids []peer.ID) {
 
 // Handle implements peer.Component.
 func (d *Directory) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
-	var received message
+	var received Message
 	if err := codec.Decode(payload, &received); err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (d *Directory) Tick(now time.Time) time.Time {
 	}
 	if d.shouldAnnounce {
 		d.shouldAnnounce = false
-		d.sendMessage(&message{Sections: d.buildOwnRecordSections()}, d.listShardPeers()...)
+		d.sendMessage(&Message{Sections: d.buildOwnRecordSections()}, d.listShardPeers()...)
 	}
 	return peer.PickEarliest(d.pollPeers(now), d.pushUpdates(now), d.saveFile(now))
 }
@@ -211,7 +211,7 @@ func (d *Directory) handleCommitteeChange(shard protocol.ShardID, shouldForward 
 	}
 }
 
-func (d *Directory) sendMessage(sent *message, recipients ...peer.ID) {
+func (d *Directory) sendMessage(sent *Message, recipients ...peer.ID) {
 	sent.Shard = d.config.Shard
 	payload := codec.Encode(sent)
 	for _, recipient := range recipients {

@@ -173,7 +173,7 @@ func TestTrustedDocumentReplacesTheHistory(t *testing.T) {
 	for _, node := range c.listRunningNodes(0) {
 		node.directory.ObserveDocuments([]*protocol.StakeDocument{nil, &newest.Next.Document})
 	}
-	forged := codec.Encode(&message{Sections: []section{{Shard: 1, Document: &protocol.StakeDocument{Epoch: newest.Closing.Header.Epoch}}}})
+	forged := codec.Encode(&Message{Sections: []Section{{Shard: 1, Document: &protocol.StakeDocument{Epoch: newest.Closing.Header.Epoch}}}})
 	require.ErrorIs(t, c.gateways[0].directory.Handle(c.now, c.gateways[1].id, peer.TopicDirectory, forged), protocol.ErrInvalidDocument)
 	c.waitForConvergence(2 * maxPollInterval)
 	for _, node := range c.listRunningNodes(0) {
@@ -186,25 +186,25 @@ func TestInvalidMessageChangesNothing(t *testing.T) {
 	target, source := c.committees[0][0], c.committees[1][0]
 	change := c.certifyChange(1, c.committees[1][:3])
 	source.directory.signRecord(source.directory.getSequence(source.id) + 1)
-	valid := codec.Encode(&message{
-		Sections: []section{
+	valid := codec.Encode(&Message{
+		Sections: []Section{
 			{Shard: 1, Changes: []*protocol.EpochChange{change}, Records: source.directory.buildOwnRecordSections()[0].Records},
 		},
 	})
 	for _, test := range []struct {
 		expected error
-		corrupt  func(*message, *section)
+		corrupt  func(*Message, *Section)
 	}{
-		{protocol.ErrInvalidSignature, func(_ *message, s *section) { s.Records[0].Address = "other.invalid:1" }},
-		{protocol.ErrInvalidSignature, func(_ *message, s *section) { s.Changes[0].Closing.Certificate.Signatures[0][0] ^= 1 }},
-		{protocol.ErrInvalidDocument, func(_ *message, s *section) { s.Changes[0].Next.Directory.NodeKeys[0][0] ^= 1 }},
-		{protocol.ErrInvalidCertificate, func(_ *message, s *section) { s.Shard = 0 }},
-		{codec.ErrMalformed, func(_ *message, s *section) { s.Records[0].Address = "line\nbreak" }},
-		{ErrInvalidMessage, func(_ *message, s *section) { s.Shard = 2 }},
-		{ErrInvalidMessage, func(m *message, s *section) { m.Sections = append(m.Sections, *s) }},
-		{ErrInvalidMessage, func(m *message, _ *section) { m.Summaries = make([]summary, 1) }},
+		{protocol.ErrInvalidSignature, func(_ *Message, s *Section) { s.Records[0].Address = "other.invalid:1" }},
+		{protocol.ErrInvalidSignature, func(_ *Message, s *Section) { s.Changes[0].Closing.Certificate.Signatures[0][0] ^= 1 }},
+		{protocol.ErrInvalidDocument, func(_ *Message, s *Section) { s.Changes[0].Next.Directory.NodeKeys[0][0] ^= 1 }},
+		{protocol.ErrInvalidCertificate, func(_ *Message, s *Section) { s.Shard = 0 }},
+		{codec.ErrMalformed, func(_ *Message, s *Section) { s.Records[0].Address = "line\nbreak" }},
+		{ErrInvalidMessage, func(_ *Message, s *Section) { s.Shard = 2 }},
+		{ErrInvalidMessage, func(m *Message, s *Section) { m.Sections = append(m.Sections, *s) }},
+		{ErrInvalidMessage, func(m *Message, _ *Section) { m.Summaries = make([]Summary, 1) }},
 	} {
-		var corrupted message
+		var corrupted Message
 		require.NoError(t, codec.Decode(valid, &corrupted))
 		test.corrupt(&corrupted, &corrupted.Sections[0])
 		require.ErrorIs(t, target.directory.Handle(c.now, source.id, peer.TopicDirectory, codec.Encode(&corrupted)), test.expected)
@@ -248,9 +248,9 @@ func TestCommittedCacheSampleOpensAndDamageFallsBackToGenesis(t *testing.T) {
 func FuzzHandle(f *testing.F) {
 	c := startCluster(f, 2, 2)
 	target, source := c.committees[0][0], c.committees[1][0]
-	f.Add(codec.Encode(&message{Summaries: make([]summary, 2), Sections: source.directory.buildOwnRecordSections()}))
-	f.Add(codec.Encode(&message{
-		Sections: []section{{Shard: 1, Epoch: 9, Changes: []*protocol.EpochChange{c.certifyChange(1, c.committees[1])}}},
+	f.Add(codec.Encode(&Message{Summaries: make([]Summary, 2), Sections: source.directory.buildOwnRecordSections()}))
+	f.Add(codec.Encode(&Message{
+		Sections: []Section{{Shard: 1, Epoch: 9, Changes: []*protocol.EpochChange{c.certifyChange(1, c.committees[1])}}},
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c.t, c.inFlight = t, nil

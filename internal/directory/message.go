@@ -18,50 +18,50 @@ var tagMessage = codec.Tag{Domain: "DM", Version: 1}
 // ErrInvalidMessage means that a message does not fit this network's shards.
 var ErrInvalidMessage = errors.New("invalid directory message")
 
-// message is the payload of peer.TopicDirectory. One with Summaries asks for a reply.
-type message struct {
+// Message is the payload of peer.TopicDirectory. One with Summaries asks for a reply.
+type Message struct {
 	Shard       protocol.ShardID // Of the sender.
-	Summaries   []summary        // By shard.
-	Sections    []section        // Each for a different shard.
+	Summaries   []Summary        // By shard.
+	Sections    []Section        // Each for a different shard.
 	IsTruncated bool             // The sender has more than fits in one message.
 }
 
-// summary is what a requester knows about one shard.
-type summary struct {
+// Summary is what a requester knows about one shard.
+type Summary struct {
 	Epoch         uint64 // It needs the changes from the one that closes this epoch.
 	LacksDocument bool   // It has only the hash of the document of Epoch.
 	Digest        uint64 // Of its records of the members.
 }
 
-// section carries updates of one shard.
-type section struct {
+// Section carries updates of one shard.
+type Section struct {
 	Shard    protocol.ShardID
 	Epoch    uint64                  // The sender's newest epoch; zero in a request.
 	Document *protocol.StakeDocument // Of the epoch that the first change closes, for a requester that lacks it.
 	Changes  []*protocol.EpochChange // Consecutive.
-	Records  []record
+	Records  []Record
 }
 
 // Code implements codec.Value.
-func (m *message) Code(c *codec.Codec) {
+func (m *Message) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
 	m.Shard.Code(c)
-	codec.List(c, &m.Summaries, protocol.MaxShards, func(s *summary, c *codec.Codec) {
+	codec.List(c, &m.Summaries, protocol.MaxShards, func(s *Summary, c *codec.Codec) {
 		c.Varint(&s.Epoch)
 		c.Bool(&s.LacksDocument)
 		c.Uint64(&s.Digest)
 	})
-	codec.List(c, &m.Sections, protocol.MaxShards, (*section).Code)
+	codec.List(c, &m.Sections, protocol.MaxShards, (*Section).Code)
 	c.Bool(&m.IsTruncated)
 }
 
 // Code implements codec.Value.
-func (s *section) Code(c *codec.Codec) {
+func (s *Section) Code(c *codec.Codec) {
 	s.Shard.Code(c)
 	c.Varint(&s.Epoch)
 	codec.Optional(c, &s.Document, (*protocol.StakeDocument).Code)
 	codeChanges(c, &s.Changes)
-	codec.List(c, &s.Records, maxSectionRecords, (*record).Code)
+	codec.List(c, &s.Records, maxSectionRecords, (*Record).Code)
 }
 
 func codeChanges(c *codec.Codec, changes *[]*protocol.EpochChange) {
@@ -73,7 +73,7 @@ func codeChanges(c *codec.Codec, changes *[]*protocol.EpochChange) {
 	})
 }
 
-func (m *message) validate(shardCount int) error {
+func (m *Message) validate(shardCount int) error {
 	if int(m.Shard) >= shardCount || (len(m.Summaries) != 0 && len(m.Summaries) != shardCount) {
 		return fmt.Errorf("%w: sender's shard is %d and it has %d summaries, but the network has %d shards",
 			ErrInvalidMessage, m.Shard, len(m.Summaries), shardCount)

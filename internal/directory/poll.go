@@ -142,7 +142,7 @@ func (d *Directory) pollReferrals() {
 }
 
 // followUpMessage asks the sender of received again if it is likely to have more.
-func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *message, hasUpdates bool) {
+func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *Message, hasUpdates bool) {
 	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
 		return epoch > d.shards[shard].getNextClosedEpoch()
 	}
@@ -169,11 +169,11 @@ func (d *Directory) sendRequest(targets ...peer.ID) {
 	if len(targets) == 0 {
 		return
 	}
-	request := &message{Sections: d.buildOwnRecordSections()}
+	request := &Message{Sections: d.buildOwnRecordSections()}
 	for index := range d.shards {
 		state := &d.shards[index]
 		digest := d.computeDigest(d.listRecordOwners(protocol.ShardID(index), d.config.Shard))
-		request.Summaries = append(request.Summaries, summary{
+		request.Summaries = append(request.Summaries, Summary{
 			Epoch:         state.getNextClosedEpoch(),
 			LacksDocument: state.anchor != nil,
 			Digest:        digest,

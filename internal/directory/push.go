@@ -62,7 +62,7 @@ func (d *Directory) pushUpdates(now time.Time) time.Time {
 		return d.nextPushAt
 	}
 	d.hasUnpushedUpdates, d.nextPushAt = false, now.Add(minPushInterval)
-	var outbound, inbound []section
+	var outbound, inbound []Section
 	for index := range d.shards {
 		switch updated := d.takeUnpushedUpdates(now, protocol.ShardID(index)); {
 		case len(updated.Changes)+len(updated.Records) == 0:
@@ -81,9 +81,9 @@ func (d *Directory) pushUpdates(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (d *Directory) takeUnpushedUpdates(now time.Time, shard protocol.ShardID) section {
+func (d *Directory) takeUnpushedUpdates(now time.Time, shard protocol.ShardID) Section {
 	state := &d.shards[shard]
-	updated := section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
+	updated := Section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
 	owners := state.unpushedRecords
 	// A change whose epoch has already ended comes from catching up, and is not new to anyone else.
 	if state.hasUnpushedChange && len(state.recentChanges) > 0 && now.Before(state.getOverdueTime()) {

@@ -18,22 +18,22 @@ var tagRecord = codec.Tag{Domain: "DA", Version: 1}
 // ErrInvalidAddress means that an advertised address is empty, too long or not printable ASCII.
 var ErrInvalidAddress = errors.New("invalid peer address")
 
-// record is a node's signed statement of its address.
-type record struct {
+// Record is a node's signed statement of its address.
+type Record struct {
 	NodeKey   peer.ID
 	Sequence  uint64 // Positive. The record with the highest one is current.
 	Address   string
 	Signature protocol.Signature
 }
 
-func (r *record) codeStatement(c *codec.Codec) {
+func (r *Record) codeStatement(c *codec.Codec) {
 	r.NodeKey.Code(c)
 	c.Uint64(&r.Sequence)
 	c.String(&r.Address, maxAddressBytes)
 }
 
 // Code implements codec.Value.
-func (r *record) Code(c *codec.Codec) {
+func (r *Record) Code(c *codec.Codec) {
 	r.codeStatement(c)
 	r.Signature.Code(c)
 	if err := checkAddress(r.Address); err != nil {
@@ -41,7 +41,7 @@ func (r *record) Code(c *codec.Codec) {
 	}
 }
 
-func (r *record) encodeStatement(network protocol.NetworkID) []byte {
+func (r *Record) EncodeStatement(network protocol.NetworkID) []byte {
 	var c codec.Codec
 	c.Tag(tagRecord)
 	network.Code(&c)
@@ -78,8 +78,8 @@ func (d *Directory) signFirstRecord(now time.Time) {
 }
 
 func (d *Directory) signRecord(sequence uint64) {
-	signed := &record{NodeKey: d.self, Sequence: sequence, Address: d.config.Address}
-	signed.Signature = d.config.Key.Sign(signed.encodeStatement(d.network))
+	signed := &Record{NodeKey: d.self, Sequence: sequence, Address: d.config.Address}
+	signed.Signature = d.config.Key.Sign(signed.EncodeStatement(d.network))
 	d.records[d.self], d.areRoutesStale, d.saver.isDirty = signed, true, true
 	if d.isValidator(d.self) {
 		d.queueRecordPush(d.config.Shard, d.self)
@@ -87,7 +87,7 @@ func (d *Directory) signRecord(sequence uint64) {
 }
 
 // storeRecord adopts a verified record, unless a newer one is stored.
-func (d *Directory) storeRecord(received record) (isNew bool) {
+func (d *Directory) storeRecord(received Record) (isNew bool) {
 	switch {
 	case received.Sequence <= d.getSequence(received.NodeKey):
 		return false
@@ -105,6 +105,6 @@ func (d *Directory) storeRecord(received record) (isNew bool) {
 	return false
 }
 
-func (d *Directory) buildOwnRecordSections() []section {
-	return []section{{Shard: d.config.Shard, Records: []record{*d.records[d.self]}}}
+func (d *Directory) buildOwnRecordSections() []Section {
+	return []Section{{Shard: d.config.Shard, Records: []Record{*d.records[d.self]}}}
 }

@@ -61,7 +61,7 @@ func (d *Directory) publishRoutes() {
 		updateRoutes(append(d.listShardPeers(), d.listAllCounterparts()...), func(route *peer.Route) { route.KeepControlOpen = true })
 	}
 	// Before the first tick the caller has not set the candidates, whose records the cache may hold.
-	maps.DeleteFunc(d.records, func(id peer.ID, _ *record) bool {
+	maps.DeleteFunc(d.records, func(id peer.ID, _ *Record) bool {
 		_, hasRoute := routes[id]
 		return d.isStarted && !hasRoute && id != d.self
 	})

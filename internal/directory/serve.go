@@ -15,7 +15,7 @@ const (
 )
 
 // serveRequest replies with what the requester's summaries lack, if anything.
-func (d *Directory) serveRequest(from peer.ID, request *message) {
+func (d *Directory) serveRequest(from peer.ID, request *Message) {
 	known := request.Summaries[d.config.Shard]
 	own := d.shards[d.config.Shard].buildSection(known)
 	if known.Epoch >= own.Epoch || len(own.Changes) > 0 || d.archiveReadCount == maxArchiveReads {
@@ -31,7 +31,7 @@ func (d *Directory) serveRequest(from peer.ID, request *message) {
 
 // readHistory fills own with one message's worth of changes. It stops at the first that the archive lacks, which
 // is normal while the node itself catches up.
-func readHistory(archive Archive, known summary, own *section) {
+func readHistory(archive Archive, known Summary, own *Section) {
 	if known.LacksDocument {
 		change, err := archive.ReadEpochChange(known.Epoch - 1)
 		if err != nil || change == nil {
@@ -50,8 +50,8 @@ func readHistory(archive Archive, known summary, own *section) {
 	}
 }
 
-func (d *Directory) sendReply(to peer.ID, request *message, own section) {
-	var sections []section
+func (d *Directory) sendReply(to peer.ID, request *Message, own Section) {
+	var sections []Section
 	// A random first shard ensures that truncation omits no shard for ever.
 	firstShard := d.config.Random.IntN(len(d.shards))
 	for offset := range d.shards {
@@ -73,8 +73,8 @@ func (d *Directory) sendReply(to peer.ID, request *message, own section) {
 }
 
 // packSections returns a message with as much of sections as fits, preferring changes to records.
-func packSections(sections []section) *message {
-	packed, freeBytes := &message{}, maxSectionsBytes
+func packSections(sections []Section) *Message {
+	packed, freeBytes := &Message{}, maxSectionsBytes
 	for _, next := range sections {
 		byteCount := len(codec.Encode(&next))
 		for byteCount > freeBytes && len(next.Records)+len(next.Changes) > 0 {

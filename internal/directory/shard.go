@@ -53,8 +53,8 @@ func (s *shardState) findDocument(epoch uint64) *protocol.StakeDocument {
 }
 
 // buildSection returns the changes that a peer with known lacks, if they are kept.
-func (s *shardState) buildSection(known summary) section {
-	built := section{Shard: s.committee.Document.Shard, Epoch: s.committee.Document.Epoch}
+func (s *shardState) buildSection(known Summary) Section {
+	built := Section{Shard: s.committee.Document.Shard, Epoch: s.committee.Document.Epoch}
 	if known.LacksDocument {
 		built.Document = s.findDocument(known.Epoch)
 	}
@@ -123,7 +123,7 @@ func (d *Directory) listShardPeers() []peer.ID {
 	return slices.DeleteFunc(d.listRecordOwners(d.config.Shard, d.config.Shard), func(id peer.ID) bool { return id == d.self })
 }
 
-func (d *Directory) listRecords(owners []peer.ID) (records []record) {
+func (d *Directory) listRecords(owners []peer.ID) (records []Record) {
 	for _, id := range owners {
 		if found := d.records[id]; found != nil && len(records) < maxSectionRecords {
 			records = append(records, *found)

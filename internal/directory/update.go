@@ -17,13 +17,13 @@ type update struct {
 	shard         protocol.ShardID
 	baseDocument  *protocol.StakeDocument
 	changes       []*protocol.EpochChange
-	records       []record
+	records       []Record
 	referrals     []peer.ID
 	referralEpoch uint64
 }
 
 // verifyMessage returns the verified updates in received, and changes nothing.
-func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, error) {
+func (d *Directory) verifyMessage(from peer.ID, received *Message) ([]update, error) {
 	updates := make([]update, len(received.Sections))
 	acceptsReferrals := !received.IsTruncated && slices.Contains(d.poller.recentTargets, from)
 	var items []signature.Item
@@ -35,7 +35,7 @@ func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, er
 		d.selectRecords(next, offered, acceptsReferrals)
 		for recordIndex := range next.records {
 			signed := &next.records[recordIndex]
-			items = append(items, signed.NodeKey.NewBatchItem(signed.encodeStatement(d.network), &signed.Signature))
+			items = append(items, signed.NodeKey.NewBatchItem(signed.EncodeStatement(d.network), &signed.Signature))
 		}
 	}
 	if invalidIndexes := signature.FindInvalid(items); len(invalidIndexes) > 0 {
@@ -44,7 +44,7 @@ func (d *Directory) verifyMessage(from peer.ID, received *message) ([]update, er
 	return updates, nil
 }
 
-func (d *Directory) verifyChanges(next *update, offered *section) error {
+func (d *Directory) verifyChanges(next *update, offered *Section) error {
 	state := &d.shards[offered.Shard]
 	document := &state.committee.Document
 	next.shard = offered.Shard
@@ -68,7 +68,7 @@ func (d *Directory) verifyChanges(next *update, offered *section) error {
 }
 
 // selectRecords picks the referrals, and the new records whose owners this node will know after next.
-func (d *Directory) selectRecords(next *update, offered *section, acceptsReferrals bool) {
+func (d *Directory) selectRecords(next *update, offered *Section, acceptsReferrals bool) {
 	state := &d.shards[offered.Shard]
 	var newMembers []peer.ID
 	if len(next.changes) > 0 {

@@ -30,7 +30,7 @@ func TestEarlySlicesRetainLittleMemory(t *testing.T) {
 	for range maxEarlySlices {
 		padded := small
 		padded.Remainder = make(protocol.Proof, 1_000_000)
-		require.NoError(t, proposer.Handle(h.now, members[2], codec.Encode(&message{Offer: []protocol.Slice{small, padded}})))
+		require.NoError(t, proposer.Handle(h.now, members[2], codec.Encode(&Message{Offer: []protocol.Slice{small, padded}})))
 	}
 	require.Less(t, measureHeapBytes()-initialBytes, int64(16<<20))
 	runtime.KeepAlive(h)

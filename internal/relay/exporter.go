@@ -26,7 +26,7 @@ const (
 
 // stream is the source's side of one subscription. Each subscriber has at most one.
 type stream struct {
-	subscription
+	Subscription
 	subscriber  peer.ID
 	destination protocol.ShardID
 	renewedAt   time.Time
@@ -53,7 +53,7 @@ type exporter struct {
 	streams []*stream
 }
 
-func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol.ShardID, request *subscription) {
+func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol.ShardID, request *Subscription) {
 	index := slices.IndexFunc(e.streams, func(open *stream) bool { return open.subscriber == from })
 	if index < 0 {
 		index = len(e.streams)
@@ -63,7 +63,7 @@ func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol
 	if renewed.StreamID == request.StreamID && request.Position.isBefore(renewed.Position) {
 		request.Position = renewed.Position
 	}
-	renewed.subscription, renewed.renewedAt = *request, now
+	renewed.Subscription, renewed.renewedAt = *request, now
 }
 
 func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Time) {
@@ -75,7 +75,7 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 		}
 		channel := &committed.Channels[open.destination]
 		hasProgress := open.Position.Index < open.IndexLimit &&
-			open.Position.isBefore(position{Epoch: committed.Committee.Document.Epoch, Index: channel.Outbox.Size})
+			open.Position.isBefore(Position{Epoch: committed.Committee.Document.Epoch, Index: channel.Outbox.Size})
 		dueAt := open.sentAt.Add(keepAliveInterval)
 		if hasProgress {
 			dueAt = open.slicedAt.Add(open.computeSliceInterval(channel.Outbox.Size))
@@ -95,7 +95,7 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 }
 
 func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
-	request, destination := open.subscription, open.destination
+	request, destination := open.Subscription, open.destination
 	entryLimit := int(min(segmentEntries, request.IndexLimit-min(request.IndexLimit, request.Position.Index)))
 	var slice *protocol.Slice
 	var err error
@@ -121,7 +121,7 @@ func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
 func (e *exporter) sendDelivery(now time.Time, open *stream, tipTime protocol.Timestamp, slice *protocol.Slice) {
 	open.sentAt = now
 	open.hasBacklog = slice != nil && (len(slice.Entries) == segmentEntries || slice.NextDocument != nil)
-	e.config.Network.Send(open.subscriber, peer.TopicRelay, codec.Encode(&message{
-		Delivery: &delivery{StreamID: open.StreamID, Position: open.Position, TipTime: tipTime, Slice: slice},
+	e.config.Network.Send(open.subscriber, peer.TopicRelay, codec.Encode(&Message{
+		Delivery: &Delivery{StreamID: open.StreamID, Position: open.Position, TipTime: tipTime, Slice: slice},
 	}))
 }

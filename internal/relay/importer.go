@@ -35,7 +35,7 @@ type importer struct {
 	dutyStartedAt time.Time // Zero before the first duty.
 	heardAt       time.Time
 	sentAt        time.Time
-	sent          subscription
+	sent          Subscription
 
 	// While isProbing, the first member that answers the subscription becomes member.
 	isProbing   bool
@@ -106,7 +106,7 @@ func (m *importer) probeMembers(now time.Time, head *ledger.Version) {
 func (m *importer) sendSubscription(to peer.ID, head *ledger.Version) {
 	m.sent.Position = m.getEnd()
 	m.sent.Acknowledged = head.Channels[m.source].Acknowledged
-	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&message{Subscription: &m.sent}))
+	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&Message{Subscription: &m.sent}))
 }
 
 // restartStream derives the ID from the clock, so that it also differs from those of an earlier process.
@@ -116,7 +116,7 @@ func (m *importer) restartStream(now time.Time) {
 }
 
 // handleDelivery also accepts slices from a replaced member, whose stream runs until its lease ends.
-func (m *importer) handleDelivery(now time.Time, from peer.ID, received *delivery, committed, head *ledger.Version) error {
+func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Delivery, committed, head *ledger.Version) error {
 	if received.Slice != nil {
 		if err := m.add(*received.Slice, committed, head); err != nil && !errors.Is(err, errGap) {
 			return err

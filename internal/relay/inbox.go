@@ -35,16 +35,16 @@ type inbox struct {
 	earlySlices []protocol.Slice // Not verified.
 }
 
-func getCursor(version *ledger.Version, source protocol.ShardID) position {
+func getCursor(version *ledger.Version, source protocol.ShardID) Position {
 	channel := &version.Channels[source]
-	return position{Epoch: channel.PeerEpoch, Index: channel.Inbox.Size}
+	return Position{Epoch: channel.PeerEpoch, Index: channel.Inbox.Size}
 }
 
-func (b *inbox) getEnd() position { return position{Epoch: b.document.Epoch, Index: b.frontier.Size} }
+func (b *inbox) getEnd() Position { return Position{Epoch: b.document.Epoch, Index: b.frontier.Size} }
 
 // progress is what a state, or a receiver of slices, already has of one channel.
 type progress struct {
-	cursor       position
+	cursor       Position
 	acknowledged uint64
 }
 

@@ -7,28 +7,28 @@ import (
 
 var tagMessage = codec.Tag{Domain: "RL", Version: 1}
 
-// position is a point in a channel: the source epoch whose committee certifies the next slice, and the
+// Position is a point in a channel: the source epoch whose committee certifies the next slice, and the
 // index of the next entry.
-type position struct {
+type Position struct {
 	Epoch uint64
 	Index uint64
 }
 
-func (p *position) Code(c *codec.Codec) {
+func (p *Position) Code(c *codec.Codec) {
 	c.Varint(&p.Epoch)
 	c.Varint(&p.Index)
 }
 
-func (p position) isBefore(other position) bool {
+func (p Position) isBefore(other Position) bool {
 	return p.Epoch < other.Epoch || (p.Epoch == other.Epoch && p.Index < other.Index)
 }
 
-func getStart(slice *protocol.Slice) position {
-	return position{Epoch: slice.Source.Header.Epoch, Index: slice.FirstIndex}
+func getStart(slice *protocol.Slice) Position {
+	return Position{Epoch: slice.Source.Header.Epoch, Index: slice.FirstIndex}
 }
 
-func getEnd(slice *protocol.Slice) position {
-	end := position{Epoch: slice.Source.Header.Epoch, Index: slice.FirstIndex + uint64(len(slice.Entries))}
+func getEnd(slice *protocol.Slice) Position {
+	end := Position{Epoch: slice.Source.Header.Epoch, Index: slice.FirstIndex + uint64(len(slice.Entries))}
 	if slice.NextDocument != nil {
 		end.Epoch++
 	}
@@ -37,47 +37,47 @@ func getEnd(slice *protocol.Slice) position {
 
 func getAcknowledgement(slice *protocol.Slice) uint64 { return slice.Channel.Channel.Inbox.Size }
 
-// subscription opens or renews a stream. A new StreamID restarts the stream at Position.
-type subscription struct {
+// Subscription opens or renews a stream. A new StreamID restarts the stream at Position.
+type Subscription struct {
 	StreamID     uint64
-	Position     position
+	Position     Position
 	IndexLimit   uint64 // The source sends no entry at or above this index.
 	Acknowledged uint64 // The destination's record of the source's own cursor.
 }
 
-func (s *subscription) Code(c *codec.Codec) {
+func (s *Subscription) Code(c *codec.Codec) {
 	c.Varint(&s.StreamID)
 	s.Position.Code(c)
 	c.Varint(&s.IndexLimit)
 	c.Varint(&s.Acknowledged)
 }
 
-// delivery is the next slice of a stream, or a keep-alive without one.
-type delivery struct {
+// Delivery is the next slice of a stream, or a keep-alive without one.
+type Delivery struct {
 	StreamID uint64
-	Position position           // The end of everything sent so far, which reveals a lost message.
+	Position Position           // The end of everything sent so far, which reveals a lost message.
 	TipTime  protocol.Timestamp // Of the sender's newest finalized block.
 	Slice    *protocol.Slice
 }
 
-func (d *delivery) Code(c *codec.Codec) {
+func (d *Delivery) Code(c *codec.Codec) {
 	c.Varint(&d.StreamID)
 	d.Position.Code(c)
 	d.TipTime.Code(c)
 	codec.Optional(c, &d.Slice, (*protocol.Slice).Code)
 }
 
-// message is the payload of peer.TopicRelay. Exactly one field is set.
-type message struct {
-	Subscription *subscription
-	Delivery     *delivery
+// Message is the payload of peer.TopicRelay. Exactly one field is set.
+type Message struct {
+	Subscription *Subscription
+	Delivery     *Delivery
 	Offer        []protocol.Slice // From a carrier to the next proposer of its own shard.
 }
 
-func (m *message) Code(c *codec.Codec) {
+func (m *Message) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
-	codec.Optional(c, &m.Subscription, (*subscription).Code)
-	codec.Optional(c, &m.Delivery, (*delivery).Code)
+	codec.Optional(c, &m.Subscription, (*Subscription).Code)
+	codec.Optional(c, &m.Delivery, (*Delivery).Code)
 	codec.List(c, &m.Offer, protocol.MaxBlockSlices, (*protocol.Slice).Code)
 	fieldCount := 0
 	for _, isSet := range []bool{m.Subscription != nil, m.Delivery != nil, len(m.Offer) > 0} {

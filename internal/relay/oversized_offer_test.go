@@ -20,7 +20,7 @@ func TestOversizedOfferDoesNotInvalidateProposals(t *testing.T) {
 		source.BuildSlice(destinationShard, 0, 0, 1),
 		source.BuildSlice(destinationShard, 0, 1, protocol.MaxBlockCredits),
 	}
-	require.NoError(t, proposer.Handle(h.now, members[2], codec.Encode(&message{Offer: offer})))
+	require.NoError(t, proposer.Handle(h.now, members[2], codec.Encode(&Message{Offer: offer})))
 	h.appendBlock(h.chains[destinationShard], protocol.Body{Slices: proposer.CollectSlices(MaxCreditLimit / 6)})
 	h.runFor(30 * stepDuration)
 	require.Equal(t, protocol.MaxBlockCredits+1, h.getCreditedAmount())

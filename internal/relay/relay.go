@@ -101,7 +101,7 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if !isMember {
 		return fmt.Errorf("relay message from %s, which is in no known committee", from)
 	}
-	var received message
+	var received Message
 	if err := codec.Decode(payload, &received); err != nil {
 		return err
 	}

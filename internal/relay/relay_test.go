@@ -57,7 +57,7 @@ func TestReplacesSilentSourceMembers(t *testing.T) {
 func TestRefusesAlteredEntries(t *testing.T) {
 	h := newHarness(t)
 	h.filterMessage = func(sent *peertest.Message) bool {
-		var decoded message
+		var decoded Message
 		require.NoError(t, codec.Decode(sent.Payload, &decoded))
 		if received := decoded.Delivery; received != nil && received.Slice != nil && len(received.Slice.Entries) > 0 {
 			received.Slice.Entries[0].Amount++
@@ -97,7 +97,7 @@ func TestOffersEachEntryOnceDuringAStall(t *testing.T) {
 	h.isDestinationStalled = true
 	offeredCount := 0
 	h.filterMessage = func(sent *peertest.Message) bool {
-		var decoded message
+		var decoded Message
 		require.NoError(t, codec.Decode(sent.Payload, &decoded))
 		for _, slice := range decoded.Offer {
 			offeredCount += len(slice.Entries)
@@ -140,7 +140,7 @@ func TestRefusesSlicesOfARetiredQuorum(t *testing.T) {
 	h.chains[destinationShard].ReceiveFrom(h.chains[sourceShard])
 	members := h.listMembers(destinationShard)
 	proposer := h.getRelay(members[3])
-	require.NoError(t, proposer.Handle(h.now, members[0], codec.Encode(&message{Offer: []protocol.Slice{forged}})))
+	require.NoError(t, proposer.Handle(h.now, members[0], codec.Encode(&Message{Offer: []protocol.Slice{forged}})))
 	require.Empty(t, proposer.CollectSlices(MaxCreditLimit))
 }
 
@@ -149,8 +149,8 @@ func TestRefusesMessagesFromTheWrongRole(t *testing.T) {
 	h.sendTransfers(1)
 	members := h.listMembers(destinationShard)
 	receiver := h.getRelay(members[0])
-	request := codec.Encode(&message{Subscription: &subscription{StreamID: 1}})
-	offer := codec.Encode(&message{Offer: []protocol.Slice{h.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 1)}})
+	request := codec.Encode(&Message{Subscription: &Subscription{StreamID: 1}})
+	offer := codec.Encode(&Message{Offer: []protocol.Slice{h.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 1)}})
 	require.ErrorContains(t, receiver.Handle(h.now, peer.ID{9}, request), "no known committee")
 	require.ErrorContains(t, receiver.Handle(h.now, members[1], request), "wrong kind")
 	require.ErrorContains(t, receiver.Handle(h.now, h.listMembers(sourceShard)[0], offer), "wrong kind")
@@ -160,6 +160,6 @@ func TestRefusesMessagesFromTheWrongRole(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	slice := protocol.Slice{Entries: []protocol.OutboxEntry{{Amount: 1}}}
 	slice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
-	codectest.Fuzz(f, &message{Subscription: &subscription{StreamID: 1}},
-		&message{Delivery: &delivery{Slice: &slice}}, &message{Offer: []protocol.Slice{slice}})
+	codectest.Fuzz(f, &Message{Subscription: &Subscription{StreamID: 1}},
+		&Message{Delivery: &Delivery{Slice: &slice}}, &Message{Offer: []protocol.Slice{slice}})
 }

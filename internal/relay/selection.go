@@ -121,7 +121,7 @@ func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) 
 	if len(offer) == 0 {
 		return
 	}
-	payload := codec.Encode(&message{Offer: offer})
+	payload := codec.Encode(&Message{Offer: offer})
 	for _, proposer := range leaders.NextProposers {
 		if proposer != r.config.Self {
 			r.config.Network.Send(proposer, peer.TopicRelay, payload)

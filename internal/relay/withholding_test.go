@@ -23,7 +23,7 @@ func TestReplacesSourceMemberThatWithholdsEntries(t *testing.T) {
 			emptySlice := new(protocol.Slice)
 			emptySlice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
 			h.filterMessage = func(sent *peertest.Message) bool {
-				var decoded message
+				var decoded Message
 				require.NoError(t, codec.Decode(sent.Payload, &decoded))
 				if shard, _ := h.FindShard(sent.From); shard != sourceShard || decoded.Delivery == nil {
 					return true
@@ -31,7 +31,7 @@ func TestReplacesSourceMemberThatWithholdsEntries(t *testing.T) {
 				if sent.From != faultyMember {
 					return !areOthersSilent
 				}
-				sent.Payload = codec.Encode(&message{Delivery: &delivery{StreamID: decoded.Delivery.StreamID, Slice: emptySlice}})
+				sent.Payload = codec.Encode(&Message{Delivery: &Delivery{StreamID: decoded.Delivery.StreamID, Slice: emptySlice}})
 				return true
 			}
 			h.runFor(2 * time.Second)

@@ -59,12 +59,12 @@ func newFetcher(r *Replica) fetcher {
 	}
 }
 
-func (f *fetcher) send(to peer.ID, message *fetchMessage) {
+func (f *fetcher) send(to peer.ID, message *FetchMessage) {
 	f.config.Network.Send(to, peer.TopicFetch, codec.Encode(message))
 }
 
 // sendReply drops the reply if the peer has exceeded replyBytesPerSecond.
-func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *fetchMessage) {
+func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *FetchMessage) {
 	budget := f.replyBudgets[to]
 	if budget == nil {
 		budget = rate.NewLimiter(replyBytesPerSecond, peer.MaxPayloadBytes)
@@ -78,18 +78,18 @@ func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *fetchMessage) {
 }
 
 func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
-	var message fetchMessage
+	var message FetchMessage
 	if err := codec.Decode(payload, &message); err != nil {
 		return err
 	}
 	switch message.Kind {
-	case fetchBatchRequest:
+	case FetchBatchRequest:
 		f.serveBatches(now, from, message.BatchIDs)
-	case fetchBatchReply:
+	case FetchBatchReply:
 		return f.pool.AddIf(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
-	case fetchBlockRequest:
+	case FetchBlockRequest:
 		f.serveBlocks(now, from, message.Hash, message.Height)
-	case fetchBlockReply:
+	case FetchBlockReply:
 		return f.handleBlocks(now, from, message.Hash, message.Blocks)
 	}
 	return nil

@@ -34,7 +34,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 		retryAt = peer.PickEarliest(retryAt, state.dueAt)
 	}
 	if len(dueIDs) > 0 {
-		f.send(leader, &fetchMessage{Kind: fetchBatchRequest, BatchIDs: dueIDs})
+		f.send(leader, &FetchMessage{Kind: FetchBatchRequest, BatchIDs: dueIDs})
 	}
 	return retryAt
 }
@@ -42,7 +42,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 func (f *fetcher) serveBatches(now time.Time, to peer.ID, ids []protocol.Hash) {
 	for _, id := range ids {
 		if batch := f.pool.GetPayload(id); batch != nil {
-			f.sendReply(now, to, &fetchMessage{Kind: fetchBatchReply, Batch: batch})
+			f.sendReply(now, to, &FetchMessage{Kind: FetchBatchReply, Batch: batch})
 		}
 	}
 }

@@ -96,11 +96,11 @@ func (f *fetcher) askNextMember(hash protocol.Hash, state *blockFetch) {
 }
 
 func (f *fetcher) requestBlock(member peer.ID, hash protocol.Hash) {
-	f.send(member, &fetchMessage{Kind: fetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height})
+	f.send(member, &FetchMessage{Kind: FetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height})
 }
 
 func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, hash protocol.Hash, requesterHeight uint64) {
-	reply, ancestorSize := &fetchMessage{Kind: fetchBlockReply, Hash: hash}, 0
+	reply, ancestorSize := &FetchMessage{Kind: FetchBlockReply, Hash: hash}, 0
 	for block := f.chain.GetPendingBlock(hash); block != nil; block = f.chain.GetPendingBlock(block.Header.ParentHash) {
 		if len(reply.Blocks) > 0 {
 			ancestorSize += len(block.Body.Transactions) + ledger.CountCredits(&block.Body)

@@ -10,18 +10,18 @@ import (
 
 var tagFetch = codec.Tag{Domain: "FE", Version: 1}
 
-type fetchKind uint8
+type FetchKind uint8
 
 const (
-	fetchBatchRequest fetchKind = iota + 1
-	fetchBatchReply
-	fetchBlockRequest
-	fetchBlockReply
+	FetchBatchRequest FetchKind = iota + 1
+	FetchBatchReply
+	FetchBlockRequest
+	FetchBlockReply
 )
 
-// fetchMessage is the payload of peer.TopicFetch.
-type fetchMessage struct {
-	Kind     fetchKind
+// FetchMessage is the payload of peer.TopicFetch.
+type FetchMessage struct {
+	Kind     FetchKind
 	BatchIDs []protocol.Hash
 	Batch    []byte
 	Hash     protocol.Hash
@@ -30,18 +30,18 @@ type fetchMessage struct {
 	Blocks []*protocol.Block
 }
 
-func (m *fetchMessage) Code(c *codec.Codec) {
+func (m *FetchMessage) Code(c *codec.Codec) {
 	c.Tag(tagFetch)
 	c.Uint8((*uint8)(&m.Kind))
 	switch m.Kind {
-	case fetchBatchRequest:
+	case FetchBatchRequest:
 		codec.List(c, &m.BatchIDs, protocol.MaxBlockBatches, (*protocol.Hash).Code)
-	case fetchBatchReply:
+	case FetchBatchReply:
 		c.Bytes(&m.Batch, mempool.MaxBatchBytes)
-	case fetchBlockRequest:
+	case FetchBlockRequest:
 		m.Hash.Code(c)
 		c.Varint(&m.Height)
-	case fetchBlockReply:
+	case FetchBlockReply:
 		m.Hash.Code(c)
 		codec.List(c, &m.Blocks, maxOrphans, func(block **protocol.Block, c *codec.Codec) {
 			*block = cmp.Or(*block, new(protocol.Block))

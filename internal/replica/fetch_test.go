@@ -31,7 +31,7 @@ func TestRequestsABatchOncePerLeader(t *testing.T) {
 
 func TestLimitsRepliesPerPeer(t *testing.T) {
 	f, mailbox, now := newTestFetcher()
-	reply := &fetchMessage{Kind: fetchBatchReply, Batch: make([]byte, mempool.MaxBatchBytes)}
+	reply := &FetchMessage{Kind: FetchBatchReply, Batch: make([]byte, mempool.MaxBatchBytes)}
 	for range 100 {
 		f.sendReply(now, peer.ID{1}, reply)
 	}

@@ -22,9 +22,9 @@ func FuzzProposal(f *testing.F) {
 
 func FuzzFetchMessage(f *testing.F) {
 	codectest.Fuzz(f,
-		&fetchMessage{Kind: fetchBatchRequest, BatchIDs: []protocol.Hash{{1}}}, &fetchMessage{Kind: fetchBatchReply, Batch: []byte{1}},
-		&fetchMessage{Kind: fetchBlockRequest, Hash: protocol.Hash{1}, Height: 2},
-		&fetchMessage{Kind: fetchBlockReply, Blocks: []*protocol.Block{{}, {}}})
+		&FetchMessage{Kind: FetchBatchRequest, BatchIDs: []protocol.Hash{{1}}}, &FetchMessage{Kind: FetchBatchReply, Batch: []byte{1}},
+		&FetchMessage{Kind: FetchBlockRequest, Hash: protocol.Hash{1}, Height: 2},
+		&FetchMessage{Kind: FetchBlockReply, Blocks: []*protocol.Block{{}, {}}})
 }
 
 func FuzzNoticeMessage(f *testing.F) {

@@ -52,9 +52,9 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 		b.gap = gaps[s.config.Random.IntN(len(gaps))]
 	}
 	if b.gap.NextHash < b.gap.End {
-		s.sendRequest(now, &b.exchange, kindGetHashes, &rangeRequest{b.gap.NextHash, b.gap.End})
+		s.sendRequest(now, &b.exchange, KindGetHashes, &RangeRequest{b.gap.NextHash, b.gap.End})
 	} else {
-		s.sendRequest(now, &b.exchange, kindGetBackfill, &rangeRequest{firstHeight: b.gap.NextBlock})
+		s.sendRequest(now, &b.exchange, KindGetBackfill, &RangeRequest{FirstHeight: b.gap.NextBlock})
 	}
 	return b.deadline
 }
@@ -83,10 +83,10 @@ func (s *Syncer) selectBackfillSource(now time.Time) (source peer.ID) {
 	return source
 }
 
-func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (err error) {
+func (s *Syncer) handleBackfill(now time.Time, header Envelope, body []byte) (err error) {
 	gap := s.backfill.gap
 	switch {
-	case header.kind != kindData:
+	case header.Kind != KindData:
 		s.finishBackfill(now, errRefused)
 	case gap.NextHash < gap.End:
 		run := new(chain.HashRun)
@@ -94,7 +94,7 @@ func (s *Syncer) handleBackfill(now time.Time, header envelope, body []byte) (er
 			s.chain.BackfillHashes(gap, run, s.finishBackfill)
 		}
 	default:
-		var runs runList
+		var runs RunList
 		if err = codec.Decode(body, &runs); err == nil {
 			s.chain.BackfillBlocks(gap, runs, s.finishBackfill)
 		}

@@ -31,7 +31,7 @@ type cluster struct {
 	random    *rand.Rand
 	limits    chain.Limits // Of the nodes that are added from now on.
 	// filterMessage may alter a message in flight, and returns false to drop it.
-	filterMessage func(message *peertest.Message, header envelope) bool
+	filterMessage func(message *peertest.Message, header Envelope) bool
 }
 
 type testNode struct {
@@ -112,7 +112,7 @@ func (c *cluster) appendEpochs(epochCount int) {
 func (c *cluster) advanceStep() {
 	c.now = c.now.Add(stepDuration)
 	for _, message := range c.mailbox.TakeAll() {
-		header, _, err := decodeMessage(message.Topic, message.Payload)
+		header, _, err := DecodeMessage(message.Topic, message.Payload)
 		require.NoError(c.t, err)
 		target, original := c.findNode(message.To), message.Payload
 		if target.isDown || (c.filterMessage != nil && !c.filterMessage(&message, header)) {

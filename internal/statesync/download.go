@@ -73,7 +73,7 @@ func (s *Syncer) requestBlocks(now time.Time, source peer.ID) {
 	d := &s.download
 	d.source, d.firstHeight, d.isSourceGuessed = source, s.getNextHeight(), false
 	maxLagBytes := s.config.MaxCatchUpBytes << min(d.snapshotCount, bits.LeadingZeros64(s.config.MaxCatchUpBytes))
-	s.sendRequest(now, &d.exchange, kindGetBlocks, &rangeRequest{d.firstHeight, maxLagBytes})
+	s.sendRequest(now, &d.exchange, KindGetBlocks, &RangeRequest{d.firstHeight, maxLagBytes})
 }
 
 func (s *Syncer) endDownload(nextAllowedAt time.Time) {
@@ -122,20 +122,20 @@ func (s *Syncer) abandonRequest(now time.Time) {
 	s.failDownload(now, errTimeout)
 }
 
-func (s *Syncer) handleLateAnswer(now time.Time, answered request, header envelope, body []byte) error {
+func (s *Syncer) handleLateAnswer(now time.Time, answered request, header Envelope, body []byte) error {
 	index := slices.Index(s.download.lateRequests, answered)
 	if index < 0 {
 		return nil
 	}
 	s.download.lateRequests = slices.Delete(s.download.lateRequests, index, index+1)
-	if header.kind == kindData {
+	if header.Kind == KindData {
 		return s.enqueueRuns(now, &queuedRun{done: func(time.Time, *queuedRun, error) {}}, body)
 	}
-	if d := &s.download; header.kind == kindRefusal && header.height >= s.getNextHeight() {
+	if d := &s.download; header.Kind == KindRefusal && header.Height >= s.getNextHeight() {
 		// On a slow link every request is repeated elsewhere before its refusal arrives.
 		if s.recordRefusal(header) && d.isWaitingForBlocks() {
 			d.source = answered.source
-			s.beginSnapshot(now, header.height)
+			s.beginSnapshot(now, header.Height)
 		}
 	}
 	return nil
@@ -143,36 +143,36 @@ func (s *Syncer) handleLateAnswer(now time.Time, answered request, header envelo
 
 // recordRefusal reports whether the node should now ask the refusing source for a snapshot. One that is
 // lagging itself has an old snapshot, so it serves only as the last attempt.
-func (s *Syncer) recordRefusal(refusal envelope) (needsSnapshot bool) {
+func (s *Syncer) recordRefusal(refusal Envelope) (needsSnapshot bool) {
 	d := &s.download
 	d.refusalCount++
 	return (d.refusalCount >= refusalsBeforeSnapshot || s.getHeight() == 0) &&
-		(!refusal.isLagging || d.attemptCount+1 >= maxDownloadAttempts)
+		(!refusal.IsLagging || d.attemptCount+1 >= maxDownloadAttempts)
 }
 
-func (s *Syncer) handleDownload(now time.Time, header envelope, body []byte) error {
+func (s *Syncer) handleDownload(now time.Time, header Envelope, body []byte) error {
 	switch d := &s.download; {
-	case header.kind == kindBusy:
+	case header.Kind == KindBusy:
 		s.failDownload(now, errBusy)
-	case header.kind == kindData && d.restore != nil:
+	case header.Kind == KindData && d.restore != nil:
 		d.restore.AddParts(body, s.finishParts)
-	case header.kind == kindData:
+	case header.Kind == KindData:
 		return s.enqueueRuns(now, &queuedRun{
 			done: func(now time.Time, run *queuedRun, err error) { s.finishBlocks(now, run, header, err) },
 		}, body)
 	case d.restore != nil:
 		s.failDownload(now, errRefused)
-	case header.height < d.firstHeight || d.firstHeight < s.getNextHeight():
+	case header.Height < d.firstHeight || d.firstHeight < s.getNextHeight():
 		s.endDownload(now.Add(minDownloadInterval))
 	case s.recordRefusal(header):
-		s.beginSnapshot(now, header.height)
+		s.beginSnapshot(now, header.Height)
 	default:
 		s.retryDownload(now)
 	}
 	return nil
 }
 
-func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer envelope, err error) {
+func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer Envelope, err error) {
 	d := &s.download
 	if err == nil && s.getNextHeight() <= d.firstHeight {
 		err = errNoProgress
@@ -186,8 +186,8 @@ func (s *Syncer) finishBlocks(now time.Time, run *queuedRun, answer envelope, er
 		s.setFeedSource(d.source) // It has delivered what the feed had not.
 	}
 	switch open := s.follower.claim; {
-	case answer.height <= s.getHeight():
-		s.follower.hasReachedTip, d.snapshotCount = s.follower.hasReachedTip || !answer.isLagging, 0
+	case answer.Height <= s.getHeight():
+		s.follower.hasReachedTip, d.snapshotCount = s.follower.hasReachedTip || !answer.IsLagging, 0
 		s.endDownload(now.Add(minDownloadInterval))
 	case open != nil && open.height >= s.getNextHeight() && !s.sources.hasPenalty(now, open.source):
 		// Changing sources keeps one that sends valid blocks slowly from holding the node back.

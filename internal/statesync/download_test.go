@@ -34,8 +34,8 @@ func TestCatchUpCrossesManyEpochsInOneRequest(t *testing.T) {
 	c.appendEpochs(30)
 	member := c.addNode(Config{})
 	requestCount := 0
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		if header.kind == kindGetBlocks {
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		if header.Kind == KindGetBlocks {
 			requestCount++
 		}
 		return true
@@ -49,12 +49,12 @@ func TestInvalidRunInTheMiddleOfAnAnswerPenalizesItsSource(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(3)
 	member, liar := c.addNode(Config{}), c.sources[0]
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		if header.kind == kindData && message.From == liar.id {
-			var runs runList
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		if header.Kind == KindData && message.From == liar.id {
+			var runs RunList
 			require.NoError(t, codec.Decode(message.Payload[envelopeBytes:], &runs))
 			runs[1].Last.Certified.Header.Time++
-			message.Payload = header.encodeMessage(&runs)
+			message.Payload = header.EncodeMessage(&runs)
 		}
 		return true
 	}
@@ -67,7 +67,7 @@ func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.appendBlocks(5)
 	member := c.addNode(Config{})
-	c.filterMessage = func(*peertest.Message, envelope) bool { return false }
+	c.filterMessage = func(*peertest.Message, Envelope) bool { return false }
 	for range 1000 {
 		member.CatchUp(c.now, c.sources[0].id)
 		member.tickAt = c.now
@@ -84,7 +84,7 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 		empty := c.addNode(Config{ListSources: func() []peer.ID { return nil }})
 		member := c.addNode(Config{})
 		c.sources = append(c.sources, empty)
-		c.filterMessage = func(message *peertest.Message, _ envelope) bool {
+		c.filterMessage = func(message *peertest.Message, _ Envelope) bool {
 			return message.From == empty.id || message.To == empty.id
 		}
 		for step := range partitionSteps + 12 {
@@ -120,11 +120,11 @@ func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 	c.appendEpochs(2 * maxMessageRuns)
 	follower := c.addFollower(Config{})
 	var delayed []peertest.Message
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		if header.kind == kindData {
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		if header.Kind == KindData {
 			delayed = append(delayed, *message)
 		}
-		return header.kind != kindData
+		return header.Kind != KindData
 	}
 	for range 3 { // An answer spans at most maxMessageRuns epochs.
 		c.runFor(3 * blocksTimeout)
@@ -165,26 +165,26 @@ func setClaimedHeight(message *peertest.Message, height uint64) {
 }
 
 func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
-	faults := map[string]func(message *peertest.Message, header envelope, answerCount int) bool{
-		"absent": func(*peertest.Message, envelope, int) bool { return false },
-		"stopping midway": func(_ *peertest.Message, header envelope, answerCount int) bool {
-			return header.kind != kindData || answerCount%3 != 0
+	faults := map[string]func(message *peertest.Message, header Envelope, answerCount int) bool{
+		"absent": func(*peertest.Message, Envelope, int) bool { return false },
+		"stopping midway": func(_ *peertest.Message, header Envelope, answerCount int) bool {
+			return header.Kind != KindData || answerCount%3 != 0
 		},
-		"altering": func(message *peertest.Message, header envelope, answerCount int) bool {
-			if header.kind == kindData && answerCount%3 == 0 {
+		"altering": func(message *peertest.Message, header Envelope, answerCount int) bool {
+			if header.Kind == KindData && answerCount%3 == 0 {
 				flipLastBit(message)
 			}
 			return true
 		},
-		"truncating": func(message *peertest.Message, _ envelope, _ int) bool {
+		"truncating": func(message *peertest.Message, _ Envelope, _ int) bool {
 			message.Payload = message.Payload[:envelopeBytes+(len(message.Payload)-envelopeBytes)/2]
 			return true
 		},
-		"overstating its height": func(message *peertest.Message, _ envelope, _ int) bool {
+		"overstating its height": func(message *peertest.Message, _ Envelope, _ int) bool {
 			setClaimedHeight(message, 1<<64-1)
 			return true
 		},
-		"understating its height": func(message *peertest.Message, _ envelope, _ int) bool {
+		"understating its height": func(message *peertest.Message, _ Envelope, _ int) bool {
 			setClaimedHeight(message, 0)
 			return true
 		},
@@ -195,11 +195,11 @@ func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
 				c := newCluster(t, 4, seed)
 				c.appendEpochs(3)
 				joiner, answerCount := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), 0
-				c.filterMessage = func(message *peertest.Message, header envelope) bool {
+				c.filterMessage = func(message *peertest.Message, header Envelope) bool {
 					if message.To != joiner.id || message.From[0] > 2 {
 						return true
 					}
-					if header.kind == kindData {
+					if header.Kind == KindData {
 						answerCount++
 					}
 					return applyFault(message, header, answerCount)
@@ -217,10 +217,10 @@ func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
 	c.appendEpochs(3)
 	joiner := c.addFollower(Config{MaxCatchUpBytes: snapshotLag / 2})
 	seenRequests := map[uint64]bool{}
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		isRepeated := seenRequests[header.requestID]
-		seenRequests[header.requestID] = true
-		return header.kind != kindGetParts || isRepeated
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		isRepeated := seenRequests[header.RequestID]
+		seenRequests[header.RequestID] = true
+		return header.Kind != KindGetParts || isRepeated
 	}
 	c.runUntil(3*time.Second, func() bool {
 		return joiner.download.restore != nil && joiner.download.restore.GetNextRequest().Kind == chain.PartChunk
@@ -234,16 +234,16 @@ func TestSmallSnapshotAndItsBackfillTakeOneRequestEach(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.appendEpochs(30)
 	c.limits = chain.Limits{}
-	joiner, requestCounts := c.addNode(Config{MaxCatchUpBytes: snapshotLag}), map[messageKind]int{}
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		requestCounts[header.kind]++
+	joiner, requestCounts := c.addNode(Config{MaxCatchUpBytes: snapshotLag}), map[Kind]int{}
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		requestCounts[header.Kind]++
 		return true
 	}
 	c.waitForTip(joiner, time.Second)
 	c.runUntil(time.Second, joiner.IsHistoryComplete)
 	joiner.RequireHistory()
-	require.Equal(t, 1, requestCounts[kindGetParts])
-	require.Equal(t, 1, requestCounts[kindGetBackfill])
+	require.Equal(t, 1, requestCounts[KindGetParts])
+	require.Equal(t, 1, requestCounts[KindGetBackfill])
 }
 
 func TestOvertakenSnapshotIsAbandoned(t *testing.T) {
@@ -275,15 +275,15 @@ func TestJoinerLogsWhyNoSourceHelps(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(2)
 	joiner := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		var runs runList
-		if header.kind == kindData && codec.Decode(message.Payload[envelopeBytes:], &runs) == nil {
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		var runs RunList
+		if header.Kind == KindData && codec.Decode(message.Payload[envelopeBytes:], &runs) == nil {
 			for _, run := range runs {
 				lastBlock := run.Blocks[len(run.Blocks)-1]
 				lastBlock[len(lastBlock)-1] ^= 1
 			}
-			message.Payload = header.encodeMessage(&runs)
-		} else if header.kind == kindData {
+			message.Payload = header.EncodeMessage(&runs)
+		} else if header.Kind == KindData {
 			flipLastBit(message)
 		}
 		return true
@@ -310,8 +310,8 @@ func TestBackfillFallsBackToFormerSources(t *testing.T) {
 	retired := c.sources[0]
 	c.appendEpochs(3)
 	isBackfillBlocked := true
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		return header.kind != kindGetBackfill || (!isBackfillBlocked && message.From != c.sources[0].id)
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		return header.Kind != KindGetBackfill || (!isBackfillBlocked && message.From != c.sources[0].id)
 	}
 	successor := c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
 	c.waitForTip(successor, time.Second)

@@ -34,10 +34,10 @@ type exchange struct {
 	deadline time.Time // Zero unless an answer is outstanding.
 }
 
-func (s *Syncer) sendRequest(now time.Time, slot *exchange, kind messageKind, body codec.Value) {
+func (s *Syncer) sendRequest(now time.Time, slot *exchange, kind Kind, body codec.Value) {
 	s.lastRequestID++
 	timeout := bulkTimeout
-	if kind == kindGetBlocks {
+	if kind == KindGetBlocks {
 		timeout = blocksTimeout
 	}
 	slot.isBusy, slot.id, slot.deadline = true, s.lastRequestID, now.Add(timeout)

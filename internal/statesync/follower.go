@@ -94,7 +94,7 @@ func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 func (s *Syncer) setFeedSource(source peer.ID) {
 	if previous := s.follower.source; previous != source {
 		if previous != (peer.ID{}) {
-			s.sendMessage(previous, kindUnsubscribe, 0, nil)
+			s.sendMessage(previous, KindUnsubscribe, 0, nil)
 		}
 		s.follower.source, s.follower.renewAt = source, time.Time{}
 	}
@@ -114,7 +114,7 @@ func (s *Syncer) tickSubscription(now time.Time) time.Time {
 	}
 	f.renewAt = now.Add(subscriptionInterval)
 	if f.source != (peer.ID{}) {
-		s.sendMessage(f.source, kindSubscribe, 0, nil)
+		s.sendMessage(f.source, KindSubscribe, 0, nil)
 	}
 	return f.renewAt
 }
@@ -144,14 +144,14 @@ func (s *Syncer) tickPolling(now time.Time) time.Time {
 		}
 		s.follower.polledSource = source
 		if isFound {
-			s.sendMessage(source, kindPoll, 0, nil)
+			s.sendMessage(source, KindPoll, 0, nil)
 		}
 	}
 	return s.computePollTime()
 }
 
-func (s *Syncer) handleStatus(now time.Time, from peer.ID, header envelope) {
-	f, height := &s.follower, header.height
+func (s *Syncer) handleStatus(now time.Time, from peer.ID, header Envelope) {
+	f, height := &s.follower, header.Height
 	if from == f.polledSource {
 		f.polledSource = peer.ID{}
 	}
@@ -162,7 +162,7 @@ func (s *Syncer) handleStatus(now time.Time, from peer.ID, header envelope) {
 		s.recordClaim(now, from, height)
 		return
 	}
-	if header.isLagging {
+	if header.IsLagging {
 		return
 	}
 	f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
@@ -207,11 +207,11 @@ func (s *Syncer) tickClaim(now time.Time) time.Time {
 	return time.Time{}
 }
 
-func (s *Syncer) handleFeed(now time.Time, from peer.ID, header envelope, body []byte) error {
+func (s *Syncer) handleFeed(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	if from != s.follower.source {
 		return nil // An earlier source has not seen the end of the subscription yet.
 	}
-	return s.enqueueRuns(now, &queuedRun{isAtTip: !header.isLagging, done: func(now time.Time, run *queuedRun, err error) {
+	return s.enqueueRuns(now, &queuedRun{isAtTip: !header.IsLagging, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
 			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
 			s.sources.addPenalty(now, from, err)

@@ -17,8 +17,8 @@ func TestFeedReachesFollowersOfFollowersAcrossEpochs(t *testing.T) {
 	first := c.addFollower(Config{})
 	second := c.addFollower(Config{ListSources: func() []peer.ID { return listIDs(first) }})
 	c.runFor(time.Second)
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		require.Less(t, header.kind, kindGetBlocks, "the feed alone must suffice")
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		require.Less(t, header.Kind, KindGetBlocks, "the feed alone must suffice")
 		return true
 	}
 	c.appendEpochs(2)
@@ -28,11 +28,11 @@ func TestFeedReachesFollowersOfFollowersAcrossEpochs(t *testing.T) {
 }
 
 func TestFollowerLeavesFaultySource(t *testing.T) {
-	faults := map[string]func(*peertest.Message, envelope) bool{
-		"dead":        func(*peertest.Message, envelope) bool { return false },
-		"withholding": func(_ *peertest.Message, header envelope) bool { return header.kind == kindStatus },
-		"altering": func(message *peertest.Message, header envelope) bool {
-			if header.kind != kindStatus {
+	faults := map[string]func(*peertest.Message, Envelope) bool{
+		"dead":        func(*peertest.Message, Envelope) bool { return false },
+		"withholding": func(_ *peertest.Message, header Envelope) bool { return header.Kind == KindStatus },
+		"altering": func(message *peertest.Message, header Envelope) bool {
+			if header.Kind != KindStatus {
 				flipLastBit(message)
 			}
 			return true
@@ -45,7 +45,7 @@ func TestFollowerLeavesFaultySource(t *testing.T) {
 				follower := c.addFollower(Config{})
 				c.runLoad(time.Duration(seed+2)*250*time.Millisecond, follower)
 				faulty := follower.GetFeedSource()
-				c.filterMessage = func(message *peertest.Message, header envelope) bool {
+				c.filterMessage = func(message *peertest.Message, header Envelope) bool {
 					return message.From != faulty || applyFault(message, header)
 				}
 				require.LessOrEqual(t, c.runLoad(time.Second, follower), uint64(8), "400 ms of blocks")
@@ -60,8 +60,8 @@ func TestFollowerRepairsLostFeedMessages(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	follower := c.addFollower(Config{})
 	c.runFor(time.Second)
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		return header.kind != kindFeed || header.height%5 != 0
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		return header.Kind != KindFeed || header.Height%5 != 0
 	}
 	require.LessOrEqual(t, c.runLoad(3*time.Second, follower), uint64(1))
 }
@@ -87,7 +87,7 @@ func TestIsCaughtUpOnRunningAndOnStalledShard(t *testing.T) {
 	c.runUntil(3*time.Second, func() bool { return restarted.IsCaughtUp(c.now) })
 	require.EqualValues(t, 4, restarted.GetHeight())
 
-	c.filterMessage = func(*peertest.Message, envelope) bool { return false }
+	c.filterMessage = func(*peertest.Message, Envelope) bool { return false }
 	c.runUntil(confirmationLifetime+time.Second, func() bool { return !restarted.IsCaughtUp(c.now) })
 }
 
@@ -97,8 +97,8 @@ func TestMemberReceivesNoFeedButNoticesThatItIsBehind(t *testing.T) {
 	c.runLoad(time.Second, member)
 	member.SetFollowing(false)
 	c.runFor(2 * stepDuration)
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool {
-		require.NotEqual(t, kindFeed, header.kind)
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
+		require.NotEqual(t, KindFeed, header.Kind)
 		return true
 	}
 	c.appendEpochs(1)
@@ -129,9 +129,9 @@ func TestFalseHeightDoesNotMakeMemberLag(t *testing.T) {
 	c.appendBlocks(3)
 	gateway := c.addFollower(Config{ListSources: func() []peer.ID { return listIDs(member) }})
 	var requestID uint64
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		if message.To == liar.id && header.kind == kindGetBlocks {
-			requestID = header.requestID
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		if message.To == liar.id && header.Kind == KindGetBlocks {
+			requestID = header.RequestID
 		}
 		return message.To != liar.id
 	}
@@ -142,7 +142,7 @@ func TestFalseHeightDoesNotMakeMemberLag(t *testing.T) {
 		// The liar answers only after consensus has finalized the requested block.
 		run, err := liar.ReadRun(c.getTipHeight(), targetRunBytes)
 		require.NoError(t, err)
-		answer := envelope{kind: kindData, requestID: requestID, height: math.MaxUint32}.encodeMessage(&runList{*run})
+		answer := Envelope{Kind: KindData, RequestID: requestID, Height: math.MaxUint32}.EncodeMessage(&RunList{*run})
 		require.NoError(t, member.Handle(c.now, liar.id, peer.TopicSync, answer))
 		require.False(t, member.IsStreaming())
 	}

@@ -26,19 +26,19 @@ type handover struct {
 	nextAt     time.Time
 }
 
-// inventoryReport is the body of kindInventory.
-type inventoryReport struct {
+// InventoryReport is the body of KindInventory.
+type InventoryReport struct {
 	chain.Inventory
-	isReceiverServed bool // The receiver may read the sender's chain.
+	IsReceiverServed bool // The receiver may read the sender's chain.
 }
 
-func (r *inventoryReport) Code(c *codec.Codec) {
+func (r *InventoryReport) Code(c *codec.Codec) {
 	r.Inventory.Code(c)
-	c.Bool(&r.isReceiverServed)
+	c.Bool(&r.IsReceiverServed)
 }
 
 func (s *Syncer) sendInventory(to peer.ID) {
-	s.sendMessage(to, kindInventory, 0, &inventoryReport{*s.chain.GetInventory(), s.config.MayServe(to)})
+	s.sendMessage(to, KindInventory, 0, &InventoryReport{*s.chain.GetInventory(), s.config.MayServe(to)})
 }
 
 // SetSuccessors names the nodes that must store this node's blocks before it stops for good. Nil means
@@ -70,7 +70,7 @@ func (s *Syncer) tickHandover(now time.Time) time.Time {
 	}
 	if !now.Before(h.nextAt) {
 		h.cursor, h.nextAt = (h.cursor+1)%len(h.successors), now.Add(inventoryInterval)
-		s.sendMessage(h.successors[h.cursor], kindGetInventory, 0, nil)
+		s.sendMessage(h.successors[h.cursor], KindGetInventory, 0, nil)
 	}
 	return h.nextAt
 }
@@ -90,16 +90,16 @@ func (s *Syncer) handleBlocksOffer(now time.Time, from peer.ID, height uint64) {
 
 // handleInventory offers the blocks that the sender lacks, or records that it lacks none.
 func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error {
-	var report inventoryReport
+	var report InventoryReport
 	if err := codec.Decode(body, &report); err != nil {
 		return err
 	}
 	if s.config.MayServe(from) {
 		if height < s.getHeight() {
-			s.sendMessage(from, kindOfferBlocks, 0, nil)
+			s.sendMessage(from, KindOfferBlocks, 0, nil)
 		}
 		if s.chain.CanFillGap(&report.Inventory) {
-			s.sendMessage(from, kindOfferBackfill, 0, nil)
+			s.sendMessage(from, KindOfferBackfill, 0, nil)
 		}
 	}
 	h := &s.handover
@@ -109,7 +109,7 @@ func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error
 	if s.chain.IsCoveredBy(&report.Inventory) && !slices.Contains(h.replicas, from) {
 		h.replicas = append(h.replicas, from)
 	}
-	if !report.isReceiverServed && !slices.Contains(h.refusers, from) {
+	if !report.IsReceiverServed && !slices.Contains(h.refusers, from) {
 		h.refusers = append(h.refusers, from)
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 func (c *cluster) replaceSources(successorCount int) (former *testNode) {
 	former = c.sources[0]
 	c.appendEpochs(3)
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool { return header.kind != kindGetBackfill }
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool { return header.Kind != KindGetBackfill }
 	var successors []*testNode
 	for range successorCount {
 		successor := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
@@ -36,8 +36,8 @@ func TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	retired := c.replaceSources(3)
 	retired.SetSuccessors(listIDs(c.sources...))
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		return header.kind != kindGetBackfill || message.From == c.sources[0].id
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		return header.Kind != KindGetBackfill || message.From == c.sources[0].id
 	}
 	c.runUntil(time.Minute, c.sources[0].IsHistoryComplete)
 	c.runFor(time.Minute)
@@ -58,7 +58,7 @@ func TestSuccessorsThatLagConfirmNothing(t *testing.T) {
 	c.sources = c.sources[:1]
 	c.appendBlocks(3)
 	retired.SetSuccessors(listIDs(successors...))
-	c.filterMessage = func(_ *peertest.Message, header envelope) bool { return header.kind != kindData }
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool { return header.Kind != KindData }
 	c.runFor(5 * time.Second)
 	require.False(t, retired.IsHistoryReplicated())
 	c.filterMessage = nil
@@ -101,8 +101,8 @@ func TestBackfillFindsTheOnlySourceWithTheNextBlock(t *testing.T) {
 	c.waitForTip(joiner, time.Second)
 	c.runFor(time.Minute)
 	c.sources = append(c.sources, holder)
-	c.filterMessage = func(message *peertest.Message, header envelope) bool {
-		return header.kind != kindGetBackfill || message.From == joiner.id
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		return header.Kind != KindGetBackfill || message.From == joiner.id
 	}
 	c.runUntil(3*backfillInterval<<maxBackfillDoublings+time.Second, joiner.IsHistoryComplete)
 }

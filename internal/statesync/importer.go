@@ -49,7 +49,7 @@ func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.p
 // describes the last run, except that isApplied and the error cover all of them.
 func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error {
 	i := &s.importer
-	var runs runList
+	var runs RunList
 	if err := codec.Decode(body, &runs); err != nil {
 		last.done(now, last, err)
 		return err

@@ -8,30 +8,31 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var tagMessage = codec.Tag{Domain: "SY", Version: 1}
+var tagMessage = codec.Tag{Domain: "SY", Version: 2}
 
-type messageKind uint8
+// Kind is the type of a message.
+type Kind uint8
 
-// Message kinds. Those up to kindFeed use peer.TopicFeed, and the others peer.TopicSync.
+// Message kinds. Those up to KindFeed use peer.TopicFeed, and the others peer.TopicSync.
 const (
-	kindPoll         messageKind = iota + 1 // Answered by kindStatus.
-	kindSubscribe                           // Starts or renews a subscription; answered by kindStatus.
-	kindUnsubscribe                         // Not answered.
-	kindStatus                              // No body.
-	kindGetInventory                        // Answered by kindInventory.
-	kindInventory                           // An inventoryReport. It also follows kindStatus if the sender needs an offer.
-	kindFeed                                // A runList.
+	KindPoll         Kind = iota + 1 // Answered by KindStatus.
+	KindSubscribe                    // Starts or renews a subscription; answered by KindStatus.
+	KindUnsubscribe                  // Not answered.
+	KindStatus                       // No body.
+	KindGetInventory                 // Answered by KindInventory.
+	KindInventory                    // An InventoryReport. It also follows KindStatus if the sender needs an offer.
+	KindFeed                         // A RunList.
 	// An offer answers an inventory, and opens the connection for the blocks.
-	kindOfferBlocks   // The sender is ahead of the receiver.
-	kindOfferBackfill // The sender can continue one of the receiver's gaps.
-	kindGetBlocks     // A rangeRequest for a runList.
-	kindGetBackfill   // A rangeRequest for a runList, which starts at the source's first block if that is later.
-	kindGetHashes     // A rangeRequest for a chain.HashRun.
-	kindGetParts      // A chain.PartRequest.
-	kindData          // The answer to a request.
-	kindRefusal       // The source lacks the data, or the requester is too far behind.
-	kindBusy          // The source is serving too many requests.
-	kindWorking       // The source is still preparing the answer to a repeated request.
+	KindOfferBlocks   // The sender is ahead of the receiver.
+	KindOfferBackfill // The sender can continue one of the receiver's gaps.
+	KindGetBlocks     // A RangeRequest for a RunList.
+	KindGetBackfill   // A RangeRequest for a RunList, which starts at the source's first block if that is later.
+	KindGetHashes     // A RangeRequest for a chain.HashRun.
+	KindGetParts      // A chain.PartRequest.
+	KindData          // The answer to a request.
+	KindRefusal       // The source lacks the data, or the requester is too far behind.
+	KindBusy          // The source is serving too many requests.
+	KindWorking       // The source is still preparing the answer to a repeated request.
 )
 
 const (
@@ -39,39 +40,39 @@ const (
 	lengthBytes   = 4  // Bounds the prefix of a block or part.
 )
 
-// envelope starts every message. The body follows without a length, so that it is never copied.
-type envelope struct {
-	kind      messageKind
-	requestID uint64
-	isLagging bool   // The sender is itself catching up, so its height says nothing about the shard's tip.
-	height    uint64 // The sender's claim about its finalized height.
+// Envelope starts every message. The body follows without a length, so that it is never copied.
+type Envelope struct {
+	Kind      Kind
+	RequestID uint64
+	IsLagging bool   // The sender is itself catching up, so its height says nothing about the shard's tip.
+	Height    uint64 // The sender's claim about its finalized height.
 }
 
-func (e *envelope) Code(c *codec.Codec) {
+func (e *Envelope) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
-	c.Uint8((*uint8)(&e.kind))
-	if e.kind < kindPoll || e.kind > kindWorking {
-		c.Failf("unknown sync message kind %d", e.kind)
+	c.Uint8((*uint8)(&e.Kind))
+	if e.Kind < KindPoll || e.Kind > KindWorking {
+		c.Failf("unknown sync message kind %d", e.Kind)
 	}
-	c.Uint64(&e.requestID)
-	c.Bool(&e.isLagging)
-	c.Uint64(&e.height)
+	c.Uint64(&e.RequestID)
+	c.Bool(&e.IsLagging)
+	c.Uint64(&e.Height)
 }
 
-func (k messageKind) getTopic() peer.Topic {
-	if k <= kindFeed {
+func (k Kind) GetTopic() peer.Topic {
+	if k <= KindFeed {
 		return peer.TopicFeed
 	}
 	return peer.TopicSync
 }
 
-func decodeMessage(topic peer.Topic, payload []byte) (header envelope, body []byte, err error) {
+func DecodeMessage(topic peer.Topic, payload []byte) (header Envelope, body []byte, err error) {
 	length := min(envelopeBytes, len(payload))
 	if err := codec.Decode(payload[:length], &header); err != nil {
 		return header, nil, err
 	}
-	if header.kind.getTopic() != topic {
-		return header, nil, fmt.Errorf("%w: sync message kind %d on topic %d", codec.ErrMalformed, header.kind, topic)
+	if header.Kind.GetTopic() != topic {
+		return header, nil, fmt.Errorf("%w: sync message kind %d on topic %d", codec.ErrMalformed, header.Kind, topic)
 	}
 	return header, payload[length:], nil
 }
@@ -82,19 +83,19 @@ func (s *Syncer) isLagging() bool {
 	return d.isStreaming || d.restore != nil || (!f.hasReachedTip && (d.isBusy || f.isEnabled))
 }
 
-func (s *Syncer) newEnvelope(kind messageKind, requestID uint64) envelope {
-	return envelope{kind: kind, requestID: requestID, isLagging: s.isLagging(), height: s.getHeight()}
+func (s *Syncer) newEnvelope(kind Kind, requestID uint64) Envelope {
+	return Envelope{Kind: kind, RequestID: requestID, IsLagging: s.isLagging(), Height: s.getHeight()}
 }
 
-// encodeMessage returns the message with this envelope and body, which may be nil.
-func (e envelope) encodeMessage(body codec.Value) []byte {
+// EncodeMessage returns the message with this envelope and body, which may be nil.
+func (e Envelope) EncodeMessage(body codec.Value) []byte {
 	capacity := 64
 	switch list := body.(type) {
 	case *chain.PartList:
 		for _, part := range *list {
 			capacity += lengthBytes + len(part)
 		}
-	case *runList:
+	case *RunList:
 		for index := range *list {
 			capacity += estimateRunBytes(&(*list)[index])
 		}
@@ -106,17 +107,17 @@ func (e envelope) encodeMessage(body codec.Value) []byte {
 	return payload
 }
 
-func (s *Syncer) sendMessage(to peer.ID, kind messageKind, requestID uint64, body codec.Value) {
-	s.config.Network.Send(to, kind.getTopic(), s.newEnvelope(kind, requestID).encodeMessage(body))
+func (s *Syncer) sendMessage(to peer.ID, kind Kind, requestID uint64, body codec.Value) {
+	s.config.Network.Send(to, kind.GetTopic(), s.newEnvelope(kind, requestID).EncodeMessage(body))
 }
 
 // maxMessageRuns bounds the epochs that one message spans.
 const maxMessageRuns = 64
 
-// runList holds one or more consecutive runs.
-type runList []chain.Run
+// RunList holds one or more consecutive runs.
+type RunList []chain.Run
 
-func (l *runList) Code(c *codec.Codec) {
+func (l *RunList) Code(c *codec.Codec) {
 	codec.List(c, (*[]chain.Run)(l), maxMessageRuns, (*chain.Run).Code)
 	if len(*l) == 0 {
 		c.Failf("message has no run, expected 1 to %d", maxMessageRuns)
@@ -133,14 +134,14 @@ func estimateRunBytes(run *chain.Run) int {
 	return byteCount
 }
 
-// rangeRequest asks for data from firstHeight on.
-type rangeRequest struct {
-	firstHeight uint64
-	// limit is Config.MaxCatchUpBytes for kindGetBlocks, and the tree size for kindGetHashes.
-	limit uint64
+// RangeRequest asks for data from firstHeight on.
+type RangeRequest struct {
+	FirstHeight uint64
+	// Limit is Config.MaxCatchUpBytes for KindGetBlocks, and the tree size for KindGetHashes.
+	Limit uint64
 }
 
-func (r *rangeRequest) Code(c *codec.Codec) {
-	c.Varint(&r.firstHeight)
-	c.Varint(&r.limit)
+func (r *RangeRequest) Code(c *codec.Codec) {
+	c.Varint(&r.FirstHeight)
+	c.Varint(&r.Limit)
 }

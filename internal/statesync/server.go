@@ -37,27 +37,27 @@ type subscriber struct {
 	expiresAt time.Time
 }
 
-func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, body []byte) error {
+func (s *Syncer) handleRequest(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	if !s.config.MayServe(from) {
 		return fmt.Errorf("%w: %s", ErrNotPermitted, from)
 	}
-	switch header.kind {
-	case kindSubscribe, kindUnsubscribe:
+	switch header.Kind {
+	case KindSubscribe, KindUnsubscribe:
 		s.server.subscribers = slices.DeleteFunc(s.server.subscribers, func(entry subscriber) bool {
 			return entry.id == from || now.After(entry.expiresAt)
 		})
-		if header.kind == kindUnsubscribe || len(s.server.subscribers) == maxSubscribers {
+		if header.Kind == KindUnsubscribe || len(s.server.subscribers) == maxSubscribers {
 			return nil
 		}
 		s.server.subscribers = append(s.server.subscribers, subscriber{from, now.Add(subscriptionLifetime)})
 		fallthrough
-	case kindPoll:
-		s.sendMessage(from, kindStatus, 0, nil)
-		if s.needsOffer(now, header.height) {
+	case KindPoll:
+		s.sendMessage(from, KindStatus, 0, nil)
+		if s.needsOffer(now, header.Height) {
 			s.sendInventory(from)
 		}
 		return nil
-	case kindGetParts:
+	case KindGetParts:
 		return s.serveParts(now, from, header, body)
 	default:
 		return s.serveRange(from, header, body)
@@ -65,8 +65,8 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header envelope, bod
 }
 
 // admitRequest reserves a job for the request, or answers why it does not.
-func (s *Syncer) admitRequest(from peer.ID, header envelope) bool {
-	job, peerJobCount := request{from, header.requestID}, 0
+func (s *Syncer) admitRequest(from peer.ID, header Envelope) bool {
+	job, peerJobCount := request{from, header.RequestID}, 0
 	for _, running := range s.server.jobs {
 		if running.source == from {
 			peerJobCount++
@@ -74,9 +74,9 @@ func (s *Syncer) admitRequest(from peer.ID, header envelope) bool {
 	}
 	switch {
 	case slices.Contains(s.server.jobs, job):
-		s.sendMessage(from, kindWorking, header.requestID, nil)
+		s.sendMessage(from, KindWorking, header.RequestID, nil)
 	case len(s.server.jobs) == maxJobs || peerJobCount == maxJobsPerPeer:
-		s.sendMessage(from, kindBusy, header.requestID, nil)
+		s.sendMessage(from, KindBusy, header.RequestID, nil)
 	default:
 		s.server.jobs = append(s.server.jobs, job)
 		return true
@@ -85,63 +85,63 @@ func (s *Syncer) admitRequest(from peer.ID, header envelope) bool {
 }
 
 // finishRequest releases the job, and sends answer or, after an error, a refusal.
-func (s *Syncer) finishRequest(to peer.ID, header envelope, answer []byte, err error) {
-	s.server.jobs = slices.DeleteFunc(s.server.jobs, func(job request) bool { return job == request{to, header.requestID} })
+func (s *Syncer) finishRequest(to peer.ID, header Envelope, answer []byte, err error) {
+	s.server.jobs = slices.DeleteFunc(s.server.jobs, func(job request) bool { return job == request{to, header.RequestID} })
 	if err != nil {
-		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.kind, "reason", err)
-		answer = s.newEnvelope(kindRefusal, header.requestID).encodeMessage(nil)
+		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.Kind, "reason", err)
+		answer = s.newEnvelope(KindRefusal, header.RequestID).EncodeMessage(nil)
 	}
 	s.config.Network.Send(to, peer.TopicSync, answer)
 }
 
-func (s *Syncer) serveParts(now time.Time, from peer.ID, header envelope, body []byte) error {
+func (s *Syncer) serveParts(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	var query chain.PartRequest
 	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
 		return err
 	}
 	s.chain.ServeParts(now, query, func(parts chain.PartList, err error) {
-		s.finishRequest(from, header, s.newEnvelope(kindData, header.requestID).encodeMessage(&parts), err)
+		s.finishRequest(from, header, s.newEnvelope(KindData, header.RequestID).EncodeMessage(&parts), err)
 	})
 	return nil
 }
 
-func (s *Syncer) serveRange(from peer.ID, header envelope, body []byte) error {
-	var query rangeRequest
+func (s *Syncer) serveRange(from peer.ID, header Envelope, body []byte) error {
+	var query RangeRequest
 	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
 		return err
 	}
 	var answer []byte
 	var err error
-	answerHeader := s.newEnvelope(kindData, header.requestID)
+	answerHeader := s.newEnvelope(KindData, header.RequestID)
 	s.config.Executor.Go(func() {
 		var data codec.Value
-		if data, err = s.readRange(header.kind, query); err == nil {
-			answer = answerHeader.encodeMessage(data)
+		if data, err = s.readRange(header.Kind, query); err == nil {
+			answer = answerHeader.EncodeMessage(data)
 		}
 	}, func(time.Time) { s.finishRequest(from, header, answer, err) })
 	return nil
 }
 
 // readRange runs off the loop.
-func (s *Syncer) readRange(kind messageKind, query rangeRequest) (codec.Value, error) {
+func (s *Syncer) readRange(kind Kind, query RangeRequest) (codec.Value, error) {
 	switch kind {
-	case kindGetHashes:
-		return s.chain.ReadHashRun(query.firstHeight, query.limit)
-	case kindGetBackfill:
-		return s.readRuns(max(query.firstHeight, s.chain.GetFirstHeight()))
+	case KindGetHashes:
+		return s.chain.ReadHashRun(query.FirstHeight, query.Limit)
+	case KindGetBackfill:
+		return s.readRuns(max(query.FirstHeight, s.chain.GetFirstHeight()))
 	default:
 		height := s.getHeight()
-		if height > query.firstHeight &&
-			s.chain.EstimateBytesFrom(query.firstHeight)+(height-query.firstHeight)*blockOverheadBytes > query.limit {
+		if height > query.FirstHeight &&
+			s.chain.EstimateBytesFrom(query.FirstHeight)+(height-query.FirstHeight)*blockOverheadBytes > query.Limit {
 			return nil, errTooFarBehind
 		}
-		return s.readRuns(query.firstHeight)
+		return s.readRuns(query.FirstHeight)
 	}
 }
 
 // readRuns continues past the ends of epochs, so that short epochs do not cost a round trip each.
-func (s *Syncer) readRuns(firstHeight uint64) (*runList, error) {
-	var runs runList
+func (s *Syncer) readRuns(firstHeight uint64) (*RunList, error) {
+	var runs RunList
 	for remainingBytes := targetRunBytes; remainingBytes > 0 && len(runs) < maxMessageRuns; {
 		run, err := s.chain.ReadRun(firstHeight, remainingBytes)
 		if err != nil && len(runs) == 0 {
@@ -167,9 +167,9 @@ func (s *Syncer) publishBlocks(now time.Time, results []*ledger.Result, tip *pro
 	if len(s.server.subscribers) == 0 {
 		return
 	}
-	payload := s.newEnvelope(kindStatus, 0).encodeMessage(nil)
+	payload := s.newEnvelope(KindStatus, 0).EncodeMessage(nil)
 	if run := chain.NewRun(results, tip); run != nil {
-		payload = s.newEnvelope(kindFeed, 0).encodeMessage(&runList{*run})
+		payload = s.newEnvelope(KindFeed, 0).EncodeMessage(&RunList{*run})
 	}
 	for _, entry := range s.server.subscribers {
 		s.config.Network.Send(entry.id, peer.TopicFeed, payload)

@@ -14,8 +14,8 @@ import (
 func TestServerRefusesUnknownPeer(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	source := c.sources[0]
-	for _, kind := range []messageKind{kindPoll, kindSubscribe, kindGetBlocks, kindGetBackfill, kindGetHashes, kindGetParts} {
-		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.getTopic(), source.newEnvelope(kind, 1).encodeMessage(nil)),
+	for _, kind := range []Kind{KindPoll, KindSubscribe, KindGetBlocks, KindGetBackfill, KindGetHashes, KindGetParts} {
+		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 1}, kind.GetTopic(), source.newEnvelope(kind, 1).EncodeMessage(nil)),
 			ErrNotPermitted)
 	}
 	c.appendBlocks(1)
@@ -27,21 +27,21 @@ func TestServerBoundsJobsPerPeerAndInTotal(t *testing.T) {
 	c.appendBlocks(1)
 	source := c.sources[0]
 	for range 2 { // The second round needs the jobs of the first to be released.
-		answerCounts := map[messageKind]int{}
+		answerCounts := map[Kind]int{}
 		for peerIndex := range 2 * maxJobs {
 			for requestID := range uint64(2 * maxJobsPerPeer) {
-				request := source.newEnvelope(kindGetBackfill, requestID).encodeMessage(&rangeRequest{firstHeight: 1})
+				request := source.newEnvelope(KindGetBackfill, requestID).EncodeMessage(&RangeRequest{FirstHeight: 1})
 				require.NoError(t, source.Handle(c.now, peer.ID{byte(peerIndex + 2)}, peer.TopicSync, request))
 			}
 			require.LessOrEqual(t, len(source.server.jobs), (peerIndex+1)*maxJobsPerPeer)
 		}
 		source.RunJobs()
 		for _, message := range c.mailbox.TakeAll() {
-			header, _, err := decodeMessage(message.Topic, message.Payload)
+			header, _, err := DecodeMessage(message.Topic, message.Payload)
 			require.NoError(t, err)
-			answerCounts[header.kind]++
+			answerCounts[header.Kind]++
 		}
-		require.Equal(t, map[messageKind]int{kindData: maxJobs, kindBusy: 4*maxJobs*maxJobsPerPeer - maxJobs}, answerCounts)
+		require.Equal(t, map[Kind]int{KindData: maxJobs, KindBusy: 4*maxJobs*maxJobsPerPeer - maxJobs}, answerCounts)
 	}
 }
 
@@ -68,7 +68,7 @@ func FuzzHandle(f *testing.F) {
 		c := newCluster(t, 1, 1)
 		c.appendEpochs(2)
 		joiner, messageIndex := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), uint8(0)
-		c.filterMessage = func(message *peertest.Message, _ envelope) bool {
+		c.filterMessage = func(message *peertest.Message, _ Envelope) bool {
 			filterMessage(message, messageIndex)
 			messageIndex++
 			return true
@@ -79,7 +79,7 @@ func FuzzHandle(f *testing.F) {
 	runJoiner(f, func(message *peertest.Message, messageIndex uint8) { f.Add(messageIndex, message.Payload) })
 	for _, kind := range []chain.PartKind{chain.PartEpoch, chain.PartChunk, chain.PartOutbox} {
 		request := &chain.PartRequest{PartID: chain.PartID{Kind: kind, Destination: 9, Index: 1 << 63}, MinBytes: 1}
-		f.Add(uint8(6), envelope{kind: kindGetParts}.encodeMessage(request))
+		f.Add(uint8(6), Envelope{Kind: KindGetParts}.EncodeMessage(request))
 	}
 	f.Fuzz(func(t *testing.T, replacedIndex uint8, payload []byte) {
 		isReplaced := false

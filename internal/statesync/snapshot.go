@@ -25,7 +25,7 @@ func (s *Syncer) beginSnapshot(now time.Time, sourceHeight uint64) {
 
 func (s *Syncer) requestParts(now time.Time) {
 	d := &s.download
-	s.sendRequest(now, &d.exchange, kindGetParts, new(d.restore.GetNextRequest()))
+	s.sendRequest(now, &d.exchange, KindGetParts, new(d.restore.GetNextRequest()))
 	d.resendAt = now.Add(partResendInterval)
 	s.handleWorking(now, d.request)
 }
@@ -46,7 +46,7 @@ func (s *Syncer) tickPartRequest(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !now.Before(d.resendAt) {
-		s.sendMessage(d.source, kindGetParts, d.id, new(d.restore.GetNextRequest()))
+		s.sendMessage(d.source, KindGetParts, d.id, new(d.restore.GetNextRequest()))
 		d.resendAt = now.Add(partResendInterval)
 	}
 	return peer.PickEarliest(d.resendAt, d.silenceDeadline)

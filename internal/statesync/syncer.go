@@ -89,27 +89,27 @@ func (s *Syncer) getHeight() uint64 { return s.chain.GetCommitted().Header.Heigh
 
 // Handle implements peer.Component.
 func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
-	header, body, err := decodeMessage(topic, payload)
+	header, body, err := DecodeMessage(topic, payload)
 	if err != nil {
 		return err
 	}
-	switch header.kind {
-	case kindStatus:
+	switch header.Kind {
+	case KindStatus:
 		s.handleStatus(now, from, header)
-	case kindGetInventory: // It discloses no account data, so a peer that may no longer read the chain can ask too.
+	case KindGetInventory: // It discloses no account data, so a peer that may no longer read the chain can ask too.
 		s.sendInventory(from)
-	case kindInventory:
-		return s.handleInventory(from, header.height, body)
-	case kindOfferBlocks:
-		s.handleBlocksOffer(now, from, header.height)
-	case kindOfferBackfill:
+	case KindInventory:
+		return s.handleInventory(from, header.Height, body)
+	case KindOfferBlocks:
+		s.handleBlocksOffer(now, from, header.Height)
+	case KindOfferBackfill:
 		s.backfill.offeringSource = from
-	case kindWorking:
-		s.handleWorking(now, request{from, header.requestID})
-	case kindFeed:
+	case KindWorking:
+		s.handleWorking(now, request{from, header.RequestID})
+	case KindFeed:
 		return s.handleFeed(now, from, header, body)
-	case kindData, kindRefusal, kindBusy:
-		switch answered := (request{from, header.requestID}); {
+	case KindData, KindRefusal, KindBusy:
+		switch answered := (request{from, header.RequestID}); {
 		case s.download.acceptAnswer(answered):
 			return s.handleDownload(now, header, body)
 		case s.backfill.acceptAnswer(answered):
