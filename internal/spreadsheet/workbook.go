@@ -47,7 +47,7 @@ func openSheets(data []byte, sheetName string) (sources []source, err error) {
 			continue
 		}
 		sheet := source{sheetName: name, readRecords: func(header record) iter.Seq[record] {
-			return readSheetRecords(data, workbook, name, header.line)
+			return readSheetRecords(workbook, name, header.line)
 		}}
 		for row := range readSheetRows(workbook, name, excelize.Options{}) {
 			if sheet.sample = append(sheet.sample, row); len(sheet.sample) == sampleLineCount {
@@ -86,20 +86,15 @@ func readSheetRows(workbook *excelize.File, sheetName string, options excelize.O
 }
 
 // readSheetRecords yields the rows after headerLine. One pass of the library returns either the displayed cells or their values,
-// so a second pass runs concurrently, on its own copy of the workbook.
-func readSheetRecords(data []byte, workbook *excelize.File, sheetName string, headerLine int) iter.Seq[record] {
+// so a second pass runs concurrently.
+func readSheetRecords(workbook *excelize.File, sheetName string, headerLine int) iter.Seq[record] {
 	return func(yield func(record) bool) {
-		valueWorkbook, err := openWorkbook(data)
-		if err != nil {
-			yield(record{line: headerLine, err: err})
-			return
-		}
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
 		valueRows := make(chan record, valueQueueLength)
 		go func() {
 			defer close(valueRows)
-			for row := range readSheetRows(valueWorkbook, sheetName, excelize.Options{RawCellValue: true}) {
+			for row := range readSheetRows(workbook, sheetName, excelize.Options{RawCellValue: true}) {
 				select {
 				case valueRows <- row:
 				case <-ctx.Done():
