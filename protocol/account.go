@@ -81,8 +81,12 @@ func (a *Account) HasKey(key PublicKey) bool {
 // AccountLink threads the leaves of the state tree, which are in creation order, into a list sorted
 // by HashValue(&address). A link whose interval holds an address's hash proves that address absent.
 //
-// A leaf is HashChildren(HashValue(link), account.ComputeHash()). Leaf 0 is the head of the list: it has
+// A leaf is HashChildren(HashValue(link), account.ComputeHash()). The head of the list comes first: it has
 // a zero AddressHash, and the zero hash instead of an account's hash.
+//
+// In version 2 an account has two leaves. The first has the account and a link whose NextHash is a secret value
+// below AddressHash, so it proves no absence and its hash reveals nothing. The second has the real link and the
+// zero hash instead of an account's hash.
 type AccountLink struct {
 	AddressHash Hash
 	NextHash    Hash // The next higher AddressHash, or zero for the last link.
@@ -100,7 +104,7 @@ type AccountProof struct {
 	Index       uint64
 	Link        AccountLink
 	Account     *Account // Nil in a proof of absence.
-	AccountHash Hash     // Only in a proof of absence: the hash of the preceding link's account.
+	AccountHash Hash     // Only in a proof of absence under version 1: the hash of the preceding link's account.
 	Proof       Proof
 }
 

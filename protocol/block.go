@@ -13,10 +13,14 @@ type Body struct {
 	Slices       []Slice
 	Notices      []Notice
 	Transactions []*Transaction
+	// IsVersion1 marks a block that executes under the rules of protocol version 1. None follows a block of version 2.
+	IsVersion1 bool
 }
 
 func (b *Body) codePrefix(c *codec.Codec) {
-	c.Tag(tagBody)
+	if isExtended := c.ExtensibleTag(tagBody, !b.IsVersion1); c.IsDecoding() {
+		b.IsVersion1 = !isExtended
+	}
 	codec.List(c, &b.BatchIDs, MaxBlockBatches, (*Hash).Code)
 	codec.List(c, &b.Slices, MaxBlockSlices, (*Slice).Code)
 	codec.List(c, &b.Notices, MaxBlockNotices, (*Notice).Code)

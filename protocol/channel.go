@@ -10,7 +10,7 @@ import (
 type Channel struct {
 	Outbox         Tree   // Every entry sent to the peer.
 	Acknowledged   uint64 // The highest Inbox.Size that the peer is known to have certified.
-	SentAmount     uint64 // Modulo 2^64.
+	SentAmount     uint64 // Modulo 2^64. Both amounts are zero in the ChannelTable of a block of version 2.
 	Inbox          Tree   // The credited prefix of the peer's outbox. Its Size is the cursor.
 	ReceivedAmount uint64 // Modulo 2^64.
 	// PeerEpoch and PeerDocumentHash name the only committee whose slices this shard accepts.
@@ -39,11 +39,30 @@ type ChannelProof struct {
 	Proof   Proof
 }
 
-// ProveChannel returns the proof for the record of peer in a channel table.
-func ProveChannel(channels []Channel, peer ShardID) ChannelProof {
-	leaves := HashEach(channels)
-	return ChannelProof{Channel: channels[peer], Proof: ProveLeaves(uint64(len(leaves)), []uint64{uint64(peer)}, NewLeafReader(leaves))}
+// ChannelTable is the leaves of Header.Channels.
+type ChannelTable struct {
+	Channels []Channel // By peer shard.
+	// ExtraLeaves is empty in version 1. In version 2 it holds the hashes of the Tariff and of the shard's private state.
+	ExtraLeaves []Hash
 }
+
+func (t *ChannelTable) listLeaves() []Hash { return append(HashEach(t.Channels), t.ExtraLeaves...) }
+
+func (t *ChannelTable) proveLeaf(index int) Proof {
+	leaves := t.listLeaves()
+	return ProveLeaves(uint64(len(leaves)), []uint64{uint64(index)}, NewLeafReader(leaves))
+}
+
+// ComputeTree returns Header.Channels.
+func (t *ChannelTable) ComputeTree() Tree { return NewTree(t.listLeaves()) }
+
+// ProveChannel returns the proof for the record of peer.
+func (t *ChannelTable) ProveChannel(peer ShardID) ChannelProof {
+	return ChannelProof{Channel: t.Channels[peer], Proof: t.proveLeaf(int(peer))}
+}
+
+// ProveTariff returns TariffProof.Proof. The table must be of version 2.
+func (t *ChannelTable) ProveTariff() Proof { return t.proveLeaf(len(t.Channels)) }
 
 // Code implements codec.Value.
 func (p *ChannelProof) Code(c *codec.Codec) {

@@ -139,7 +139,7 @@ func newSampleChain(stakes ...uint64) *sampleChain {
 		Height:           5,
 		ParentHash:       s.history[4],
 		Time:             s.committee.Document.EndsAt,
-		BodyHash:         new(protocol.Body).ComputeHash(),
+		BodyHash:         (&protocol.Body{IsVersion1: true}).ComputeHash(),
 		Channels:         s.ancestor.Channels,
 		History:          protocol.NewTree(s.history),
 		NextDocumentHash: protocol.HashValue(next),
@@ -172,7 +172,7 @@ func (s *sampleChain) certifyHeader(header protocol.Header) *protocol.CertifiedH
 func (s *sampleChain) buildSlice(begin, end uint64) (*protocol.Slice, *protocol.Frontier) {
 	readNode := protocol.NewLeafReader(hashValues(s.outbox))
 	slice := &protocol.Slice{
-		Source: *s.certifyHeader(s.closing), Channel: protocol.ProveChannel(s.channels, 1),
+		Source: *s.certifyHeader(s.closing), Channel: (&protocol.ChannelTable{Channels: s.channels}).ProveChannel(1),
 		FirstIndex: begin, Entries: s.outbox[begin:end], Remainder: protocol.ProveRange(end, uint64(len(s.outbox)), readNode),
 	}
 	if end == uint64(len(s.outbox)) {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -130,17 +131,30 @@ type Genesis struct {
 	Parameters Parameters     `json:"parameters"`
 	Union      Union          `json:"union"`
 	Shards     []GenesisShard `json:"shards"`
+	// Either of the remaining fields selects version 2 of the format if it is not zero.
+	Currency Currency `json:"currency,omitzero"`
+	// RecentKeys, if not 0, replaces MaxRecentKeys by a lower limit, so that a test network soon forgets keys.
+	RecentKeys uint64 `json:"recent_keys,omitempty"`
 }
 
 // Code implements codec.Value.
 func (g *Genesis) Code(c *codec.Codec) {
-	c.Tag(tagGenesis)
+	isExtended := c.ExtensibleTag(tagGenesis, g.isExtended())
 	c.String(&g.Name, maxNetworkNameBytes)
 	g.Time.Code(c)
 	g.Parameters.Code(c)
 	g.Union.Code(c)
 	codec.List(c, &g.Shards, MaxShards, (*GenesisShard).Code)
+	if isExtended {
+		CodeCurrency(&g.Currency, c)
+		c.Varint(&g.RecentKeys)
+	}
+	if isExtended != g.isExtended() {
+		c.Failf("genesis of version 2 has neither a currency nor a limit of recent keys")
+	}
 }
+
+func (g *Genesis) isExtended() bool { return !g.Currency.IsZero() || g.RecentKeys != 0 }
 
 // ComputeNetworkID hashes the whole genesis; callers keep the result.
 func (g *Genesis) ComputeNetworkID() NetworkID {
@@ -167,10 +181,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("%w: expected a name of at most %d bytes, a time_us from 0 to 2^62-1 and 1 to %d shards",
 			ErrInvalidGenesis, maxNetworkNameBytes, MaxShards)
 	}
-	for _, err := range []error{g.Parameters.Validate(), g.Union.Validate()} {
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidGenesis, err)
-		}
+	if err := g.validateSettings(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidGenesis, err)
 	}
 	var supply uint64
 	nodeKeys := map[PublicKey]bool{}
@@ -184,6 +196,17 @@ func (g *Genesis) Validate() error {
 		supply += shard.Supply
 	}
 	return nil
+}
+
+func (g *Genesis) validateSettings() error {
+	if g.RecentKeys > MaxRecentKeys {
+		return fmt.Errorf("recent_keys is %d, expected at most %d", g.RecentKeys, MaxRecentKeys)
+	}
+	err := cmp.Or(g.Parameters.Validate(), g.Union.Validate())
+	if err == nil && !g.Currency.IsZero() {
+		return g.Currency.Validate()
+	}
+	return err
 }
 
 func (g *Genesis) validateShard(shard ShardID, nodeKeys map[PublicKey]bool) error {

@@ -19,7 +19,7 @@ type Header struct {
 	BodyHash     Hash
 	Accounts     Tree // See AccountLink.
 	Receipts     Tree // The receipts of this block.
-	Channels     Tree // One Channel per shard, this shard included.
+	Channels     Tree // See ChannelTable.
 	History      Tree // The hashes of the headers at heights 0 to Height-1.
 	Documents    Tree // The stake documents of epochs 0 to Epoch, and of Epoch+1 in a closing block.
 	RegistryHash Hash // Commits to the staking state and the parameters.

@@ -114,11 +114,14 @@ type Registry struct {
 	NextValidatorID uint64
 	Validators      []Validator // In ascending order of ID, which is also the order of a document's members.
 	Terms           []Term      // The current epoch and the UnbondingEpochs before it, oldest first.
+	// Either currency selects version 2 of the format. PendingCurrency takes effect at the next boundary, unless it is zero.
+	Currency        Currency
+	PendingCurrency Currency
 }
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
-	c.Tag(tagRegistry)
+	isExtended := c.ExtensibleTag(tagRegistry, r.isExtended())
 	r.DocumentHash.Code(c)
 	r.Parameters.Code(c)
 	r.Union.Code(c)
@@ -129,7 +132,16 @@ func (r *Registry) Code(c *codec.Codec) {
 	c.Varint(&r.NextValidatorID)
 	codec.List(c, &r.Validators, MaxRegisteredValidators, (*Validator).Code)
 	codec.List(c, &r.Terms, UnbondingEpochs+1, (*Term).Code)
+	if isExtended {
+		CodeCurrency(&r.Currency, c)
+		CodeCurrency(&r.PendingCurrency, c)
+	}
+	if isExtended != r.isExtended() {
+		c.Failf("registry of version 2 has no currency")
+	}
 }
+
+func (r *Registry) isExtended() bool { return !r.Currency.IsZero() || !r.PendingCurrency.IsZero() }
 
 // FindValidator returns the validator whose current or pending node key is nodeKey, or nil.
 func (r *Registry) FindValidator(nodeKey PublicKey) *Validator {

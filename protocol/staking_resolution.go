@@ -37,11 +37,13 @@ type ResolutionContent struct {
 	Union      *Union      `json:"union,omitempty"`
 	// ProtocolVersion replaces Registry.TargetVersion unless it is 0.
 	ProtocolVersion uint64 `json:"protocol_version,omitempty"`
+	// Currency replaces Registry.Currency, and selects version 2 of the format, unless it is zero.
+	Currency Currency `json:"currency,omitzero"`
 }
 
 // Code implements codec.Value. The encoding is the message that union keys sign.
 func (r *ResolutionContent) Code(c *codec.Codec) {
-	c.Tag(tagResolution)
+	isExtended := c.ExtensibleTag(tagResolution, !r.Currency.IsZero())
 	r.Network.Code(c)
 	r.Shard.Code(c)
 	c.Varint(&r.Nonce)
@@ -51,6 +53,11 @@ func (r *ResolutionContent) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Parameters, (*Parameters).Code)
 	codec.Optional(c, &r.Union, (*Union).Code)
 	c.Varint(&r.ProtocolVersion)
+	if isExtended {
+		if CodeCurrency(&r.Currency, c); r.Currency.IsZero() {
+			c.Failf("resolution of version 2 has no currency")
+		}
+	}
 }
 
 // Validate checks everything that depends on neither state nor signatures.
@@ -65,6 +72,11 @@ func (r *ResolutionContent) Validate() error {
 	}
 	if r.Parameters != nil {
 		if err := r.Parameters.Validate(); err != nil {
+			return err
+		}
+	}
+	if !r.Currency.IsZero() {
+		if err := r.Currency.Validate(); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"os"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ func listSamples() []sample {
 		Slices:       []protocol.Slice{*partialSlice},
 		Notices:      notices,
 		Transactions: []*protocol.Transaction{transfer},
+		IsVersion1:   true,
 	}}
 	block.Header.BodyHash = block.Body.ComputeHash()
 	return append([]sample{
@@ -80,7 +82,7 @@ func listSamples() []sample {
 		{"ready_notice", &notices[0]},
 		{"evidence_notice", &notices[1]},
 		{"block", block},
-	}, listServiceSamples(chain)...)
+	}, slices.Concat(listServiceSamples(chain), listVersion2Samples(chain))...)
 }
 
 // listServiceSamples returns the structures of light clients, read access and staking.
@@ -123,7 +125,7 @@ func listServiceSamples(chain *sampleChain) []sample {
 		},
 		{"peer_committee_proof", &protocol.PeerCommitteeProof{
 			Header:   *chain.certifyHeader(chain.closing),
-			Channel:  protocol.ProveChannel(chain.channels, 1),
+			Channel:  (&protocol.ChannelTable{Channels: chain.channels}).ProveChannel(1),
 			Document: chain.genesis.BuildCommittee(1).Document,
 		}},
 		{"account_keys", &protocol.AccountKeys{Key: key.PublicKey(), RecoveryKey: deriveSampleKey("recovery").PublicKey()}},

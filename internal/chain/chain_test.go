@@ -24,7 +24,10 @@ func newReference(t testing.TB) *ledgertest.Chain {
 // buildReference returns epochCount closed epochs and one open one, each with three blocks of
 // transferCount cross-shard transfers.
 func buildReference(t testing.TB, epochCount, transferCount int) *ledgertest.Chain {
-	reference := newReference(t)
+	return extendReference(newReference(t), epochCount, transferCount)
+}
+
+func extendReference(reference *ledgertest.Chain, epochCount, transferCount int) *ledgertest.Chain {
 	for epoch := 0; ; epoch++ {
 		for range 3 {
 			chaintest.AppendTransfers(reference, 1, transferCount)

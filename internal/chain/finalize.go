@@ -77,7 +77,7 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 		outboxes: slices.Clone(c.view.Load().outboxes),
 	}
 	if version.Header.IsClosing() {
-		record := epochRecord{protocol.EpochChange{Closing: *next.tip, Next: *version.Committee}, version.Channels}
+		record := epochRecord{protocol.EpochChange{Closing: *next.tip, Next: *version.Committee}, *version.BuildChannelTable()}
 		if err := c.storeEpoch(&record, &c.documents); err != nil {
 			return nil, err
 		}

@@ -15,7 +15,10 @@ func FuzzCommitRecord(f *testing.F) {
 
 func FuzzEpochRecord(f *testing.F) {
 	closing := protocol.CertifiedHeader{Certificate: sampleCertificate}
-	codectest.Fuzz(f, &epochRecord{change: protocol.EpochChange{Closing: closing}, channels: make([]protocol.Channel, 2)})
+	codectest.Fuzz(f, &epochRecord{
+		change:   protocol.EpochChange{Closing: closing},
+		channels: protocol.ChannelTable{Channels: make([]protocol.Channel, 2), ExtraLeaves: make([]protocol.Hash, 2)},
+	})
 }
 
 func FuzzOutboxPage(f *testing.F) {

@@ -33,6 +33,7 @@ func Open(config Config) (*Chain, error) {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
 	c.lock = lock
+	c.state.PrepareMigration()
 	return c, nil
 }
 

@@ -38,13 +38,19 @@ func isCommitRecord(record []byte) bool {
 // epochRecord keeps what a destination needs from an epoch however late it asks.
 type epochRecord struct {
 	change   protocol.EpochChange
-	channels []protocol.Channel // The channel table of the closing header.
+	channels protocol.ChannelTable // The channel table of the closing header.
 }
 
 func (r *epochRecord) Code(c *codec.Codec) {
-	c.Tag(tagEpochRecord)
+	isExtended := c.ExtensibleTag(tagEpochRecord, len(r.channels.ExtraLeaves) > 0)
 	r.change.Code(c)
-	codec.List(c, &r.channels, protocol.MaxShards, (*protocol.Channel).Code)
+	codec.List(c, &r.channels.Channels, protocol.MaxShards, (*protocol.Channel).Code)
+	if isExtended && c.IsDecoding() {
+		r.channels.ExtraLeaves = make([]protocol.Hash, 2)
+	}
+	for index := range r.channels.ExtraLeaves {
+		r.channels.ExtraLeaves[index].Code(c)
+	}
 }
 
 // location is a row of the height index or of the epoch index.

@@ -1,12 +1,12 @@
 package chain_test
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"maps"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -138,7 +138,7 @@ func TestNewerFormatVersionIsRefusedAndNotDiscarded(t *testing.T) {
 		config.FS = original.Disk.Crash(100, 0)
 		raiseVersions(t, config.FS, chaintest.Directory+"/current/"+directory, tag)
 		_, err := chain.Open(config)
-		require.ErrorContains(t, err, "format "+tag+" has unsupported version 2")
+		require.ErrorContains(t, err, "format "+tag+" has unsupported version 3")
 		require.Empty(t, storetest.ListFiles(t, config.FS, chaintest.Directory+"/damaged"))
 	}
 }
@@ -152,7 +152,7 @@ func (r rawRecord) Code(c *codec.Codec) { c.Fixed(r) }
 func raiseVersions(t *testing.T, fileSystem vfs.FS, directory, tag string) {
 	records := map[store.Position][]byte{}
 	_, err := store.OpenSegments(fileSystem, directory, math.MaxUint64, 0, func(position store.Position, record []byte) error {
-		records[position] = bytes.ReplaceAll(record, []byte(tag+"\x01"), []byte(tag+"\x02"))
+		records[position] = regexp.MustCompile(tag+"[\x01\x02]").ReplaceAll(record, []byte(tag+"\x03"))
 		return nil
 	})
 	require.NoError(t, err)
@@ -223,18 +223,29 @@ func TestRetentionKeepsWhatChannelsAndWalletsNeed(t *testing.T) {
 	drainOutbox(t, node, reference.Network.NewChain(t, 1), 500)
 }
 
-func TestCommittedSampleOpens(t *testing.T) {
-	const sampleDirectory = "testdata/chain"
-	node := chaintest.NewNode(t, buildReference(t, 1, 2), chain.Config{Limits: smallLimits})
-	if *shouldUpdateSample {
+func TestCommittedSamplesOpenAndContinueInVersion2(t *testing.T) {
+	for sampleDirectory, isVersion1 := range map[string]bool{"testdata/chain": true, "testdata/chain-version2": false} {
+		reference := newReference(t)
+		reference.IsVersion1 = isVersion1
+		node := chaintest.NewNode(t, extendReference(reference, 1, 2), chain.Config{Limits: smallLimits})
+		if *shouldUpdateSample && !isVersion1 {
+			node.AdvanceToTip()
+			require.NoError(t, node.Close())
+			require.NoError(t, os.RemoveAll(sampleDirectory))
+			storetest.CopyFiles(t, node.Disk, chaintest.Directory+"/current", vfs.Default, sampleDirectory)
+		}
+		disk := storetest.NewDisk()
+		storetest.CopyFiles(t, vfs.Default, sampleDirectory, disk, chaintest.Directory+"/current")
+		node = node.OpenDisk(disk)
+		require.EqualValues(t, 7, node.GetHeight())
+		node.RequireHistory()
+
+		reference.IsVersion1 = false
+		extendReference(reference, 1, 2)
 		node.AdvanceToTip()
-		require.NoError(t, node.Close())
-		require.NoError(t, os.RemoveAll(sampleDirectory))
-		storetest.CopyFiles(t, node.Disk, chaintest.Directory+"/current", vfs.Default, sampleDirectory)
+		require.NoError(t, node.Sync())
+		node = node.LosePower()
+		node.RequireHistory()
+		drainOutbox(t, node, reference.Network.NewChain(t, 1), 3)
 	}
-	disk := storetest.NewDisk()
-	storetest.CopyFiles(t, vfs.Default, sampleDirectory, disk, chaintest.Directory+"/current")
-	node = node.OpenDisk(disk)
-	require.EqualValues(t, 7, node.GetHeight())
-	node.RequireHistory()
 }

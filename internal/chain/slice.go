@@ -13,7 +13,7 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 	if err := destination.Validate(len(current.outboxes)); err != nil {
 		return nil, err
 	}
-	source, channels, next := current.tip, current.version.Channels, current.version.Committee
+	source, channels, next := current.tip, current.version.BuildChannelTable(), current.version.Committee
 	if source == nil || peerEpoch > source.Header.Epoch {
 		return nil, fmt.Errorf("%w: no block of epoch %d is final", ErrUnavailable, peerEpoch)
 	}
@@ -22,9 +22,9 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 		if err != nil {
 			return nil, err
 		}
-		source, channels, next = &record.change.Closing, record.channels, &record.change.Next
+		source, channels, next = &record.change.Closing, &record.channels, &record.change.Next
 	}
-	size := channels[destination].Outbox.Size
+	size := channels.Channels[destination].Outbox.Size
 	entries, remainder, err := current.outboxes[destination].readRange(c.files.outbox,
 		firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
 	if err != nil {
@@ -32,7 +32,7 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 	}
 	slice := &protocol.Slice{
 		Source:     *source,
-		Channel:    protocol.ProveChannel(channels, destination),
+		Channel:    channels.ProveChannel(destination),
 		FirstIndex: firstIndex,
 		Entries:    entries,
 		Remainder:  remainder,

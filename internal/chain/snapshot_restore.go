@@ -165,7 +165,7 @@ func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protoco
 	if err := r.change.Verify(network, document); err != nil {
 		return err
 	}
-	if protocol.NewTree(protocol.HashEach(r.channels)) != r.change.Closing.Header.Channels {
+	if r.channels.ComputeTree() != r.change.Closing.Header.Channels {
 		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
 	}
 	return nil

@@ -157,7 +157,7 @@ func (s *Shard) FetchPeerCommittee(_ context.Context, peer protocol.ShardID) (*p
 	head := s.Chain.State.Head()
 	return codectest.CloneValue(&protocol.PeerCommitteeProof{
 		Header:   *s.tip,
-		Channel:  protocol.ProveChannel(head.Channels, peer),
+		Channel:  head.BuildChannelTable().ProveChannel(peer),
 		Document: *head.PeerDocuments[peer],
 	}), nil
 }

@@ -67,7 +67,8 @@ func (b *shardBuilder) listSlices(epoch int, builders shardBuilders) (closingSli
 
 // appendBlock commits the block of epoch, which holds closingSlices. It closes epoch unless that is the last.
 func (b *shardBuilder) appendBlock(epoch int, closingSlices []protocol.Slice) error {
-	body := protocol.Body{Slices: closingSlices}
+	// A generated past predates version 2, so that every release derives the same blocks from one slices file.
+	body := protocol.Body{Slices: closingSlices, IsVersion1: true}
 	parent, nextEpoch := b.chain.GetCommitted(), min(epoch+1, len(b.epochs)-1)
 	blockTime := parent.Header.Time + 1
 	if nextEpoch > epoch {

@@ -47,7 +47,7 @@ func (b *shardBuilder) addStaking(body *protocol.Body, epoch int) {
 			Shard:              b.shard,
 			Epoch:              uint64(epoch),
 			NodeKey:            validator.Node.PublicKey(),
-			MaxProtocolVersion: protocol.Version,
+			MaxProtocolVersion: 1,
 		}
 		body.Notices = append(body.Notices, ready.Sign(currentKeys[index].Consensus, validator.Consensus))
 	}

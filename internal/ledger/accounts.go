@@ -6,7 +6,6 @@ import (
 
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // undoEntry is the value of one account before a block first modified it.
@@ -37,6 +36,8 @@ type accountTable struct {
 	order addressOrder
 	tree  *merkle.Tree
 	undo  undoLog // Of the executing block.
+	// migration is set from prepareMigration until the first block of version 2 is committed.
+	migration *migration
 
 	dirtyBits    []uint64 // All zero between blocks.
 	dirtyIndexes []uint32
@@ -124,12 +125,17 @@ func (t *accountTable) beginBlock(buffer []undoEntry) {
 	t.undo = undoLog{storeSize: t.size, entries: buffer[:0]}
 }
 
-// finishBlock updates the tree once for all modified accounts, and returns the block's undo log.
-func (t *accountTable) finishBlock() undoLog {
+// finishBlock updates the tree once for all modified accounts, and returns the block's undo log. In version 2
+// each account with a receipt gets a new blind from secret.
+func (t *accountTable) finishBlock(secret *protocol.Hash) undoLog {
 	undo := t.undo
 	t.undo = undoLog{}
+	activeIndexes := t.dirtyIndexes[:0]
 	for position := range undo.entries {
 		entry := &undo.entries[position]
+		if entry.lastReceipt != noReceipt {
+			activeIndexes = append(activeIndexes, entry.index)
+		}
 		switch extended := t.getExtension(entry.index); {
 		case extended == entry.extension:
 		case extended.isEmpty():
@@ -137,6 +143,9 @@ func (t *accountTable) finishBlock() undoLog {
 		default:
 			extended.unusedNonces.updateHash()
 		}
+	}
+	if t.dirtyIndexes = activeIndexes; t.isBlinded {
+		t.deriveBlinds(secret, activeIndexes)
 	}
 	t.updateTree(&undo)
 	return undo
@@ -189,20 +198,4 @@ func (t *accountTable) updateTree(undo *undoLog) {
 	t.dirtyLeaves = slices.Grow(t.dirtyLeaves[:0], len(indexes))[:len(indexes)]
 	t.hashLeaves(t.dirtyLeaves, indexes)
 	t.tree.Update(t.size, indexes, t.dirtyLeaves)
-}
-
-func (t *accountTable) proveAccount(address *protocol.Address) protocol.AccountProof {
-	addressHash := protocol.HashValue(address)
-	link, index := t.order.findLink(addressHash, t.hashAddress)
-	proof := protocol.AccountProof{Index: uint64(index), Link: link, Proof: t.tree.ProveLeaves(uint64(index))}
-	switch {
-	case index == listHeadIndex:
-	case link.AddressHash == addressHash:
-		proof.Account = new(t.copyAccount(index))
-	default:
-		hashes := make([]protocol.Hash, 1)
-		protocol.HashValues(hashes, func(_ int, c *codec.Codec) { t.encodeHashInput(index, c) })
-		proof.AccountHash = hashes[0]
-	}
-	return proof
 }

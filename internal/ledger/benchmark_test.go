@@ -54,7 +54,7 @@ func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
 		result := source.AppendTransactions(w.makeTransfers(1, blockSize/3, 1)...)
 		slice := protocol.Slice{
 			Source:  *source.CertifyTip(),
-			Channel: protocol.ProveChannel(result.Version.Channels, 0),
+			Channel: result.Version.BuildChannelTable().ProveChannel(0),
 			Entries: result.Outbox[0],
 		}
 		slice.FirstIndex = slice.Channel.Channel.Outbox.Size - uint64(len(slice.Entries))

@@ -14,7 +14,7 @@ func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *
 	debit.OutboxIndex = channel.Outbox.Size
 	channel.Outbox.Size++ // extendOutboxes computes the root.
 	channel.SentAmount += transaction.Amount
-	e.result.Outbox[destination] = append(e.result.Outbox[destination], newOutboxEntry(transaction))
+	e.result.Outbox[destination] = append(e.result.Outbox[destination], newOutboxEntry(transaction, debit.Nonce))
 	return protocol.ReasonNone
 }
 

@@ -10,13 +10,14 @@ import (
 
 // execution builds one block.
 type execution struct {
-	genesis  *protocol.Genesis
-	accounts *accountTable
-	receipts *receiptLog
-	staking  *staking.Transition
-	parent   *Version
-	version  *Version
-	result   *Result
+	genesis    *protocol.Genesis
+	accounts   *accountTable
+	recentKeys *recentKeys
+	receipts   *receiptLog
+	staking    *staking.Transition
+	parent     *Version
+	version    *Version
+	result     *Result
 
 	fees             uint64
 	stakingCount     int
@@ -37,10 +38,10 @@ func newExecution(state *State, parent *Version, blockTime protocol.Timestamp, c
 	}
 	state.receipts.beginBlock(state.accounts, blockTime, candidates)
 	return &execution{
-		genesis: state.genesis, accounts: state.accounts, receipts: &state.receipts,
+		genesis: state.genesis, accounts: state.accounts, recentKeys: state.recentKeys, receipts: &state.receipts,
 		staking: parent.newTransition(), parent: parent, version: version,
 		result: &Result{
-			Version: version, Block: &protocol.Block{Body: protocol.Body{BatchIDs: candidates.BatchIDs}},
+			Version: version, Block: &protocol.Block{Body: protocol.Body{BatchIDs: candidates.BatchIDs, IsVersion1: candidates.IsVersion1}},
 			Outbox: make([][]protocol.OutboxEntry, len(parent.Channels)), OutboxLeaves: make([][]protocol.Hash, len(parent.Channels)),
 		},
 	}
@@ -50,28 +51,38 @@ func (v *Version) newTransition() *staking.Transition {
 	return staking.NewTransition(v.Header.Network, &v.Committee.Document, v.Registry)
 }
 
-func (e *execution) executeBlock(candidates *protocol.Body, verifySlices batchVerifier) (*Result, undoLog) {
+func (e *execution) executeBody(candidates *protocol.Body, verifySlices batchVerifier) {
 	e.executeSlices(candidates.Slices, verifySlices)
 	e.executeTransactions(candidates.Transactions)
 	e.executeNotices(candidates.Notices)
 	if e.fees > 0 {
 		e.creditAccount(e.getUnionAccount(), protocol.ReceiptFees, e.fees)
 	}
-	header, result := &e.version.Header, e.result
 	e.version.Registry = e.staking.GetRegistry()
-	if header.Time >= e.parent.Committee.Document.EndsAt {
+	if e.version.Header.Time >= e.parent.Committee.Document.EndsAt {
 		e.closeEpoch()
 	}
+}
+
+// finishBlock hashes everything that the block has changed, and completes its header.
+func (e *execution) finishBlock(parentKeys keyQueue) speculativeBlock {
+	header, result, block := &e.version.Header, e.result, speculativeBlock{version: e.version}
 	e.extendOutboxes()
 	result.Receipts, result.ReceiptTree = e.receipts.finishBlock()
-	undo := e.accounts.finishBlock()
+	block.keyQueue, block.keyChange = e.recentKeys.finishBlock(parentKeys)
+	var secret protocol.Hash
+	if private := e.version.private; private != nil {
+		secret = advanceSecret(private.secret, &result.Block.Body)
+		private.secret, private.recentKeysHash = secret, protocol.HashValue(&block.keyQueue)
+	}
+	block.undo = e.accounts.finishBlock(&secret)
 
 	header.BodyHash = result.Block.Body.ComputeHash()
-	header.Accounts = e.accounts.tree.ComputeTree()
+	header.Accounts = e.accounts.computeTree()
 	header.Receipts = result.ReceiptTree.ComputeTree()
 	e.version.completeHeader(e.parent)
 	result.Block.Header = *header
-	return result, undo
+	return block
 }
 
 func (e *execution) getUnionAccount() *protocol.Address {

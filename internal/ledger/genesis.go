@@ -7,8 +7,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// NewState returns the state of shard at height 0. It checks allocations against genesis; errors wrap
-// protocol.ErrInvalidGenesis or protocol.ErrUnknownShard.
+// NewState returns the state of shard at height 0, which is of version 1 in every network. It checks allocations
+// against genesis; errors wrap protocol.ErrInvalidGenesis or protocol.ErrUnknownShard.
 func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.Allocations) (*State, error) {
 	if err := validateShard(genesis, shard); err != nil {
 		return nil, err
@@ -25,7 +25,7 @@ func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 	version := &Version{
 		Header: protocol.Header{
 			Network: genesis.ComputeNetworkID(), Shard: shard, Time: genesis.Time,
-			BodyHash: new(protocol.Body).ComputeHash(), Accounts: accounts.tree.ComputeTree(),
+			BodyHash: (&protocol.Body{IsVersion1: true}).ComputeHash(), Accounts: accounts.computeTree(),
 		},
 		Registry: registry,
 		Channels: make([]protocol.Channel, shardCount), PeerDocuments: make([]*protocol.StakeDocument, shardCount),
@@ -40,7 +40,7 @@ func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 		}
 	}
 	version.completeHeader(nil)
-	return &State{genesis: genesis, accounts: accounts, committed: version}, nil
+	return &State{genesis: genesis, accounts: accounts, recentKeys: newRecentKeys(genesis, nil), committed: version}, nil
 }
 
 func validateShard(genesis *protocol.Genesis, shard protocol.ShardID) error {

@@ -28,16 +28,18 @@ type chunkDescriptor struct {
 	firstIndex int // Not encoded: the chunks are consecutive.
 }
 
-// manifest is everything in a snapshot except the accounts.
+// manifest is everything in a snapshot except the accounts and the recent keys. The chunks of the accounts come
+// first, and then one chunk for each segment of keyQueue.
 type manifest struct {
-	version Version
-	chunks  []chunkDescriptor
+	version  Version
+	chunks   []chunkDescriptor
+	keyQueue keyQueue
 }
 
 // Code implements codec.Value.
 func (m *manifest) Code(c *codec.Codec) {
 	version := &m.version
-	c.Tag(tagManifest)
+	isExtended := c.ExtensibleTag(tagManifest, !version.isVersion1())
 	version.Hash.Code(c)
 	codec.Optional(c, &version.Committee, (*protocol.Committee).Code)
 	codec.Optional(c, &version.Registry, (*protocol.Registry).Code)
@@ -56,6 +58,13 @@ func (m *manifest) Code(c *codec.Codec) {
 		c.Uint8(&chunk.level)
 		chunk.root.Code(c)
 	})
+	if !isExtended {
+		return
+	}
+	if m.keyQueue.Code(c); c.IsDecoding() {
+		version.private = &privateState{recentKeysHash: protocol.HashValue(&m.keyQueue)}
+	}
+	version.private.secret.Code(c)
 }
 
 // verifyVersion checks every decoded field of v against v.Header.
@@ -72,8 +81,8 @@ func (v *Version) verifyVersion(shardCount int) error {
 	case v.History.ComputeTree() != header.History || v.Documents.ComputeTree() != header.Documents:
 		return errors.New("history or documents frontier does not match the header")
 	case len(v.Channels) != shardCount || len(v.Outboxes) != shardCount || len(v.Inboxes) != shardCount ||
-		len(v.PeerDocuments) != shardCount || protocol.NewTree(protocol.HashEach(v.Channels)) != header.Channels:
-		return errors.New("channel table does not match the header")
+		len(v.PeerDocuments) != shardCount || v.BuildChannelTable().ComputeTree() != header.Channels:
+		return errors.New("channel table or private state does not match the header")
 	}
 	for peer, channel := range v.Channels {
 		if peer == int(header.Shard) {
@@ -98,13 +107,14 @@ func (m *manifest) verifyChunks() error {
 		chunk.firstIndex = int(frontier.Size)
 		frontier.AppendSubtree(chunk.level, chunk.root, nil)
 	}
-	if frontier.ComputeTree() != m.version.Header.Accounts {
+	if tree := frontier.ComputeTree(); tree.Root != m.version.Header.Accounts.Root || int(tree.Size) != m.version.countRecords() {
 		return errors.New("chunk roots do not match the header's state tree")
 	}
 	return nil
 }
 
-// chunk is the records of one chunkDescriptor. Each is a link hash and, except at the list head, an account.
+// chunk is the records of one chunkDescriptor. Each is a link hash, in version 2 a blind, and except at the list
+// head an account.
 type chunk struct {
 	store      *recordStore
 	descriptor *chunkDescriptor
@@ -112,13 +122,17 @@ type chunk struct {
 
 // Code implements codec.Value. Decoding writes to the store.
 func (k *chunk) Code(c *codec.Codec) {
-	c.Tag(tagChunk)
+	if c.ExtensibleTag(tagChunk, k.store.isBlinded) != k.store.isBlinded {
+		c.Failf("chunk and manifest are of different versions")
+	}
 	var account protocol.Account
 	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
 		index := uint32(k.descriptor.firstIndex - k.store.firstLeaf + offset)
-		linkHash := k.store.getRecord(index).linkHash
+		linkHash, recordBlind := k.store.getRecord(index).linkHash, k.store.getRecord(index).blind
 		account = k.store.copyAccount(index)
-		linkHash.Code(c)
+		if linkHash.Code(c); k.store.isBlinded {
+			c.Fixed(recordBlind[:])
+		}
 		if !k.store.isListHead(index) {
 			account.Code(c)
 		}
@@ -127,6 +141,7 @@ func (k *chunk) Code(c *codec.Codec) {
 		}
 		if c.IsDecoding() {
 			k.store.writeAccount(index, &account, linkHash)
+			k.store.getRecord(index).blind = recordBlind
 		}
 	}
 }

@@ -2,14 +2,18 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
-// model is a naive ledger for transfers and key changes. It stores every used nonce, copies itself for
-// every block, and rebuilds the state tree from nothing.
+// model is a naive ledger for transfers, cancellations, imports and key changes. It stores every used nonce and payment
+// key, copies itself for every block, and rebuilds the state tree from nothing.
 type model struct {
 	shard        protocol.ShardID
 	fee          uint64
@@ -17,9 +21,21 @@ type model struct {
 	accounts     []protocol.Account // In creation order. Nonces is derived from usedNonces.
 	usedNonces   map[protocol.Address][]uint64
 	outboxSize   uint64
+	// usedKeys holds every payment key in the order of execution. The last keyCapacity before a block are remembered.
+	usedKeys       []modelKey
+	keyCapacity    int
+	forgottenCount int
+	isVersion1     bool
+	secret         protocol.Hash
+	blinds         map[int]protocol.Hash // By leaf pair.
 
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
+}
+
+type modelKey struct {
+	account protocol.Address
+	key     protocol.PaymentKey
 }
 
 func newModel(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.Allocations) *model {
@@ -28,6 +44,7 @@ func newModel(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 		fee:          genesis.Parameters.Fee,
 		unionAccount: genesis.Shards[shard].UnionAccount,
 		usedNonces:   map[protocol.Address][]uint64{},
+		keyCapacity:  int(genesis.RecentKeys), isVersion1: true, blinds: map[int]protocol.Hash{},
 	}
 	for _, allocation := range allocations {
 		m.accounts = append(m.accounts, protocol.Account{Address: allocation.Address, Balance: allocation.Balance})
@@ -59,18 +76,46 @@ func computeWindowStart(highest uint64) uint64 {
 
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	sender := m.findAccount(transaction.Sender)
-	if sender == nil || sender.Balance < m.fee ||
-		(transaction.Kind == protocol.KindTransfer && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
+	if sender == nil || sender.Balance < m.computeFee(transaction) ||
+		(transaction.HasMaxFee && (m.isVersion1 || transaction.MaxFee < m.computeFee(transaction))) ||
+		(transaction.Kind.HasReference() && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
 		return false
 	}
 	hasKey := sender.HasKey(transaction.Key)
 	if transaction.Kind == protocol.KindSetAccountKeys && sender.RecoveryKey != (protocol.PublicKey{}) {
 		hasKey = transaction.Key == sender.RecoveryKey
 	}
-	nonce, highest := transaction.Nonce, sender.Nonces.Highest
 	return hasKey && m.blockTime <= transaction.ValidUntil && transaction.ValidUntil <= m.blockTime.Add(protocol.MaxValidity) &&
-		nonce >= computeWindowStart(highest) && nonce <= highest+protocol.NonceWindow &&
-		!slices.Contains(m.usedNonces[sender.Address], nonce)
+		m.isUnused(sender, transaction)
+}
+
+// listKeys returns the payment keys of address among usedKeys.
+func listKeys(usedKeys []modelKey, address protocol.Address) (keys []protocol.PaymentKey) {
+	for _, used := range usedKeys {
+		if used.account == address {
+			keys = append(keys, used.key)
+		}
+	}
+	return keys
+}
+
+func (m *model) isUnused(sender *protocol.Account, transaction *protocol.Transaction) bool {
+	if transaction.PaymentKey.IsZero() {
+		nonce, highest := transaction.Nonce, sender.Nonces.Highest
+		return nonce >= computeWindowStart(highest) && nonce <= highest+protocol.NonceWindow &&
+			!slices.Contains(m.usedNonces[sender.Address], nonce)
+	}
+	forgottenCount := uint64(len(listKeys(m.usedKeys[:m.forgottenCount], sender.Address)))
+	return forgottenCount <= transaction.KeyPoint && transaction.KeyPoint <= sender.PaymentKeys.Count &&
+		!slices.Contains(m.usedKeys[m.forgottenCount:], modelKey{sender.Address, transaction.PaymentKey})
+}
+
+func (m *model) computeFee(transaction *protocol.Transaction) uint64 {
+	sender := m.findAccount(transaction.Sender)
+	if keyCount := sender.PaymentKeys.Count; transaction.Kind == protocol.KindImport && keyCount < sender.EntryCount-keyCount {
+		return 0
+	}
+	return m.fee
 }
 
 func (m *model) appendReceipt(receipt protocol.Receipt) {
@@ -98,16 +143,24 @@ func (m *model) useNonce(sender *protocol.Account, nonce uint64) {
 
 func (m *model) executeTransaction(transaction *protocol.Transaction) {
 	sender := m.findAccount(transaction.Sender)
-	m.useNonce(sender, transaction.Nonce)
+	fee, nonce := m.computeFee(transaction), transaction.Nonce
+	if transaction.PaymentKey.IsZero() {
+		m.useNonce(sender, nonce)
+	} else {
+		m.usedKeys = append(slices.Clip(m.usedKeys), modelKey{sender.Address, transaction.PaymentKey})
+		sender.PaymentKeys = protocol.KeyChain{}.Extend(listKeys(m.usedKeys, sender.Address)...)
+		nonce = protocol.KeyedNonceBase + sender.PaymentKeys.Count
+	}
 	receipt := protocol.Receipt{
 		Kind:          protocol.ReceiptDebit,
 		Operation:     transaction.Kind,
 		Account:       transaction.Sender,
 		TransactionID: transaction.ID,
 		Counterparty:  transaction.Recipient,
-		Nonce:         transaction.Nonce,
+		Nonce:         nonce,
+		PaymentKey:    transaction.PaymentKey,
 		Amount:        transaction.Amount,
-		Fee:           m.fee,
+		Fee:           fee,
 		Reference:     transaction.Payload,
 	}
 	switch {
@@ -115,7 +168,11 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		payload, _ := transaction.DecodePayload()
 		keys := payload.(*protocol.AccountKeys)
 		sender.Key, sender.RecoveryKey, receipt.Reference = keys.Key, keys.RecoveryKey, nil
-	case sender.Balance < transaction.Amount+m.fee:
+	case transaction.Kind == protocol.KindCancel:
+		receipt.Kind = protocol.ReceiptCancelled
+	case transaction.Kind == protocol.KindImport:
+		receipt.Kind, receipt.ImportedNonce = protocol.ReceiptImported, transaction.Nonce
+	case sender.Balance < transaction.Amount+fee:
 		receipt.Kind, receipt.Reason = protocol.ReceiptRejected, protocol.ReasonInsufficientFunds
 	case transaction.Recipient.Shard != m.shard:
 		receipt.OutboxIndex = m.outboxSize
@@ -125,30 +182,60 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		receipt.Kind = protocol.ReceiptCredit
 		receipt.Account = transaction.Recipient
 		receipt.Counterparty = transaction.Sender
-		receipt.Fee = 0
+		receipt.Fee, receipt.PaymentKey = 0, protocol.PaymentKey{}
 	}
 	m.appendReceipt(receipt)
 }
 
 // executeBlock returns the model after a block, and the transactions that executed.
-func (m *model) executeBlock(
-	blockTime protocol.Timestamp, candidates []*protocol.Transaction,
-) (next *model, executed []*protocol.Transaction) {
+func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.Body) (next *model, executed []*protocol.Transaction) {
 	next = new(*m)
 	next.accounts = slices.Clone(m.accounts)
 	next.usedNonces = maps.Clone(m.usedNonces)
 	next.blockTime = blockTime
 	next.receipts = []protocol.Receipt{}
-	for _, transaction := range candidates {
+	next.blinds = maps.Clone(m.blinds)
+	if m.isVersion1 && !candidates.IsVersion1 {
+		next.migrate()
+	}
+	var fees uint64
+	secretInput := append([]byte("NLS\x01"), next.secret[:]...)
+	for _, transaction := range candidates.Transactions {
 		if next.canExecute(transaction) {
+			fees += next.computeFee(transaction)
+			secretInput = append(secretInput, transaction.ID[:]...)
 			next.executeTransaction(transaction)
 			executed = append(executed, transaction)
 		}
 	}
-	if fees := m.fee * uint64(len(executed)); fees > 0 {
+	if fees > 0 {
 		next.appendReceipt(protocol.Receipt{Kind: protocol.ReceiptFees, Account: m.unionAccount, Amount: fees})
 	}
+	next.forgottenCount = max(0, len(next.usedKeys)-next.keyCapacity)
+	next.secret = sha256.Sum256(secretInput)
+	for index, account := range next.accounts {
+		if slices.ContainsFunc(next.receipts, func(receipt protocol.Receipt) bool { return receipt.Account == account.Address }) {
+			next.deriveBlind(1 + index)
+		}
+	}
 	return next, executed
+}
+
+func (m *model) migrate() {
+	var c codec.Codec
+	c.Fixed([]byte("NLF\x01"))
+	for _, account := range m.accounts {
+		account.EncodeHashInput(&c, new(account.Nonces.Unused.ComputeHash()))
+	}
+	m.isVersion1, m.secret = false, sha256.Sum256(c.Buffer())
+	for index := range 1 + len(m.accounts) {
+		m.deriveBlind(index)
+	}
+}
+
+func (m *model) deriveBlind(index int) {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(append([]byte("NLB\x01"), m.secret[:]...), uint64(index)))
+	m.blinds[index] = protocol.Hash(slices.Concat(make([]byte, 16), []byte{1}, hash[:15]))
 }
 
 func (m *model) computeTree() protocol.Tree {
@@ -163,7 +250,13 @@ func (m *model) computeTree() protocol.Tree {
 	var leaves []protocol.Hash
 	for index, addressHash := range addressHashes {
 		link := protocol.AccountLink{AddressHash: addressHash, NextHash: sorted[slices.Index(sorted, addressHash)+1]}
-		leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&link), accountHashes[index]))
+		if m.isVersion1 {
+			leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&link), accountHashes[index]))
+			continue
+		}
+		blinded := protocol.AccountLink{AddressHash: cmp.Or(addressHash, protocol.HashValue(&protocol.Address{})), NextHash: m.blinds[index]}
+		leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&blinded), accountHashes[index]),
+			protocol.HashChildren(protocol.HashValue(&link), protocol.Hash{}))
 	}
 	return protocol.NewTree(leaves)
 }

@@ -39,7 +39,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 					require.Equal(t, expected.Use(nonce), table.useNonce(index, nonce))
 				}
 			}
-			table.finishBlock()
+			table.finishBlock(nil)
 			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.copyAccount(index).Nonces.Unused)
 			require.Equal(t, expected.Unused.ComputeHash(), table.readExtension(index).unusedNonces.hash)
 			require.Equal(t, previousRanges, previous.unusedNonces.listRanges())

@@ -55,12 +55,12 @@ func (t *accountTable) prefetchCredits(entries []protocol.OutboxEntry) {
 	p.loadAccounts()
 }
 
-// prefetchRecords reads both cache lines of each record. Go has no prefetch instruction.
+// prefetchRecords reads the cache lines of each record. Go has no prefetch instruction.
 func (s *recordStore) prefetchRecords(indexes []uint32) {
 	var sum byte
 	for _, index := range indexes {
 		stored := s.getRecord(index)
-		sum += stored.keyHash[0] + stored.linkHash[0]
+		sum += stored.keyHash[0] + stored.entryHash[16] + stored.paymentKeys.Hash[8] + stored.blind[len(blind{})-1]
 	}
 	runtime.KeepAlive(sum)
 }

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +15,8 @@ import (
 )
 
 const modelAddressCount = 6
+
+var permanentErrors = []error{ledger.ErrNonceUsed, ledger.ErrExpired, ledger.ErrKeyUsed, ledger.ErrStalePoint}
 
 // modelMachine drives a State through speculation, rollback and restoration beside the model, while a
 // follower replays only the committed blocks.
@@ -64,10 +65,33 @@ func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp)
 		})
 		content = operation.NewContent(content.Network, content.Sender, content.Nonce, content.ValidUntil)
 	}
+	if rapid.Bool().Draw(t, "is version 2") {
+		m.drawVersion2Fields(t, &content)
+	}
 	// Execution does not verify signatures.
 	content.Key = keys[rapid.IntRange(0, len(keys)-1).Draw(t, "signer")].PublicKey()
 	m.signed = append(m.signed, content.AttachSignature(protocol.Signature{}))
 	return m.signed[len(m.signed)-1]
+}
+
+// drawVersion2Fields adds a fee limit and mostly a payment key, whose point is true for the committed blocks. Like a
+// payer with an old index, it may choose an earlier point.
+func (m *modelMachine) drawVersion2Fields(t *rapid.T, content *protocol.TransactionContent) {
+	content.HasMaxFee, content.MaxFee = true, rapid.SampledFrom([]uint64{2, 2, 2, 100, 1, 0}).Draw(t, "fee limit")
+	kind := rapid.SampledFrom([]protocol.TransactionKind{content.Kind, content.Kind, protocol.KindCancel, protocol.KindImport}).Draw(t, "kind")
+	if kind == protocol.KindCancel {
+		content.Kind, content.Recipient, content.Amount, content.Payload = kind, content.Sender, 0, nil
+	}
+	if rapid.IntRange(0, 7).Draw(t, "has no key") == 7 {
+		return
+	}
+	content.PaymentKey, content.Nonce = protocol.PaymentKey{1, rapid.ByteMax(15).Draw(t, "payment key")}, 0
+	if kind == protocol.KindImport && content.Kind == protocol.KindTransfer {
+		content.Kind, content.Nonce = kind, 7
+	}
+	committedKeys := listKeys(m.models[0].usedKeys, content.Sender)
+	point := slices.Index(append(committedKeys, content.PaymentKey), content.PaymentKey)
+	content.KeyPoint = uint64(max(0, point-rapid.SampledFrom([]int{0, 0, 1, 3, -1000}).Draw(t, "point age")))
 }
 
 func (m *modelMachine) executeBlock(t *rapid.T) {
@@ -76,24 +100,31 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	for index := range candidates {
 		candidates[index] = m.drawTransaction(t, blockTime)
 	}
+	parent := m.models[len(m.models)-1]
+	body := &protocol.Body{Transactions: candidates, IsVersion1: parent.isVersion1 && rapid.Bool().Draw(t, "is version 1")}
 	var firstErr error
 	if len(candidates) > 0 {
 		firstErr = m.state.CheckTransaction(candidates[0], blockTime)
 	}
-	result, err := m.state.Execute(blockTime, &protocol.Body{Transactions: candidates})
+	result, err := m.state.Execute(blockTime, body)
 	require.NoError(t, err)
-	next, executed := m.models[len(m.models)-1].executeBlock(blockTime, candidates)
+	next, executed := parent.executeBlock(blockTime, body)
 	require.Equal(t, executed, result.Block.Body.Transactions)
 	require.Equal(t, next.receipts, result.Receipts)
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
-	if firstErr != nil {
+	switch {
+	case len(candidates) == 0 || body.IsVersion1:
+	case firstErr != nil:
 		require.Equal(t, candidates[0].ID, result.Skipped[0].ID)
 		require.Equal(t, firstErr, result.Skipped[0].Err)
-	} else if len(candidates) > 0 {
+	default:
 		require.Same(t, candidates[0], executed[0])
 	}
 	for _, transaction := range executed {
 		require.False(t, m.isFinal[transaction.ID], "a transaction with a final result executed")
+	}
+	for index, used := range next.usedKeys {
+		require.NotContains(t, next.usedKeys[:index], used, "a payment key executed twice")
 	}
 	m.models, m.pending = append(m.models, next), append(m.pending, result)
 }
@@ -116,7 +147,7 @@ func (m *modelMachine) commitBlock(t *rapid.T) {
 	m.models, m.pending = m.models[1:], m.pending[1:]
 	for _, transaction := range m.signed {
 		err := m.follower.CheckTransaction(transaction, result.Block.Header.Time)
-		if m.hasFinalResult(transaction, result) || errors.Is(err, ledger.ErrNonceUsed) || errors.Is(err, ledger.ErrExpired) {
+		if m.hasFinalResult(transaction, result) || slices.Contains(permanentErrors, err) {
 			m.isFinal[transaction.ID] = true
 			require.Error(t, err)
 			for _, speculative := range m.pending {
@@ -129,8 +160,7 @@ func (m *modelMachine) commitBlock(t *rapid.T) {
 // hasFinalResult applies a client's rules to the receipts and the header of a committed block.
 func (m *modelMachine) hasFinalResult(transaction *protocol.Transaction, result *ledger.Result) bool {
 	return result.Block.Header.Time > transaction.ValidUntil || slices.ContainsFunc(result.Receipts, func(receipt protocol.Receipt) bool {
-		return receipt.Account == transaction.Sender &&
-			((receipt.UsesNonce() && receipt.Nonce == transaction.Nonce) || receipt.Voided.Contains(transaction.Nonce))
+		return receipt.Consumes(&transaction.TransactionContent)
 	})
 }
 
@@ -146,7 +176,7 @@ func (m *modelMachine) checkHead(t *rapid.T) {
 }
 
 func TestStateMatchesTheNaiveModel(t *testing.T) {
-	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 62, Balance: 100, Fee: 2})
+	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 62, Balance: 100, Fee: 2, RecentKeys: 3})
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelMachine{
 			network: network, state: network.NewState(t, 0), follower: network.NewState(t, 0),
@@ -155,6 +185,7 @@ func TestStateMatchesTheNaiveModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkHead, "execute": m.executeBlock, "rollback": m.rollBackBlock, "commit": m.commitBlock,
 			"execute and commit": func(t *rapid.T) { m.executeBlock(t); m.commitBlock(t) },
+			"prepare migration":  func(*rapid.T) { m.state.PrepareMigration() },
 			"snapshot":           func(*rapid.T) { m.snapshots = append(m.snapshots, m.state.Snapshot()) },
 			"restore":            func(t *rapid.T) { m.follower = restoreSnapshot(t, network.Genesis, m.state.Snapshot()) },
 		})

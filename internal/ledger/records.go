@@ -1,11 +1,8 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/digest"
 )
 
 const (
@@ -24,9 +21,10 @@ type record struct {
 	entryCount   uint64
 	entryHash    protocol.Hash
 	linkHash     protocol.Hash
+	paymentKeys  protocol.KeyChain
 	// hasExtension spares most accounts the cache miss of looking for one.
 	hasExtension bool
-	_            [15]byte // Makes a record exactly two cache lines.
+	blind        blind // Unused in version 1.
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -55,6 +53,8 @@ type recordStore struct {
 	shard protocol.ShardID
 	// firstLeaf is the leaf index of record 0. It is 0 except in a snapshot's copy of some records.
 	firstLeaf int
+	// isBlinded selects the state tree of version 2.
+	isBlinded bool
 	size      int
 	pages     []page
 }
@@ -119,7 +119,7 @@ func (s *recordStore) readAccount(index uint32, account *protocol.Account) {
 	*account = protocol.Account{
 		Address: protocol.Address{Shard: s.shard, KeyHash: stored.keyHash}, Key: extended.key, RecoveryKey: extended.recoveryKey,
 		Balance: stored.balance, Nonces: protocol.Nonces{Highest: stored.highestNonce},
-		EntryCount: stored.entryCount, EntryHash: stored.entryHash,
+		EntryCount: stored.entryCount, EntryHash: stored.entryHash, PaymentKeys: stored.paymentKeys,
 	}
 }
 
@@ -141,7 +141,7 @@ func (s *recordStore) encodeHashInput(index uint32, c *codec.Codec) {
 func (s *recordStore) writeAccount(index uint32, account *protocol.Account, linkHash protocol.Hash) {
 	*s.getRecord(index) = record{
 		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
-		entryCount: account.EntryCount, entryHash: account.EntryHash, linkHash: linkHash,
+		entryCount: account.EntryCount, entryHash: account.EntryHash, paymentKeys: account.PaymentKeys, linkHash: linkHash,
 	}
 	extended := extension{key: account.Key, recoveryKey: account.RecoveryKey, unusedNonces: newNonceSet(account.Nonces.Unused)}
 	if extended.isEmpty() {
@@ -149,38 +149,4 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 	} else {
 		s.setExtension(index, new(extended))
 	}
-}
-
-// hashLeaves sets leaves[position] to the state tree's leaf for the record at indexes[position].
-// The indexes must ascend.
-func (s *recordStore) hashLeaves(leaves []protocol.Hash, indexes []uint32) {
-	const batchSize = 64
-	var children [2 * batchSize]protocol.Hash
-	for batch := range slices.Chunk(indexes, batchSize) {
-		s.prefetchRecords(batch)
-		protocol.HashValues(leaves[:len(batch)], func(position int, c *codec.Codec) { s.encodeHashInput(batch[position], c) })
-		if s.isListHead(batch[0]) {
-			leaves[0] = protocol.Hash{}
-		}
-		for position, index := range batch {
-			children[2*position], children[2*position+1] = s.getRecord(index).linkHash, leaves[position]
-		}
-		digest.SumPairs(leaves[:len(batch)], children[:])
-		leaves = leaves[len(batch):]
-	}
-}
-
-// newLeaves returns the array for the leaves of the state tree. Its spare capacity, which occupies no physical
-// memory until it is used, keeps the first new accounts from copying the tree.
-func (s *recordStore) newLeaves() []protocol.Hash {
-	return make([]protocol.Hash, s.size, s.size+s.size/4)
-}
-
-// hashRange sets leaves to the state tree's leaves for the records from firstIndex on.
-func (s *recordStore) hashRange(leaves []protocol.Hash, firstIndex int) {
-	indexes := make([]uint32, len(leaves))
-	for position := range indexes {
-		indexes[position] = uint32(firstIndex + position)
-	}
-	s.hashLeaves(leaves, indexes)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -31,8 +32,9 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 	if err := r.loadManifest(encodedManifest); err != nil {
 		return nil, fmt.Errorf("%w: manifest for height %d: %w", ErrInvalidSnapshot, trustedHeader.Height, err)
 	}
-	r.store.growStore(int(trustedHeader.Accounts.Size))
-	r.leaves, r.hasChunk = r.store.newLeaves(), make([]bool, len(r.manifest.chunks))
+	r.store.isBlinded = !r.manifest.version.isVersion1()
+	r.store.growStore(r.manifest.version.countRecords())
+	r.leaves, r.hasChunk = r.store.newLeaves(), make([]bool, len(r.manifest.chunks)+len(r.manifest.keyQueue))
 	return r, nil
 }
 
@@ -62,18 +64,35 @@ func (r *Restorer) AddChunk(index int, encoded []byte) error {
 	if r.hasChunk[index] {
 		return nil
 	}
-	descriptor := &r.manifest.chunks[index]
-	if err := codec.Decode(encoded, &chunk{&r.store, descriptor}); err != nil {
-		r.clearChunk(descriptor)
+	var err error
+	if segmentIndex := index - len(r.manifest.chunks); segmentIndex >= 0 {
+		err = addKeySegment(&r.manifest.keyQueue[segmentIndex], encoded)
+	} else if err = r.addRecords(&r.manifest.chunks[index], encoded); err != nil {
+		r.clearChunk(&r.manifest.chunks[index])
+	}
+	if err != nil {
 		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
+	}
+	r.hasChunk[index] = true
+	return nil
+}
+
+func addKeySegment(segment *keySegment, encoded []byte) error {
+	if hash := protocol.Hash(sha256.Sum256(encoded)); hash != segment.hash {
+		return fmt.Errorf("its recent keys have the hash %s, expected %s", hash, segment.hash)
+	}
+	return codec.Decode(encoded, segment)
+}
+
+func (r *Restorer) addRecords(descriptor *chunkDescriptor, encoded []byte) error {
+	if err := codec.Decode(encoded, &chunk{&r.store, descriptor}); err != nil {
+		return err
 	}
 	leaves := r.leaves[descriptor.firstIndex:][:1<<descriptor.level]
 	r.store.hashRange(leaves, descriptor.firstIndex)
 	if root := protocol.NewTree(leaves).Root; root != descriptor.root {
-		r.clearChunk(descriptor)
-		return fmt.Errorf("%w: chunk %d has the root %s, expected %s", ErrInvalidSnapshot, index, root, descriptor.root)
+		return fmt.Errorf("its accounts have the root %s, expected %s", root, descriptor.root)
 	}
-	r.hasChunk[index] = true
 	return nil
 }
 
@@ -90,5 +109,8 @@ func (r *Restorer) Finish() (*State, error) {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
 	accounts := newAccountTable(r.store, sortAddresses(hashAddresses(&r.store)), r.leaves)
-	return &State{genesis: r.genesis, accounts: accounts, committed: new(r.manifest.version)}, nil
+	return &State{
+		genesis: r.genesis, accounts: accounts, recentKeys: newRecentKeys(r.genesis, r.manifest.keyQueue),
+		committed: new(r.manifest.version), committedKeys: r.manifest.keyQueue,
+	}, nil
 }

@@ -17,6 +17,7 @@ const spanSize = 1 << maxChunkLevel
 type Snapshot struct {
 	state     *State
 	version   *Version
+	keyQueue  keyQueue
 	size      int
 	spanRoots []protocol.Hash // Of the full spans.
 
@@ -35,9 +36,9 @@ type Snapshot struct {
 func (s *State) Snapshot() *Snapshot {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	size := int(s.committed.Header.Accounts.Size)
+	size := s.committed.countRecords()
 	snapshot := &Snapshot{
-		state: s, version: s.committed, size: size, spanRoots: s.readCommittedSpanRoots(),
+		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, spanRoots: s.readCommittedSpanRoots(),
 		savedBits: make([]uint64, size/64+1), savedRecords: make([][]undoEntry, size/spanSize+1),
 	}
 	for index := range s.speculative {
@@ -49,7 +50,7 @@ func (s *State) Snapshot() *Snapshot {
 
 // readCommittedSpanRoots takes the speculative blocks out of the state tree, reads it, and puts them back.
 func (s *State) readCommittedSpanRoots() []protocol.Hash {
-	roots := make([]protocol.Hash, s.committed.Header.Accounts.Size/spanSize)
+	roots := make([]protocol.Hash, s.committed.countRecords()/spanSize)
 	if len(roots) == 0 {
 		return nil
 	}
@@ -58,12 +59,17 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 		s.accounts.updateTree(&s.speculative[index].undo)
 	}
 	for index := range slices.Backward(s.speculative) {
-		swapBlock(index)
+		if swapBlock(index); s.speculative[index].isMigration {
+			s.accounts.switchTree()
+		}
 	}
 	for span := range roots {
 		roots[span] = s.accounts.tree.ReadNode(maxChunkLevel, uint64(span))
 	}
 	for index := range s.speculative {
+		if s.speculative[index].isMigration {
+			s.accounts.switchTree()
+		}
 		swapBlock(index)
 	}
 	return roots
@@ -87,7 +93,7 @@ var spanPool = sync.Pool{New: func() any { return new(recordStore) }}
 // copySpan returns the snapshot's records in span, in a store from spanPool.
 func (s *Snapshot) copySpan(span int) *recordStore {
 	copied := spanPool.Get().(*recordStore)
-	copied.shard, copied.firstLeaf = s.version.Header.Shard, span*spanSize
+	copied.shard, copied.firstLeaf, copied.isBlinded = s.version.Header.Shard, span*spanSize, !s.version.isVersion1()
 	copied.growStore(min(spanSize, s.size-copied.firstLeaf))
 
 	s.state.snapshotMutex.Lock()
@@ -113,7 +119,10 @@ func (s *Snapshot) Version() *Version { return s.version }
 
 // ReleaseChunksBefore frees what only the chunks below index need. They must not be encoded afterwards.
 func (s *Snapshot) ReleaseChunksBefore(index int) {
-	endSpan := s.listChunks()[index].firstIndex / spanSize
+	endSpan := len(s.savedRecords)
+	if chunks := s.listChunks(); index < len(chunks) {
+		endSpan = chunks[index].firstIndex / spanSize
+	}
 	s.state.snapshotMutex.Lock()
 	defer s.state.snapshotMutex.Unlock()
 	s.releaseSpans(endSpan)

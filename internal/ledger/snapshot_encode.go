@@ -7,23 +7,26 @@ import (
 
 // Upper bounds on the encoding of one record in a chunk, and of one range of unused nonces.
 const (
-	maxRecordBytes     = 200
+	maxRecordBytes     = 244
 	maxNonceRangeBytes = 6
 )
 
-// typicalRecordBytes is the buffer space per record in a chunk. It fits an account without keys or unused nonces.
-const typicalRecordBytes = 112
+// typicalRecordBytes is the buffer space per record in a chunk. It fits an account without rotated keys or unused nonces.
+const typicalRecordBytes = 160
 
 // EncodeManifest returns the input of NewRestorer.
 func (s *Snapshot) EncodeManifest() []byte {
-	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks()})
+	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks(), keyQueue: s.keyQueue})
 }
 
 // CountChunks returns the number of chunks.
-func (s *Snapshot) CountChunks() int { return len(s.listChunks()) }
+func (s *Snapshot) CountChunks() int { return len(s.listChunks()) + len(s.keyQueue) }
 
 // EncodeChunk returns the chunk at index, which must be less than CountChunks. It has at most MaxChunkBytes.
 func (s *Snapshot) EncodeChunk(index int) []byte {
+	if segmentIndex := index - len(s.listChunks()); segmentIndex >= 0 {
+		return codec.Encode(&s.keyQueue[segmentIndex])
+	}
 	descriptor := &s.listChunks()[index]
 	records := s.copySpan(descriptor.firstIndex / spanSize)
 	defer spanPool.Put(records)

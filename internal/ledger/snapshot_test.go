@@ -19,7 +19,7 @@ import (
 
 var shouldUpdateSamples = flag.Bool("update-samples", false, "rewrite the files in testdata")
 
-// buildSampleChains returns two chains. The second has rejections, nonce gaps, rotated keys, a
+// buildSampleChains returns two chains. The second has rejections, nonce gaps, rotated keys, payment keys, a
 // partly credited channel and a changed committee.
 func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
 	source, chain = newChains(t, ledgertest.Options{AccountCount: 3, Fee: 1, EpochDuration: time.Hour})
@@ -35,15 +35,17 @@ func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
 			protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: sender.Key.PublicKey(), RecoveryKey: protocol.PublicKey{1}})),
 		chain.Network.SignTransfer(sender, sender.Address, protocol.MaxAmount, 9, validUntil),
 		chain.Network.SignTransfer(sender, sender.Address, 1, protocol.NonceWindow+4, validUntil),
+		chain.SignKeyedTransfer(chain.GetAccount(1), "first", source.GetAccount(1).Address, 5),
+		chain.SignKeyedTransfer(chain.GetAccount(1), "second", sender.Address, 6),
 	)
 	return source, chain
 }
 
 // loadSample returns a committed file, after replacing it by current under -update-samples.
 func loadSample(t *testing.T, name string, current []byte) []byte {
-	path := filepath.Join("testdata", name)
+	path := filepath.Join("testdata", "version2", name)
 	if *shouldUpdateSamples {
-		require.NoError(t, os.MkdirAll("testdata", 0o755))
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 		require.NoError(t, os.WriteFile(path, current, 0o644))
 	}
 	sample, err := os.ReadFile(path)

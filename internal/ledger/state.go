@@ -11,17 +11,23 @@ import (
 
 // speculativeBlock is an executed block that is not committed.
 type speculativeBlock struct {
-	version *Version
-	undo    undoLog
+	version   *Version
+	undo      undoLog
+	keyQueue  keyQueue
+	keyChange keyChange
+	// isMigration marks the first block of version 2.
+	isMigration bool
 }
 
-// State is the ledger of one shard. Execute, Replay, Rollback, Commit and Snapshot need exclusive
-// access; the other methods only read, and may run concurrently with each other.
+// State is the ledger of one shard. Execute, Replay, Rollback, Commit, Snapshot and PrepareMigration need
+// exclusive access; the other methods only read, and may run concurrently with each other.
 type State struct {
-	genesis     *protocol.Genesis
-	accounts    *accountTable
-	committed   *Version
-	speculative []speculativeBlock // Oldest first.
+	genesis       *protocol.Genesis
+	accounts      *accountTable
+	recentKeys    *recentKeys
+	committed     *Version
+	committedKeys keyQueue
+	speculative   []speculativeBlock // Oldest first.
 
 	spareUndoEntries []undoEntry
 	receipts         receiptLog
@@ -37,6 +43,13 @@ func (s *State) Head() *Version {
 		return s.committed
 	}
 	return s.speculative[len(s.speculative)-1].version
+}
+
+func (s *State) getHeadKeys() keyQueue {
+	if len(s.speculative) == 0 {
+		return s.committedKeys
+	}
+	return s.speculative[len(s.speculative)-1].keyQueue
 }
 
 // Committed returns the version after the newest committed block.
@@ -56,14 +69,28 @@ func (s *State) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	}
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
+	e := newExecution(s, parent, blockTime, candidates)
+	isMigration := parent.isVersion1() && !candidates.IsVersion1
+	switch {
+	case candidates.IsVersion1:
+		s.accounts.migration = nil
+	case isMigration:
+		s.accounts.prepareMigration()
+		s.accounts.switchTree()
+		e.version.private = &privateState{secret: s.accounts.migration.secret}
+	default:
+		e.version.private = new(*parent.private)
+	}
 	s.accounts.beginBlock(s.spareUndoEntries)
 	s.spareUndoEntries = nil
-	result, undo := newExecution(s, parent, blockTime, candidates).executeBlock(candidates, verifySlices)
-	s.speculative = append(s.speculative, speculativeBlock{result.Version, undo})
+	e.executeBody(candidates, verifySlices)
+	block := e.finishBlock(s.getHeadKeys())
+	block.isMigration = isMigration
+	s.speculative = append(s.speculative, block)
 	for _, snapshot := range s.snapshots {
-		snapshot.saveRecords(&undo)
+		snapshot.saveRecords(&block.undo)
 	}
-	return result, nil
+	return e.result, nil
 }
 
 func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *protocol.Body) error {
@@ -73,6 +100,9 @@ func (s *State) checkBlock(parent *Version, blockTime protocol.Timestamp, body *
 	if document := &parent.Committee.Document; document.ProtocolVersion > protocol.Version {
 		return fmt.Errorf("%w: epoch %d needs version %d, this build supports %d; upgrade the node",
 			ErrUnsupportedVersion, document.Epoch, document.ProtocolVersion, protocol.Version)
+	}
+	if body.IsVersion1 && !parent.isVersion1() {
+		return fmt.Errorf("%w: it is of version 1, and its parent at height %d is of version 2", ErrInvalidBlock, parent.Header.Height)
 	}
 	if blockTime <= parent.Header.Time || blockTime > protocol.MaxBlockTime {
 		return fmt.Errorf("%w: time %d is not between the parent's %d and %d",
@@ -153,7 +183,14 @@ func (s *State) Rollback() {
 	if last := len(s.speculative) - 1; last >= 0 {
 		s.snapshotMutex.Lock()
 		defer s.snapshotMutex.Unlock()
-		s.accounts.revertBlock(&s.speculative[last].undo)
+		block := &s.speculative[last]
+		s.accounts.revertBlock(&block.undo)
+		s.recentKeys.revertBlock(&block.keyChange)
+		if block.isMigration {
+			s.accounts.switchTree()
+		} else if block.version.isVersion1() {
+			s.accounts.migration = nil
+		}
 		s.dropSpeculative(last)
 	}
 }
@@ -161,7 +198,11 @@ func (s *State) Rollback() {
 // Commit makes the oldest speculative block permanent. It does nothing if there is none.
 func (s *State) Commit() {
 	if len(s.speculative) > 0 {
-		s.committed = s.speculative[0].version
+		block := &s.speculative[0]
+		s.committed, s.committedKeys = block.version, block.keyQueue
+		if block.isMigration {
+			s.accounts.migration = nil
+		}
 		s.dropSpeculative(0)
 	}
 }

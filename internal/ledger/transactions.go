@@ -5,79 +5,23 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// CheckTransaction returns the reason for which a block on Head with blockTime would skip transaction
-// if it came first, or nil if it would execute. It does not verify the signature.
-//
-// After a block has consumed a batch without executing one of its transactions, the same call with that
-// block's time gives the reason that still holds. Nil then means that the block had reached a limit, or
-// that a later transaction removed the cause, and that the transaction should be sent again.
-func (s *State) CheckTransaction(transaction *protocol.Transaction, blockTime protocol.Timestamp) error {
-	_, err := s.accounts.authorizeTransaction(s.Head(), transaction, blockTime)
-	return err
-}
-
-// authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
-// message for the reasons that a flood of retries causes. Of several reasons it returns a permanent one,
-// and ErrNonceUsed before ErrExpired, because a used nonce means that a receipt exists.
-func (t *accountTable) authorizeTransaction(
-	parent *Version, transaction *protocol.Transaction, blockTime protocol.Timestamp,
-) (uint32, error) {
-	if err := transaction.Validate(parent.Header.Network, len(parent.Channels)); err != nil {
-		return 0, err
-	}
-	if transaction.Sender.Shard != t.shard {
-		return 0, ErrWrongShard
-	}
-	index, isFound := t.findAccount(&transaction.Sender)
-	if !isFound {
-		index = listHeadIndex // Its record has no used nonce.
-	}
-	sender := t.getRecord(index)
-	extended := t.readExtension(index)
-	nonce := transaction.Nonce
-	switch {
-	case nonce <= sender.highestNonce && !extended.unusedNonces.contains(nonce):
-		return 0, ErrNonceUsed
-	case transaction.ValidUntil < blockTime:
-		return 0, ErrExpired
-	case transaction.ValidUntil > blockTime.Add(protocol.MaxValidity):
-		return 0, ErrValidityTooLong
-	case !isFound:
-		return 0, ErrUnknownSender
-	case !isAuthorized(extended, transaction):
-		return 0, ErrWrongKey
-	case nonce > sender.highestNonce && nonce-sender.highestNonce > protocol.NonceWindow:
-		return 0, ErrNonceTooHigh
-	case sender.balance < parent.Registry.Parameters.Fee:
-		return 0, ErrCannotPayFee
-	}
-	return index, nil
-}
-
-func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
-	if transaction.Kind == protocol.KindSetAccountKeys && sender.recoveryKey != (protocol.PublicKey{}) {
-		return transaction.Key == sender.recoveryKey
-	}
-	if sender.key == (protocol.PublicKey{}) {
-		return transaction.HasFirstKey()
-	}
-	return transaction.Key == sender.key
-}
-
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
 	return (e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking()) ||
-		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges &&
+		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
 			e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	body := &e.result.Block.Body
+	checker := authorizer{
+		accounts: e.accounts, recentKeys: e.recentKeys, parent: e.parent, blockTime: e.version.Header.Time, isVersion1: body.IsVersion1,
+	}
 	for position, transaction := range candidates {
 		if position%prefetchCount == 0 {
 			e.accounts.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
 		}
-		senderIndex, err := e.accounts.authorizeTransaction(e.parent, transaction, e.version.Header.Time)
+		senderIndex, err := checker.authorizeTransaction(transaction)
 		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
 			err = ErrBlockLimit
 		}
@@ -93,13 +37,25 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	}
 }
 
-func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol.Transaction) {
+// consumeIdentity uses the payment key of transaction, or without one its nonce, and returns the nonce of its receipts.
+func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Transaction) (nonce uint64) {
+	if !transaction.PaymentKey.IsZero() {
+		e.recentKeys.addKey(recentKey{transaction.PaymentKey, senderIndex})
+		keys := &e.accounts.modifyRecord(senderIndex).paymentKeys
+		keys.Count++ // receiptLog.finishBlock computes the hash.
+		return protocol.KeyedNonceBase + keys.Count
+	}
 	if voided := e.accounts.useNonce(senderIndex, transaction.Nonce); len(voided) > 0 {
 		e.receipts.appendReceipt(senderIndex, protocol.ReceiptVoid).Voided = voided
 		e.voidedRangeCount += len(voided)
 	}
-	fee, amount := e.parent.Registry.Parameters.Fee, transaction.GetDebitAmount()
+	return transaction.Nonce
+}
+
+func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol.Transaction) {
 	sender := e.accounts.modifyRecord(senderIndex)
+	fee, amount := computeFee(e.parent, sender, transaction), transaction.GetDebitAmount()
+	nonce := e.consumeIdentity(senderIndex, transaction)
 	sender.balance -= fee
 	e.fees += fee
 
@@ -107,8 +63,9 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 	receipt.Operation = transaction.Kind
 	receipt.TransactionID = transaction.ID
 	receipt.Counterparty = transaction.Recipient
-	receipt.Nonce, receipt.Amount, receipt.Fee = transaction.Nonce, amount, fee
-	if transaction.Kind == protocol.KindTransfer {
+	receipt.Nonce, receipt.Amount, receipt.Fee = nonce, amount, fee
+	receipt.PaymentKey = transaction.PaymentKey
+	if transaction.Kind.HasReference() {
 		receipt.Reference = transaction.Payload
 	}
 	receipt.Reason = protocol.ReasonInsufficientFunds
@@ -121,12 +78,12 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 	}
 	sender.balance -= amount
 	if transaction.Kind == protocol.KindTransfer && transaction.Recipient.Shard == e.accounts.shard {
-		entry := newOutboxEntry(transaction)
+		entry := newOutboxEntry(transaction, nonce)
 		e.creditTransfer(&entry)
 	}
 }
 
-// applyOperation performs the part of transaction that can be rejected. It appends no receipt.
+// applyOperation performs the part of transaction that depends on its kind, and completes debit. It appends no receipt.
 func (e *execution) applyOperation(
 	senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt,
 ) protocol.RejectionReason {
@@ -135,6 +92,10 @@ func (e *execution) applyOperation(
 		if transaction.Recipient.Shard != e.accounts.shard {
 			return e.appendOutboxEntry(transaction, debit)
 		}
+	case protocol.KindCancel:
+		debit.Kind = protocol.ReceiptCancelled
+	case protocol.KindImport:
+		debit.Kind, debit.Amount, debit.ImportedNonce = protocol.ReceiptImported, transaction.Amount, transaction.Nonce
 	case protocol.KindSetAccountKeys:
 		var keys protocol.AccountKeys
 		_ = codec.Decode(transaction.Payload, &keys) // Validate has decoded the same bytes.
@@ -147,10 +108,10 @@ func (e *execution) applyOperation(
 	return protocol.ReasonNone
 }
 
-func newOutboxEntry(transaction *protocol.Transaction) protocol.OutboxEntry {
+func newOutboxEntry(transaction *protocol.Transaction, nonce uint64) protocol.OutboxEntry {
 	return protocol.OutboxEntry{
 		TransactionID: transaction.ID, Sender: transaction.Sender, Recipient: transaction.Recipient,
-		Nonce: transaction.Nonce, Amount: transaction.Amount, Reference: transaction.Payload,
+		Nonce: nonce, Amount: transaction.Amount, Reference: transaction.Payload,
 	}
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/protocol"
 )
@@ -22,6 +24,8 @@ type Version struct {
 	Outboxes      []protocol.Frontier
 	Inboxes       []protocol.Frontier
 	PeerDocuments []*protocol.StakeDocument // The only committee whose slices are accepted.
+
+	private *privateState // Nil after a block of version 1, and at height 0.
 }
 
 // Result is the outcome of one block. It is immutable, and its byte slices alias the block's body.
@@ -52,9 +56,46 @@ func (v *Version) setCommittee(committee *protocol.Committee) {
 	v.Documents = v.Documents.Extend(v.Registry.DocumentHash)
 }
 
+func (v *Version) isVersion1() bool { return v.private == nil }
+
+// countRecords returns the number of accounts, plus one for the list head.
+func (v *Version) countRecords() int {
+	if v.isVersion1() {
+		return int(v.Header.Accounts.Size)
+	}
+	return int(v.Header.Accounts.Size / 2)
+}
+
+// GetTariff returns the tariff of the next block.
+func (v *Version) GetTariff() protocol.Tariff {
+	return protocol.Tariff{Fee: v.Registry.Parameters.Fee, Currency: v.Registry.Currency}
+}
+
+// BuildChannelTable returns the leaves of Header.Channels. Unlike Channels, they disclose no amount in version 2.
+func (v *Version) BuildChannelTable() *protocol.ChannelTable {
+	if v.isVersion1() {
+		return &protocol.ChannelTable{Channels: v.Channels}
+	}
+	channels := slices.Clone(v.Channels)
+	for index := range channels {
+		channels[index].SentAmount, channels[index].ReceivedAmount = 0, 0
+	}
+	return &protocol.ChannelTable{
+		Channels: channels, ExtraLeaves: []protocol.Hash{protocol.HashValue(new(v.GetTariff())), v.private.computeHash(v.Channels)},
+	}
+}
+
+// ProveTariff returns the proof of GetTariff under tip, which must certify Header. A header of version 1 has no tariff.
+func (v *Version) ProveTariff(tip *protocol.CertifiedHeader) (proof *protocol.TariffProof, isAvailable bool) {
+	if v.isVersion1() {
+		return nil, false
+	}
+	return &protocol.TariffProof{Header: *tip, Tariff: v.GetTariff(), Proof: v.BuildChannelTable().ProveTariff()}, true
+}
+
 // completeHeader sets the header fields that commit to the other fields of v, and then Hash.
 func (v *Version) completeHeader(parent *Version) {
-	v.Header.Channels = protocol.NewTree(protocol.HashEach(v.Channels))
+	v.Header.Channels = v.BuildChannelTable().ComputeTree()
 	v.Header.History = v.History.ComputeTree()
 	v.Header.Documents = v.Documents.ComputeTree()
 	if parent != nil && v.Registry == parent.Registry {

@@ -63,14 +63,10 @@ func (s *shard) forgeSlice(head *ledger.Version) *protocol.Slice {
 		Sender: source.accounts[0].address, Recipient: s.accounts[0].address, Nonce: 1, Amount: 1000,
 	}}}
 	inbox.AppendLeaf(protocol.HashValue(&forged.Entries[0]))
-	channels := make([]protocol.Channel, len(s.shards))
-	leaves := make([]protocol.Hash, len(s.shards))
-	channels[s.id].Outbox = inbox.ComputeTree()
-	for index := range channels {
-		leaves[index] = protocol.HashValue(&channels[index])
-	}
-	forged.Channel = protocol.ProveChannel(channels, s.id)
-	header := protocol.Header{Network: s.networkID, Shard: source.id, Height: 1, Channels: protocol.NewTree(leaves)}
+	table := protocol.ChannelTable{Channels: make([]protocol.Channel, len(s.shards))}
+	table.Channels[s.id].Outbox = inbox.ComputeTree()
+	forged.Channel = table.ProveChannel(s.id)
+	header := protocol.Header{Network: s.networkID, Shard: source.id, Height: 1, Channels: table.ComputeTree()}
 	forged.Source = source.forgeCertificate(header, head.PeerDocuments[source.id])
 	s.countEvent("forged slice")
 	return forged

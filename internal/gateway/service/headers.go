@@ -53,7 +53,7 @@ func (s *Service) GetPeerCommittee(_ context.Context, request *api.GetPeerCommit
 	view := s.config.Follower.GetView()
 	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(&protocol.PeerCommitteeProof{
 		Header:   *view.Tip,
-		Channel:  protocol.ProveChannel(view.Version.Channels, peerShard),
+		Channel:  view.Version.BuildChannelTable().ProveChannel(peerShard),
 		Document: *view.Version.PeerDocuments[peerShard],
 	})}, nil
 }

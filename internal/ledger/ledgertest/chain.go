@@ -16,6 +16,8 @@ type Chain struct {
 	Shard   protocol.ShardID
 	State   *ledger.State
 	Results []*ledger.Result // By height. At height 0 only Version is set.
+	// IsVersion1 makes the next blocks execute under the rules of protocol version 1.
+	IsVersion1 bool
 
 	t require.TestingT
 	// nonces holds the highest nonce that SignTransfer or SignOperation gave to each sender.
@@ -55,6 +57,25 @@ func (c *Chain) SignTransfer(sender Account, recipient protocol.Address, amount 
 	return c.Network.SignTransfer(sender, recipient, amount, nonce, validUntil)
 }
 
+// NewKeyedContent returns a transfer with the payment key name, the sender's key count at the head as its point, and the
+// head's fee as its limit. It is valid for 24 h from the head.
+func (c *Chain) NewKeyedContent(sender Account, name string, recipient protocol.Address, amount uint64) protocol.TransactionContent {
+	key, err := protocol.HashPaymentKey(sender.Address, name)
+	require.NoError(c.t, err)
+	head := c.State.Head()
+	account, _ := c.State.GetAccount(sender.Address)
+	return protocol.TransactionContent{
+		Network: c.Network.ID, Sender: sender.Address, Recipient: recipient, Amount: amount,
+		ValidUntil: head.Header.Time.Add(protocol.MaxValidity),
+		HasMaxFee:  true, MaxFee: head.GetTariff().Fee, PaymentKey: key, KeyPoint: account.PaymentKeys.Count,
+	}
+}
+
+// SignKeyedTransfer returns the signed result of NewKeyedContent.
+func (c *Chain) SignKeyedTransfer(sender Account, name string, recipient protocol.Address, amount uint64) *protocol.Transaction {
+	return c.NewKeyedContent(sender, name, recipient, amount).Sign(sender.Key)
+}
+
 // SignOperation is SignTransfer for the other transaction kinds.
 func (c *Chain) SignOperation(sender Account, operation protocol.Operation) *protocol.Transaction {
 	nonce, validUntil := c.allocateNonce(sender.Address)
@@ -63,6 +84,7 @@ func (c *Chain) SignOperation(sender Account, operation protocol.Operation) *pro
 
 // AppendBlockAt executes and commits a block with blockTime.
 func (c *Chain) AppendBlockAt(blockTime protocol.Timestamp, candidates protocol.Body) *ledger.Result {
+	candidates.IsVersion1 = c.IsVersion1
 	result, err := c.State.Execute(blockTime, &candidates)
 	require.NoError(c.t, err)
 	c.State.Commit()
@@ -146,7 +168,7 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 	version, size := c.Results[height].Version, uint64(len(entries))
 	end := min(size, firstIndex+uint64(maxEntries))
 	slice := protocol.Slice{
-		Source: *c.CertifyHeight(height), Channel: protocol.ProveChannel(version.Channels, destination), FirstIndex: firstIndex,
+		Source: *c.CertifyHeight(height), Channel: version.BuildChannelTable().ProveChannel(destination), FirstIndex: firstIndex,
 		Entries: slices.Clip(entries[firstIndex:end]), Remainder: protocol.ProveRange(end, size, protocol.NewLeafReader(leaves)),
 	}
 	if version.Header.IsClosing() && end == size {

@@ -24,6 +24,8 @@ type Options struct {
 	Fee           uint64             // 0
 	EpochDuration time.Duration      // 24 h
 	Time          protocol.Timestamp // 2000-01-01, at which the clock of testing/synctest starts.
+	Currency      protocol.Currency  // None.
+	RecentKeys    uint64             // protocol.MaxRecentKeys
 }
 
 // Account is an address with its first key.
@@ -52,6 +54,7 @@ func NewNetwork(options Options) *Network {
 		Name: "ledgertest", Time: cmp.Or(options.Time, protocol.NewTimestamp(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC))),
 		Parameters: protocol.Parameters{Fee: options.Fee, EpochDurationMicros: cmp.Or(options.EpochDuration, 24*time.Hour).Microseconds()},
 		Union:      protocol.Union{Threshold: 2},
+		Currency:   options.Currency, RecentKeys: options.RecentKeys,
 	}
 	n := &Network{
 		Genesis:      genesis,

@@ -22,6 +22,8 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol
 	registry.PendingParameters = nil
 	registry.Union = *cmp.Or(registry.PendingUnion, &registry.Union)
 	registry.PendingUnion = nil
+	registry.Currency = cmp.Or(registry.PendingCurrency, registry.Currency)
+	registry.PendingCurrency = protocol.Currency{}
 	committee := &protocol.Committee{Document: protocol.StakeDocument{
 		Shard: t.document.Shard, Epoch: t.document.Epoch + 1, PreviousHash: registry.DocumentHash,
 		EndsAt: registry.Parameters.ComputeEpochEnd(origin, blockTime), ProtocolVersion: t.document.ProtocolVersion,

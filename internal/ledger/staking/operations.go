@@ -145,6 +145,9 @@ func (t *Transition) applyResolution(resolution *protocol.Resolution, blockTime 
 	if resolution.Union != nil {
 		registry.PendingUnion = resolution.Union
 	}
+	if !resolution.Currency.IsZero() {
+		registry.PendingCurrency = resolution.Currency
+	}
 	if resolution.ProtocolVersion != 0 {
 		registry.TargetVersion = resolution.ProtocolVersion
 	}

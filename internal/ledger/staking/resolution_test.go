@@ -88,7 +88,8 @@ func TestProtocolVersionWaitsForAQuorumThatSupportsIt(t *testing.T) {
 		}
 		return f.CloseEpoch(f.SignAllReady()...).Version.Committee.Document.ProtocolVersion
 	}
-	require.Equal(t, uint64(protocol.Version), closeWithUpgraded(0, 1))
+	initialVersion := f.getDocument().ProtocolVersion
+	require.Equal(t, initialVersion, closeWithUpgraded(0, 1))
 	require.Equal(t, uint64(protocol.Version+1), closeWithUpgraded(0, 1, 3))
 	_, err := f.State.Execute(f.State.Head().Header.Time+1, &protocol.Body{})
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)

@@ -11,7 +11,7 @@ func NewRegistry(genesis *protocol.Genesis, shard protocol.ShardID) *protocol.Re
 	document := &genesis.BuildCommittee(shard).Document
 	registry := &protocol.Registry{
 		DocumentHash: protocol.HashValue(document), Parameters: genesis.Parameters, Union: genesis.Union,
-		TargetVersion: document.ProtocolVersion,
+		TargetVersion: document.ProtocolVersion, Currency: genesis.Currency,
 	}
 	for _, validator := range genesis.Shards[shard].Validators {
 		appendValidator(registry, protocol.Validator{
