@@ -57,7 +57,7 @@ func (c *Chain) Maintain(now time.Time) {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {})
 	}
 	c.startReplay(now)
-	c.expireSnapshots(now, snapshotIdleTimeout)
+	c.expireSnapshots(now)
 }
 
 // runTask runs work off the loop, then done on the loop, and then whatever has become due.

@@ -6,19 +6,20 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	// maxServedSnapshots bounds the snapshots for which each block saves the records that it modifies.
-	maxServedSnapshots = 2
 	// A download joins a snapshot younger than snapshotReuseAge instead of taking a new one.
-	snapshotReuseAge = 3 * time.Second
-	// An unused snapshot is dropped after snapshotIdleTimeout, or after snapshotEvictionTimeout to make room.
-	snapshotIdleTimeout     = 15 * time.Second
-	snapshotEvictionTimeout = 2 * time.Second
+	snapshotReuseAge    = time.Second
+	snapshotIdleTimeout = 15 * time.Second
 	// maxSnapshotAge bounds the time for which a download keeps acknowledged outbox pages on disk.
 	maxSnapshotAge = time.Hour
+
+	// Typical sizes in a snapshot.
+	accountBytes     = 112
+	outboxEntryBytes = 96
 )
 
 // servedSnapshot is a copy of the committed state that other nodes are downloading.
@@ -28,57 +29,75 @@ type servedSnapshot struct {
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
 	jobCount          int // The jobs that are reading state.
+	// requests holds the newest request of each peer that uses the snapshot. A peer uses at most one.
+	requests map[peer.ID]PartRequest
+}
+
+// EstimateSnapshotBytes returns the approximate size of a snapshot of the committed state. It is safe off the loop.
+func (c *Chain) EstimateSnapshotBytes() uint64 {
+	committed := c.GetCommitted()
+	byteCount := committed.Header.Accounts.Size * accountBytes
+	for index := range committed.Channels {
+		byteCount += committed.Channels[index].CountBacklog() * outboxEntryBytes
+	}
+	return byteCount
 }
 
 // ServeParts encodes the requested parts off the loop and passes them to done. A request for PartHeader takes
-// a snapshot of the committed state, so the receiver has few blocks to replay afterwards.
-func (c *Chain) ServeParts(now time.Time, request PartRequest, done func(parts PartList, err error)) {
-	if request.Kind == PartHeader {
-		request.Height = c.selectSnapshot(now, request.Height)
+// a snapshot of the committed state, so the receiver has few blocks to replay afterwards, and gives up the
+// requester's earlier snapshot.
+func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest, done func(now time.Time, parts PartList, err error)) {
+	var snapshot *servedSnapshot
+	for _, served := range c.served {
+		// The response to a repeated request may be on its way, so the requester must keep that snapshot.
+		if previous, isUsed := served.requests[requester]; isUsed && (request.Kind != PartHeader || request == previous) {
+			snapshot = served
+		} else {
+			delete(served.requests, requester)
+		}
 	}
-	index := slices.IndexFunc(c.served, func(snapshot *servedSnapshot) bool { return snapshot.tip.Header.Height == request.Height })
-	if index < 0 {
-		done(nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, request.Height))
+	if snapshot == nil && request.Kind == PartHeader {
+		snapshot = c.selectSnapshot(now, request.Height)
+	}
+	if snapshot == nil || (request.Kind != PartHeader && request.Height != snapshot.tip.Header.Height) {
+		done(now, nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, request.Height))
 		return
 	}
-	snapshot := c.served[index]
-	snapshot.usedAt = now
+	snapshot.requests[requester], snapshot.usedAt = request, now
+	request.Height = snapshot.tip.Header.Height
 	snapshot.jobCount++
+	c.expireSnapshots(now)
 	var parts PartList
 	c.startJob(func() (err error) {
 		parts, err = c.encodeParts(snapshot, request)
 		return err
-	}, func(_ time.Time, err error) {
+	}, func(now time.Time, err error) {
 		snapshot.jobCount--
-		done(parts, err)
+		done(now, parts, err)
 	})
 }
 
-// selectSnapshot returns the height of a served snapshot at or above minHeight, or zero.
-func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) uint64 {
+// selectSnapshot returns a recent snapshot at or above minHeight, or nil.
+func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot {
 	current := c.view.Load()
 	if current.tip == nil || current.tip.Header.Height < minHeight {
-		return 0
-	}
-	if len(c.served) == maxServedSnapshots {
-		c.expireSnapshots(now, snapshotEvictionTimeout)
+		return nil
 	}
 	if count := len(c.served); count > 0 {
 		newest := c.served[count-1]
-		isReusable := count == maxServedSnapshots || newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge
-		if height := newest.tip.Header.Height; isReusable && height >= minHeight {
-			return height
-		} else if count == maxServedSnapshots {
-			return 0
+		if newest.tip.Header.Height >= minHeight && (newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge) {
+			return newest
 		}
 	}
-	c.served = append(c.served, &servedSnapshot{view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now})
-	return current.tip.Header.Height
+	taken := &servedSnapshot{view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{}}
+	c.served = append(c.served, taken)
+	return taken
 }
 
-func (c *Chain) expireSnapshots(now time.Time, idleTimeout time.Duration) {
+func (c *Chain) expireSnapshots(now time.Time) {
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
-		isExpired := snapshot.jobCount == 0 && (now.Sub(snapshot.usedAt) > idleTimeout || now.Sub(snapshot.createdAt) > maxSnapshotAge)
+		isUnused := len(snapshot.requests) == 0 || now.Sub(snapshot.usedAt) > snapshotIdleTimeout
+		isExpired := snapshot.jobCount == 0 && (isUnused || now.Sub(snapshot.createdAt) > maxSnapshotAge)
 		if isExpired {
 			c.releaseID(snapshot.id)
 			snapshot.state.Release()

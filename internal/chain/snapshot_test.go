@@ -20,7 +20,7 @@ import (
 )
 
 func readParts(t testing.TB, source *chaintest.Node, request chain.PartRequest) (parts chain.PartList) {
-	source.ServeParts(source.Now, request, func(served chain.PartList, err error) {
+	source.ServeParts(source.Now, protocol.PublicKey{1}, request, func(_ time.Time, served chain.PartList, err error) {
 		require.NoError(t, err)
 		parts = served
 	})
@@ -223,22 +223,33 @@ func TestRestoreRefusesShortAndOverlongAnswers(t *testing.T) {
 	require.Zero(t, node.GetHeight())
 }
 
-func TestServedSnapshotsAreBoundedAndNeverBelowRequester(t *testing.T) {
+func TestEachRequesterKeepsOneSnapshotThatIsNeverBelowIt(t *testing.T) {
 	source := chaintest.NewNode(t, buildReference(t, 1, 1), chain.Config{})
+	const header, manifest = chain.PartHeader, chain.PartManifest
 	for _, step := range []struct {
-		delay                             time.Duration
-		height, minHeight, expectedHeight uint64
+		delay                                   time.Duration
+		requester                               byte
+		kind                                    chain.PartKind
+		height, requestedHeight, expectedHeight uint64
 	}{
-		{0, 1, 2, 0}, {0, 1, 1, 1}, {0, 2, 1, 1}, {0, 2, 2, 2},
-		{time.Second, 3, 3, 0}, // Both snapshots are in use.
-		{time.Second, 3, 1, 2}, {time.Second, 3, 3, 3},
+		{0, 1, header, 1, 2, 0}, {0, 1, header, 1, 1, 1},
+		{0, 2, header, 2, 1, 1}, // A recent snapshot is shared.
+		{0, 2, header, 2, 2, 2},
+		{time.Second, 3, header, 3, 1, 3}, // Two snapshots in use do not keep a third requester from the tip.
+		{0, 1, header, 3, 1, 1},           // A repeated request keeps its snapshot.
+		{0, 1, manifest, 3, 1, 1}, {0, 1, manifest, 3, 2, 0},
+		{0, 1, header, 3, 1, 3}, {0, 1, manifest, 3, 1, 0},
 	} {
 		source.Now = source.Now.Add(step.delay)
 		source.AdvanceTo(step.height)
 		var tip protocol.CertifiedHeader
-		request := chain.PartRequest{PartID: chain.PartID{Kind: chain.PartHeader, Height: step.minHeight}, MinBytes: 1}
-		source.ServeParts(source.Now, request, func(parts chain.PartList, err error) {
-			require.True(t, errors.Is(err, chain.ErrUnavailable) || codec.Decode(parts[0], &tip) == nil)
+		request := chain.PartRequest{PartID: chain.PartID{Kind: step.kind, Height: step.requestedHeight}, MinBytes: 1}
+		source.ServeParts(source.Now, protocol.PublicKey{step.requester}, request, func(_ time.Time, parts chain.PartList, err error) {
+			if err == nil && step.kind == manifest {
+				tip.Header.Height = step.requestedHeight
+			} else {
+				require.True(t, errors.Is(err, chain.ErrUnavailable) || codec.Decode(parts[0], &tip) == nil)
+			}
 		})
 		source.RunJobs()
 		require.Equal(t, step.expectedHeight, tip.Header.Height, "%+v", step)

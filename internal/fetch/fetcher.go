@@ -47,6 +47,9 @@ func (r *Request) IsDue(now time.Time) bool { return !now.Before(r.dueAt) }
 // IsStarted reports whether a source has been asked in the current round.
 func (r *Request) IsStarted() bool { return len(r.asked) > 0 }
 
+// CountSources returns the number of sources asked in the current round.
+func (r *Request) CountSources() int { return len(r.asked) }
+
 // GetRetryTime returns when to call Fetcher.SelectSources again with the same sources, or zero if there are none.
 func (r *Request) GetRetryTime(now time.Time) time.Time {
 	switch {
@@ -75,10 +78,7 @@ func (f *Fetcher) SelectSources(now time.Time, request *Request, preferred peer.
 	if !request.IsDue(now) {
 		return nil
 	}
-	for _, source := range request.awaited {
-		f.AddPenalty(now, source)
-	}
-	request.awaited = nil
+	f.PenalizeTimeouts(now, request)
 	isAsked := func(source peer.ID) bool { return slices.Contains(request.asked, source) }
 	candidates := slices.DeleteFunc(slices.Clone(sources), func(source peer.ID) bool { return source == preferred })
 	if preferred != (peer.ID{}) {
@@ -103,6 +103,16 @@ func (f *Fetcher) SelectSources(now time.Time, request *Request, preferred peer.
 	request.asked, request.awaited = append(request.asked, selected...), slices.Clone(selected)
 	request.dueAt, request.repeatAt = now.Add(f.timeout), now.Add(MaxTimeout)
 	return selected
+}
+
+// PenalizeTimeouts is the first step of SelectSources, for a caller that may drop request instead.
+func (f *Fetcher) PenalizeTimeouts(now time.Time, request *Request) {
+	if request.IsDue(now) {
+		for _, source := range request.awaited {
+			f.AddPenalty(now, source)
+		}
+		request.awaited = nil
+	}
 }
 
 func (f *Fetcher) sortSources(now time.Time, preferred peer.ID, sources []peer.ID) {

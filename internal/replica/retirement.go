@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 // maxTipAge is the age beyond which the committed state may no longer describe the present.
@@ -33,9 +33,9 @@ func (r *Replica) isRetired(now time.Time) bool {
 
 // applyRetirement starts or ends the handover of this validator's blocks to the newest committee.
 func (r *Replica) applyRetirement(now time.Time) {
-	var successors []peer.ID
+	var successors *protocol.Committee
 	if r.isRetired(now) {
-		successors = r.directory.GetCommittee(r.config.Chain.Shard).Directory.NodeKeys
+		successors = r.directory.GetCommittee(r.config.Chain.Shard)
 	}
 	r.syncer.SetSuccessors(successors)
 	if r.syncer.IsRefusedBySuccessors() {

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/chain"
@@ -9,120 +10,143 @@ import (
 )
 
 const (
-	// backfillInterval limits backfill to about 20 MB/s, so that it leaves the core and the disk to consensus.
-	backfillInterval = 50 * time.Millisecond
-	// The pause doubles with each consecutive failure.
-	maxBackfillDoublings  = 5
-	failuresBeforeWarning = 7
+	// backfillPauseFactor is the pause after a response, in units of the time that storing it took. It leaves three
+	// quarters of the core and the disk to consensus.
+	backfillPauseFactor = 3
+	roundsBeforeWarning = 5
 )
 
-// backfill fetches what a snapshot skipped, one request at a time.
+// backfill fetches what a snapshot skipped, one response at a time.
 type backfill struct {
-	exchange
-	gap                          chain.Gap // Of the outstanding request.
-	nextAt                       time.Time
-	failureCount, selectionCount int
-	// snapshotSource served the newest snapshot.
-	snapshotSource peer.ID
-	// offeringSource has reported that it stores blocks of a gap. Offers are unverified, so they get every other attempt.
-	offeringSource peer.ID
-	hasTriedOffer  bool
+	requester
+	gap       chain.Gap // The gap of the newest request.
+	isStoring bool
+	// offers holds the peers that have claimed or delivered blocks of a gap, oldest first. They need not be sources.
+	offers           []peer.ID
+	failedRoundCount int
+	// isFailing means that the source asked first has not delivered.
+	isFailing bool
+}
+
+func (b *backfill) recordOffer(source peer.ID) {
+	if !slices.Contains(b.offers, source) {
+		b.offers = append(b.offers, source)
+	}
 }
 
 func (s *Syncer) tickBackfill(now time.Time) time.Time {
 	b, gaps := &s.backfill, s.chain.ListGaps()
-	if b.checkTimeout(now) {
-		s.finishBackfill(now, errTimeout)
+	if b.isStoring || len(gaps) == 0 || s.isReceivingData() {
+		return time.Time{}
 	}
-	switch {
-	case b.isBusy || len(gaps) == 0 || s.download.isBusy:
-		return b.deadline
-	case now.Before(b.nextAt):
-		return b.nextAt
+	if !b.request.IsDue(now) {
+		return b.request.GetRetryTime(now)
 	}
-	if b.source == (peer.ID{}) {
-		b.source = s.selectBackfillSource(now)
-		if b.source == (peer.ID{}) {
-			return time.Time{}
+	// After a turnover every current source may have joined by snapshot too.
+	sources := slices.Clone(s.config.ListSources())
+	for _, source := range slices.Concat(s.config.ListFormerSources(), b.offers) {
+		if !slices.Contains(sources, source) {
+			sources = append(sources, source)
 		}
 	}
-	// The oldest gap comes first, but one that no source can fill must not block the others.
-	b.gap = gaps[0]
-	if b.failureCount > 0 {
-		b.gap = gaps[s.config.Random.IntN(len(gaps))]
+	var preferred peer.ID
+	if index := slices.IndexFunc(b.offers, func(id peer.ID) bool { return !b.IsIgnored(now, id) }); index >= 0 {
+		preferred = b.offers[index]
 	}
-	if b.gap.NextHash < b.gap.End {
-		s.sendRequest(now, &b.exchange, KindGetHashes, &RangeRequest{b.gap.NextHash, b.gap.End})
-	} else {
-		s.sendRequest(now, &b.exchange, KindGetBackfill, &RangeRequest{FirstHeight: b.gap.NextBlock})
+	wasStarted := b.request.IsStarted()
+	for _, source := range b.SelectSources(now, &b.request, preferred, sources) {
+		if b.request.CountSources() == 1 {
+			s.beginBackfillRound(gaps, wasStarted)
+		} else if !b.isFailing {
+			s.requestOffers()
+		}
+		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
+		b.unanswered[source] = b.requestID
+		if b.gap.NextHash < b.gap.End {
+			s.sendMessage(source, KindGetHashes, b.requestID, &RangeRequest{b.gap.NextHash, b.gap.End})
+		} else {
+			s.sendMessage(source, KindGetBackfill, b.requestID, &RangeRequest{FirstHeight: b.gap.NextBlock})
+		}
 	}
-	return b.deadline
+	return b.request.GetRetryTime(now)
 }
 
-// selectBackfillSource takes turns between an offer, the current sources and earlier ones, because after a
-// turnover every current source may have joined by snapshot too. It returns zero if there is none.
-func (s *Syncer) selectBackfillSource(now time.Time) (source peer.ID) {
+// beginBackfillRound takes the oldest gap first, but one that no source can fill must not block the others.
+func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
 	b := &s.backfill
-	b.hasTriedOffer = !b.hasTriedOffer && b.offeringSource != (peer.ID{})
-	if b.hasTriedOffer {
-		source, b.offeringSource = b.offeringSource, peer.ID{}
-		return source
+	if hasRoundFailed {
+		s.requestOffers()
+		if b.failedRoundCount++; b.failedRoundCount == roundsBeforeWarning {
+			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock)
+		}
 	}
-	var formerSources []peer.ID
-	if b.snapshotSource != (peer.ID{}) {
-		formerSources = append(formerSources, b.snapshotSource)
+	isSameGap := func(gap chain.Gap) bool { return gap.End == b.gap.End }
+	index := slices.IndexFunc(gaps, isSameGap)
+	if hasRoundFailed || index < 0 {
+		index = (index + 1) % len(gaps)
 	}
-	if b.failureCount > 0 && s.config.ListFormerSources != nil {
-		formerSources = append(formerSources, s.config.ListFormerSources()...)
+	if b.gap != gaps[index] {
+		b.gap = gaps[index]
+		b.requestID++
 	}
-	b.selectionCount++
-	if (b.failureCount == 0 || b.selectionCount%2 == 1) && len(formerSources) > 0 {
-		return formerSources[s.config.Random.IntN(len(formerSources))]
-	}
-	source, _ = s.sources.selectNext(now)
-	return source
 }
 
-func (s *Syncer) handleBackfill(now time.Time, header Envelope, body []byte) (err error) {
-	gap := s.backfill.gap
-	switch {
-	case header.Kind != KindData:
-		s.finishBackfill(now, errRefused)
-	case gap.NextHash < gap.End:
+// requestOffers sends the inventory to all sources. Those that have the blocks respond with an offer.
+func (s *Syncer) requestOffers() {
+	s.backfill.isFailing = true
+	for _, source := range s.config.ListSources() {
+		s.sendInventory(source, 0)
+	}
+}
+
+func (s *Syncer) handleBackfill(now time.Time, from peer.ID, header Envelope, body []byte) (err error) {
+	b := &s.backfill
+	if header.RequestID != b.requestID || b.isStoring {
+		return nil
+	}
+	if header.Kind != KindData || !slices.Contains(s.chain.ListGaps(), b.gap) {
+		b.RecordFailure(now, &b.request, from)
+		return nil
+	}
+	isShort := false
+	finishStoring := func(doneAt time.Time, err error) {
+		b.isStoring = false
+		if err != nil {
+			s.failSource(doneAt, &b.requester, from, err)
+			return
+		}
+		b.RecordDelivery(now, &b.request, from)
+		b.request.Postpone(doneAt.Add(backfillPauseFactor * doneAt.Sub(now)))
+		s.finishBackfill(doneAt, from, isShort)
+	}
+	b.isStoring = true
+	if b.gap.NextHash < b.gap.End {
 		run := new(chain.HashRun)
 		if err = codec.Decode(body, run); err == nil {
-			s.chain.BackfillHashes(gap, run, s.finishBackfill)
+			s.chain.BackfillHashes(b.gap, run, finishStoring)
 		}
-	default:
+	} else {
 		var runs RunList
 		if err = codec.Decode(body, &runs); err == nil {
-			s.chain.BackfillBlocks(gap, runs, s.finishBackfill)
+			isShort = len(body) < targetRunBytes/2 && len(runs) < maxMessageRuns && len(runs[len(runs)-1].Blocks) < chain.MaxRunBlocks/2
+			s.chain.BackfillBlocks(b.gap, runs, finishStoring)
 		}
 	}
 	if err != nil {
-		s.finishBackfill(now, err)
+		finishStoring(now, err)
 	}
 	return err
 }
 
-func (s *Syncer) finishBackfill(now time.Time, err error) {
+// finishBackfill asks the same source next, unless its response was short: it could go on with one block at a time.
+func (s *Syncer) finishBackfill(now time.Time, source peer.ID, isShort bool) {
 	b := &s.backfill
-	b.isBusy = false
-	if err != nil {
-		b.failureCount++
-		if b.failureCount == failuresBeforeWarning {
-			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying",
-				"height", b.gap.NextBlock, "reason", err)
-		}
-		b.source = peer.ID{}
-		for _, source := range s.sources.list() { // Those that have the blocks answer with an offer.
-			s.sendInventory(source)
-		}
-	} else {
-		b.failureCount = 0
-		if len(s.chain.ListGaps()) == 0 {
-			s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
-		}
+	b.failedRoundCount, b.isFailing = 0, false
+	b.recordOffer(source)
+	if len(s.chain.ListGaps()) == 0 {
+		b.offers = nil
+		s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
+	} else if isShort {
+		b.AddPenalty(now, source)
 	}
-	b.nextAt = now.Add(backfillInterval << min(b.failureCount, maxBackfillDoublings))
 }

@@ -44,7 +44,12 @@ type testNode struct {
 }
 
 func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
-	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}).NewChain(t, 0)
+	return newClusterWithAccounts(t, sourceCount, seed, 0)
+}
+
+// newClusterWithAccounts takes ledgertest's default for an accountCount of zero.
+func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountCount int) *cluster {
+	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40, AccountCount: accountCount}).NewChain(t, 0)
 	c := &cluster{t: t, now: reference.Network.Genesis.Time.Time(), reference: reference, random: rand.New(rand.NewPCG(seed, 0))}
 	c.limits.SnapshotAnswerBytes = 1 // Each part is one answer, so that a fault can interrupt a small snapshot.
 	for range sourceCount {

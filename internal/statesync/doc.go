@@ -1,10 +1,16 @@
 // Package statesync moves finalized blocks between the nodes of one shard.
 //
-// A follower subscribes to one source, which pushes each finalized block. It also polls the other
-// sources for their heights, and moves its subscription to one that delivers blocks which its own
-// source has not. A node that is behind pulls runs of blocks; if the sources say that it is
-// too far behind, it downloads a snapshot instead, and backfills the skipped blocks afterwards.
+// A follower subscribes to one source, which pushes each finalized block. Every node polls the sources for their
+// heights, and pulls runs of blocks from those that claim a greater one. If they respond that a snapshot is smaller,
+// it downloads that, and backfills the skipped blocks afterwards.
 //
-// Heights that peers report only decide whom to ask. Everything that changes the chain is verified
-// against the committee that the local chain names, before any block is decoded.
+// Invariants:
+//   - Everything that changes the chain is verified against the committee that the local chain names, before any
+//     block is decoded. A claim or an offer only decides whom to ask.
+//   - Each source has its own claim, offer, unanswered request and served snapshot. No message of one source removes or
+//     delays those of another.
+//   - Claimants are asked in turn, so f faulty ones delay a run by at most f timeouts of package fetch.
+//   - A node reports that it lags, and suspends other work, only while verified data arrives. A claim does neither.
+//   - Block requests continue during a snapshot, and a snapshot ends when the chain overtakes it.
+//   - A retired node acts only on reports that it requested, from members with more than a third of the stake.
 package statesync

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/peer/peertest"
 	"github.com/nalora/nalora/protocol"
@@ -60,7 +61,7 @@ func TestInvalidRunInTheMiddleOfAnAnswerPenalizesItsSource(t *testing.T) {
 	}
 	member.CatchUp(c.now, liar.id)
 	c.waitForTip(member, time.Second)
-	require.True(t, member.sources.hasPenalty(c.now.Add(time.Second), liar.id))
+	require.True(t, member.download.IsIgnored(c.now, liar.id))
 }
 
 func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
@@ -74,7 +75,7 @@ func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 	}
 	c.filterMessage = nil
-	c.waitForTip(member, blocksTimeout+failedDownloadInterval)
+	c.waitForTip(member, time.Second)
 }
 
 func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
@@ -91,7 +92,7 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 			if step == partitionSteps {
 				c.filterMessage = nil
 			}
-			member.CatchUp(c.now, peer.ID{})
+			member.CatchUp(c.now, empty.id)
 			member.tickAt = c.now
 			c.runFor(100 * time.Millisecond)
 		}
@@ -102,14 +103,11 @@ func TestEmptySourcesDoNotHideOnesThatTimedOut(t *testing.T) {
 func TestEmptyMemberSkipsDeadSourcesQuickly(t *testing.T) {
 	for seed := range uint64(8) {
 		c := newCluster(t, 7, seed)
-		c.appendBlocks(2 * maxHedgedBlocks)
+		c.appendBlocks(128)
 		c.sources[0].isDown, c.sources[1].isDown = true, true
 		member := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
 		if seed%2 == 0 {
-			member.sources.cursor = 6 // The next two sources are the dead ones.
-			member.CatchUp(c.now, peer.ID{})
-		} else {
-			member.sources.cursor = 5
+			member.CatchUp(c.now, c.sources[0].id)
 		}
 		c.waitForTip(member, 600*time.Millisecond)
 	}
@@ -127,7 +125,7 @@ func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 		return header.Kind != KindData
 	}
 	for range 3 { // An answer spans at most maxMessageRuns epochs.
-		c.runFor(3 * blocksTimeout)
+		c.runFor(3 * fetch.MaxTimeout)
 		require.NoError(t, follower.Handle(c.now, delayed[1].From, delayed[1].Topic, delayed[1].Payload))
 		follower.RunJobs()
 		delayed = nil
@@ -223,10 +221,10 @@ func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
 		return header.Kind != KindGetParts || isRepeated
 	}
 	c.runUntil(3*time.Second, func() bool {
-		return joiner.download.restore != nil && joiner.download.restore.GetNextRequest().Kind == chain.PartChunk
+		return joiner.snapshot.restore != nil && joiner.snapshot.restore.GetNextRequest().Kind == chain.PartChunk
 	})
 	require.NotContains(t, joiner.log.String(), "cannot sync")
-	c.findNode(joiner.download.source).isDown, c.filterMessage = true, nil
+	c.findNode(joiner.snapshot.source).isDown, c.filterMessage = true, nil
 	c.waitForTip(joiner, 1200*time.Millisecond)
 }
 
@@ -251,7 +249,7 @@ func TestOvertakenSnapshotIsAbandoned(t *testing.T) {
 	c.appendEpochs(30)
 	member := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
 	c.runUntil(time.Second, func() bool {
-		return member.download.restore != nil && member.download.restore.GetNextRequest().Index > 1
+		return member.snapshot.restore != nil && member.snapshot.restore.GetNextRequest().Index > 1
 	})
 	member.AdvanceToTip() // As by consensus.
 	c.appendBlocks(1)
@@ -262,10 +260,11 @@ func TestSnapshotWaitsForSlowSource(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.appendEpochs(3)
 	source, joiner := c.sources[0], c.addFollower(Config{MaxCatchUpBytes: snapshotLag})
-	c.runUntil(time.Second, func() bool { return joiner.download.restore != nil })
+	c.runUntil(time.Second, func() bool { return joiner.snapshot.restore != nil })
 	source.areJobsPaused = true
 	c.runFor(3 * time.Second)
-	require.Len(t, source.server.jobs, 1)
+	isForBlocks := func(queued *job) bool { return queued.requestID == joiner.download.requestID }
+	require.Len(t, slices.DeleteFunc(slices.Clone(source.server.jobs), isForBlocks), 1)
 	source.areJobsPaused = false
 	c.waitForTip(joiner, time.Second)
 	require.NotContains(t, joiner.log.String(), "cannot sync")

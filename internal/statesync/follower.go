@@ -4,30 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 )
 
 const (
-	subscriptionInterval = time.Second
-	// A follower that has seen no new block for fastPollInterval polls that often. Otherwise it polls
-	// every slowPollInterval, to notice a slow source; a member does so only while it is not progressing.
-	fastPollInterval = 200 * time.Millisecond
-	slowPollInterval = time.Second
-	// pollTimeout ends the wait for a fast poll's answer, because that source may be down too.
-	pollTimeout = 75 * time.Millisecond
-	// memberQuietPeriod exceeds the block interval of an idle shard.
-	memberQuietPeriod = 1500 * time.Millisecond
-	// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
-	claimGracePeriod = 50 * time.Millisecond
-	// A request near the tip or to a guessed source is repeated after hedgeDelay, to a source with a claim.
-	hedgeDelay      = 100 * time.Millisecond
-	maxHedgedBlocks = 64
+	// statusInterval spaces renewals of the subscription, and polls while nothing suggests that the node is behind.
+	statusInterval = time.Second
+	// pollInterval spaces polls while the node may be behind and makes no progress.
+	pollInterval = 200 * time.Millisecond
+	// statusLifetime is the time for which a tip, a source's report of a height or a subscription counts as current.
+	statusLifetime = 5 * time.Second
 
-	// maxTipAge is the age up to which a tip proves by itself that the node is not far behind.
-	maxTipAge = 5 * time.Second
-	// On a stalled shard, up to requiredConfirmations sources must report this node's height instead.
+	// pollFanout is the number of sources asked at once after an unanswered poll. Most members may be light, and dead.
+	pollFanout = 3
+	// On a stalled shard, up to requiredConfirmations sources must report this node's height.
 	requiredConfirmations = 3
-	confirmationLifetime  = 10 * time.Second
 )
 
 // follower holds the subscription and what the sources have reported.
@@ -36,18 +28,10 @@ type follower struct {
 	source    peer.ID // Zero without a subscription.
 	renewAt   time.Time
 
+	polls                requester
 	progressAt, polledAt time.Time
-	polledSource         peer.ID // Zero once it has answered.
-	claim                *claim
 	hasReachedTip        bool // Since the start.
 	confirmations        []confirmation
-}
-
-// claim is a source's unverified report of a height above this node's.
-type claim struct {
-	source peer.ID
-	height uint64
-	dueAt  time.Time
 }
 
 type confirmation struct {
@@ -70,25 +54,37 @@ func (s *Syncer) GetFeedSource() peer.ID { return s.follower.source }
 // stalled shard, whether several sources have just reported the node's own height. It is false at height 0.
 func (s *Syncer) IsCaughtUp(now time.Time) bool {
 	tip := s.chain.Tip()
-	return tip != nil && ((s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < maxTipAge) || s.isHeightConfirmed(now))
+	return tip != nil && ((s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < statusLifetime) || s.isHeightConfirmed(now))
 }
 
 func (s *Syncer) isHeightConfirmed(now time.Time) bool {
-	s.follower.confirmations = slices.DeleteFunc(s.follower.confirmations, func(entry confirmation) bool {
-		return now.Sub(entry.at) > confirmationLifetime
-	})
-	count := len(s.follower.confirmations)
-	return count >= requiredConfirmations || (count > 0 && count > len(s.sources.list())/3)
+	count := 0
+	for _, entry := range s.follower.confirmations {
+		if now.Sub(entry.at) <= statusLifetime {
+			count++
+		}
+	}
+	return count >= requiredConfirmations || (count > 0 && count > len(s.config.ListSources())/3)
 }
 
 func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
-	f := &s.follower
+	f, queue := &s.follower, s.importer.queue
 	f.progressAt, f.confirmations = now, f.confirmations[:0]
-	if hasBlocks && len(s.importer.queue) == 0 {
-		s.download.isStreaming = false // Consensus committed them, whatever height the source claims.
+	s.snapshot.offers, s.snapshot.offerCount = nil, 0
+	if hasBlocks && len(queue) == 0 {
+		s.download.state = min(s.download.state, downloadRequesting) // Consensus committed them, whatever height a source claims.
 	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
-	f.hasReachedTip = f.hasReachedTip || (hasBlocks && (len(s.importer.queue) == 0 || s.importer.queue[0].isAtTip))
+	if hasBlocks && (len(queue) == 0 || queue[0].isAtTip) {
+		s.recordTipReached()
+	}
+}
+
+func (s *Syncer) recordTipReached() {
+	s.follower.hasReachedTip = true
+	if s.getHeight() > 0 { // Nodes with empty disks confirm each other's height.
+		s.download.isEmpty, s.snapshot.attemptCount = false, 0
+	}
 }
 
 func (s *Syncer) setFeedSource(source peer.ID) {
@@ -100,6 +96,14 @@ func (s *Syncer) setFeedSource(source peer.ID) {
 	}
 }
 
+// selectSource draws one of sources, if possible one without a penalty. It returns zero if there is none.
+func (s *Syncer) selectSource(now time.Time, sources []peer.ID) (source peer.ID) {
+	if selected := s.download.SelectSources(now, new(fetch.Request), peer.ID{}, sources); len(selected) > 0 {
+		return selected[0]
+	}
+	return source
+}
+
 func (s *Syncer) tickSubscription(now time.Time) time.Time {
 	f := &s.follower
 	if !f.isEnabled {
@@ -108,103 +112,67 @@ func (s *Syncer) tickSubscription(now time.Time) time.Time {
 	if now.Before(f.renewAt) {
 		return f.renewAt
 	}
-	if !slices.Contains(s.sources.list(), f.source) {
-		source, _ := s.sources.selectNext(now)
-		s.setFeedSource(source)
+	if sources := s.config.ListSources(); !slices.Contains(sources, f.source) {
+		s.setFeedSource(s.selectSource(now, sources))
 	}
-	f.renewAt = now.Add(subscriptionInterval)
+	f.renewAt = now.Add(statusInterval)
 	if f.source != (peer.ID{}) {
 		s.sendMessage(f.source, KindSubscribe, 0, nil)
 	}
 	return f.renewAt
 }
 
+// computePollTime keeps a member that makes progress from polling. If it merely trails the quorum, it already holds
+// the proposals, and downloading their blocks would put it further behind.
 func (s *Syncer) computePollTime() time.Time {
 	f := &s.follower
-	slowPollAt := f.polledAt.Add(slowPollInterval)
+	quietSince := peer.PickLatest(f.polledAt, f.progressAt)
 	switch {
-	case f.isEnabled && f.polledSource != (peer.ID{}) && f.polledAt.Sub(f.progressAt) >= fastPollInterval:
-		return f.polledAt.Add(pollTimeout)
-	case f.isEnabled:
-		return peer.PickEarliest(slowPollAt, peer.PickLatest(f.polledAt, f.progressAt).Add(fastPollInterval))
-	case s.download.isWaitingForBlocks() && s.download.isSourceGuessed, f.polledSource != (peer.ID{}) && !f.hasReachedTip:
-		return f.polledAt.Add(fastPollInterval) // A member that is catching up has not found a live source yet.
-	case s.download.isBusy:
-		return slowPollAt
+	case s.IsStreaming(): // Further claimants keep one that sends valid blocks slowly from holding the node back.
+		return f.polledAt.Add(pollInterval)
+	case f.isEnabled || !f.hasReachedTip || s.download.state != downloadIdle || s.snapshot.state != snapshotIdle:
+		return peer.PickEarliest(quietSince.Add(pollInterval), f.polledAt.Add(statusInterval))
 	}
-	return peer.PickLatest(slowPollAt, f.progressAt.Add(memberQuietPeriod))
+	return quietSince.Add(statusInterval)
 }
 
 func (s *Syncer) tickPolling(now time.Time) time.Time {
-	if !now.Before(s.computePollTime()) {
-		s.follower.polledAt = now
-		source, isFound := s.sources.selectNext(now)
-		if source == s.follower.source { // It reports its height with each renewal.
-			source, isFound = s.sources.selectNext(now)
+	f := &s.follower
+	if !f.polls.request.IsStarted() {
+		if pollAt := s.computePollTime(); now.Before(pollAt) {
+			return pollAt
 		}
-		s.follower.polledSource = source
-		if isFound {
-			s.sendMessage(source, KindPoll, 0, nil)
-		}
+		f.polledAt, f.polls.requestID = now, s.config.Random.Uint64()
 	}
-	return s.computePollTime()
+	if f.polls.request.IsDue(now) {
+		sources := s.config.ListSources()
+		if len(sources) > 1 { // The feed's source reports its height with each renewal.
+			sources = slices.DeleteFunc(slices.Clone(sources), func(id peer.ID) bool { return id == f.source })
+		}
+		s.sendRequests(now, &f.polls, peer.ID{}, sources, KindPoll, nil)
+	}
+	return f.polls.request.GetRetryTime(now)
 }
 
 func (s *Syncer) handleStatus(now time.Time, from peer.ID, header Envelope) {
-	f, height := &s.follower, header.Height
-	if from == f.polledSource {
-		f.polledSource = peer.ID{}
+	f := &s.follower
+	// A source with an empty disk knows nothing, so the poll goes on as if it were dead.
+	if f.polls.acceptResponse(from, header) && header.RequestID == f.polls.requestID && header.Height > 0 {
+		f.polls.RecordDelivery(now, &f.polls.request, from)
 	}
-	if height < s.getHeight() || !slices.Contains(s.sources.list(), from) {
-		return
-	}
-	if height > s.getHeight() {
-		s.recordClaim(now, from, height)
-		return
-	}
-	if header.IsLagging {
-		return
-	}
-	f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
-	f.confirmations = append(f.confirmations, confirmation{from, now})
-	f.hasReachedTip = f.hasReachedTip || s.isHeightConfirmed(now)
-}
-
-// recordClaim keeps the oldest open claim, and prefers one from a source without a penalty.
-func (s *Syncer) recordClaim(now time.Time, from peer.ID, height uint64) {
-	previous := s.follower.claim
-	if previous != nil && previous.height > s.getHeight() && !s.sources.hasPenalty(now, previous.source) {
-		return
-	}
-	if s.download.isBusy && from == s.download.source {
-		return
-	}
-	s.follower.claim = &claim{source: from, height: height, dueAt: now.Add(claimGracePeriod)}
-	if from == s.follower.source && !s.sources.hasPenalty(now, from) {
-		s.follower.claim.dueAt = now // Its blocks would have arrived before its report.
-	}
-}
-
-// tickClaim requests the claimed blocks if they have not arrived by other means.
-func (s *Syncer) tickClaim(now time.Time) time.Time {
-	open := s.follower.claim
 	switch {
-	case open == nil:
-	case open.height <= s.getHeight():
-		s.follower.claim = nil
-	case now.Before(open.dueAt) || now.Before(s.download.allowedAt):
-		return peer.PickLatest(open.dueAt, s.download.allowedAt)
-	case !s.download.isBusy && len(s.importer.queue) == 0:
-		s.follower.claim = nil
-		s.beginDownload(now, open.source)
-	case s.download.isWaitingForBlocks() && open.source != s.download.source &&
-		(s.download.isSourceGuessed || open.height-s.getHeight() <= maxHedgedBlocks):
-		if hedgeAt := s.download.deadline.Add(hedgeDelay - blocksTimeout); now.Before(hedgeAt) {
-			return hedgeAt
+	case header.Height < s.getHeight() || !slices.Contains(s.config.ListSources(), from):
+	case header.Height > s.getHeight() && from == f.source: // Its blocks would have arrived before its report.
+		s.recordClaim(from, header.Height, now)
+	case header.Height > s.getHeight():
+		s.recordClaim(from, header.Height, now.Add(claimGracePeriod))
+	case !header.IsLagging:
+		f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
+		f.confirmations = append(f.confirmations, confirmation{from, now})
+		if s.isHeightConfirmed(now) {
+			s.recordTipReached()
 		}
-		s.abandonRequest(now)
 	}
-	return time.Time{}
 }
 
 func (s *Syncer) handleFeed(now time.Time, from peer.ID, header Envelope, body []byte) error {
@@ -213,11 +181,10 @@ func (s *Syncer) handleFeed(now time.Time, from peer.ID, header Envelope, body [
 	}
 	return s.enqueueRuns(now, &queuedRun{isAtTip: !header.IsLagging, done: func(now time.Time, run *queuedRun, err error) {
 		if err != nil {
-			s.config.Logger.Warn("leaving a source that sent an invalid block", "source", from, "error", err)
-			s.sources.addPenalty(now, from, err)
+			s.failSource(now, &s.download.requester, from, err)
 			s.setFeedSource(peer.ID{})
 		} else if run.getLastHeight() > s.getHeight() {
-			s.recordClaim(now, from, run.getLastHeight())
+			s.recordClaim(from, run.getLastHeight(), now)
 		}
 	}}, body)
 }

@@ -88,7 +88,7 @@ func TestIsCaughtUpOnRunningAndOnStalledShard(t *testing.T) {
 	require.EqualValues(t, 4, restarted.GetHeight())
 
 	c.filterMessage = func(*peertest.Message, Envelope) bool { return false }
-	c.runUntil(confirmationLifetime+time.Second, func() bool { return !restarted.IsCaughtUp(c.now) })
+	c.runUntil(statusLifetime+time.Second, func() bool { return !restarted.IsCaughtUp(c.now) })
 }
 
 func TestMemberReceivesNoFeedButNoticesThatItIsBehind(t *testing.T) {

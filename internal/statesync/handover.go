@@ -6,23 +6,21 @@ import (
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	// requiredReplicas is the number of successors that must store a retired node's blocks. One could lie or fail.
-	requiredReplicas  = 2
-	inventoryInterval = 200 * time.Millisecond
-)
+// minReporters is the number of successors that must report even if fewer hold a third of the stake. One could fail.
+const minReporters = 2
 
 // handover finds out whether the blocks of a retired node are stored elsewhere. After a turnover, every
 // member may have joined by snapshot, so that old blocks exist only on the disks of those that left.
 type handover struct {
-	successors []peer.ID // Nil unless this node has retired.
-	height     uint64    // Of the tip at the time of retirement.
-	replicas   []peer.ID // The successors that have reported all blocks up to height.
-	refusers   []peer.ID // The successors that have reported that they no longer serve this node.
-	cursor     int
+	successors *protocol.Committee // Nil unless this node has retired.
+	height     uint64              // The height of the tip at the time of retirement.
+	requestID  uint64              // Distinguishes responses from reports that were sent before the retirement.
+	replicas   []peer.ID           // The successors that have reported all blocks up to height.
+	refusers   []peer.ID           // The successors that have reported that they no longer serve this node.
 	nextAt     time.Time
 }
 
@@ -32,45 +30,63 @@ type InventoryReport struct {
 	IsReceiverServed bool // The receiver may read the sender's chain.
 }
 
+// Code implements codec.Value.
 func (r *InventoryReport) Code(c *codec.Codec) {
 	r.Inventory.Code(c)
 	c.Bool(&r.IsReceiverServed)
 }
 
-func (s *Syncer) sendInventory(to peer.ID) {
-	s.sendMessage(to, KindInventory, 0, &InventoryReport{*s.chain.GetInventory(), s.config.MayServe(to)})
+func (s *Syncer) sendInventory(to peer.ID, requestID uint64) {
+	s.sendMessage(to, KindInventory, requestID, &InventoryReport{*s.chain.GetInventory(), s.config.MayServe(to)})
 }
 
-// SetSuccessors names the nodes that must store this node's blocks before it stops for good. Nil means
+// SetSuccessors names the committee that must store this node's blocks before it stops for good. Nil means
 // that it has not retired. It is cheap to repeat.
-func (s *Syncer) SetSuccessors(successors []peer.ID) {
+func (s *Syncer) SetSuccessors(successors *protocol.Committee) {
 	if s.handover.successors == nil && successors != nil {
-		s.handover = handover{height: s.getHeight()}
+		s.handover = handover{height: s.getHeight(), requestID: s.config.Random.Uint64()}
 	}
 	s.handover.successors = successors
 }
 
-func (h *handover) hasEnoughReports(reporters []peer.ID) bool {
-	return len(h.successors) > 0 && len(reporters) >= min(requiredReplicas, len(h.successors))
+// includesHonestMember reports whether reporters hold more than a third of the successors' stake.
+func (h *handover) includesHonestMember(reporters []peer.ID) bool {
+	if h.successors == nil {
+		return false
+	}
+	var reportedStake, totalStake uint64
+	reporterCount, members := 0, h.successors.Document.Members
+	for index, id := range h.successors.Directory.NodeKeys {
+		totalStake += members[index].Stake
+		if slices.Contains(reporters, id) {
+			reportedStake += members[index].Stake
+			reporterCount++
+		}
+	}
+	return reporterCount >= min(minReporters, len(members)) && reportedStake > totalStake/3
 }
 
 // IsHistoryReplicated reports whether enough successors have reported that they store this node's blocks.
-func (s *Syncer) IsHistoryReplicated() bool { return s.handover.hasEnoughReports(s.handover.replicas) }
+func (s *Syncer) IsHistoryReplicated() bool {
+	return s.handover.includesHonestMember(s.handover.replicas)
+}
 
 // IsRefusedBySuccessors reports whether enough successors have reported that they no longer serve this node.
 // They serve every candidate, so this node has not registered again since its tip.
 func (s *Syncer) IsRefusedBySuccessors() bool {
-	return s.handover.hasEnoughReports(s.handover.refusers)
+	return s.handover.includesHonestMember(s.handover.refusers)
 }
 
 func (s *Syncer) tickHandover(now time.Time) time.Time {
 	h := &s.handover
-	if len(h.successors) == 0 || s.IsHistoryReplicated() {
+	if h.successors == nil || s.IsHistoryReplicated() {
 		return time.Time{}
 	}
 	if !now.Before(h.nextAt) {
-		h.cursor, h.nextAt = (h.cursor+1)%len(h.successors), now.Add(inventoryInterval)
-		s.sendMessage(h.successors[h.cursor], KindGetInventory, 0, nil)
+		h.nextAt = now.Add(statusInterval)
+		for _, successor := range h.successors.Directory.NodeKeys {
+			s.sendMessage(successor, KindGetInventory, h.requestID, nil)
+		}
 	}
 	return h.nextAt
 }
@@ -78,24 +94,27 @@ func (s *Syncer) tickHandover(now time.Time) time.Time {
 // needsOffer reports whether to send the inventory to a follower at followerHeight: either the backfill is
 // failing, or the follower has newer blocks, which no source has supplied.
 func (s *Syncer) needsOffer(now time.Time, followerHeight uint64) bool {
-	isStuck := !s.download.isBusy && now.Sub(s.follower.progressAt) > memberQuietPeriod
-	return s.backfill.failureCount > 0 || (isStuck && followerHeight > s.getHeight())
+	isStuck := now.Sub(s.follower.progressAt) > statusInterval
+	return s.backfill.isFailing || (isStuck && followerHeight > s.getHeight())
 }
 
-func (s *Syncer) handleBlocksOffer(now time.Time, from peer.ID, height uint64) {
-	if height > s.getHeight() && s.config.MayServe(from) {
-		s.recordClaim(now, from, height)
+func (s *Syncer) handleOffer(now time.Time, from peer.ID, header Envelope) {
+	switch {
+	case header.Kind == KindOfferBackfill && len(s.chain.ListGaps()) > 0:
+		s.backfill.recordOffer(from)
+	case header.Kind == KindOfferBlocks && s.config.MayServe(from):
+		s.recordClaim(from, header.Height, now.Add(claimGracePeriod))
 	}
 }
 
 // handleInventory offers the blocks that the sender lacks, or records that it lacks none.
-func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error {
+func (s *Syncer) handleInventory(from peer.ID, header Envelope, body []byte) error {
 	var report InventoryReport
 	if err := codec.Decode(body, &report); err != nil {
 		return err
 	}
 	if s.config.MayServe(from) {
-		if height < s.getHeight() {
+		if header.Height < s.getHeight() {
 			s.sendMessage(from, KindOfferBlocks, 0, nil)
 		}
 		if s.chain.CanFillGap(&report.Inventory) {
@@ -103,7 +122,7 @@ func (s *Syncer) handleInventory(from peer.ID, height uint64, body []byte) error
 		}
 	}
 	h := &s.handover
-	if height < h.height || !slices.Contains(h.successors, from) {
+	if h.successors == nil || header.RequestID != h.requestID || header.Height < h.height {
 		return nil
 	}
 	if s.chain.IsCoveredBy(&report.Inventory) && !slices.Contains(h.replicas, from) {

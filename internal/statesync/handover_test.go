@@ -9,6 +9,7 @@ import (
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/peer/peertest"
+	"github.com/nalora/nalora/protocol"
 )
 
 // replaceSources makes successorCount nodes the sources. They have joined by snapshot, hold no earlier block,
@@ -25,17 +26,17 @@ func (c *cluster) replaceSources(successorCount int) (former *testNode) {
 	}
 	for _, successor := range successors {
 		require.False(c.t, successor.IsHistoryComplete())
-		successor.backfill.snapshotSource = peer.ID{}
+		successor.backfill.offers = nil
 	}
 	c.sources = successors
-	c.runFor(2 * bulkTimeout)
+	c.runFor(10 * time.Second)
 	return former
 }
 
 func TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	retired := c.replaceSources(3)
-	retired.SetSuccessors(listIDs(c.sources...))
+	retired.SetSuccessors(buildCommittee(listIDs(c.sources...)))
 	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
 		return header.Kind != KindGetBackfill || message.From == c.sources[0].id
 	}
@@ -57,7 +58,7 @@ func TestSuccessorsThatLagConfirmNothing(t *testing.T) {
 	retired, successors := c.sources[0], c.sources[1:]
 	c.sources = c.sources[:1]
 	c.appendBlocks(3)
-	retired.SetSuccessors(listIDs(successors...))
+	retired.SetSuccessors(buildCommittee(listIDs(successors...)))
 	c.filterMessage = func(_ *peertest.Message, header Envelope) bool { return header.Kind != KindData }
 	c.runFor(5 * time.Second)
 	require.False(t, retired.IsHistoryReplicated())
@@ -104,5 +105,37 @@ func TestBackfillFindsTheOnlySourceWithTheNextBlock(t *testing.T) {
 	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
 		return header.Kind != KindGetBackfill || message.From == joiner.id
 	}
-	c.runUntil(3*backfillInterval<<maxBackfillDoublings+time.Second, joiner.IsHistoryComplete)
+	c.runUntil(5800*time.Millisecond, joiner.IsHistoryComplete)
+}
+
+// buildCommittee gives each of ids the same stake.
+func buildCommittee(ids []peer.ID) *protocol.Committee {
+	committee := &protocol.Committee{Directory: protocol.Directory{NodeKeys: ids}}
+	for range ids {
+		committee.Document.Members = append(committee.Document.Members, protocol.Member{Stake: 10})
+	}
+	return committee
+}
+
+func TestRetiredNodeBelievesOnlyRequestedReportsOfOverAThirdOfTheStake(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendBlocks(20)
+	retired := c.sources[0]
+	var successors []peer.ID
+	for index := range 9 {
+		successors = append(successors, peer.ID{byte(100 + index)})
+	}
+	retired.SetSuccessors(buildCommittee(successors))
+	requireAfterReports := func(isExpected bool, requestID uint64, reporters ...peer.ID) {
+		header := Envelope{Kind: KindInventory, RequestID: requestID, Height: 1 << 40}
+		report := header.EncodeMessage(&InventoryReport{Inventory: chain.Inventory{FirstHeight: 1}})
+		for _, reporter := range reporters {
+			require.NoError(t, retired.Handle(c.now, reporter, peer.TopicFeed, report))
+		}
+		require.Equal(t, isExpected, retired.IsHistoryReplicated())
+		require.Equal(t, isExpected, retired.IsRefusedBySuccessors())
+	}
+	requireAfterReports(false, 0, successors...)
+	requireAfterReports(false, retired.handover.requestID, successors[0], successors[1], successors[2], successors[2], peer.ID{99})
+	requireAfterReports(true, retired.handover.requestID, successors[3])
 }

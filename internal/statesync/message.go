@@ -30,9 +30,7 @@ const (
 	KindGetHashes     // A RangeRequest for a chain.HashRun.
 	KindGetParts      // A chain.PartRequest.
 	KindData          // The answer to a request.
-	KindRefusal       // The source lacks the data, or the requester is too far behind.
-	KindBusy          // The source is serving too many requests.
-	KindWorking       // The source is still preparing the answer to a repeated request.
+	KindRefusal       // The source lacks the data, or a snapshot is smaller than the blocks.
 )
 
 const (
@@ -48,10 +46,11 @@ type Envelope struct {
 	Height    uint64 // The sender's claim about its finalized height.
 }
 
+// Code implements codec.Value.
 func (e *Envelope) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
 	c.Uint8((*uint8)(&e.Kind))
-	if e.Kind < KindPoll || e.Kind > KindWorking {
+	if e.Kind < KindPoll || e.Kind > KindRefusal {
 		c.Failf("unknown sync message kind %d", e.Kind)
 	}
 	c.Uint64(&e.RequestID)
@@ -59,6 +58,7 @@ func (e *Envelope) Code(c *codec.Codec) {
 	c.Uint64(&e.Height)
 }
 
+// GetTopic returns the topic on which messages of kind k travel.
 func (k Kind) GetTopic() peer.Topic {
 	if k <= KindFeed {
 		return peer.TopicFeed
@@ -66,6 +66,7 @@ func (k Kind) GetTopic() peer.Topic {
 	return peer.TopicSync
 }
 
+// DecodeMessage splits a payload of topic into its envelope and its encoded body.
 func DecodeMessage(topic peer.Topic, payload []byte) (header Envelope, body []byte, err error) {
 	length := min(envelopeBytes, len(payload))
 	if err := codec.Decode(payload[:length], &header); err != nil {
@@ -77,10 +78,13 @@ func DecodeMessage(topic peer.Topic, payload []byte) (header Envelope, body []by
 	return header, payload[length:], nil
 }
 
+// isReceivingData reports whether verified data shows that this node is behind.
+func (s *Syncer) isReceivingData() bool { return s.IsStreaming() || s.snapshot.hasVerifiedParts }
+
 // isLagging ignores a mere request of a node that has reached the tip, because any peer's false height causes one.
 func (s *Syncer) isLagging() bool {
-	d, f := &s.download, &s.follower
-	return d.isStreaming || d.restore != nil || (!f.hasReachedTip && (d.isBusy || f.isEnabled))
+	f := &s.follower
+	return s.isReceivingData() || (!f.hasReachedTip && (s.download.state != downloadIdle || f.isEnabled))
 }
 
 func (s *Syncer) newEnvelope(kind Kind, requestID uint64) Envelope {
@@ -117,6 +121,7 @@ const maxMessageRuns = 64
 // RunList holds one or more consecutive runs.
 type RunList []chain.Run
 
+// Code implements codec.Value.
 func (l *RunList) Code(c *codec.Codec) {
 	codec.List(c, (*[]chain.Run)(l), maxMessageRuns, (*chain.Run).Code)
 	if len(*l) == 0 {
@@ -134,13 +139,14 @@ func estimateRunBytes(run *chain.Run) int {
 	return byteCount
 }
 
-// RangeRequest asks for data from firstHeight on.
+// RangeRequest asks for data from FirstHeight on.
 type RangeRequest struct {
 	FirstHeight uint64
-	// Limit is Config.MaxCatchUpBytes for KindGetBlocks, and the tree size for KindGetHashes.
+	// Limit is the tree size for KindGetHashes. For KindGetBlocks, blocks up to that size are preferred to any snapshot.
 	Limit uint64
 }
 
+// Code implements codec.Value.
 func (r *RangeRequest) Code(c *codec.Codec) {
 	c.Varint(&r.FirstHeight)
 	c.Varint(&r.Limit)

@@ -14,11 +14,10 @@ import (
 )
 
 const (
-	maxSubscribers       = 256
-	subscriptionLifetime = 3 * subscriptionInterval
-	// A well-behaved peer has one download and one backfill request outstanding.
-	maxJobsPerPeer = 2
-	maxJobs        = 16
+	// maxPeerJobs admits a request for blocks, one for parts and one for the backfill.
+	maxPeerJobs = 3
+	// maxRunningJobs bounds the share of the cores and the disk that all requesters take together.
+	maxRunningJobs = 2
 	// targetRunBytes bounds the time for which one run occupies its receiver's event loop.
 	targetRunBytes = 1 << 20
 	// blockOverheadBytes expresses the fixed cost of a block as a size.
@@ -29,7 +28,15 @@ var errTooFarBehind = errors.New("a snapshot is cheaper than these blocks")
 
 type server struct {
 	subscribers []subscriber
-	jobs        []request
+	jobs        []*job // In order of arrival, so that requesters take turns.
+}
+
+// job is a request that waits or runs.
+type job struct {
+	requester peer.ID
+	requestID uint64
+	isRunning bool
+	run       func(now time.Time, done func(now time.Time, response []byte, err error))
 }
 
 type subscriber struct {
@@ -46,79 +53,86 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header Envelope, bod
 		s.server.subscribers = slices.DeleteFunc(s.server.subscribers, func(entry subscriber) bool {
 			return entry.id == from || now.After(entry.expiresAt)
 		})
-		if header.Kind == KindUnsubscribe || len(s.server.subscribers) == maxSubscribers {
+		if header.Kind == KindUnsubscribe {
 			return nil
 		}
-		s.server.subscribers = append(s.server.subscribers, subscriber{from, now.Add(subscriptionLifetime)})
+		s.server.subscribers = append(s.server.subscribers, subscriber{from, now.Add(statusLifetime)})
 		fallthrough
 	case KindPoll:
-		s.sendMessage(from, KindStatus, 0, nil)
+		s.sendMessage(from, KindStatus, header.RequestID, nil)
 		if s.needsOffer(now, header.Height) {
-			s.sendInventory(from)
+			s.sendInventory(from, 0)
 		}
 		return nil
 	case KindGetParts:
 		return s.serveParts(now, from, header, body)
 	default:
-		return s.serveRange(from, header, body)
+		return s.serveRange(now, from, header, body)
 	}
 }
 
-// admitRequest reserves a job for the request, or answers why it does not.
-func (s *Syncer) admitRequest(from peer.ID, header Envelope) bool {
-	job, peerJobCount := request{from, header.RequestID}, 0
-	for _, running := range s.server.jobs {
-		if running.source == from {
-			peerJobCount++
+// enqueueJob drops a repeated request, and any beyond maxPeerJobs.
+func (s *Syncer) enqueueJob(now time.Time, added *job) {
+	peerJobCount := 0
+	for _, queued := range s.server.jobs {
+		if queued.requester == added.requester {
+			if peerJobCount++; peerJobCount == maxPeerJobs || queued.requestID == added.requestID {
+				return
+			}
 		}
 	}
-	switch {
-	case slices.Contains(s.server.jobs, job):
-		s.sendMessage(from, KindWorking, header.RequestID, nil)
-	case len(s.server.jobs) == maxJobs || peerJobCount == maxJobsPerPeer:
-		s.sendMessage(from, KindBusy, header.RequestID, nil)
-	default:
-		s.server.jobs = append(s.server.jobs, job)
-		return true
-	}
-	return false
+	s.server.jobs = append(s.server.jobs, added)
+	s.startJobs(now)
 }
 
-// finishRequest releases the job, and sends answer or, after an error, a refusal.
-func (s *Syncer) finishRequest(to peer.ID, header Envelope, answer []byte, err error) {
-	s.server.jobs = slices.DeleteFunc(s.server.jobs, func(job request) bool { return job == request{to, header.RequestID} })
-	if err != nil {
-		s.config.Logger.Debug("refusing a sync request", "peer", to, "kind", header.Kind, "reason", err)
-		answer = s.newEnvelope(KindRefusal, header.RequestID).EncodeMessage(nil)
+func (s *Syncer) startJobs(now time.Time) {
+	for index := 0; index < min(maxRunningJobs, len(s.server.jobs)); index++ {
+		started := s.server.jobs[index]
+		if started.isRunning {
+			continue
+		}
+		started.isRunning = true
+		started.run(now, func(now time.Time, response []byte, err error) {
+			s.server.jobs = slices.DeleteFunc(s.server.jobs, func(queued *job) bool { return queued == started })
+			if err != nil {
+				s.config.Logger.Debug("refusing a sync request", "peer", started.requester, "reason", err)
+				response = s.newEnvelope(KindRefusal, started.requestID).EncodeMessage(nil)
+			}
+			s.config.Network.Send(started.requester, peer.TopicSync, response)
+			s.startJobs(now)
+		})
 	}
-	s.config.Network.Send(to, peer.TopicSync, answer)
 }
 
 func (s *Syncer) serveParts(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	var query chain.PartRequest
-	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
+	if err := codec.Decode(body, &query); err != nil {
 		return err
 	}
-	s.chain.ServeParts(now, query, func(parts chain.PartList, err error) {
-		s.finishRequest(from, header, s.newEnvelope(KindData, header.RequestID).EncodeMessage(&parts), err)
-	})
+	s.enqueueJob(now, &job{requester: from, requestID: header.RequestID, run: func(now time.Time, done func(time.Time, []byte, error)) {
+		s.chain.ServeParts(now, from, query, func(now time.Time, parts chain.PartList, err error) {
+			done(now, s.newEnvelope(KindData, header.RequestID).EncodeMessage(&parts), err)
+		})
+	}})
 	return nil
 }
 
-func (s *Syncer) serveRange(from peer.ID, header Envelope, body []byte) error {
+func (s *Syncer) serveRange(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	var query RangeRequest
-	if err := codec.Decode(body, &query); err != nil || !s.admitRequest(from, header) {
+	if err := codec.Decode(body, &query); err != nil {
 		return err
 	}
-	var answer []byte
-	var err error
-	answerHeader := s.newEnvelope(KindData, header.RequestID)
-	s.config.Executor.Go(func() {
-		var data codec.Value
-		if data, err = s.readRange(header.Kind, query); err == nil {
-			answer = answerHeader.EncodeMessage(data)
-		}
-	}, func(time.Time) { s.finishRequest(from, header, answer, err) })
+	s.enqueueJob(now, &job{requester: from, requestID: header.RequestID, run: func(_ time.Time, done func(time.Time, []byte, error)) {
+		var response []byte
+		var err error
+		responseHeader := s.newEnvelope(KindData, header.RequestID)
+		s.config.Executor.Go(func() {
+			var data codec.Value
+			if data, err = s.readRange(header.Kind, query); err == nil {
+				response = responseHeader.EncodeMessage(data)
+			}
+		}, func(now time.Time) { done(now, response, err) })
+	}})
 	return nil
 }
 
@@ -130,10 +144,11 @@ func (s *Syncer) readRange(kind Kind, query RangeRequest) (codec.Value, error) {
 	case KindGetBackfill:
 		return s.readRuns(max(query.FirstHeight, s.chain.GetFirstHeight()))
 	default:
-		height := s.getHeight()
-		if height > query.FirstHeight &&
-			s.chain.EstimateBytesFrom(query.FirstHeight)+(height-query.FirstHeight)*blockOverheadBytes > query.Limit {
-			return nil, errTooFarBehind
+		if height := s.getHeight(); height > query.FirstHeight {
+			blockBytes := s.chain.EstimateBytesFrom(query.FirstHeight) + (height-query.FirstHeight)*blockOverheadBytes
+			if blockBytes > max(query.Limit, s.chain.EstimateSnapshotBytes()) {
+				return nil, errTooFarBehind
+			}
 		}
 		return s.readRuns(query.FirstHeight)
 	}

@@ -22,26 +22,32 @@ func TestServerRefusesUnknownPeer(t *testing.T) {
 	require.Empty(t, c.mailbox.TakeAll())
 }
 
-func TestServerBoundsJobsPerPeerAndInTotal(t *testing.T) {
+func TestServerAnswersEveryRequesterDespiteFloods(t *testing.T) {
+	const requesterCount = 20
 	c := newCluster(t, 1, 1)
 	c.appendBlocks(1)
 	source := c.sources[0]
 	for range 2 { // The second round needs the jobs of the first to be released.
-		answerCounts := map[Kind]int{}
-		for peerIndex := range 2 * maxJobs {
-			for requestID := range uint64(2 * maxJobsPerPeer) {
-				request := source.newEnvelope(KindGetBackfill, requestID).EncodeMessage(&RangeRequest{FirstHeight: 1})
-				require.NoError(t, source.Handle(c.now, peer.ID{byte(peerIndex + 2)}, peer.TopicSync, request))
+		for peerIndex := range byte(requesterCount) {
+			for requestID := range uint64(100) {
+				request := source.newEnvelope(KindGetBackfill, requestID/2).EncodeMessage(&RangeRequest{FirstHeight: 1})
+				require.NoError(t, source.Handle(c.now, peer.ID{peerIndex + 2}, peer.TopicSync, request))
 			}
-			require.LessOrEqual(t, len(source.server.jobs), (peerIndex+1)*maxJobsPerPeer)
+		}
+		for index, queued := range source.server.jobs {
+			require.Equal(t, index < maxRunningJobs, queued.isRunning)
 		}
 		source.RunJobs()
+		answeredIDs := map[peer.ID][]uint64{}
 		for _, message := range c.mailbox.TakeAll() {
 			header, _, err := DecodeMessage(message.Topic, message.Payload)
 			require.NoError(t, err)
-			answerCounts[header.Kind]++
+			require.Equal(t, KindData, header.Kind)
+			answeredIDs[message.To] = append(answeredIDs[message.To], header.RequestID)
 		}
-		require.Equal(t, map[Kind]int{KindData: maxJobs, KindBusy: 4*maxJobs*maxJobsPerPeer - maxJobs}, answerCounts)
+		for peerIndex := range byte(requesterCount) {
+			require.ElementsMatch(t, []uint64{0, 1, 2}, answeredIDs[peer.ID{peerIndex + 2}])
+		}
 	}
 }
 

@@ -15,12 +15,9 @@ import (
 
 // Defaults of Config.MaxCatchUpBytes. Verifying signatures makes a block several times more expensive.
 const (
-	defaultCatchUpBytesWithSignatures = 64 << 20
+	defaultCatchUpBytesWithSignatures = 16 << 20
 	defaultCatchUpBytes               = 512 << 20
 )
-
-// maxTickInterval is how often the chain's background jobs are checked on an idle node.
-const maxTickInterval = time.Second
 
 // ErrNotPermitted reports a request from a peer for which Config.MayServe is false.
 var ErrNotPermitted = errors.New("peer may not read this shard's blocks")
@@ -41,8 +38,8 @@ type Config struct {
 	// ListUnverified returns the transactions of a received block whose signatures must be verified. If
 	// it is nil, the block's certificate is trusted for them.
 	ListUnverified func(*protocol.Body) []*protocol.Transaction
-	// MaxCatchUpBytes is the lag above which a snapshot replaces block sync. Each block counts 4 KiB
-	// more than its size. Zero selects 64 MiB, or 512 MiB without ListUnverified.
+	// MaxCatchUpBytes is the lag above which the node takes the smaller of a snapshot and the missing blocks. Each
+	// block counts 4 KiB more than its size. Zero selects 16 MiB, or 512 MiB without ListUnverified.
 	MaxCatchUpBytes uint64
 }
 
@@ -53,14 +50,12 @@ type Syncer struct {
 	network protocol.NetworkID
 
 	server   server
-	sources  sources
 	follower follower
 	importer importer
 	download download
+	snapshot snapshotDownload
 	backfill backfill
 	handover handover
-
-	lastRequestID uint64
 }
 
 // New returns a Syncer that serves at once and does not follow.
@@ -72,12 +67,13 @@ func New(config Config) *Syncer {
 			config.MaxCatchUpBytes = defaultCatchUpBytesWithSignatures
 		}
 	}
-	s := &Syncer{
-		config: config, chain: config.Chain, network: config.Chain.GetCommitted().Header.Network,
-		sources: sources{list: config.ListSources, cursor: config.Random.Uint32()},
-		// A restarted node must not reuse the IDs of requests whose answers are still in flight.
-		lastRequestID: config.Random.Uint64() >> 1,
+	if config.ListFormerSources == nil {
+		config.ListFormerSources = func() []peer.ID { return nil }
 	}
+	s := &Syncer{config: config, chain: config.Chain, network: config.Chain.GetCommitted().Header.Network}
+	s.follower.polls, s.backfill.requester = newRequester(config.Random, pollFanout), newRequester(config.Random, 1)
+	s.download.requester, s.snapshot.requester = newRequester(config.Random, 1), newRequester(config.Random, 1)
+	s.download.isEmpty = s.getHeight() == 0
 	s.chain.OnCommit(func(now time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
 		s.publishBlocks(now, results, tip)
 		s.recordProgress(now, len(results) > 0)
@@ -97,25 +93,21 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	case KindStatus:
 		s.handleStatus(now, from, header)
 	case KindGetInventory: // It discloses no account data, so a peer that may no longer read the chain can ask too.
-		s.sendInventory(from)
+		s.sendInventory(from, header.RequestID)
 	case KindInventory:
-		return s.handleInventory(from, header.Height, body)
-	case KindOfferBlocks:
-		s.handleBlocksOffer(now, from, header.Height)
-	case KindOfferBackfill:
-		s.backfill.offeringSource = from
-	case KindWorking:
-		s.handleWorking(now, request{from, header.RequestID})
+		return s.handleInventory(from, header, body)
+	case KindOfferBlocks, KindOfferBackfill:
+		s.handleOffer(now, from, header)
 	case KindFeed:
 		return s.handleFeed(now, from, header, body)
-	case KindData, KindRefusal, KindBusy:
-		switch answered := (request{from, header.RequestID}); {
-		case s.download.acceptAnswer(answered):
-			return s.handleDownload(now, header, body)
-		case s.backfill.acceptAnswer(answered):
-			return s.handleBackfill(now, header, body)
-		default:
-			return s.handleLateAnswer(now, answered, header, body)
+	case KindData, KindRefusal:
+		switch {
+		case s.download.acceptResponse(from, header):
+			return s.handleBlocks(now, from, header, body)
+		case s.snapshot.acceptResponse(from, header):
+			s.handleParts(now, header, body)
+		case s.backfill.acceptResponse(from, header):
+			return s.handleBackfill(now, from, header, body)
 		}
 	default:
 		return s.handleRequest(now, from, header, body)
@@ -123,15 +115,11 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	return nil
 }
 
-// Tick implements peer.Component.
+// Tick implements peer.Component. It is due at least every statusInterval, as the chain's background jobs need.
 func (s *Syncer) Tick(now time.Time) time.Time {
 	s.chain.Maintain(now)
-	if s.download.checkTimeout(now) {
-		s.abandonRequest(now)
-	}
-	dueAt := peer.PickEarliest(
-		now.Add(maxTickInterval), s.tickPartRequest(now), s.tickClaim(now), s.tickSubscription(now), s.tickPolling(now),
+	return peer.PickEarliest(
+		now.Add(statusInterval), s.tickSnapshot(now), s.tickDownload(now), s.tickSubscription(now), s.tickPolling(now),
 		s.tickBackfill(now), s.tickHandover(now),
 	)
-	return peer.PickEarliest(dueAt, s.download.deadline)
 }
