@@ -59,6 +59,7 @@ linters:
             - github.com/nalora/nalora/internal/config
             - github.com/nalora/nalora/internal/failover
             - github.com/nalora/nalora/internal/genesis
+            - github.com/nalora/nalora/internal/jsbridge
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}
             - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}

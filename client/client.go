@@ -64,7 +64,7 @@ func New(network *Network, options Options) (*Client, error) {
 	config := lightclient.Config{
 		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
 		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
-		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout,
+		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout, CheckClock: c.CheckClock,
 	}
 	if options.DialGateway == nil {
 		options.DialGateway = dialTCP
@@ -72,6 +72,7 @@ func New(network *Network, options Options) (*Client, error) {
 	for _, gateway := range network.Gateways {
 		opened := newConnection(c.ctx, gateway, options.DialGateway)
 		opened.tlsConfig = options.TLSConfig
+		opened.network = network.ID
 		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)
 		config.Gateways = append(config.Gateways, &opened.source)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -25,9 +26,13 @@ const (
 	busyRetryDelay = 500 * time.Millisecond
 )
 
+type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+
 // connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
 	transport
+	network     protocol.NetworkID
+	clockOffset clockOffset
 	source      lightclient.Gateway
 	serviceOnce sync.Once
 	service     api.GatewayServiceClient
@@ -48,15 +53,26 @@ func getService(source *lightclient.Gateway) api.GatewayServiceClient {
 
 func (n *connection) getService() api.GatewayServiceClient {
 	n.serviceOnce.Do(func() {
-		n.service = api.NewGatewayServiceClient(&n.transport, n.gateway.URL,
+		n.service = api.NewGatewayServiceClient(n, n.gateway.URL,
 			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil),
 			api.WithProtoFieldLimit(lightclient.MaxPageEntries))
 	})
 	return n.service
 }
 
-// fetchPath returns the body of a plain GET. The status 404 means that the epoch in path has not closed.
-func (n *connection) fetchPath(ctx context.Context, path string) ([]byte, error) {
+// Do implements connect.HTTPClient.
+func (n *connection) Do(request *http.Request) (*http.Response, error) {
+	sentAt := time.Now()
+	response, err := n.roundTrip(request)
+	if err == nil && request.Method == http.MethodPost { // A cache can answer a GET, with an old date.
+		n.clockOffset.recordDate(response.Header.Get("Date"), sentAt, time.Now())
+	}
+	return response, err
+}
+
+// fetchPath returns the body of a plain GET. If openStatement is not empty and is the body of a response with status
+// 404, the error is lightclient.ErrEpochOpen.
+func (n *connection) fetchPath(ctx context.Context, path, openStatement string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.gateway.URL+path, nil)
 	if err != nil {
 		return nil, err
@@ -73,9 +89,15 @@ func (n *connection) fetchPath(ctx context.Context, path string) ([]byte, error)
 		_, err := body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
 		return body.Bytes(), err
 	case http.StatusNotFound:
-		return nil, lightclient.ErrEpochOpen
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)) // A truncated body is no statement.
+		if openStatement != "" && string(body) == openStatement {
+			return nil, lightclient.ErrEpochOpen
+		}
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		return nil, &RefusalError{Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, Message: response.Status, RetryAfter: busyRetryDelay}
+	case http.StatusBadRequest:
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)) // The text is optional.
+		return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, body)
 	}
 	return nil, fmt.Errorf("GET %s: status %d", path, response.StatusCode)
 }
@@ -101,11 +123,11 @@ func (n *connection) FetchHeader(ctx context.Context) (*protocol.CertifiedHeader
 }
 
 func (n *connection) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
-	return decodeResponse[protocol.Chain](n.fetchPath(ctx, protocol.ChainPath(n.gateway.Shard, mode, firstEpoch, lastEpoch)))
+	return decodeResponse[protocol.Chain](n.fetchPath(ctx, protocol.ChainPath(n.network, n.gateway.Shard, mode, firstEpoch, lastEpoch), ""))
 }
 
 func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
-	data, err := n.fetchPath(ctx, protocol.ClosingHashPath(shard, epoch))
+	data, err := n.fetchPath(ctx, protocol.ClosingHashPath(n.network, shard, epoch), protocol.FormatOpenEpoch(n.network, shard, epoch))
 	if err == nil {
 		err = codec.Decode(data, &hash)
 	}

@@ -72,7 +72,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 		}
 		err := errors.Join(errs...)
 		if isRefused || (!r.isFollowing && failedRounds >= maxFailedRounds) {
-			return err
+			return r.account.client.explainError(err)
 		}
 		if !failover.Sleep(ctx, failover.AddJitter(max(entryRetryDelay, failover.FindRetryAfter(err)))) {
 			return context.Cause(ctx)

@@ -44,9 +44,6 @@ func (s *FileStore) LoadCheckpoint(network protocol.NetworkID, shard protocol.Sh
 
 // SaveCheckpoint implements lightclient.Store.
 func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
-		return err
-	}
 	path := s.buildPath(checkpoint.Network, checkpoint.Document.Shard)
 	if checkpoint.Evidence != nil {
 		path += evidenceSuffix
@@ -55,7 +52,14 @@ func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 			return nil
 		}
 	}
-	return writeRecord(path, checkpoint)
+	err := os.MkdirAll(s.directory, 0o700)
+	if err == nil {
+		err = writeRecord(path, checkpoint)
+	}
+	if err != nil {
+		return fmt.Errorf("the state directory %s is not writable: %w", s.directory, err)
+	}
+	return nil
 }
 
 // readRecord decodes a file that writeRecord wrote. A missing file is not an error.

@@ -1,8 +1,12 @@
+//go:build !js
+
 package client
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -31,8 +35,6 @@ const (
 	stateMultiplexed
 )
 
-type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
-
 // transport is the HTTP client of one gateway. It uses HTTP/1.1 while requests come one at a time, as
 // a waking wallet's do, because such a connection costs both sides a fraction of an HTTP/2 one. From the
 // first stream or concurrent request on it uses HTTP/2.
@@ -42,6 +44,7 @@ type transport struct {
 	dial      dialFunc
 	tlsConfig *tls.Config
 	state     atomic.Int32
+	hasHTTP2  atomic.Bool // The gateway has answered over HTTP/2.
 
 	// These are created on first use, because a wallet uses few of a network's gateways.
 	serialOnce, multiplexedOnce sync.Once
@@ -77,12 +80,12 @@ func (t *transport) getMultiplexed() *http.Transport {
 
 func (t *transport) startMultiplexing() { t.state.Store(stateMultiplexed) }
 
-// Do implements connect.HTTPClient. It follows no redirect, so an untrusted gateway cannot send the client,
+// roundTrip follows no redirect, so an untrusted gateway cannot send the client,
 // or its read token, to another host.
-func (t *transport) Do(request *http.Request) (*http.Response, error) {
+func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
 	if strings.HasPrefix(request.Header.Get("Content-Type"), streamContentType) || !t.state.CompareAndSwap(stateIdle, stateBusy) {
 		t.startMultiplexing()
-		return t.getMultiplexed().RoundTrip(request)
+		return t.roundTripMultiplexed(request)
 	}
 	release := sync.OnceFunc(func() { t.state.CompareAndSwap(stateBusy, stateIdle) })
 	response, err := t.getSerial().RoundTrip(request)
@@ -93,6 +96,27 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	response.Body = &releasingBody{response.Body, release}
 	return response, nil
 }
+
+// roundTripMultiplexed names the likely cause if a server accepts the connection, and has never spoken HTTP/2.
+func (t *transport) roundTripMultiplexed(request *http.Request) (*http.Response, error) {
+	response, err := t.getMultiplexed().RoundTrip(request)
+	if err == nil {
+		t.hasHTTP2.Store(true)
+		return response, nil
+	}
+	_, isDialFailure := errors.AsType[dialError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isDialFailure || isUntrusted || t.hasHTTP2.Load() || request.Context().Err() != nil || t.clientCtx.Err() != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%s accepts connections but did not answer over HTTP/2, which a reverse proxy must enable: %w",
+		t.gateway.URL, err)
+}
+
+// dialError is a failure to open the connection.
+type dialError struct{ error }
+
+func (e dialError) Unwrap() error { return e.error }
 
 type releasingBody struct {
 	io.ReadCloser
@@ -113,7 +137,7 @@ func (t *transport) dialGateway(ctx context.Context, _, address string) (net.Con
 	defer cancel()
 	conn, err := t.dial(ctx, t.gateway, address)
 	if err != nil {
-		return nil, err
+		return nil, dialError{err}
 	}
 	return &ownedConn{conn, context.AfterFunc(t.clientCtx, func() { _ = conn.Close() })}, nil
 }

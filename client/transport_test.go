@@ -23,7 +23,7 @@ func TestTransportMultiplexesFromTheFirstConcurrentRequest(t *testing.T) {
 	startRequest := func(expectedVersion int) io.Closer {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 		require.NoError(t, err)
-		response, err := sender.Do(request)
+		response, err := sender.roundTrip(request)
 		require.NoError(t, err)
 		require.Equal(t, expectedVersion, response.ProtoMajor)
 		return response.Body

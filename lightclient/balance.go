@@ -84,7 +84,7 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	newest.Lock()
 	defer newest.Unlock()
 	if _, isHalted := errors.AsType[*ConflictError](err); err != nil && !isHalted && newest.stale != nil {
-		return nil, newest.stale
+		return nil, &StaleError{Balance: newest.stale.Balance, Age: newest.stale.Age, ClockErr: c.config.CheckClock()}
 	}
 	return balance, err
 }
@@ -115,6 +115,9 @@ func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *p
 	// This order keeps a header that does not extend the checkpoint from raising the minimum height.
 	balance, err := VerifyBalance(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
 	if _, isStale := errors.AsType[*StaleError](err); err != nil && !isStale {
+		if view.Header.Header.Height == checkpoint.Height {
+			_, _ = s.acceptHeader(&view.Header) // A second certified header of this height halts the client.
+		}
 		return nil, err
 	}
 	if err := cmp.Or(s.verifyHeader(ctx, source, &view.Header), err); err != nil {

@@ -2,6 +2,7 @@ package lightclient_test
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,4 +146,39 @@ func FuzzPeerCommitteeProof(f *testing.F) {
 	proof, err := newFixture(f, ledgertest.Options{}).shards[0].FetchPeerCommittee(f.Context(), 1)
 	require.NoError(f, err)
 	codectest.Fuzz(f, proof)
+}
+
+// readOnlyStore is a store on a disk that refuses every write.
+type readOnlyStore struct{ memoryStore }
+
+func (*readOnlyStore) SaveCheckpoint(*lightclient.Checkpoint) error { return fs.ErrPermission }
+
+func TestUnwritableStoreFailsABalanceWithAnyNumberOfGateways(t *testing.T) {
+	f := newFixture(t, ledgertest.Options{})
+	for _, gateways := range [][]*lightclient.Gateway{newGateways(0, f.shards[0]), newGateways(0, f.shards[0], f.shards[0], f.shards[0])} {
+		client, err := lightclient.New(lightclient.Config{
+			Genesis: f.network.Genesis, Gateways: gateways, Store: &readOnlyStore{}, Now: f.getTip().Time.Time,
+		})
+		require.NoError(t, err)
+		_, err = client.GetBalance(t.Context(), f.newToken(f.owner))
+		require.Equal(t, &lightclient.StoreError{Err: fs.ErrPermission}, err)
+		for _, gateway := range gateways {
+			require.Zero(t, gateway.GetHealth().GetRetryTime(), "no gateway is blamed")
+		}
+	}
+}
+
+func TestFailedQueriesNameAWrongClock(t *testing.T) {
+	f, errClock := newFixture(t, ledgertest.Options{}), errors.New("the clock is wrong")
+	refusing := &mockProvider{fetchAccount: func(uint64) (*protocol.AccountView, error) { return nil, protocol.ErrInvalidToken }}
+	for _, provider := range []lightclient.Provider{f.shards[0], refusing} {
+		client, err := lightclient.New(lightclient.Config{
+			Genesis: f.network.Genesis, Gateways: newGateways(0, provider), CheckClock: func() error { return errClock },
+			Now: func() time.Time { return f.getTip().Time.Time().Add(15 * time.Second) },
+		})
+		require.NoError(t, err)
+		_, err = client.GetBalance(t.Context(), f.newToken(f.owner))
+		require.ErrorIs(t, err, errClock)
+		require.ErrorContains(t, err, errClock.Error())
+	}
 }

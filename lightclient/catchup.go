@@ -2,7 +2,6 @@ package lightclient
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -28,10 +27,8 @@ func (s *shardState) awaitEpoch(ctx context.Context, source *Gateway, epoch uint
 			return s.checkHalted()
 		}
 		if source.catchUp == nil {
-			// Pages end on a fixed grid, so that wallets of different ages share cached responses.
-			pageEpochs := s.config.Mode.PageEpochs()
 			source.catchUp = &catchUp{done: make(chan struct{})}
-			lastEpoch := min(epoch, (checkpoint.Document.Epoch/pageEpochs+1)*pageEpochs)
+			lastEpoch := findPageEnd(s.config.Mode, checkpoint.Document.Epoch, epoch)
 			go s.runCatchUp(source, &checkpoint.Document, lastEpoch, epochChanged)
 		}
 		running := source.catchUp
@@ -69,57 +66,29 @@ func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument
 	source.catchUp = nil
 }
 
-// page is a verified chain and its end.
-type page struct {
-	chain    *protocol.Chain
-	document *protocol.StakeDocument
-	closing  protocol.Header
-}
-
-func (s *shardState) fetchPage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) (*page, error) {
-	chain, err := source.Provider.FetchChain(ctx, s.config.Mode, trusted.Epoch, lastEpoch)
-	if err != nil {
-		return nil, fmt.Errorf("fetch the chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
-	}
-	document, closing, err := chain.Verify(s.config.Network, trusted, lastEpoch, s.config.Mode)
-	if err != nil {
-		return nil, fmt.Errorf("chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
-	}
-	return &page{chain: chain, document: document, closing: *closing}, nil
-}
-
 // advancePage fetches the chain and asks the witnesses in the same round trip.
 func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) error {
 	witnessCtx, cancelWitnesses := context.WithCancel(ctx)
 	defer cancelWitnesses()
-	var verified *page
-	var pageErr error
-	pageDone := make(chan struct{})
-	go func() {
-		defer close(pageDone)
-		if verified, pageErr = s.fetchPage(ctx, source, trusted, lastEpoch); pageErr != nil {
-			cancelWitnesses()
-			return
-		}
-		s.unconfirmedPageCount.Add(1)
-	}()
-	witnessErr := s.gatherWitnesses(witnessCtx, source, lastEpoch-1, pageDone, func(witness *Gateway, closingHash *protocol.Hash) error {
-		<-pageDone
-		switch {
-		case pageErr != nil:
-			return pageErr
-		case *closingHash != protocol.HashValue(&verified.closing):
-			return s.examineDissent(witness, trusted, verified)
-		}
-		return nil
-	})
-	<-pageDone
-	if pageErr != nil {
-		return pageErr
+	asking := s.newInquiry(source, trusted, lastEpoch-1)
+	asking.claimKnown = make(chan struct{})
+	witnessDone := make(chan error, 1)
+	go func() { witnessDone <- asking.gatherWitnesses(witnessCtx) }()
+
+	startedAt := time.Now()
+	candidate, err := s.fetchPage(ctx, source, s.config.Mode, trusted, lastEpoch)
+	if err != nil {
+		cancelWitnesses()
+		close(asking.claimKnown)
+		return err
 	}
+	s.unconfirmedPageCount.Add(1)
 	defer s.unconfirmedPageCount.Add(-1)
-	if witnessErr != nil {
-		return witnessErr
+	s.recordPage(source, candidate)
+	asking.closingHash, asking.claimDelay = new(protocol.HashValue(candidate.closing)), time.Since(startedAt)
+	close(asking.claimKnown)
+	if err := <-witnessDone; err != nil {
+		return err
 	}
-	return s.trustDocument(verified.document, new(verified.closing))
+	return s.trustPage(ctx, source, candidate, !asking.isClosingDisputed.Load())
 }

@@ -15,18 +15,26 @@ type Checkpoint struct {
 	// Height and HeaderHash name the header that every later balance must extend. Height 0 names none.
 	Height     uint64
 	HeaderHash protocol.Hash
-	Evidence   *Evidence // Not nil once the client has halted.
+	// Header is that header with its certificate, if it is from the epoch of Document. A second one makes Evidence.
+	Header   *protocol.CertifiedHeader
+	Evidence *Evidence // Not nil once the client has halted.
 }
 
 // Code implements codec.Value.
 func (k *Checkpoint) Code(c *codec.Codec) {
-	c.Tag(tagCheckpoint)
+	hasHeader := c.ExtensibleTag(tagCheckpoint, k.Header != nil)
 	k.Network.Code(c)
 	k.Document.Code(c)
 	codec.Optional(c, &k.Closing, (*protocol.Header).Code)
 	c.Varint(&k.Height)
 	k.HeaderHash.Code(c)
 	codec.Optional(c, &k.Evidence, (*Evidence).Code)
+	if hasHeader {
+		if k.Header == nil {
+			k.Header = &protocol.CertifiedHeader{}
+		}
+		k.Header.Code(c)
+	}
 }
 
 // Store keeps checkpoints across restarts. Calls for different shards may be concurrent.

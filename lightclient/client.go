@@ -36,6 +36,8 @@ type Config struct {
 	HedgeDelay   time.Duration    // A query asks one more gateway after this time without an answer.
 	QueryTimeout time.Duration    // Bounds one query with its retries.
 	Now          func() time.Time // The default is time.Now.
+	// CheckClock, if not nil, returns an error if Now seems wrong. A failed query includes it. It decides nothing.
+	CheckClock func() error
 }
 
 // Client verifies the shards of one network. It is safe for concurrent use.
@@ -65,6 +67,9 @@ func New(config Config) (*Client, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.CheckClock == nil {
+		config.CheckClock = func() error { return nil }
+	}
 	config.Witnesses = max(0, cmp.Or(config.Witnesses, DefaultWitnesses))
 	config.MaxHeaderAge = cmp.Or(config.MaxHeaderAge, DefaultMaxHeaderAge)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, DefaultHedgeDelay)
@@ -79,7 +84,7 @@ func (c *Client) openShard(id protocol.ShardID) (_ *shardState, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.shards[id] == nil {
-		c.shards[id], err = loadShard(&c.config, id)
+		c.shards[id], err = c.loadShard(id)
 	}
 	return c.shards[id], err
 }
@@ -114,17 +119,34 @@ func Query[T any](
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
 	defer cancel()
-	return failover.RetryTransient(ctx, func() (result T, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	plan := failover.Plan[*Gateway, T]{
+		Endpoints: state.gateways, HedgeDelay: c.config.HedgeDelay,
+		SendRequest: func(ctx context.Context, source *Gateway) (T, error) {
+			result, err := sendRequest(ctx, source)
+			if storeErr, isLocal := errors.AsType[*StoreError](err); isLocal {
+				abort(storeErr)
+			}
+			return result, err
+		},
+		// Another gateway would only repeat a verified chain, and ask the same witnesses again.
+		IsProgressing: func() bool { return state.unconfirmedPageCount.Load() > 0 },
+	}
+	result, err = failover.RetryTransient(ctx, func() (result T, err error) {
 		if err := state.checkHalted(); err != nil {
 			return result, err
 		}
-		result, err = failover.Plan[*Gateway, T]{
-			Endpoints: state.gateways, HedgeDelay: c.config.HedgeDelay, SendRequest: sendRequest,
-			// Another gateway would only repeat a verified chain, and ask the same witnesses again.
-			IsProgressing: func() bool { return state.unconfirmedPageCount.Load() > 0 },
-		}.RequestFirst(ctx)
+		result, err = plan.RequestFirst(ctx)
 		return result, cmp.Or(state.checkHalted(), err)
 	})
+	if storeErr, isLocal := errors.AsType[*StoreError](context.Cause(ctx)); isLocal {
+		return *new(T), cmp.Or[error](state.checkHalted(), storeErr)
+	}
+	if err != nil {
+		err = errors.Join(err, c.config.CheckClock())
+	}
+	return result, err
 }
 
 // GetHeader returns the newest header that one gateway of shard proves. It does not check the header's age.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 var (
@@ -15,7 +17,7 @@ var (
 	ErrBehind = errors.New("header is below the checkpoint")
 	// ErrIncomplete means that a gateway omitted, repeated or altered entries of an account.
 	ErrIncomplete = errors.New("entries are not consecutive")
-	// ErrEpochOpen is a Provider's statement that an epoch has not closed.
+	// ErrEpochOpen is a gateway's explicit statement that an epoch has not closed.
 	ErrEpochOpen = errors.New("epoch has not closed")
 )
 
@@ -23,12 +25,34 @@ var (
 type StaleError struct {
 	Balance *Balance
 	Age     time.Duration
+	// ClockErr is the result of Config.CheckClock. If it is not nil, the local clock may be the only fault.
+	ClockErr error
 }
 
 func (e *StaleError) Error() string {
-	return fmt.Sprintf("stale: the newest verified header of shard %d is from %s, %s ago",
+	text := fmt.Sprintf("stale: the newest verified header of shard %d is from %s, %s ago",
 		e.Balance.Header.Shard, e.Balance.Header.Time.Time().Format(time.RFC3339), e.Age.Round(time.Second))
+	if e.ClockErr != nil {
+		text += "; " + e.ClockErr.Error()
+	}
+	return text
 }
+
+// Unwrap returns ClockErr.
+func (e *StaleError) Unwrap() error { return e.ClockErr }
+
+// StoreError means that the Store failed to save a checkpoint. No gateway is at fault.
+type StoreError struct {
+	Shard protocol.ShardID
+	Err   error
+}
+
+func (e *StoreError) Error() string {
+	return fmt.Sprintf("save the checkpoint of shard %d: %s", e.Shard, e.Err)
+}
+
+// Unwrap returns Err.
+func (e *StoreError) Unwrap() error { return e.Err }
 
 // ConflictError means that a shard's committees signed two histories. The client accepts nothing more
 // from that shard, also after a restart, until its checkpoint is replaced.

@@ -36,6 +36,8 @@ func (c *Client) AdoptPeerCommittee(ctx context.Context, ownShard, peer protocol
 	if err != nil {
 		return err
 	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
 	return shard.trustDocument(document, nil)
 }
 

@@ -43,13 +43,23 @@ func (s *shardState) verifyHeader(ctx context.Context, source *Gateway, certifie
 	}
 }
 
+// findAccepted returns the header at height that the client has accepted and still holds, or nil. It requires the mutex.
+func (s *shardState) findAccepted(height uint64) *protocol.CertifiedHeader {
+	for _, certified := range [...]*protocol.CertifiedHeader{s.accepted[height%maxCachedHeaders], s.getCheckpoint().Header} {
+		if certified != nil && certified.Header.Height == height {
+			return certified
+		}
+	}
+	return nil
+}
+
 // acceptHeader verifies signatures under the mutex, so that concurrent responses with one certificate
 // cost one verification.
 func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	header, checkpoint, now := &certified.Header, s.getCheckpoint(), s.config.Now()
-	document, cached := &checkpoint.Document, s.accepted[header.Height%maxCachedHeaders]
+	document, cached := &checkpoint.Document, s.findAccepted(header.Height)
 	switch {
 	case checkpoint.Evidence != nil || (cached != nil && cached.Header == *header):
 		return requirement{}, s.checkHalted()
@@ -72,7 +82,7 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 	retained := &protocol.CertifiedHeader{Header: *header, Certificate: certified.Certificate}
 	retained.Certificate.Signers = slices.Clone(certified.Certificate.Signers) // It aliases a whole response.
 	switch {
-	case cached != nil && cached.Header.Height == header.Height && cached.Header.Epoch == header.Epoch:
+	case cached != nil && cached.Header.Epoch == header.Epoch:
 		s.haltOnConflict(&Evidence{Trusted: *document, First: Branch{Header: cached}, Second: Branch{Header: retained}})
 		return requirement{}, s.checkHalted()
 	case isOverdue(document, now) && header.IsClosing():

@@ -13,9 +13,11 @@ import (
 type Provider interface {
 	// FetchHeader returns the newest certified header of the gateway's shard.
 	FetchHeader(ctx context.Context) (*protocol.CertifiedHeader, error)
-	// FetchChain returns the chain between two stake documents of the gateway's shard.
+	// FetchChain returns the chain between two stake documents of the gateway's shard. If the epoch before
+	// lastEpoch is the current one, the gateway waits a short time for it to close.
 	FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error)
-	// FetchClosingHash returns the hash of the header that closed epoch on shard, or ErrEpochOpen.
+	// FetchClosingHash returns the hash of the header that closed epoch on shard. It does not wait. The error is
+	// ErrEpochOpen only if the gateway itself states that epoch is its current one.
 	FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error)
 	// FetchAccount returns the account of token under a header no lower than minHeight.
 	FetchAccount(ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64) (*protocol.AccountView, error)

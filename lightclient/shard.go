@@ -2,6 +2,7 @@ package lightclient
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,22 +18,31 @@ type shardState struct {
 	id         protocol.ShardID
 	config     *Config
 	gateways   []*Gateway
+	openShard  func(protocol.ShardID) (*shardState, error)
 	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
 	// unconfirmedPageCount is the number of verified pages that wait for witnesses.
 	unconfirmedPageCount atomic.Int64
+	// reachedWitnesses holds each *Gateway that has answered during this catch-up. Every inquiry asks them all, so a
+	// source gains nothing by failing until only its accomplices are drawn, or by forking after a true page.
+	reachedWitnesses sync.Map
 
 	mutex         sync.Mutex
 	epochChanged  chan struct{} // Closed and replaced when the trusted document changes, or the client halts.
 	savedAt       time.Time
 	highestHeight uint64
 	openUntil     time.Time // Witnesses recently confirmed that the overdue trusted epoch is open.
-	provedEpoch   uint64    // The highest epoch whose start a witness proved while the client confirmed an open epoch.
+	// provedPages holds the furthest page of each gateway, until the client trusts a later epoch.
+	provedPages map[*Gateway]*page
 	// accepted holds recent headers, each under its height modulo maxCachedHeaders.
 	accepted map[uint64]*protocol.CertifiedHeader
 }
 
-func loadShard(config *Config, id protocol.ShardID) (*shardState, error) {
-	shard := &shardState{id: id, config: config, epochChanged: make(chan struct{}), accepted: map[uint64]*protocol.CertifiedHeader{}}
+func (c *Client) loadShard(id protocol.ShardID) (*shardState, error) {
+	config := &c.config
+	shard := &shardState{
+		id: id, config: config, openShard: c.openShard, epochChanged: make(chan struct{}),
+		provedPages: map[*Gateway]*page{}, accepted: map[uint64]*protocol.CertifiedHeader{},
+	}
 	for _, gateway := range config.Gateways {
 		if gateway.Shard == id {
 			shard.gateways = append(shard.gateways, gateway)
@@ -82,7 +92,7 @@ func (s *shardState) saveCheckpoint(checkpoint *Checkpoint) error {
 		return nil
 	}
 	if err := s.config.Store.SaveCheckpoint(checkpoint); err != nil {
-		return fmt.Errorf("save the checkpoint of shard %d: %w", s.id, err)
+		return &StoreError{Shard: s.id, Err: err}
 	}
 	return nil
 }
@@ -104,24 +114,34 @@ func (s *shardState) extendCheckpoint(baseHeight uint64, header *protocol.Header
 	}
 	checkpoint.Height = header.Height
 	checkpoint.HeaderHash = protocol.HashValue(header)
+	checkpoint.Header = nil
+	if certified := s.findAccepted(header.Height); certified != nil && certified.Header == *header {
+		checkpoint.Header = certified
+	}
 	now := s.config.Now()
 	if now.Sub(s.savedAt) < saveInterval {
 		s.checkpoint.Store(&checkpoint)
 		return nil
 	}
-	s.savedAt = now
-	return s.saveCheckpoint(&checkpoint)
+	err := s.saveCheckpoint(&checkpoint)
+	if err == nil {
+		s.savedAt = now
+	}
+	return err
 }
 
 // trustDocument makes document the trusted one, unless the client already trusts its epoch or a later one.
+// It requires the mutex.
 func (s *shardState) trustDocument(document *protocol.StakeDocument, closing *protocol.Header) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	checkpoint := *s.getCheckpoint()
 	if checkpoint.Evidence != nil || checkpoint.Document.Epoch >= document.Epoch {
 		return s.checkHalted()
 	}
-	checkpoint.Document, checkpoint.Closing = *document, closing
+	checkpoint.Document, checkpoint.Closing, checkpoint.Header = *document, closing, nil
+	maps.DeleteFunc(s.provedPages, func(_ *Gateway, proved *page) bool { return proved.document.Epoch < document.Epoch })
+	if !isOverdue(document, s.config.Now()) {
+		s.reachedWitnesses.Clear()
+	}
 	defer s.signalEpochChange()
 	return s.saveCheckpoint(&checkpoint)
 }
@@ -129,6 +149,9 @@ func (s *shardState) trustDocument(document *protocol.StakeDocument, closing *pr
 // haltOnConflict requires the mutex.
 func (s *shardState) haltOnConflict(evidence *Evidence) {
 	checkpoint := *s.getCheckpoint()
+	if checkpoint.Evidence != nil {
+		return
+	}
 	checkpoint.Evidence = evidence
 	_ = s.saveCheckpoint(&checkpoint) // Callers get the evidence in a *ConflictError even if the store fails.
 	s.signalEpochChange()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/failover"
@@ -16,155 +18,234 @@ const (
 	witnessHedgeDelay = 500 * time.Millisecond
 	witnessRetryDelay = 50 * time.Millisecond // Grows linearly with a witness's retries.
 	witnessTimeout    = 10 * time.Second      // From the time at which the answer is known to exist.
-	dissentTimeout    = 3 * time.Second       // For a dissenting witness to prove its own chain.
+	// proofTimeout is the time for a witness that does not confirm to prove its own history. A waking client adds
+	// the time that the source's chain took, which measures its own link.
+	proofTimeout = 3 * time.Second
 	// maxForeignWitnesses bounds the gateways of other shards that replace unavailable witnesses.
 	maxForeignWitnesses = 6
 )
 
-// gatherWitnesses asks gateways of other operators than source's for the hash of the header that closed
-// epoch, until checkAnswer has accepted enough operators.
-//
-// closingKnown is closed once the caller has a proof that the epoch has closed. From then on, a witness
-// that failed or had not seen that yet is asked again. If closingKnown is nil, checkAnswer instead gets
-// a nil hash from a gateway of the shard that says that the epoch is open.
-func (s *shardState) gatherWitnesses(
-	ctx context.Context, source *Gateway, epoch uint64, closingKnown <-chan struct{}, checkAnswer func(*Gateway, *protocol.Hash) error,
-) error {
+// inquiry asks witnesses whether they agree with source about the end of one epoch. It counts those that do. Every
+// other one is asked to prove its own history, which shardState.recordPage then holds against the source.
+type inquiry struct {
+	shard   *shardState
+	source  *Gateway
+	trusted *protocol.StakeDocument
+	epoch   uint64
+	// isOnTime means that epoch is the trusted one and is not overdue, so its committee has not retired.
+	isOnTime bool
+	// claimKnown is closed once closingHash is valid. It is nil if the source claims that epoch is open.
+	claimKnown  chan struct{}
+	closingHash *protocol.Hash // Nil if the source failed to prove a closing header.
+	claimDelay  time.Duration  // The time that the source took for its proof.
+
+	// isClosingDisputed is set if a witness that cannot prove closing headers names another one.
+	isClosingDisputed atomic.Bool
+	examined          sync.Map // The keys are of type examination.
+	examinations      sync.WaitGroup
+}
+
+type examination struct {
+	witness *Gateway
+	hasHash bool
+}
+
+func (s *shardState) newInquiry(source *Gateway, trusted *protocol.StakeDocument, epoch uint64) *inquiry {
+	isOnTime := epoch == trusted.Epoch && !isOverdue(trusted, s.config.Now())
+	return &inquiry{shard: s, source: source, trusted: trusted, epoch: epoch, isOnTime: isOnTime}
+}
+
+// gatherWitnesses returns nil once enough operators agree with the source, and every witness that it asked has
+// agreed, has had the time to prove another history, or is unreachable. Once the source has proved that the epoch
+// closed, a witness that failed or had not seen that yet is asked again.
+func (q *inquiry) gatherWitnesses(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	awaitClosing := func(delay time.Duration) bool {
-		if closingKnown != nil {
+	awaitClaim := func(ctx context.Context, delay time.Duration) bool {
+		if q.claimKnown != nil {
 			select {
 			case <-ctx.Done():
-			case <-closingKnown:
+			case <-q.claimKnown:
 			}
 		}
 		return failover.Sleep(ctx, delay)
 	}
 	go func() {
-		awaitClosing(witnessTimeout)
+		awaitClaim(ctx, witnessTimeout)
 		cancel(fmt.Errorf("too few answers within %s", witnessTimeout))
 	}()
-	operators := []string{source.Operator}
-
-	err := failover.Plan[*Gateway, *protocol.Hash]{
-		Endpoints:       s.listWitnesses(source),
-		RequiredCount:   s.config.Witnesses,
-		HedgeDelay:      witnessHedgeDelay,
-		FirstHedgeDelay: s.getFirstWitnessDelay(),
-		SendRequest: func(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
-			hash, err := witness.Provider.FetchClosingHash(ctx, s.id, epoch)
-			if errors.Is(err, ErrEpochOpen) && witness.Shard == s.id && closingKnown == nil {
-				return nil, nil
-			}
-			return &hash, err
-		},
-		AwaitRetry: func(retryCount int, err error) bool {
+	operators := []string{q.source.Operator}
+	witnesses, reachedCount := q.listWitnesses()
+	plan := failover.Plan[*Gateway, *protocol.Hash]{
+		Endpoints: witnesses, RequiredCount: q.shard.config.Witnesses, MinAskedCount: reachedCount,
+		HedgeDelay: witnessHedgeDelay, SendRequest: q.askWitness, ShouldDrain: true,
+		AwaitRetry: func(ctx context.Context, retryCount int, err error) bool {
 			delay := max(time.Duration(retryCount)*witnessRetryDelay, failover.FindRetryAfter(err))
-			return closingKnown != nil && awaitClosing(failover.AddJitter(delay))
+			return q.claimKnown != nil && awaitClaim(ctx, failover.AddJitter(delay))
 		},
 		AcceptResponse: func(witness *Gateway, hash *protocol.Hash) error {
-			if err := checkAnswer(witness, hash); err != nil {
-				return err
-			}
-			if slices.Contains(operators, witness.Operator) {
+			switch {
+			case !q.isClaimed(hash) && q.claimKnown == nil:
+				return ErrRetired
+			case !q.isClaimed(hash):
+				witness.health.RecordFailure(time.Now(), nil)
+				return errors.New("it names another closing header")
+			case slices.Contains(operators, witness.Operator):
 				return fmt.Errorf("operator %q is already counted", witness.Operator)
 			}
 			operators = append(operators, witness.Operator)
 			return nil
 		},
-	}.Gather(ctx)
+	}
+	if !q.isOnTime {
+		// A client that slept may be one of many that gateways admit slowly.
+		plan.FirstHedgeDelay = 2 * q.shard.config.HedgeDelay
+	}
+	err := plan.Gather(ctx)
+	q.examinations.Wait()
 	if err != nil {
-		return fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, epoch, s.id, err)
+		err = fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, q.epoch, q.shard.id, err)
 	}
-	return nil
+	return cmp.Or(q.shard.checkHalted(), err)
 }
 
-// listWitnesses returns the gateways of other operators than source's in the order in which to ask them: those of
-// this shard, and then up to maxForeignWitnesses of other shards.
-func (s *shardState) listWitnesses(source *Gateway) []*Gateway {
-	isSameOperator := func(gateway *Gateway) bool { return gateway.Operator == source.Operator }
-	foreign := failover.OrderEndpoints(slices.DeleteFunc(slices.Clone(s.config.Gateways), func(gateway *Gateway) bool {
-		return gateway.Shard == s.id || isSameOperator(gateway)
-	}))
-	local := slices.DeleteFunc(failover.OrderEndpoints(s.gateways), isSameOperator)
-	return append(local, foreign[:min(len(foreign), maxForeignWitnesses)]...)
-}
-
-// getFirstWitnessDelay is longer for a client that slept, which may be one of many that gateways admit
-// slowly, than for one that crosses a boundary with transfers in flight.
-func (s *shardState) getFirstWitnessDelay() time.Duration {
-	if isOverdue(&s.getCheckpoint().Document, s.config.Now()) {
-		return 2 * s.config.HedgeDelay
-	}
-	return witnessHedgeDelay
-}
-
-// examineDissent halts the client if witness can prove another chain than verified. It always returns an error.
-func (s *shardState) examineDissent(witness *Gateway, trusted *protocol.StakeDocument, verified *page) error {
-	witness.health.RecordFailure(time.Now(), nil)
-	s.requestDissentProof(witness, func(ctx context.Context) {
-		if other, err := s.fetchPage(ctx, witness, trusted, verified.document.Epoch); err == nil && other.closing != verified.closing {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.haltOnConflict(&Evidence{Trusted: *trusted, First: Branch{Chain: verified.chain}, Second: Branch{Chain: other.chain}})
+// listWitnesses returns the gateways of other operators than the source's in the order in which to ask them: the
+// reachedCount in shardState.reachedWitnesses, the others of this shard, and up to maxForeignWitnesses of other shards.
+func (q *inquiry) listWitnesses() (witnesses []*Gateway, reachedCount int) {
+	var local, foreign []*Gateway
+	for _, gateway := range q.shard.config.Gateways {
+		switch _, isReached := q.shard.reachedWitnesses.Load(gateway); {
+		case gateway.Operator == q.source.Operator:
+		case isReached:
+			witnesses = append(witnesses, gateway)
+		case gateway.Shard == q.shard.id:
+			local = append(local, gateway)
+		default:
+			foreign = append(foreign, gateway)
 		}
-		witness.hasDissented.Store(true)
-	})
-	return cmp.Or(s.checkHalted(), errors.New("it names another closing header and does not prove it"))
+	}
+	foreign = failover.OrderEndpoints(foreign)[:min(len(foreign), maxForeignWitnesses)]
+	return slices.Concat(witnesses, failover.OrderEndpoints(local), foreign), len(witnesses)
 }
 
-// requestDissentProof runs fetchProof within dissentTimeout. It waits for it unless witness has failed to
-// give a proof before, so that a false witness can delay the client only once.
-func (s *shardState) requestDissentProof(witness *Gateway, fetchProof func(context.Context)) {
-	requestProof := func() {
-		ctx, cancel := context.WithTimeout(context.Background(), dissentTimeout)
+// isClaimed waits for the source's claim, and reports whether hash equals it. A nil hash says that the epoch is open.
+func (q *inquiry) isClaimed(hash *protocol.Hash) bool {
+	if q.claimKnown == nil {
+		return hash == nil
+	}
+	<-q.claimKnown
+	return hash != nil && q.closingHash != nil && *hash == *q.closingHash
+}
+
+// askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the inquiry is
+// on time, the request lasts Config.HedgeDelay even if ctx ends, so that fast liars cannot cut an honest witness off.
+func (q *inquiry) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+	requestCtx := ctx
+	if !q.isOnTime {
+		var cancel context.CancelFunc
+		requestCtx, cancel = extendContext(ctx, q.shard.config.HedgeDelay)
 		defer cancel()
-		fetchProof(ctx)
+	}
+	hash, err := q.fetchClosingHash(requestCtx, witness)
+	if errors.Is(err, ErrEpochOpen) && witness.Shard == q.shard.id && q.claimKnown == nil {
+		err = nil
+	}
+	// Without a hash, a witness can know of a newer document only if the trusted committee may have retired.
+	isInformed := err == nil || (!q.isOnTime && requestCtx.Err() == nil && failover.FindRetryAfter(err) == 0)
+	if isInformed && !q.isOnTime {
+		q.shard.reachedWitnesses.Store(witness, nil)
+	} else {
+		q.shard.reachedWitnesses.Delete(witness)
+	}
+	q.examinations.Go(func() {
+		if isInformed && (err != nil || !q.isClaimed(hash)) {
+			q.examineWitness(witness, hash != nil)
+		}
+	})
+	return hash, err
+}
+
+// extendContext returns a context that ends when ctx has ended and minDuration has passed.
+func extendContext(ctx context.Context, minDuration time.Duration) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	timer := time.AfterFunc(minDuration, func() {
+		select {
+		case <-ctx.Done():
+			cancel()
+		case <-extended.Done():
+		}
+	})
+	return extended, func() { timer.Stop(); cancel() }
+}
+
+// fetchClosingHash takes the hash from a chain of one step if the client is on time, because a gateway holds that
+// request until the epoch closes. It answers a request for the hash at once, which a waking client depends on.
+func (q *inquiry) fetchClosingHash(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+	if !q.isOnTime || witness.Shard != q.shard.id {
+		hash, err := witness.Provider.FetchClosingHash(ctx, q.shard.id, q.epoch)
+		if err != nil {
+			return nil, err
+		}
+		return &hash, nil
+	}
+	chain, err := witness.Provider.FetchChain(ctx, q.shard.config.Mode, q.epoch, q.epoch+1)
+	if err != nil {
+		return nil, err
+	}
+	if len(chain.Steps) != 1 {
+		return nil, fmt.Errorf("%w: %d steps for one epoch", protocol.ErrInvalidProof, len(chain.Steps))
+	}
+	return new(protocol.HashValue(&chain.Steps[0].Closing.Header)), nil
+}
+
+// examineWitness has a witness that does not agree with the source prove its own history. A client that is on time
+// waits for each gateway only once, so that a liar does not delay every epoch change.
+func (q *inquiry) examineWitness(witness *Gateway, hasHash bool) {
+	if q.claimKnown != nil {
+		if <-q.claimKnown; q.closingHash == nil {
+			return
+		}
+	}
+	if _, isRepeated := q.examined.LoadOrStore(examination{witness, hasHash}, nil); isRepeated {
+		return
+	}
+	fetchProof := func(ctx context.Context) (*page, error) {
+		if witness.Shard == q.shard.id {
+			return q.shard.fetchOwnPage(ctx, witness, q.trusted, q.epoch+1, hasHash)
+		}
+		return q.shard.fetchRecordedPage(ctx, witness, q.trusted)
 	}
 	switch {
-	case witness.Shard != s.id: // It serves no chain of this shard.
-	case witness.hasDissented.Load():
-		go requestProof()
+	case !q.isOnTime:
+		if hasHash && witness.Shard != q.shard.id {
+			q.isClosingDisputed.Store(true)
+		}
+		q.shard.requestProof(witness, proofTimeout+q.claimDelay, fetchProof)
+	case witness.Shard != q.shard.id:
+	case witness.hasDissented.Swap(true):
+		go q.shard.requestProof(witness, proofTimeout, fetchProof)
 	default:
-		requestProof()
+		q.shard.requestProof(witness, proofTimeout, fetchProof)
 	}
 }
 
 // confirmOpenEpoch establishes that the committee of an overdue epoch has not retired, as on a shard
-// that stalled before its boundary. One witness that proves the end of the epoch outweighs all others.
+// that stalled before its boundary. One gateway that proves the end of the epoch outweighs all others.
 func (s *shardState) confirmOpenEpoch(ctx context.Context, source *Gateway, epoch uint64) error {
-	err := s.gatherWitnesses(ctx, source, epoch, nil, func(witness *Gateway, closingHash *protocol.Hash) error {
-		if closingHash != nil {
-			s.examineClosing(witness, epoch)
-			return ErrRetired
-		}
-		return nil
-	})
+	trusted := &s.getCheckpoint().Document
+	if trusted.Epoch != epoch {
+		return nil // The caller's next round refuses the header.
+	}
+	asking := s.newInquiry(source, trusted, epoch)
+	asking.isOnTime = false // Even if the clock has been set back since the caller read it.
+	err := asking.gatherWitnesses(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil && epoch < s.provedEpoch {
-		return fmt.Errorf("%w: a witness proved the end of epoch %d of shard %d", ErrRetired, epoch, s.id)
+	if s.isProvedClosed(epoch) {
+		return fmt.Errorf("%w: a gateway proved the end of epoch %d of shard %d", ErrRetired, epoch, s.id)
 	}
 	if err == nil && s.getCheckpoint().Document.Epoch == epoch {
 		s.openUntil = s.config.Now().Add(retirementGrace)
 	}
 	return err
-}
-
-// examineClosing raises provedEpoch if witness can prove that the trusted epoch has closed.
-func (s *shardState) examineClosing(witness *Gateway, epoch uint64) {
-	trusted := &s.getCheckpoint().Document
-	if trusted.Epoch != epoch {
-		return
-	}
-	s.requestDissentProof(witness, func(ctx context.Context) {
-		if _, err := s.fetchPage(ctx, witness, trusted, epoch+1); err != nil {
-			witness.hasDissented.Store(true)
-			return
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.provedEpoch, s.openUntil = max(s.provedEpoch, epoch+1), time.Time{}
-	})
 }

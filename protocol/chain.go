@@ -36,13 +36,19 @@ func (m ChainMode) PageEpochs() uint64 {
 }
 
 // ChainPath returns the HTTP path of the Chain from the document of firstEpoch to that of lastEpoch.
-func ChainPath(shard ShardID, mode ChainMode, firstEpoch, lastEpoch uint64) string {
-	return fmt.Sprintf("/v1/shards/%d/chain/%s/%d/%d", shard, mode, firstEpoch, lastEpoch)
+func ChainPath(network NetworkID, shard ShardID, mode ChainMode, firstEpoch, lastEpoch uint64) string {
+	return fmt.Sprintf("/v1/networks/%s/shards/%d/chain/%s/%d/%d", network, shard, mode, firstEpoch, lastEpoch)
 }
 
 // ClosingHashPath returns the HTTP path of the hash of the header that closed epoch.
-func ClosingHashPath(shard ShardID, epoch uint64) string {
-	return fmt.Sprintf("/v1/shards/%d/closing/%d", shard, epoch)
+func ClosingHashPath(network NetworkID, shard ShardID, epoch uint64) string {
+	return fmt.Sprintf("/v1/networks/%s/shards/%d/closing/%d", network, shard, epoch)
+}
+
+// FormatOpenEpoch returns the body of the 404 response to ClosingHashPath with which a gateway states that epoch is
+// its current one. A 404 with any other body, such as a reverse proxy's, states nothing.
+func FormatOpenEpoch(network NetworkID, shard ShardID, epoch uint64) string {
+	return fmt.Sprintf("epoch %d of shard %d of network %s is open\n", epoch, shard, network)
 }
 
 // ChainHop extends a step from the trusted document j over the epochs up to k-1.

@@ -103,6 +103,9 @@ func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client
 	if time.Since(s.BlockTime) > lightclient.DefaultMaxHeaderAge {
 		s.State = shardStale
 		s.Error = fmt.Sprintf("the newest verified block is %s old", formatAge(s.BlockTime))
+		if clockErr := connection.CheckClock(); clockErr != nil {
+			s.Error += "; " + clockErr.Error()
+		}
 	}
 }
 

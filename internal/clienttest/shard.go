@@ -15,7 +15,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
-// closingWait is how long a request for the end of the current epoch is held, as by a gateway.
+// closingWait is how long a request for a chain to the end of the current epoch is held, as by a gateway.
 const closingWait = 2 * time.Second
 
 // Shard is an honest lightclient.Provider. It is safe for concurrent use with all Shards of its Network.
@@ -127,15 +127,15 @@ func (s *Shard) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEp
 }
 
 // FetchClosingHash implements lightclient.Provider, for this shard only.
-func (s *Shard) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+func (s *Shard) FetchClosingHash(_ context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
 	if shard != s.Chain.Shard {
 		return protocol.Hash{}, protocol.ErrUnknownShard
 	}
-	if err := s.awaitClosing(ctx, epoch); err != nil {
-		return protocol.Hash{}, err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if epoch >= uint64(len(s.changes)) {
+		return protocol.Hash{}, lightclient.ErrEpochOpen
+	}
 	return protocol.HashValue(&s.changes[epoch].Closing.Header), nil
 }
 

@@ -3,6 +3,7 @@ package failover
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -10,6 +11,7 @@ import (
 type Plan[E Endpoint, T any] struct {
 	Endpoints     []E           // In the order in which to ask them.
 	RequiredCount int           // Of accepted responses.
+	MinAskedCount int           // This many endpoints are asked at once, even if RequiredCount is lower.
 	HedgeDelay    time.Duration // After this time without a response, one more endpoint is asked.
 	// FirstHedgeDelay, if not 0, replaces HedgeDelay until a response is accepted. When no endpoint answers
 	// they are probably all overloaded, and a hedge adds to that.
@@ -22,7 +24,9 @@ type Plan[E Endpoint, T any] struct {
 	AcceptResponse func(E, T) error
 	// AwaitRetry, if not nil, is called after each error of SendRequest, which is repeated if it returns
 	// true. Meanwhile one more endpoint is asked.
-	AwaitRetry func(retryCount int, err error) bool
+	AwaitRetry func(ctx context.Context, retryCount int, err error) bool
+	// ShouldDrain makes Gather wait, after it has cancelled their context, until all calls of SendRequest have returned.
+	ShouldDrain bool
 }
 
 type response[T any] struct {
@@ -35,6 +39,10 @@ type response[T any] struct {
 // returns the errors of all endpoints. A hedge waits at least as long as Gather has run, so the hedges
 // against endpoints that are all slow grow only with the logarithm of their delay.
 func (p Plan[E, T]) Gather(ctx context.Context) error {
+	var requests sync.WaitGroup
+	if p.ShouldDrain {
+		defer requests.Wait()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := make(chan response[T], len(p.Endpoints))
@@ -47,9 +55,10 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 		if len(p.Endpoints)-len(failures.causes) == acceptedCount {
 			return failures.joinWith(p.describeShortfall(acceptedCount))
 		}
-		for index := len(hasResponded); index < min(len(p.Endpoints), p.RequiredCount+len(failures.causes)+hedgeCount); index++ {
+		askedCount := min(len(p.Endpoints), max(p.MinAskedCount, p.RequiredCount+len(failures.causes)+hedgeCount))
+		for index := len(hasResponded); index < askedCount; index++ {
 			hasResponded = append(hasResponded, false)
-			go func() { responses <- p.askEndpoint(ctx, index, retries) }()
+			requests.Go(func() { responses <- p.askEndpoint(ctx, index, retries) })
 		}
 		timer.Reset(max(p.getHedgeDelay(acceptedCount), time.Since(startedAt)))
 		select {
@@ -96,7 +105,7 @@ func (p Plan[E, T]) askEndpoint(ctx context.Context, index int, retries chan<- s
 	value, err := p.SendRequest(ctx, p.Endpoints[index])
 	if err != nil && p.AwaitRetry != nil {
 		retries <- struct{}{}
-		for retryCount := 0; err != nil && p.AwaitRetry(retryCount, err); retryCount++ {
+		for retryCount := 0; err != nil && p.AwaitRetry(ctx, retryCount, err); retryCount++ {
 			value, err = p.SendRequest(ctx, p.Endpoints[index])
 		}
 	}

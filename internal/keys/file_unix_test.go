@@ -15,31 +15,31 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// modeRecordingFS records the mode of each file at the time when it is opened for writing.
-type modeRecordingFS struct {
+// modeSamplingFS records the mode of each file at the time when it is opened for writing.
+type modeSamplingFS struct {
 	vfs.FS
 	modes []fs.FileMode
 }
 
-func (f *modeRecordingFS) recordMode(path string) {
+func (f *modeSamplingFS) recordMode(path string) {
 	if info, err := os.Stat(path); err == nil {
 		f.modes = append(f.modes, info.Mode().Perm())
 	}
 }
 
-func (f *modeRecordingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *modeSamplingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	defer f.recordMode(path)
 	return f.FS.Create(path, category)
 }
 
-func (f *modeRecordingFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *modeSamplingFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	defer f.recordMode(path)
 	return f.FS.OpenReadWrite(path, category, options...)
 }
 
 func TestKeyFileIsNeverReadableByOthers(t *testing.T) {
 	defer syscall.Umask(syscall.Umask(0))
-	fileSystem, path := &modeRecordingFS{FS: vfs.Default}, filepath.Join(t.TempDir(), "union.key")
+	fileSystem, path := &modeSamplingFS{FS: vfs.Default}, filepath.Join(t.TempDir(), "union.key")
 	require.NoError(t, os.WriteFile(path+".tmp", nil, 0o644))
 	require.NoError(t, CreateFile(fileSystem, path, protocol.GeneratePrivateKey()))
 	require.Equal(t, []fs.FileMode{0o600}, fileSystem.modes)

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -41,9 +42,10 @@ func (e *statusError) GetRetryAfter() time.Duration {
 
 // provider implements lightclient.Provider with the sendRequest function of the host.
 type provider struct {
-	host  js.Value
-	url   string
-	shard protocol.ShardID
+	host    js.Value
+	url     string
+	network protocol.NetworkID
+	shard   protocol.ShardID
 }
 
 // sendRequest sends a POST if body is a string, and a GET if it is nil.
@@ -55,7 +57,7 @@ func (p *provider) sendRequest(ctx context.Context, path string, body any) ([]by
 		return nil, err
 	}
 	data, status := copyFromArray(response.Get("body")), response.Get("status").Int()
-	if status == statusNotFound && body == nil {
+	if status == statusNotFound && bytes.HasSuffix(data, []byte(" is open\n")) {
 		return nil, lightclient.ErrEpochOpen
 	} else if status != statusOK {
 		failure := &statusError{status: status}
@@ -101,11 +103,11 @@ func (p *provider) FetchHeader(ctx context.Context) (*protocol.CertifiedHeader, 
 
 func (p *provider) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
 	chain := &protocol.Chain{}
-	return chain, p.fetchPath(ctx, protocol.ChainPath(p.shard, mode, firstEpoch, lastEpoch), chain)
+	return chain, p.fetchPath(ctx, protocol.ChainPath(p.network, p.shard, mode, firstEpoch, lastEpoch), chain)
 }
 
 func (p *provider) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
-	err = p.fetchPath(ctx, protocol.ClosingHashPath(shard, epoch), &hash)
+	err = p.fetchPath(ctx, protocol.ClosingHashPath(p.network, shard, epoch), &hash)
 	return hash, err
 }
 

@@ -74,7 +74,7 @@ func openWallet(configJSON string, host js.Value) (_ *wallet, err error) {
 	for _, gateway := range config.Network.Gateways {
 		verifierConfig.Gateways = append(verifierConfig.Gateways, &lightclient.Gateway{
 			Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard,
-			Provider: &provider{host: host, url: strings.TrimSuffix(gateway.URL, "/"), shard: gateway.Shard},
+			Provider: &provider{host: host, network: w.network, url: strings.TrimSuffix(gateway.URL, "/"), shard: gateway.Shard},
 		})
 	}
 	if w.verifier, err = lightclient.New(verifierConfig); err == nil {

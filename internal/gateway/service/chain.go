@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -13,27 +14,65 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// errEpochOpen is answered with status 404, which a light client reads as a witness's statement.
-var errEpochOpen = errors.New("the epoch is still open")
+const (
+	immutableCacheControl = "public, max-age=31536000, immutable"
+	// A path without a network names another body once its host serves another network.
+	unqualifiedCacheControl = "public, max-age=60"
+)
 
-// serveImmutable answers with the result of getBody, which never changes for one path.
-func (s *Service) serveImmutable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+// errEpochNotClosed is answered with status 404 and a refusal.
+var errEpochNotClosed = errors.New("the epoch has not closed")
+
+// openEpochError is a witness's statement. Its text is the body of the response.
+type openEpochError string
+
+func (e openEpochError) Error() string { return string(e) }
+
+// registerChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath. Wallets of protocol version 1 omit the
+// network from both, and request the closing hash before the boundary.
+func (s *Service) registerChainHandlers(mux *http.ServeMux) {
+	const chain, closing = "/shards/{shard}/chain/{mode}/{first}/{last}", "/shards/{shard}/closing/{epoch}"
+	mux.Handle("GET /v1/networks/{network}"+chain, s.serveCacheable("GetChain", s.getChain))
+	mux.Handle("GET /v1/networks/{network}"+closing, s.serveCacheable("GetClosingHash", s.getClosingHash))
+	mux.Handle("GET /v1"+chain, s.serveCacheable("GetChain", s.getChain))
+	mux.Handle("GET /v1"+closing, s.serveCacheable("GetClosingHash", s.getClosingHash))
+}
+
+func hasNetwork(request *http.Request) bool { return request.PathValue("network") != "" }
+
+// serveCacheable answers with the result of getBody, which never changes for one path of one network.
+func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
+	network := s.network.String()
+	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.metrics.countRequest(name)
-		switch body, err := getBody(request); {
-		case errors.Is(err, errEpochOpen):
+		cacheControl := unqualifiedCacheControl
+		if hasNetwork(request) {
+			cacheControl = immutableCacheControl
+			if requested := request.PathValue("network"); requested != network {
+				s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK,
+					"the path names the network %.40q, this gateway serves %s", requested, network))
+				return
+			}
+		}
+		body, err := getBody(request)
+		switch statement, isOpen := errors.AsType[openEpochError](err); {
+		case isOpen:
+			writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+			writer.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(writer, string(statement)) // Fails only if the client has disconnected.
+		case errors.Is(err, errEpochNotClosed):
 			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "%s", err))
 		case errors.Is(err, errWrongShard):
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 		case err != nil:
 			s.WriteRefusal(writer, request, s.buildRefusal(err))
 		default:
-			writer.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+			writer.Header().Set("Cache-Control", cacheControl)
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 			_, _ = writer.Write(body) // Fails only if the client has disconnected.
 		}
-	})
+	}))
 }
 
 // parsePathNumbers returns the shard in the path of request, and stores its other named numbers in targets.
@@ -59,7 +98,7 @@ func (s *Service) waitForClosing(ctx context.Context, epoch uint64) error {
 	currentEpoch := s.config.Follower.GetView().Version.Committee.Document.Epoch
 	isClosed := func(view *follower.View) bool { return view.Version.Committee.Document.Epoch > epoch }
 	if epoch > currentEpoch || s.waitForView(ctx, isClosed) == nil {
-		return fmt.Errorf("%w: shard %d has not closed epoch %d", errEpochOpen, s.config.Shard, epoch)
+		return fmt.Errorf("%w: shard %d has not closed epoch %d", errEpochNotClosed, s.config.Shard, epoch)
 	}
 	return nil
 }
@@ -83,7 +122,7 @@ func (s *Service) getChain(request *http.Request) ([]byte, error) {
 	if err := s.waitForClosing(request.Context(), lastEpoch-1); err != nil {
 		return nil, err
 	}
-	return s.chains.getOrBuild(protocol.ChainPath(shard, mode, firstEpoch, lastEpoch), func() (encoded []byte, err error) {
+	return s.chains.getOrBuild(protocol.ChainPath(s.network, shard, mode, firstEpoch, lastEpoch), func() (encoded []byte, err error) {
 		err = s.historyLane.runWork(context.WithoutCancel(request.Context()), func() (err error) {
 			encoded, err = s.buildChain(firstEpoch, lastEpoch, mode)
 			return err
@@ -113,6 +152,10 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 	shard, err := parsePathNumbers(request, map[string]*uint64{"epoch": &epoch})
 	if err != nil {
 		return nil, err
+	}
+	// A waking wallet must hear at once that the epoch is open, or faster witnesses would be counted instead.
+	if shard == s.config.Shard && hasNetwork(request) && epoch == s.config.Follower.GetView().Version.Committee.Document.Epoch {
+		return nil, openEpochError(protocol.FormatOpenEpoch(s.network, shard, epoch))
 	}
 	var change *protocol.EpochChange
 	if shard != s.config.Shard {

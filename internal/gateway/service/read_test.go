@@ -3,6 +3,7 @@ package service
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestGatewayAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, stream.Receive())
 	requireRefusal(t, "NOT_CAUGHT_UP", stream.Err())
-	statusCode, cacheControl, _ := f.getPath(protocol.ClosingHashPath(0, 1))
+	statusCode, cacheControl, _ := f.getPath(protocol.ClosingHashPath(f.network.ID, 0, 1))
 	require.Equal(t, []any{http.StatusServiceUnavailable, "no-store"}, []any{statusCode, cacheControl})
 
 	f.isCaughtUp.Store(true)
@@ -252,7 +253,7 @@ func TestChainAndClosingHashesAreImmutableAndErrorsAreNotCached(t *testing.T) {
 	f.deliverBlocks()
 	for _, mode := range []protocol.ChainMode{protocol.ChainHops, protocol.ChainStrict, protocol.ChainHops} {
 		for firstEpoch := range uint64(3) {
-			statusCode, cacheControl, body := f.getPath(protocol.ChainPath(0, mode, firstEpoch, 3))
+			statusCode, cacheControl, body := f.getPath(protocol.ChainPath(f.network.ID, 0, mode, firstEpoch, 3))
 			require.Equal(t, http.StatusOK, statusCode)
 			require.Contains(t, cacheControl, "immutable")
 			var proof protocol.Chain
@@ -262,21 +263,47 @@ func TestChainAndClosingHashesAreImmutableAndErrorsAreNotCached(t *testing.T) {
 			require.Equal(t, &f.source.State.Head().Committee.Document, document)
 		}
 	}
-	_, _, body := f.getPath(protocol.ClosingHashPath(0, 1))
+	_, _, body := f.getPath(protocol.ClosingHashPath(f.network.ID, 0, 1))
 	require.Equal(t, f.source.Results[3].Version.Hash[:], body)
 	for path, expected := range map[string]int{
-		protocol.ClosingHashPath(0, 4):                    http.StatusNotFound,
-		protocol.ChainPath(0, protocol.ChainHops, 0, 5):   http.StatusNotFound,
-		protocol.ClosingHashPath(1, 0):                    http.StatusMisdirectedRequest,
-		protocol.ChainPath(1, protocol.ChainHops, 0, 1):   http.StatusMisdirectedRequest,
-		protocol.ChainPath(0, protocol.ChainHops, 2, 2):   http.StatusBadRequest,
-		protocol.ChainPath(0, "other", 0, 1):              http.StatusBadRequest,
-		protocol.ChainPath(0, protocol.ChainHops, 0, 1e9): http.StatusBadRequest,
-		"/v1/shards/0/closing/01":                         http.StatusBadRequest,
-		"/v1/shards/65536/closing/1":                      http.StatusBadRequest,
+		protocol.ClosingHashPath(f.network.ID, 0, 4):                    http.StatusNotFound,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 5):   http.StatusNotFound,
+		protocol.ClosingHashPath(f.network.ID, 1, 0):                    http.StatusMisdirectedRequest,
+		protocol.ChainPath(f.network.ID, 1, protocol.ChainHops, 0, 1):   http.StatusMisdirectedRequest,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 2, 2):   http.StatusBadRequest,
+		protocol.ChainPath(f.network.ID, 0, "other", 0, 1):              http.StatusBadRequest,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 1e9): http.StatusBadRequest,
+		"/v1/shards/0/closing/01":                                       http.StatusBadRequest,
+		"/v1/shards/65536/closing/1":                                    http.StatusBadRequest,
 	} {
 		statusCode, cacheControl, _ := f.getPath(path)
 		require.Equal(t, []any{expected, "no-store"}, []any{statusCode, cacheControl}, path)
+	}
+}
+
+func TestOnlyPathsThatNameTheNetworkAreImmutable(t *testing.T) {
+	f := newFixture(t)
+	f.source.CloseEpoch()
+	f.deliverBlocks()
+	for path, unqualifiedPath := range map[string]string{
+		protocol.ClosingHashPath(f.network.ID, 0, 0):                  "/v1/shards/0/closing/0",
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 1): "/v1/shards/0/chain/hops/0/1",
+	} {
+		_, _, expectedBody := f.getPath(path)
+		statusCode, cacheControl, body := f.getPath(unqualifiedPath)
+		require.Equal(t, []any{http.StatusOK, "public, max-age=60", expectedBody}, []any{statusCode, cacheControl, body})
+
+		statusCode, cacheControl, _ = f.getPath(strings.Replace(path, f.network.ID.String(), protocol.NetworkID{1}.String(), 1))
+		require.Equal(t, []any{http.StatusBadRequest, "no-store"}, []any{statusCode, cacheControl})
+	}
+}
+
+func TestWitnessStatesOnlyItsCurrentEpochAsOpen(t *testing.T) {
+	f := newFixture(t)
+	for epoch, isOpen := range []bool{true, false} {
+		statusCode, _, body := f.getPath(protocol.ClosingHashPath(f.network.ID, 0, uint64(epoch)))
+		require.Equal(t, http.StatusNotFound, statusCode)
+		require.Equal(t, isOpen, string(body) == protocol.FormatOpenEpoch(f.network.ID, 0, uint64(epoch)), "%s", body)
 	}
 }
 

@@ -90,8 +90,7 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 		api.WithProtoFieldLimit(maxRequestFields), api.WithJSONFieldLimit(maxRequestFields),
 		connect.WithInterceptors(refusalInterceptor{s}))
 	mux.Handle(path, s.requireCaughtUp(handler))
-	mux.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", s.requireCaughtUp(s.serveImmutable("GetChain", s.getChain)))
-	mux.Handle("GET /v1/shards/{shard}/closing/{epoch}", s.requireCaughtUp(s.serveImmutable("GetClosingHash", s.getClosingHash)))
+	s.registerChainHandlers(mux)
 }
 
 func (s *Service) requireCaughtUp(next http.Handler) http.Handler {

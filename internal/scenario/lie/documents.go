@@ -2,6 +2,7 @@ package lie
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strconv"
 
@@ -33,7 +34,8 @@ func (p *Proxy) newDocumentHandler(
 			return
 		case mode == scenario.LieStale:
 			p.countLie(mode)
-			http.NotFound(writer, request) // It claims that the epoch has not closed.
+			writer.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(writer, protocol.FormatOpenEpoch(p.Network.ID, p.Gateway.Shard, query.lastEpoch))
 			return
 		default:
 			body = falsify(ctx, mode, query)
@@ -62,7 +64,7 @@ func flipMiddleBit(body []byte) []byte {
 
 func (p *Proxy) falsifyChain(ctx context.Context, mode scenario.LieMode, query documentQuery) []byte {
 	fetchChain := func(lastEpoch uint64) []byte {
-		return p.fetchPath(ctx, protocol.ChainPath(p.Gateway.Shard, query.chainMode, query.firstEpoch, lastEpoch))
+		return p.fetchPath(ctx, protocol.ChainPath(p.Network.ID, p.Gateway.Shard, query.chainMode, query.firstEpoch, lastEpoch))
 	}
 	switch mode {
 	case scenario.LieAltered:
@@ -85,9 +87,9 @@ func (p *Proxy) falsifyChain(ctx context.Context, mode scenario.LieMode, query d
 func (p *Proxy) falsifyClosingHash(ctx context.Context, mode scenario.LieMode, query documentQuery) []byte {
 	switch mode {
 	case scenario.LieAltered:
-		return flipMiddleBit(p.fetchPath(ctx, protocol.ClosingHashPath(p.Gateway.Shard, query.lastEpoch)))
+		return flipMiddleBit(p.fetchPath(ctx, protocol.ClosingHashPath(p.Network.ID, p.Gateway.Shard, query.lastEpoch)))
 	case scenario.LieWrongQuestion:
-		return p.fetchPath(ctx, protocol.ClosingHashPath(p.Gateway.Shard, query.lastEpoch-1))
+		return p.fetchPath(ctx, protocol.ClosingHashPath(p.Network.ID, p.Gateway.Shard, query.lastEpoch-1))
 	}
 	fork := p.forger.getFork(ctx, mode, query.lastEpoch+1)
 	if fork == nil {

@@ -77,8 +77,8 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure, p.serveSubmit))
 	routes.Handle(api.GatewayServiceWatchCreditsProcedure,
 		connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
-	routes.Handle("GET /v1/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
-	routes.Handle("GET /v1/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
+	routes.Handle("GET /v1/networks/{network}/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
+	routes.Handle("GET /v1/networks/{network}/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
 	p.server = http.Server{
 		Handler: routes, ReadHeaderTimeout: readHeaderTimeout, Protocols: new(http.Protocols), ErrorLog: relay.ErrorLog,
 		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {

@@ -39,7 +39,7 @@ func (e Environment) ExtendDocuments(
 		documents = append(documents, &e.Network.Genesis.BuildCommittee(gateway.Shard).Document)
 	}
 	for firstEpoch := uint64(len(documents) - 1); firstEpoch < lastEpoch; firstEpoch = uint64(len(documents) - 1) {
-		path := protocol.ChainPath(gateway.Shard, protocol.ChainStrict, firstEpoch,
+		path := protocol.ChainPath(e.Network.ID, gateway.Shard, protocol.ChainStrict, firstEpoch,
 			min(lastEpoch, firstEpoch+protocol.ChainStrict.PageEpochs()))
 		body, err := e.FetchBody(ctx, gateway.URL+path)
 		var chain protocol.Chain

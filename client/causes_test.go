@@ -1,0 +1,92 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestOnlyTheGatewaysOwnStatementOpensAnEpoch(t *testing.T) {
+	network := protocol.NetworkID{1}
+	for body, isStatement := range map[string]bool{
+		protocol.FormatOpenEpoch(network, 2, 3):               true,
+		protocol.FormatOpenEpoch(network, 2, 4):               false,
+		protocol.FormatOpenEpoch(protocol.NetworkID{9}, 2, 3): false,
+		"404 page not found\n":                                false,
+		"":                                                    false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusNotFound)
+			_, _ = io.WriteString(writer, body)
+		}))
+		t.Cleanup(server.Close)
+		opened := newConnection(t.Context(), Gateway{URL: server.URL}, dialTCP)
+		opened.network = network
+		_, err := opened.FetchClosingHash(t.Context(), 2, 3)
+		require.Error(t, err)
+		require.Equal(t, isStatement, errors.Is(err, lightclient.ErrEpochOpen), "%q", body)
+	}
+}
+
+func TestServerWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
+	handler := http.NotFoundHandler()
+	plain, secure, closed := httptest.NewServer(handler), httptest.NewTLSServer(handler), httptest.NewServer(handler)
+	t.Cleanup(plain.Close)
+	t.Cleanup(secure.Close)
+	closed.Close()
+	untrusted := httptest.NewUnstartedServer(handler)
+	untrusted.EnableHTTP2 = true
+	untrusted.StartTLS()
+	t.Cleanup(untrusted.Close)
+	trusting := secure.Client().Transport.(*http.Transport).TLSClientConfig
+	for name, test := range map[string]struct {
+		url       string
+		tlsConfig *tls.Config
+		isNamed   bool
+	}{
+		"cleartext":             {plain.URL, nil, true},
+		"TLS":                   {secure.URL, trusting, true},
+		"untrusted certificate": {untrusted.URL, nil, false},
+		"refused connection":    {closed.URL, nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opened := newConnection(t.Context(), Gateway{URL: test.url}, dialTCP)
+			opened.tlsConfig = test.tlsConfig
+			opened.startMultiplexing()
+			_, err := opened.FetchHeader(t.Context())
+			require.Error(t, err)
+			require.Equal(t, test.isNamed, strings.Contains(err.Error(), "did not answer over HTTP/2"), "%v", err)
+		})
+	}
+}
+
+func TestClockIsBlamedOnlyIfEveryGatewayDisagreesWithIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		localOffsets []time.Duration // From each gateway's clock.
+		expected     error
+	}{
+		"no response":       {},
+		"right":             {localOffsets: []time.Duration{0, time.Second}},
+		"one wrong gateway": {localOffsets: []time.Duration{0, time.Hour}},
+		"both directions":   {localOffsets: []time.Duration{-time.Hour, time.Hour}},
+		"ahead":             {[]time.Duration{16 * time.Second, time.Hour}, &ClockError{15 * time.Second}},
+		"behind":            {[]time.Duration{-time.Hour, -11 * time.Minute}, &ClockError{-11 * time.Minute}},
+	} {
+		date, opened := time.Unix(1_800_000_000, 0).UTC(), []*connection{{}}
+		for _, offset := range test.localOffsets {
+			opened = append(opened, &connection{})
+			opened[len(opened)-1].clockOffset.recordDate(date.Format(http.TimeFormat), date.Add(offset), date.Add(offset))
+		}
+		require.Equal(t, test.expected, (&Client{connections: [][]*connection{opened}}).CheckClock(), name)
+	}
+}

@@ -1,0 +1,318 @@
+package lightclient_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/clienttest"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// trueEpochCount is the number of closed epochs in the true history of a forkFixture.
+const trueEpochCount = 3
+
+// forkFixture has a shard 0 whose committee changed completely in each epoch, and a shard 1 that recorded those changes.
+type forkFixture struct {
+	*fixture
+	tips []*protocol.CertifiedHeader // One true header of shard 0 for each epoch.
+}
+
+func runWithHistory(t *testing.T, name string, test func(*testing.T, *forkFixture)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			f := &forkFixture{fixture: newFixture(t, ledgertest.Options{})}
+			for range trueEpochCount {
+				f.tips = append(f.tips, f.shards[0].Chain.CertifyTip())
+				f.shards[0].CloseEpochs(1, clienttest.Turnover{Interval: 1, MemberCount: 4})
+			}
+			f.shards[1].CloseEpochs(trueEpochCount, clienttest.Turnover{})
+			f.shards[1].Update(func(chain *ledgertest.Chain) {
+				for range trueEpochCount {
+					chain.ReceiveFrom(f.shards[0].Chain)
+				}
+			})
+			test(t, f)
+			time.Sleep(time.Minute) // Requests that the test left running time out.
+		})
+	})
+}
+
+// newLongFork returns a fork that the leaked keys of epoch 0 have extended by epochCount epochs.
+func (f *forkFixture) newLongFork(t *testing.T, epochCount int) *clienttest.Shard {
+	fork := f.newFork(t)
+	fork.CloseEpochs(epochCount, clienttest.Turnover{})
+	return fork
+}
+
+// laggingGateway is an honest gateway that has not seen the end of the epoch of tip.
+type laggingGateway struct {
+	lightclient.Provider
+	tip *protocol.CertifiedHeader
+}
+
+func (g laggingGateway) FetchHeader(context.Context) (*protocol.CertifiedHeader, error) {
+	return g.tip, nil
+}
+
+func (g laggingGateway) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	switch {
+	case epoch == g.tip.Header.Epoch:
+		return protocol.Hash{}, lightclient.ErrEpochOpen
+	case epoch > g.tip.Header.Epoch:
+		return protocol.Hash{}, errors.New("status 404")
+	}
+	return g.Provider.FetchClosingHash(ctx, shard, epoch)
+}
+
+// foreignGateway serves shard 1, and knows the closing hashes that closings knows.
+type foreignGateway struct {
+	lightclient.Provider
+	closings lightclient.Provider
+}
+
+func (g foreignGateway) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	hash, err := g.closings.FetchClosingHash(ctx, shard, epoch)
+	if err != nil {
+		err = errors.New("status 421")
+	}
+	return hash, err
+}
+
+// evasiveGateway serves only the chains that start at the genesis and end at lastEpoch, so it yields no evidence.
+type evasiveGateway struct {
+	lightclient.Provider
+	lastEpoch uint64
+}
+
+func (g evasiveGateway) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+	if firstEpoch != 0 || lastEpoch != g.lastEpoch {
+		return nil, errors.New("status 500")
+	}
+	return g.Provider.FetchChain(ctx, mode, firstEpoch, lastEpoch)
+}
+
+// askInOrder makes the client prefer gateways in the given order, among those of one shard.
+func askInOrder(gateways []*lightclient.Gateway) []*lightclient.Gateway {
+	for index, gateway := range gateways {
+		gateway.GetHealth().RecordFailure(time.Now().Add(time.Duration(index)*time.Hour), nil)
+	}
+	return gateways
+}
+
+// verifyTip has a new wallet verify the newest header of the first gateway.
+func (f *forkFixture) verifyTip(t *testing.T, gateways []*lightclient.Gateway) error {
+	tip, err := gateways[0].Provider.FetchHeader(t.Context())
+	require.NoError(t, err)
+	return f.newClient(t, askInOrder(gateways)).VerifyHeader(t.Context(), gateways[0], tip)
+}
+
+func (f *forkFixture) requireNothingTrusted(t *testing.T, err error) {
+	require.Error(t, err)
+	if checkpoint := f.loadCheckpoint(); checkpoint != nil {
+		require.Zero(t, checkpoint.Document.Epoch)
+	}
+}
+
+func TestOneHonestWitnessRefutesAForkOfAnyLength(t *testing.T) {
+	listGateways := map[string]func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway{
+		"current witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, liar, f.shards[0], liar, liar)
+		},
+		"slow witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, liar, &mockProvider{Provider: f.shards[0], roundTrip: 1400 * time.Millisecond}, liar, liar)
+		},
+		"lagging witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, liar, laggingGateway{f.shards[0], f.tips[1]}, liar, liar)
+		},
+		"accomplices of another shard": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, liar, f.shards[0], f.shards[0]), newGateways(1, liar, liar)...)
+		},
+		"witness of another shard": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, liar)...)
+		},
+		"witness of another shard without closing hashes": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, liar)...)
+		},
+	}
+	for name, listGateways := range listGateways {
+		for epochCount := range trueEpochCount + 3 {
+			runWithHistory(t, fmt.Sprintf("%s/%d epochs", name, epochCount), func(t *testing.T, f *forkFixture) {
+				liar := evasiveGateway{f.newLongFork(t, epochCount), uint64(epochCount)}
+				f.requireNothingTrusted(t, f.verifyTip(t, listGateways(f, liar)))
+
+				f.store = &memoryStore{}
+				require.NoError(t, f.verifyTip(t, newGateways(0, liar, liar, liar)), "the fork is valid but for the honest witness")
+			})
+		}
+	}
+}
+
+func TestLongerForkLeavesEvidenceIfItsGatewayServesIt(t *testing.T) {
+	runWithHistory(t, "one more epoch", func(t *testing.T, f *forkFixture) {
+		fork := f.newLongFork(t, trueEpochCount+1)
+		requireEvidence(t, f.fixture, f.verifyTip(t, newGateways(0, fork, f.shards[0], fork, fork)))
+	})
+}
+
+func TestHonestGatewayIsNotForgottenWhenAnotherSourceIsTried(t *testing.T) {
+	runWithHistory(t, "as a source that no witness confirmed", func(t *testing.T, f *forkFixture) {
+		fork := evasiveGateway{f.newLongFork(t, trueEpochCount+1), trueEpochCount + 1}
+		gateways := askInOrder(newGateways(0, fork, fork, fork, f.shards[0]))
+		client := f.newClient(t, gateways)
+		require.Error(t, client.VerifyHeader(t.Context(), gateways[3], f.shards[0].Chain.CertifyTip()))
+		tip, _ := fork.FetchHeader(t.Context())
+		f.requireNothingTrusted(t, client.VerifyHeader(t.Context(), gateways[0], tip))
+	})
+	runWithHistory(t, "as a witness for a source that then failed", func(t *testing.T, f *forkFixture) {
+		fork := f.newLongFork(t, trueEpochCount)
+		var hasFailed atomic.Bool
+		source := &mockProvider{Provider: fork, roundTrip: time.Millisecond}
+		source.fetchChain = func(firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+			if !hasFailed.Swap(true) {
+				return nil, errors.New("status 500")
+			}
+			return fork.FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
+		}
+		gateways := askInOrder(newGateways(0, source, f.shards[0], fork, fork))
+		client := f.newClient(t, gateways)
+		require.ErrorContains(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()), "status 500")
+		time.Sleep(time.Second)
+		gateways[1].GetHealth().RecordFailure(time.Now().Add(100*time.Hour), nil) // A new draw would ask it last.
+		f.requireNothingTrusted(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()))
+	})
+}
+
+func TestFalseClosingHeaderThatNamesTheTrueDocumentIsRefused(t *testing.T) {
+	runWithHistory(t, "witness of another shard", func(t *testing.T, f *forkFixture) {
+		chain, err := f.shards[0].FetchChain(t.Context(), protocol.ChainStrict, 0, trueEpochCount)
+		require.NoError(t, err)
+		closing := &chain.Steps[trueEpochCount-1].Closing
+		header := closing.Header
+		header.Accounts.Root[0]++
+		*closing = *f.network.CertifyHeader(&header, f.shards[0].GetDocument(trueEpochCount-1))
+		liar := &mockProvider{
+			Provider: f.shards[0], closingHash: new(protocol.HashValue(&header)),
+			fetchChain: func(uint64, uint64) (*protocol.Chain, error) { return chain, nil },
+		}
+		f.clockOffset = 5 * time.Second
+		gateways := askInOrder(append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, liar)...))
+		client := f.newClient(t, gateways)
+		require.NoError(t, client.VerifyHeader(t.Context(), gateways[0], f.shards[0].Chain.CertifyTip()))
+		require.ErrorIs(t, client.VerifyHeader(t.Context(), gateways[0], closing), lightclient.ErrRetired)
+	})
+}
+
+func TestForkOfTheOwnShardVouchesForNoPeerCommittee(t *testing.T) {
+	runWithHistory(t, "one more epoch", func(t *testing.T, f *forkFixture) {
+		peerFork := clienttest.NewShards(t, f.network)[1]
+		peerFork.CloseEpochs(1, clienttest.Turnover{Interval: 1, MemberCount: 4})
+		fork := f.newLongFork(t, trueEpochCount+1)
+		fork.Update(func(chain *ledgertest.Chain) { chain.ReceiveFrom(peerFork.Chain) })
+		liar := evasiveGateway{fork, trueEpochCount + 1}
+		client := f.newClient(t, askInOrder(append(newGateways(0, liar, f.shards[0], liar, liar), newGateways(1, peerFork)...)))
+		_ = client.AdoptPeerCommittee(t.Context(), 0, 1) // It fails, or adopts what the honest gateway proves.
+		checkpoint, err := client.GetCheckpoint(1)
+		require.NoError(t, err)
+		require.Equal(t, *f.shards[1].GetDocument(checkpoint.Document.Epoch), checkpoint.Document)
+	})
+}
+
+// stallingWitness answers a request for a closing hash at once, and no other request.
+type stallingWitness struct {
+	hash *protocol.Hash // Nil claims that the epoch is open.
+}
+
+func awaitCancellation(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (w stallingWitness) FetchClosingHash(context.Context, protocol.ShardID, uint64) (protocol.Hash, error) {
+	if w.hash == nil {
+		return protocol.Hash{}, lightclient.ErrEpochOpen
+	}
+	return *w.hash, nil
+}
+
+func (stallingWitness) FetchHeader(ctx context.Context) (*protocol.CertifiedHeader, error) {
+	return nil, awaitCancellation(ctx)
+}
+
+func (stallingWitness) FetchChain(ctx context.Context, _ protocol.ChainMode, _, _ uint64) (*protocol.Chain, error) {
+	return nil, awaitCancellation(ctx)
+}
+
+func (stallingWitness) FetchAccount(ctx context.Context, _ *protocol.ReadToken, _, _ uint64) (*protocol.AccountView, error) {
+	return nil, awaitCancellation(ctx)
+}
+
+func (stallingWitness) FetchPeerCommittee(ctx context.Context, _ protocol.ShardID) (*protocol.PeerCommitteeProof, error) {
+	return nil, awaitCancellation(ctx)
+}
+
+// forgingGateway serves shard 1, and alters the document that it records for shard 0.
+type forgingGateway struct {
+	*clienttest.Shard
+	alterProof func(*protocol.PeerCommitteeProof)
+}
+
+func (g forgingGateway) FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error) {
+	proof, err := g.Shard.FetchPeerCommittee(ctx, peer)
+	g.alterProof(proof)
+	return proof, err
+}
+
+func TestWitnessesWithoutKeysNeitherBlockNorHaltAWallet(t *testing.T) {
+	for name, listLiars := range map[string]func(*forkFixture) (local, foreign []lightclient.Provider){
+		"many that dissent and prove nothing": func(*forkFixture) (local, foreign []lightclient.Provider) {
+			open, closed := stallingWitness{}, stallingWitness{&protocol.Hash{1}}
+			return []lightclient.Provider{open, closed, open, closed, closed}, []lightclient.Provider{open, closed}
+		},
+		"true but old histories": func(f *forkFixture) (local, foreign []lightclient.Provider) {
+			return []lightclient.Provider{laggingGateway{f.shards[0], f.tips[1]}, laggingGateway{f.shards[0], f.tips[2]}}, nil
+		},
+		"a true record without a closing hash": func(f *forkFixture) (local, foreign []lightclient.Provider) {
+			return nil, []lightclient.Provider{f.shards[1]}
+		},
+		"a record that is not in the header": func(f *forkFixture) (local, foreign []lightclient.Provider) {
+			return nil, []lightclient.Provider{forgingGateway{f.shards[1], func(proof *protocol.PeerCommitteeProof) {
+				proof.Document.Epoch++
+			}}}
+		},
+		"a record under another committee": func(f *forkFixture) (local, foreign []lightclient.Provider) {
+			return nil, []lightclient.Provider{forgingGateway{f.shards[1], func(proof *protocol.PeerCommitteeProof) {
+				proof.Header.Certificate.Signatures[0][0]++
+			}}}
+		},
+	} {
+		runWithHistory(t, name, func(t *testing.T, f *forkFixture) {
+			local, foreign := listLiars(f)
+			startedAt := time.Now()
+			require.NoError(t, f.verifyTip(t, append(
+				newGateways(0, append([]lightclient.Provider{f.shards[0]}, local...)...),
+				newGateways(1, append(foreign, f.shards[0], f.shards[0])...)...)))
+			require.LessOrEqual(t, time.Since(startedAt), 3*time.Second, "simulated time: the liars' proofs time out together")
+			require.Equal(t, *f.shards[0].GetDocument(trueEpochCount), f.loadCheckpoint().Document)
+		})
+	}
+}
+
+func TestSecondHeaderAtTheCheckpointLeavesEvidenceAfterARestart(t *testing.T) {
+	f := newFixture(t, ledgertest.Options{})
+	f.appendBlockAfter(time.Second)
+	f.readHonestBalance(t)
+	fork := f.newFork(t)
+	require.Equal(t, f.loadCheckpoint().Height, fork.Chain.CertifyTip().Header.Height)
+	_, err := f.readBalance(t, fork, f.shards[0], f.shards[0])
+	require.Equal(t, requireEvidence(t, f, err).First.Header.Header, *f.getTip())
+	require.NoError(t, f.loadCheckpoint().Evidence.Verify(f.network.ID))
+}
