@@ -1207,8 +1207,10 @@ type ListPaymentKeysRequest struct {
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The number of the account's keys to skip.
 	AfterCount uint64 `protobuf:"varint,2,opt,name=after_count,json=afterCount,proto3" json:"after_count,omitempty"`
-	// 1 to 65,536. The gateway waits up to 2 s until the account has after_count + count keys.
-	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// 1 to 65,536. The account must have after_count + count keys.
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// The gateway waits up to 2 s until it has reached this height.
+	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1262,13 @@ func (x *ListPaymentKeysRequest) GetAfterCount() uint64 {
 func (x *ListPaymentKeysRequest) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *ListPaymentKeysRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
 	}
 	return 0
 }
@@ -2407,12 +2416,14 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"paymentKey\"q\n" +
 	"\x15GetKeyReceiptResponse\x12#\n" +
 	"\rreceipt_proof\x18\x01 \x01(\fR\freceiptProof\x123\n" +
-	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"e\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"\x84\x01\n" +
 	"\x16ListPaymentKeysRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1f\n" +
 	"\vafter_count\x18\x02 \x01(\x04R\n" +
 	"afterCount\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"<\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\"<\n" +
 	"\x17ListPaymentKeysResponse\x12!\n" +
 	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +

@@ -166,6 +166,12 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 		case location.Receipt != nil:
 		case errors.Is(err, ledger.ErrExpired):
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_EXPIRED, "%v", err)
+		case errors.Is(err, ledger.ErrStalePoint):
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_STALE_POINT, "%v", err)
+		case errors.Is(err, ledger.ErrFuturePoint):
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "%v", err)
+		case errors.Is(err, ledger.ErrFeeAboveLimit):
+			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT, "%v", err)
 		case errors.Is(err, ledger.ErrUnknownSender):
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER, "%v", err)
 		case err != nil:

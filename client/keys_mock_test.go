@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 type accountKey struct {
@@ -54,5 +55,14 @@ func (g *mockGateway) ListPaymentKeys(ctx context.Context, request *api.ListPaym
 		response.PaymentKeys = fault.alterKeys(response.GetPaymentKeys())
 	}
 	time.Sleep(fault.keyDelay)
+	return response, nil
+}
+
+func (g *mockGateway) GetTariff(ctx context.Context, _ *api.GetTariffRequest) (*api.GetTariffResponse, error) {
+	response := &api.GetTariffResponse{}
+	g.runLocked(ctx, func() {
+		proof, _ := g.shard.Chain.State.Head().ProveTariff(g.shard.Chain.CertifyTip())
+		response.TariffProof = codec.Encode(proof)
+	})
 	return response, nil
 }

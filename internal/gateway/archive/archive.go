@@ -36,6 +36,7 @@ type Config struct {
 type Archive struct {
 	log     *store.Segments
 	index   *index.Index
+	keys    *keyLog
 	config  Config
 	heights atomic.Pointer[heightSet]
 	damage  atomic.Pointer[error]
@@ -66,9 +67,15 @@ func Open(config Config) (*Archive, error) {
 	}
 	a.heights.Store(&point.heights)
 	if err == nil {
+		a.keys, err = openKeyLog(config.FS, config.Directory, config.SegmentBytes)
+	}
+	if err == nil {
 		replayer := logReplayer{archive: a}
 		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"),
 			config.SegmentBytes, point.position, replayer.replayRecord)
+		if err != nil {
+			err = errors.Join(err, a.keys.close())
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), opened.Close())
@@ -98,6 +105,7 @@ func (a *Archive) storeBlock(block queuedBlock) error {
 		entries = appendIndexEntries(entries, position, group)
 		chunk.chunkIndex++
 	}
+	a.keys.addKeys(receipts)
 	a.publishBlock(height, blockPosition, entries)
 	return nil
 }
@@ -130,5 +138,5 @@ func (a *Archive) CheckDamage() error {
 
 // Close syncs and releases the archive.
 func (a *Archive) Close() error {
-	return errors.Join(a.storeQueued(), a.log.Sync(), a.log.Close(), a.index.Close())
+	return errors.Join(a.storeQueued(), a.log.Sync(), a.log.Close(), a.index.Close(), a.keys.close())
 }

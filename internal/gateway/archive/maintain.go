@@ -44,6 +44,10 @@ func (a *Archive) Sync() error {
 	if err := a.log.Sync(); err != nil {
 		return err
 	}
+	// The keys must be durable before the recovery point passes their receipts.
+	if err := a.keys.flush(); err != nil {
+		return err
+	}
 	if err := a.index.Flush(codec.Encode(point), floor<<chunkLevel); err != nil {
 		return err
 	}
@@ -100,6 +104,7 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 		case <-compactTicks:
 			// A compaction with nothing to claim returns at once, so at most one per level is running.
 			tasks.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
+			tasks.Go(func() { reportError(a.recordDamage(a.keys.index.Compact(ctx))) })
 		}
 	}
 }

@@ -142,20 +142,10 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 }
 
 // ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
+// The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
-	const keyBytes = len(protocol.PaymentKey{})
-	keys, missingCount, first := make([]byte, count*keyBytes), count, protocol.KeyedNonceBase+afterCount+1
-	err := r.scanMatches(computeAccountKey(&account)+listNonces, first, first+uint64(count)-1, count, func(match Match) bool {
-		if offset := match.Receipt.Nonce - first; match.Receipt.Account == account && offset < uint64(count) {
-			copy(keys[int(offset)*keyBytes:], match.Receipt.PaymentKey[:])
-			missingCount--
-		}
-		return true
-	})
-	if err == nil && missingCount > 0 {
-		err = r.missingErr
-	}
-	return keys, err
+	keys, err := r.archive.keys.listKeys(account, afterCount+1, count)
+	return keys, r.archive.recordDamage(err)
 }
 
 // FindByNonce returns the receipt that used or voided a nonce of sender.

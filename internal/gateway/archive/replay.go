@@ -25,6 +25,7 @@ func (r *logReplayer) replayRecord(position store.Position, record []byte) error
 			return fmt.Errorf("chunk at position %d: %w", position, err)
 		}
 		r.entries = appendIndexEntries(r.entries, position, receipts)
+		r.archive.keys.addKeys(receipts)
 		r.missingCount -= uint64(len(chunk.receipts))
 	} else if err := codec.Decode(record, &r.block); err == nil {
 		r.position, r.entries, r.missingCount = position, nil, r.block.countReceipts()

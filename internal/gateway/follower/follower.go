@@ -31,7 +31,7 @@ type Config struct {
 	Archive *archive.Archive
 	Loop    *eventloop.Loop
 	Logger  *slog.Logger
-	// Pool lacks Publisher, CheckTransaction and ObserveLatency, which the follower sets.
+	// Pool lacks Publisher, CheckTransaction, IsAuthorized and ObserveLatency, which the follower sets.
 	Pool pool.Config
 	// Followers are the gateways whose batches this gateway admits.
 	Followers  []peer.ID
@@ -59,6 +59,7 @@ func New(now time.Time, config Config) *Follower {
 	f := &Follower{config: config, largeProofs: map[protocol.Address]protocol.AccountProof{}}
 	config.Pool.Publisher = &f.publisher
 	config.Pool.CheckTransaction = f.checkTransaction
+	config.Pool.IsAuthorized = f.isAuthorized
 	config.Pool.ObserveLatency = f.recordLatency
 	f.pool = pool.New(now, config.Pool)
 	f.credits = subscription.NewCreditWatcher(&f.publisher)

@@ -90,14 +90,18 @@ func (f *Follower) proveAccount(address protocol.Address) protocol.AccountProof 
 	return proof
 }
 
+func (f *Follower) isAuthorized(transaction *protocol.Transaction) bool {
+	account := f.config.Chain.State().GetAccountKeys(transaction.Sender)
+	isRecoveryKey := account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
+	return account.HasKey(transaction.Key) || isRecoveryKey
+}
+
 // CheckKeys reports for each transaction whether its key is the current or the recovery key of its sender.
 func (f *Follower) CheckKeys(ctx context.Context, transactions []*protocol.Transaction) ([]bool, error) {
 	isAuthorized := make([]bool, len(transactions))
 	_, err := f.readState(ctx, func() {
 		for index, transaction := range transactions {
-			account := f.config.Chain.State().GetAccountKeys(transaction.Sender)
-			isRecoveryKey := account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
-			isAuthorized[index] = account.HasKey(transaction.Key) || isRecoveryKey
+			isAuthorized[index] = f.isAuthorized(transaction)
 		}
 	})
 	if err != nil {

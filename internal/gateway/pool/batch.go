@@ -172,14 +172,18 @@ func (p *Pool) releaseBatches(isSelected func(*batch) bool) {
 	})
 }
 
+// requeueEntry queues the active entry again. If it fails instead, the next variant that can execute replaces it.
 func (p *Pool) requeueEntry(entry *poolEntry) {
-	err := p.config.CheckTransaction(entry.transaction)
-	if err == nil && entry.attemptCount >= maxAttempts {
-		err = ErrSkipped
-	}
-	if err != nil {
+	for ; entry != nil; entry = p.findStandby(entry) {
+		err := p.config.CheckTransaction(entry.transaction)
+		if err == nil && entry.attemptCount >= maxAttempts {
+			err = ErrSkipped
+		}
+		if err == nil {
+			entry.isActive = true
+			p.queue.pushEntry(entry)
+			return
+		}
 		p.removeEntry(entry, subscription.Outcome{Err: err})
-	} else {
-		p.queue.pushEntry(entry)
 	}
 }

@@ -6,5 +6,8 @@
 // rate at which the shard consumes batches, so a backlog stays in the gateway, where senders are
 // treated equally, instead of in the validators' first-in-first-out pools.
 //
+// Transactions with one sender and one payment key or nonce are variants. One of them at a time goes to
+// the shard, and its receipt answers all.
+//
 // The package performs no I/O and reads no clock. All methods run on the event loop.
 package pool

@@ -16,8 +16,8 @@ const (
 	minCapacity     = 32768
 	// A transaction counts once more for each slotBytes of its encoding, so the capacity also bounds memory.
 	slotBytes = 512
-	// maxNonceVariants bounds the distinct transactions with one sender and nonce.
-	maxNonceVariants = 4
+	// maxVariants bounds the distinct transactions with one identity.
+	maxVariants = 16
 	// maxAttempts bounds how often the shard may skip a transaction that the gateway's state accepts.
 	maxAttempts           = 3
 	latencySampleInterval = 8
@@ -25,10 +25,13 @@ const (
 
 // Errors in a transaction's outcome, besides those of Config.CheckTransaction.
 var (
-	ErrFull        = errors.New("the transaction pool is full")
-	ErrSenderLimit = errors.New("the sender has reached its share of the transaction pool")
-	ErrNonceLimit  = errors.New("too many transactions with this sender and nonce are pending")
-	ErrSkipped     = errors.New("the validators repeatedly skipped the transaction")
+	ErrFull         = errors.New("the transaction pool is full")
+	ErrSenderLimit  = errors.New("the sender has reached its share of the transaction pool")
+	ErrVariantLimit = errors.New("too many transactions with this sender and nonce or payment key are pending")
+	ErrSkipped      = errors.New("the validators repeatedly skipped the transaction")
+	// ErrConsumed means that another transaction used the nonce or payment key, and that the pool could not establish
+	// the right to read its receipt.
+	ErrConsumed = errors.New("another transaction has used the nonce or payment key")
 	// ErrUndelivered leaves the transaction in the pool, so it can still execute.
 	ErrUndelivered = errors.New("the shard finalizes blocks without this gateway's batches, repeat the request on another gateway")
 )
@@ -42,6 +45,8 @@ type Config struct {
 	VerifierCount int
 	// CheckTransaction returns the reason why the next block would skip a transaction, or nil.
 	CheckTransaction func(*protocol.Transaction) error
+	// IsAuthorized reports whether a transaction's key can sign for its sender now.
+	IsAuthorized func(*protocol.Transaction) bool
 	// ObserveLatency receives the time from admission to receipt of a sample of the transactions.
 	ObserveLatency func(time.Duration)
 	// Upstreams, if not empty, are the gateways to which batches go instead of the committee.
@@ -49,27 +54,38 @@ type Config struct {
 	FirstSalt uint64 // Random, so that batch IDs differ between gateways and restarts.
 }
 
-type nonceKey struct {
-	sender [20]byte
-	nonce  uint64
+// identity is what at most one transaction can use: a payment key of a sender, or without one a nonce.
+type identity struct {
+	sender     [20]byte
+	paymentKey protocol.PaymentKey
+	nonce      uint64
+}
+
+func newIdentity(sender *protocol.Address, paymentKey protocol.PaymentKey, nonce uint64) identity {
+	if !paymentKey.IsZero() {
+		nonce = 0
+	}
+	return identity{sender: sender.KeyHash, paymentKey: paymentKey, nonce: nonce}
 }
 
 type poolEntry struct {
 	transaction  *protocol.Transaction
 	sender       *senderQueue
 	nextInQueue  *poolEntry
-	nextVariant  *poolEntry // With the same sender and nonce.
+	nextVariant  *poolEntry // With the same identity.
 	batch        *batch
 	waiters      []subscription.Waiter
 	firstWaiter  [1]subscription.Waiter // The initial storage of waiters.
 	admittedAt   time.Duration          // Since Pool.origin.
 	attemptCount uint8
 	isVerified   bool
+	isActive     bool // It is queued or in a batch. At most one variant is, so the shard checks one signing of a payment.
+	isConsumed   bool // Another transaction used its identity during its signature check.
 	isRemoved    bool
 }
 
-func (e *poolEntry) getKey() nonceKey {
-	return nonceKey{e.transaction.Sender.KeyHash, e.transaction.Nonce}
+func (e *poolEntry) getIdentity() identity {
+	return newIdentity(&e.transaction.Sender, e.transaction.PaymentKey, e.transaction.Nonce)
 }
 
 func (e *poolEntry) countSlots() int { return 1 + len(e.transaction.Bytes())/slotBytes }
@@ -87,7 +103,7 @@ func (e *poolEntry) addWaiter(waiter subscription.Waiter) {
 type Pool struct {
 	config        Config
 	origin        time.Time
-	entries       map[nonceKey]*poolEntry
+	entries       map[identity]*poolEntry
 	slotCount     int
 	answeredCount uint64
 	queue         fairQueue
@@ -116,7 +132,7 @@ type Pool struct {
 // New returns an empty pool.
 func New(now time.Time, config Config) *Pool {
 	pool := &Pool{
-		config: config, origin: now, entries: map[nonceKey]*poolEntry{}, queue: newFairQueue(), window: newWindow(),
+		config: config, origin: now, entries: map[identity]*poolEntry{}, queue: newFairQueue(), window: newWindow(),
 		nextSalt: config.FirstSalt, resentAt: map[peer.ID]time.Time{},
 	}
 	if len(config.Upstreams) > 0 {
@@ -150,7 +166,7 @@ func (p *Pool) Add(now time.Time, target *subscription.Subscription, transaction
 
 // reserveEntry returns nil without an error if the pool already has transaction.
 func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscription.Waiter, capacity int) (*poolEntry, error) {
-	key := nonceKey{transaction.Sender.KeyHash, transaction.Nonce}
+	key := newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)
 	firstVariant, variantCount := p.entries[key], 0
 	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
 		if entry.transaction.ID == transaction.ID {
@@ -163,8 +179,8 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	if err := p.config.CheckTransaction(transaction); err != nil {
 		return nil, err
 	}
-	if variantCount >= maxNonceVariants {
-		return nil, ErrNonceLimit
+	if variantCount >= maxVariants {
+		return nil, ErrVariantLimit
 	}
 	freeSlots := capacity - p.slotCount
 	if freeSlots <= 0 {
@@ -183,19 +199,44 @@ func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscripti
 	return entry, nil
 }
 
-// ResolveReceipt answers the transactions whose nonce the receipt at receiptIndex of block has used.
+// ResolveReceipt answers the transactions whose nonce or payment key the receipt at receiptIndex of block has used.
 func (p *Pool) ResolveReceipt(now time.Time, block *subscription.Block, receiptIndex int) {
 	receipt := &block.Receipts[receiptIndex]
-	for entry := p.entries[nonceKey{receipt.Account.KeyHash, receipt.Nonce}]; entry != nil; entry = entry.nextVariant {
-		// Only the sender may read another transaction's receipt. An unverified entry gets it after the shard skips it.
-		if entry.isVerified || entry.transaction.ID == receipt.TransactionID {
+	for entry := p.entries[newIdentity(&receipt.Account, receipt.PaymentKey, receipt.Nonce)]; entry != nil; entry = entry.nextVariant {
+		// Only the sender may read another transaction's receipt, and its key may have changed since the admission.
+		switch {
+		case entry.transaction.ID == receipt.TransactionID || (entry.isVerified && p.config.IsAuthorized(entry.transaction)):
 			p.answeredCount++
 			if p.answeredCount%latencySampleInterval == 1 {
 				p.config.ObserveLatency(now.Sub(p.origin) - entry.admittedAt)
 			}
 			p.removeEntry(entry, subscription.Outcome{Block: block, ReceiptIndex: uint32(receiptIndex)})
+		case entry.isVerified:
+			p.removeEntry(entry, subscription.Outcome{Err: ErrConsumed})
+		default:
+			entry.isConsumed = true
 		}
 	}
+}
+
+// hasActiveVariant reports whether another transaction with the identity of entry is queued or in a batch.
+func (p *Pool) hasActiveVariant(entry *poolEntry) bool {
+	for variant := p.entries[entry.getIdentity()]; variant != nil; variant = variant.nextVariant {
+		if variant.isActive {
+			return true
+		}
+	}
+	return false
+}
+
+// findStandby returns the oldest verified transaction with the identity of the removed entry, or nil.
+func (p *Pool) findStandby(removed *poolEntry) (oldest *poolEntry) {
+	for variant := p.entries[removed.getIdentity()]; variant != nil; variant = variant.nextVariant {
+		if variant.isVerified {
+			oldest = variant
+		}
+	}
+	return oldest
 }
 
 // removeEntry leaves entry in its queue or batch, which skip it.
@@ -217,7 +258,7 @@ func (p *Pool) removeEntry(entry *poolEntry, outcome subscription.Outcome) {
 }
 
 func (p *Pool) unlinkVariant(entry *poolEntry) {
-	key := entry.getKey()
+	key := entry.getIdentity()
 	switch previous := p.entries[key]; {
 	case previous != entry:
 		for previous.nextVariant != entry {

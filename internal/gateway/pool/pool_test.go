@@ -32,25 +32,28 @@ type fixture struct {
 	mailbox     peertest.Mailbox
 	executor    peertest.Executor
 	publisher   subscription.Publisher
-	executed    map[nonceKey]protocol.Hash
+	executed    map[identity]protocol.Hash
 	consumed    map[protocol.Hash]bool
 	received    []*mempool.Batch // What firstMember holds.
 	messages    []peertest.Message
 	resentCount int
+	revokedKey  protocol.PublicKey
 }
 
 func newFixture(t require.TestingT, upstreams ...peer.ID) *fixture {
-	f := &fixture{t: t, now: time.Unix(1000, 0), executed: map[nonceKey]protocol.Hash{}, consumed: map[protocol.Hash]bool{}}
+	f := &fixture{t: t, now: time.Unix(1000, 0), executed: map[identity]protocol.Hash{}, consumed: map[protocol.Hash]bool{}}
+	f.revokedKey = protocol.PublicKey{1}
 	f.Pool = New(f.now, Config{
 		Network: f.mailbox.NewNetwork(peer.ID{9}), Publisher: &f.publisher, Executor: &f.executor, VerifierCount: 2,
 		CheckTransaction: f.checkTransaction, ObserveLatency: func(time.Duration) {}, Upstreams: upstreams,
+		IsAuthorized: func(transaction *protocol.Transaction) bool { return transaction.Key != f.revokedKey },
 	})
 	f.SetCommittee([]peer.ID{firstMember, {2}})
 	return f
 }
 
 func (f *fixture) checkTransaction(transaction *protocol.Transaction) error {
-	if _, isUsed := f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}]; isUsed {
+	if _, isUsed := f.executed[newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)]; isUsed {
 		return errNonceUsed
 	}
 	if transaction.ValidUntil != 0 && transaction.ValidUntil < protocol.NewTimestamp(f.now) {
@@ -142,10 +145,11 @@ func (f *fixture) executeBlock(capacity int) (block *subscription.Block, ids []p
 		f.consumed[ids[len(ids)-1]] = true
 		for _, transaction := range f.received[0].Transactions {
 			if f.checkTransaction(transaction) == nil {
-				f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}] = transaction.ID
+				f.executed[newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)] = transaction.ID
 				block.Receipts = append(block.Receipts, protocol.Receipt{
 					Account:       transaction.Sender,
 					Nonce:         transaction.Nonce,
+					PaymentKey:    transaction.PaymentKey,
 					TransactionID: transaction.ID,
 				})
 			}
@@ -285,7 +289,7 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		executedCount += len(f.commitBlock(blockTransactions).Receipts)
 		f.advanceTime(100 * time.Millisecond)
 	}
-	require.Contains(t, f.executed, nonceKey{newContent(1, 1).Sender.KeyHash, 1})
+	require.Contains(t, f.executed, identity{sender: newContent(1, 1).Sender.KeyHash, nonce: 1})
 	require.LessOrEqual(t, executedCount, 2*minWindow, "the wallet waits for the window, not for the burst")
 }
 
@@ -334,6 +338,9 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": func(t *rapid.T) {
 				content := newContent(rapid.IntRange(0, 2).Draw(t, "sender"), rapid.Uint64Range(1, 5).Draw(t, "nonce"))
+				if rapid.Bool().Draw(t, "isKeyed") {
+					content.HasMaxFee, content.PaymentKey, content.Nonce = true, protocol.PaymentKey{byte(content.Nonce)}, 0
+				}
 				content.ValidUntil = protocol.NewTimestamp(f.now).Add(rapid.SampledFrom([]time.Duration{time.Second, time.Hour}).Draw(t,
 					"validity"))
 				submit(content.Sign(signingKey))
@@ -362,9 +369,9 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 			outcomes := targets[index].TakeOutcomes()
 			require.Len(t, outcomes, 1)
 			if outcome := outcomes[0]; outcome.Err == nil {
-				require.Equal(t, f.executed[nonceKey{transaction.Sender.KeyHash, transaction.Nonce}],
+				require.Equal(t, f.executed[newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)],
 					outcome.Block.Receipts[outcome.ReceiptIndex].TransactionID)
-			} else if !errors.Is(outcome.Err, ErrNonceLimit) {
+			} else if !errors.Is(outcome.Err, ErrVariantLimit) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}
 		}

@@ -52,9 +52,14 @@ func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 		p.removeEntry(job[index], subscription.Outcome{Err: protocol.ErrInvalidSignature})
 	}
 	for _, entry := range job {
+		if entry.isConsumed {
+			p.removeEntry(entry, subscription.Outcome{Err: ErrConsumed})
+		}
 		if !entry.isRemoved {
 			entry.isVerified = true
-			p.queue.pushEntry(entry)
+			if entry.isActive = !p.hasActiveVariant(entry); entry.isActive {
+				p.queue.pushEntry(entry)
+			}
 			p.releaseWaitersIfUndelivered(entry)
 		}
 	}

@@ -38,6 +38,15 @@ func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (e
 	return encoded, err
 }
 
+// proveAccountAt returns the newest state of the account of token, once the gateway has reached minHeight.
+func (s *Service) proveAccountAt(ctx context.Context, token *protocol.ReadToken, minHeight uint64) (*follower.AccountState, error) {
+	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
+		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
+			errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
+	}
+	return s.config.Follower.ProveAccount(ctx, token)
+}
+
 // GetAccount implements api.GatewayServiceHandler.
 func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeBalance)
@@ -45,12 +54,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	checkpointHeight := request.GetCheckpointHeight()
-	minHeight := max(checkpointHeight, request.GetMinHeight())
-	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
-		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
-			errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
-	}
-	state, err := s.config.Follower.ProveAccount(ctx, token)
+	state, err := s.proveAccountAt(ctx, token, max(checkpointHeight, request.GetMinHeight()))
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +75,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		response.Balance = account.Balance
 		response.HighestNonce = account.Nonces.Highest
 		response.EntryCount = account.EntryCount
+		response.PaymentKeyCount = account.PaymentKeys.Count
 	}
 	return response, nil
 }
@@ -119,7 +124,9 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	if nonce == 0 {
 		return nil, fmt.Errorf("%w: nonces start at 1", protocol.ErrInvalidNonce)
 	}
-	if account := state.Proof.Account; account == nil || account.Nonces.IsUnused(nonce) {
+	account := state.Proof.Account
+	isKeyed := nonce > protocol.KeyedNonceBase && nonce-protocol.KeyedNonceBase <= countPaymentKeys(account)
+	if !isKeyed && (account == nil || account.Nonces.IsUnused(nonce)) {
 		return nil, fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height)
 	}
 	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {

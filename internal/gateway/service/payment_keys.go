@@ -2,17 +2,18 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
-
-	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
+
+// maxRefreshKeys is the size up to which a page of keys does not wait behind statements. A payer that keeps its index
+// current asks for fewer.
+const maxRefreshKeys = 8192
 
 // GetKeyReceipt implements api.GatewayServiceHandler.
 func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptRequest) (*api.GetKeyReceiptResponse, error) {
@@ -40,28 +41,53 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 // ListPaymentKeys implements api.GatewayServiceHandler.
 func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentKeysRequest) (*api.ListPaymentKeysResponse, error) {
 	afterCount, count := request.GetAfterCount(), uint64(request.GetCount())
-	if count == 0 || count > api.MaxPageKeys || afterCount > math.MaxInt64 {
-		return nil, fmt.Errorf("%w: count is %d after %d keys, expected 1 to %d", errMalformed, count, afterCount, api.MaxPageKeys)
+	if count == 0 || count > api.MaxPageKeys {
+		return nil, fmt.Errorf("%w: count is %d, expected 1 to %d", errMalformed, count, api.MaxPageKeys)
 	}
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.config.Follower.ProveAccount(ctx, token)
+	state, err := s.proveAccountAt(ctx, token, request.GetMinHeight())
 	if err != nil {
 		return nil, err
 	}
-	if account := state.Proof.Account; account == nil || account.PaymentKeys.Count < afterCount+count {
-		return nil, fmt.Errorf("%w: the account has fewer than %d payment keys", errNotCaughtUp, afterCount+count)
+	height, keyCount := state.View.Tip.Header.Height, countPaymentKeys(state.Proof.Account)
+	if afterCount > keyCount || count > keyCount-afterCount {
+		return nil, fmt.Errorf("%w: the request is for %d payment keys after %d, the account has %d at height %d",
+			archive.ErrNotFound, count, afterCount, keyCount, height)
 	}
-	response := &api.ListPaymentKeysResponse{}
-	return response, s.historyLane.runWork(ctx, func() (err error) {
-		response.PaymentKeys, err = s.config.Archive.NewReader(state.View.Tip.Header.Height).ListKeys(token.Address, afterCount, int(count))
-		return errors.Join(err, httplimit.ChargeResponse(ctx, len(response.GetPaymentKeys())))
-	})
+	lane, response := s.historyLane, &api.ListPaymentKeysResponse{}
+	if count <= maxRefreshKeys {
+		lane = s.readLane
+	}
+	if err := lane.runWork(ctx, func() (err error) {
+		if err = httplimit.ChargeResponse(ctx, int(count)*len(protocol.PaymentKey{})); err == nil {
+			response.PaymentKeys, err = s.config.Archive.NewReader(height).ListKeys(token.Address, afterCount, int(count))
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+// countPaymentKeys returns 0 for an absent account.
+func countPaymentKeys(account *protocol.Account) uint64 {
+	if account == nil {
+		return 0
+	}
+	return account.PaymentKeys.Count
 }
 
 // GetTariff implements api.GatewayServiceHandler.
 func (s *Service) GetTariff(context.Context, *api.GetTariffRequest) (*api.GetTariffResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("the shard's headers commit to no tariff"))
+	view := s.config.Follower.GetView()
+	proof, isAvailable := view.Version.ProveTariff(view.Tip)
+	if !isAvailable {
+		return nil, fmt.Errorf("%w: its newest header is of protocol version 1, which commits to no tariff", errNotCaughtUp)
+	}
+	return &api.GetTariffResponse{
+		TariffProof: codec.Encode(proof), Fee: proof.Tariff.Fee, Currency: summarizeCurrency(proof.Tariff.Currency),
+	}, nil
 }

@@ -47,6 +47,7 @@ func (s *Service) buildStatus(now time.Time, view *follower.View) *api.GetStatus
 		EpochEndsAtUs: int64(document.EndsAt), Fee: view.Version.Registry.Parameters.Fee, Channels: summarizeChannels(view.Version),
 		MemberCount: uint32(len(document.Members)), TotalStake: document.SumStake(),
 		OnlineStake:           s.sumOnlineStake(view.Version.Committee, selectViewsSince(views, now.Add(-signerPeriod))),
+		Currency:              summarizeCurrency(view.Version.GetTariff().Currency),
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		PoolSize:              uint64(s.config.Follower.GetPoolStats().Size),
 		HistoryComplete:       s.config.Archive.FindMissingHeight(1) > view.Tip.Header.Height,

@@ -24,7 +24,7 @@ import (
 // submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
 const submitOneTimeout = 10 * time.Second
 
-var errNonceUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce", errNotCaughtUp)
+var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce or payment key", errNotCaughtUp)
 
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
@@ -166,15 +166,10 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	var unproven []uint32
 	if err := s.retryLane.runWork(ctx, func() error {
 		for _, outcome := range outcomes {
-			transaction, cause := r.transactions[outcome.Index], outcome.Err
-			var match archive.Match
-			if errors.Is(cause, ledger.ErrNonceUsed) {
-				match, cause = reader.FindByNonce(transaction.Sender, transaction.Nonce)
-				if cause == nil {
-					matches[outcome.Index] = match
-				} else if errors.Is(cause, archive.ErrNotFound) {
-					cause = errNonceUncertified
-				}
+			transaction := r.transactions[outcome.Index]
+			match, cause := findConsumer(reader, transaction, outcome.Err)
+			if cause == nil {
+				matches[outcome.Index] = match
 			}
 			if cause != nil || match.Receipt.TransactionID != transaction.ID {
 				unproven = append(unproven, outcome.Index)
@@ -195,6 +190,27 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 		r.addMatches(view, reader, matches)
 		return nil
 	})
+}
+
+// findConsumer returns the receipt that used the payment key or nonce of transaction, which was not admitted because of
+// cause. Without one, it returns the reason to refuse.
+func findConsumer(reader *archive.Reader, transaction *protocol.Transaction, cause error) (match archive.Match, err error) {
+	isUsed := errors.Is(cause, ledger.ErrNonceUsed) || errors.Is(cause, ledger.ErrKeyUsed) || errors.Is(cause, pool.ErrConsumed)
+	switch {
+	case !transaction.PaymentKey.IsZero(): // The state holds only recent keys, so any cause can hide an older use.
+		match, err = reader.FindByKey(transaction.Sender, transaction.PaymentKey)
+	case isUsed:
+		match, err = reader.FindByNonce(transaction.Sender, transaction.Nonce)
+	default:
+		return match, cause
+	}
+	switch isAbsent := errors.Is(err, archive.ErrNotFound); {
+	case isUsed && isAbsent:
+		return match, errUseUncertified
+	case !isUsed && (isAbsent || errors.Is(err, archive.ErrIncomplete)):
+		return match, cause
+	}
+	return match, err
 }
 
 // refuseUnproven refuses the validly signed transactions at indexes that have a wrong key or another cause.

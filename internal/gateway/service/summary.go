@@ -10,6 +10,13 @@ func summarizeHeader(header *protocol.Header) *api.HeaderSummary {
 	return &api.HeaderSummary{Shard: uint32(header.Shard), Epoch: header.Epoch, Height: header.Height, TimeUs: int64(header.Time)}
 }
 
+func summarizeCurrency(currency protocol.Currency) *api.Currency {
+	if currency.IsZero() {
+		return nil
+	}
+	return &api.Currency{Code: currency.Code, Decimals: uint32(currency.Decimals)}
+}
+
 func summarizeChannels(version *ledger.Version) (summaries []*api.ChannelSummary) {
 	for peerShard, channel := range version.Channels {
 		if peerShard != int(version.Header.Shard) {

@@ -1,0 +1,236 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	paymentKeyBytes = len(protocol.PaymentKey{})
+	maxRecordKeys   = 4096
+)
+
+var (
+	tagKeyRecord     = codec.Tag{Domain: "XK", Version: 1}
+	tagKeyLogSummary = codec.Tag{Domain: "XL", Version: 1}
+)
+
+// keyRecord holds consecutive payment keys of one account. Its index entry has firstNumber as the ordinal.
+type keyRecord struct {
+	account     protocol.Address
+	firstNumber uint64
+	keys        []byte
+}
+
+// Code implements codec.Value.
+func (r *keyRecord) Code(c *codec.Codec) {
+	c.Tag(tagKeyRecord)
+	r.account.Code(c)
+	c.Varint(&r.firstNumber)
+	c.Bytes(&r.keys, maxRecordKeys*paymentKeyBytes)
+}
+
+func (r *keyRecord) countKeys() uint64 { return uint64(len(r.keys) / paymentKeyBytes) }
+
+// keyLogSummary is the recovery point of the key log's index.
+type keyLogSummary struct {
+	end store.Position
+}
+
+// Code implements codec.Value.
+func (s *keyLogSummary) Code(c *codec.Codec) {
+	c.Tag(tagKeyLogSummary)
+	c.Varint(&s.end)
+}
+
+// numberedKey is the key of a receipt with its Receipt.GetKeyNumber.
+type numberedKey struct {
+	number uint64
+	key    protocol.PaymentKey
+}
+
+// keyLog lists the payment keys of each account. It buffers them until the archive flushes its index, so that a busy
+// account's keys form few records. After a crash the archive's replay supplies the buffered keys again, which can
+// store a key twice. Retention deletes nothing from it.
+type keyLog struct {
+	log   *store.Segments
+	index *index.Index
+
+	mutex  sync.RWMutex
+	active map[protocol.Address][]numberedKey
+	frozen map[protocol.Address][]numberedKey // Only the flushing goroutine changes it.
+}
+
+func openKeyLog(fileSystem vfs.FS, directory string, segmentBytes uint64) (*keyLog, error) {
+	opened, encodedSummary, err := index.Open(fileSystem, fileSystem.PathJoin(directory, "key-index"))
+	if err != nil {
+		return nil, err
+	}
+	k := &keyLog{index: opened, active: map[protocol.Address][]numberedKey{}}
+	var summary keyLogSummary
+	if encodedSummary != nil {
+		err = codec.Decode(encodedSummary, &summary)
+	}
+	if err == nil {
+		k.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, "keys"), segmentBytes, summary.end, nil)
+	}
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return k, nil
+}
+
+// addKeys buffers the payment keys of finalized receipts.
+func (k *keyLog) addKeys(receipts []protocol.Receipt) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for slot := range receipts {
+		if receipt := &receipts[slot]; !receipt.PaymentKey.IsZero() {
+			k.active[receipt.Account] = append(k.active[receipt.Account], numberedKey{receipt.GetKeyNumber(), receipt.PaymentKey})
+		}
+	}
+}
+
+// flush makes the keys so far durable. Calls must not overlap. After an error the next call writes them again.
+func (k *keyLog) flush() error {
+	k.mutex.Lock()
+	for account, keys := range k.frozen {
+		k.active[account] = append(keys, k.active[account]...)
+	}
+	k.frozen, k.active = k.active, make(map[protocol.Address][]numberedKey, len(k.active))
+	k.mutex.Unlock()
+	if len(k.frozen) == 0 {
+		return nil
+	}
+	// After a failure, this keeps repeated records from filling the log's buffer.
+	if err := k.log.Sync(); err != nil {
+		return err
+	}
+	entries, err := k.appendFrozen()
+	if err = errors.Join(err, k.log.Sync()); err != nil {
+		return err
+	}
+	k.index.Add(entries)
+	k.index.Freeze()
+	if err := k.index.Flush(codec.Encode(&keyLogSummary{end: k.log.GetEnd()}), 0); err != nil {
+		return err
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.frozen = nil
+	return nil
+}
+
+// appendFrozen appends the frozen keys to the log, and returns the index entries of their records.
+func (k *keyLog) appendFrozen() ([]index.Entry, error) {
+	entries := make([]index.Entry, 0, len(k.frozen))
+	var sorted []numberedKey
+	var record keyRecord
+	for account, keys := range k.frozen {
+		// Backfilled blocks arrive after newer ones. Readers share keys, so a copy is sorted.
+		sorted = append(sorted[:0], keys...)
+		slices.SortFunc(sorted, func(left, right numberedKey) int { return cmp.Compare(left.number, right.number) })
+		for keys = sorted; len(keys) > 0; {
+			record = keyRecord{account: account, firstNumber: keys[0].number, keys: record.keys[:0]}
+			for len(keys) > 0 && record.countKeys() < maxRecordKeys && keys[0].number == record.firstNumber+record.countKeys() {
+				record.keys, keys = append(record.keys, keys[0].key[:]...), keys[1:]
+			}
+			position, err := k.log.Append(&record)
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, index.Entry{Key: computeAccountKey(&account), Ordinal: record.firstNumber, Value: position})
+		}
+	}
+	return entries, nil
+}
+
+// keyPage collects the keys of one account from firstNumber on, which arrive in any order and may repeat.
+type keyPage struct {
+	firstNumber  uint64
+	keys         []byte
+	missingCount int
+}
+
+// getKey returns the storage of the key at offset, which is zero while the key is missing.
+func (p *keyPage) getKey(offset uint64) *protocol.PaymentKey {
+	return (*protocol.PaymentKey)(p.keys[offset*uint64(paymentKeyBytes):])
+}
+
+func (p *keyPage) setKey(number uint64, key protocol.PaymentKey) {
+	if offset := number - p.firstNumber; offset < uint64(len(p.keys)/paymentKeyBytes) && p.getKey(offset).IsZero() {
+		*p.getKey(offset) = key
+		p.missingCount--
+	}
+}
+
+// listKeys returns the concatenation of count keys of account from firstNumber on, or ErrIncomplete.
+func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count int) ([]byte, error) {
+	page := &keyPage{firstNumber: firstNumber, keys: make([]byte, count*paymentKeyBytes), missingCount: count}
+	// A key leaves the buffers after it is indexed, so reading in this order misses none. Lists are only appended to.
+	k.mutex.RLock()
+	frozen, active := k.frozen[account], k.active[account]
+	k.mutex.RUnlock()
+	for _, buffer := range [...][]numberedKey{frozen, active} {
+		for _, buffered := range buffer {
+			page.setKey(buffered.number, buffered.key)
+		}
+	}
+	if page.missingCount > 0 {
+		if err := k.readRecords(account, page, firstNumber+uint64(count)-1); err != nil {
+			return nil, err
+		}
+	}
+	if page.missingCount > 0 {
+		return nil, fmt.Errorf("%w: it lacks %d of the %d payment keys from number %d on", ErrIncomplete, page.missingCount, count, firstNumber)
+	}
+	return page.keys, nil
+}
+
+// readRecords adds the stored keys of account up to lastNumber to page.
+func (k *keyLog) readRecords(account protocol.Address, page *keyPage, lastNumber uint64) error {
+	var entries []index.Entry
+	lowestNumber := page.firstNumber - min(page.firstNumber, maxRecordKeys-1)
+	if err := k.index.Scan(computeAccountKey(&account), lowestNumber, lastNumber, func(entry index.Entry) bool {
+		entries = append(entries, entry)
+		return true
+	}); err != nil {
+		return err
+	}
+	// The records that start before the page come last, and are read only until the page is complete.
+	slices.SortFunc(entries, func(left, right index.Entry) int { return cmp.Compare(right.Ordinal, left.Ordinal) })
+	for len(entries) > 0 && page.missingCount > 0 {
+		positions := []store.Position{entries[0].Value}
+		for len(positions) < len(entries) && entries[len(positions)].Ordinal >= page.firstNumber {
+			positions = append(positions, entries[len(positions)].Value)
+		}
+		entries = entries[len(positions):]
+		slices.Sort(positions)
+		records, err := k.log.ReadAll(positions)
+		if err != nil {
+			return err
+		}
+		for _, encoded := range records {
+			var record keyRecord
+			if err := codec.Decode(encoded, &record); err != nil {
+				return err
+			}
+			for offset := 0; record.account == account && offset < int(record.countKeys()); offset++ {
+				page.setKey(record.firstNumber+uint64(offset), protocol.PaymentKey(record.keys[offset*paymentKeyBytes:]))
+			}
+		}
+	}
+	return nil
+}
+
+func (k *keyLog) close() error { return errors.Join(k.log.Close(), k.index.Close()) }

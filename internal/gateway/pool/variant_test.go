@@ -1,0 +1,78 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/protocol"
+)
+
+// signPayment returns a signing of the payment with key that expires after validity.
+func (f *fixture) signPayment(key byte, validity time.Duration, signer *protocol.PrivateKey) *protocol.Transaction {
+	content := newContent(1, 0)
+	content.HasMaxFee, content.PaymentKey, content.ValidUntil = true, protocol.PaymentKey{key}, protocol.NewTimestamp(f.now).Add(validity)
+	return content.Sign(signer)
+}
+
+func (f *fixture) listReceivedIDs() (ids []protocol.Hash) {
+	for _, batch := range f.received {
+		for _, transaction := range batch.Transactions {
+			ids = append(ids, transaction.ID)
+		}
+	}
+	return ids
+}
+
+func TestSigningsOfOnePaymentShareOneReceiptAndTheShardSeesOne(t *testing.T) {
+	f := newFixture(t)
+	first, otherPayment := f.signPayment(1, time.Hour, signingKey), f.signPayment(2, time.Hour, signingKey)
+	targets := []*subscription.Subscription{f.submit(first), f.submit(f.signPayment(1, 2*time.Hour, signingKey))}
+	f.submit(otherPayment)
+	f.advanceTime(0)
+	targets = append(targets, f.submit(f.signPayment(1, 3*time.Hour, signingKey)))
+	f.advanceTime(batchInterval)
+	require.Equal(t, []protocol.Hash{first.ID, otherPayment.ID}, f.listReceivedIDs())
+	block := f.commitBlock(2)
+	for _, target := range targets {
+		require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
+	}
+	require.Empty(t, f.entries)
+}
+
+func TestNextSigningReplacesOneThatTheShardSkips(t *testing.T) {
+	f := newFixture(t)
+	valid := f.signPayment(1, time.Hour, signingKey)
+	expiring := f.submit(f.signPayment(1, time.Millisecond, signingKey), f.signPayment(1, 2*time.Millisecond, signingKey))
+	target := f.submit(valid)
+	f.advanceTime(0)
+	f.advanceTime(batchInterval)
+	require.Empty(t, f.commitBlock(1).Receipts)
+	require.Equal(t, []subscription.Outcome{{Err: errExpired}, {Index: 1, Err: errExpired}}, expiring.TakeOutcomes())
+	f.advanceTime(maxBatchInterval)
+	require.Equal(t, []protocol.Hash{valid.ID}, f.listReceivedIDs())
+	require.Equal(t, []subscription.Outcome{{Block: f.commitBlock(1)}}, target.TakeOutcomes())
+}
+
+func TestSigningIsNotSentIfItsPaymentExecutesDuringItsSignatureCheck(t *testing.T) {
+	f := newFixture(t)
+	f.submit(f.signPayment(1, time.Hour, signingKey))
+	f.advanceTime(0)
+	late := f.submit(f.signPayment(1, 2*time.Hour, signingKey))
+	f.commitBlock(1)
+	f.advanceTime(batchInterval)
+	require.Empty(t, f.messages)
+	require.Equal(t, []subscription.Outcome{{Err: ErrConsumed}}, late.TakeOutcomes())
+}
+
+func TestKeyThatWasRevokedAfterAdmissionGetsNoOtherReceipt(t *testing.T) {
+	f, revokedKey := newFixture(t), protocol.NewPrivateKey([32]byte{2})
+	f.submit(f.signPayment(1, time.Hour, signingKey))
+	revoked := f.submit(f.signPayment(1, time.Hour, revokedKey))
+	f.advanceTime(0)
+	f.revokedKey = revokedKey.PublicKey()
+	f.commitBlock(1)
+	require.Equal(t, []subscription.Outcome{{Err: ErrConsumed}}, revoked.TakeOutcomes())
+}
