@@ -23,15 +23,17 @@ type viewState struct {
 // roundState is this validator's progress in the current view.
 type roundState struct {
 	enteredAt    time.Time
-	proposalAt   time.Time    // Zero until the proposal arrives.
-	votedAt      time.Time    // Zero until the notarize vote is sent.
-	timedOutAt   time.Time    // Zero unless the view timeout expired.
-	isRejected   bool         // The proposal is invalid, or this leader failed to build one.
-	sentVotes    []SignedVote // Durable votes, to be sent again.
-	hasNullified bool         // The nullify vote is signed, but possibly not yet durable.
+	proposalAt   time.Time // Zero until the proposal arrives.
+	processingAt time.Time // Zero until the application has all data of the proposal.
+	votedAt      time.Time // Zero until the notarize vote is sent.
+	nullifiedAt  time.Time // Zero until the nullify vote is signed.
+	isRejected   bool      // The proposal is invalid, or this leader failed to build one.
+	omitsWork    bool      // The proposal's Execution.OmitsWork.
+	isForwarded  bool      // The leader has been sent the certificate that opened the view.
 	// nullifyCollector is the only first recipient of the nullify vote. If it is nil, all members are.
 	nullifyCollector *memberState
-	resendAt         time.Time // Zero until the nullify vote is sent.
+	nullifyVotes     []SignedVote // The nullify vote, once it is durable.
+	resendAt         time.Time    // Zero until then.
 }
 
 func (s *epochState) ensureView(view uint64) *viewState {
@@ -117,18 +119,22 @@ func (e *Engine) addCertificate(now time.Time, certificate *protocol.Certificate
 	}
 	state.certificates[vote.Kind] = certificate
 	e.log.addCertificate(certificate)
+	if vote.View >= epoch.view {
+		e.recordViewOutcome(now, vote)
+	}
 	if vote.Kind != protocol.VoteNullify && vote.View > epoch.notarizedView {
+		if epoch.notarizedView <= epoch.finalizedView {
+			epoch.unfinalizedSince = now
+		}
 		epoch.notarizedView, epoch.notarizedAt = vote.View, now
 	}
 	if vote.Kind == protocol.VoteFinalize && vote.View > epoch.finalizedView {
-		epoch.finalizedView, epoch.finalizationSource = vote.View, source
-		e.timeouts.decreaseBackoff()
+		epoch.finalizedView, epoch.finalizationSource, epoch.unfinalizedSince = vote.View, source, now
 		maps.DeleteFunc(epoch.views, func(view uint64, _ *viewState) bool { return view+viewWindow < vote.View })
 	}
 	if vote.View < epoch.view {
 		return
 	}
-	e.recordViewOutcome(now, vote)
 	epoch.view, epoch.round = vote.View+1, roundState{enteredAt: now}
 	e.nextTickAt = now // The new view may have work for a step that this Tick has passed.
 	if vote.Kind == protocol.VoteNotarize && e.isActiveIn(vote.View) {

@@ -17,24 +17,30 @@ const (
 	testFetchDelay    = 20 * time.Millisecond
 )
 
-// testChain is an Application. A payload is a block time, and fetching copies from the source's memory.
+// testChain is an Application. A payload is a block time, which is odd for a block without work, and fetching copies from the source's memory.
 type testChain struct {
-	node         *testNode
-	headers      map[protocol.Hash]*protocol.Header
-	tip          Tip
-	executedAt   time.Time
-	isFetching   bool
-	isStuck      bool // BuildProposal never succeeds.
-	buildPayload func() []byte
+	node           *testNode
+	headers        map[protocol.Hash]*protocol.Header
+	tip            Tip
+	executedAt     time.Time
+	executionCount int
+	servedAt       time.Time     // When the last block with work was committed.
+	undeliveredAt  time.Time     // Unless zero, work that no leader has is waiting since then.
+	proposalDelay  time.Duration // Added to testBlockInterval.
+	isCensoring    bool          // Its blocks hold no work.
+	isFetching     bool
+	isStuck        bool // BuildProposal never succeeds.
+	buildPayload   func() []byte
 }
 
 func newTestChain(node *testNode) testChain {
 	genesis := &protocol.Header{}
 	hash := protocol.HashValue(genesis)
 	return testChain{
-		node:    node,
-		headers: map[protocol.Hash]*protocol.Header{hash: genesis},
-		tip:     Tip{Hash: hash, Committee: node.cluster.buildCommittee(0)},
+		node:     node,
+		servedAt: node.cluster.getTime(),
+		headers:  map[protocol.Hash]*protocol.Header{hash: genesis},
+		tip:      Tip{Hash: hash, Committee: node.cluster.buildCommittee(0)},
 	}
 }
 
@@ -42,12 +48,22 @@ func (h *testChain) GetTip() Tip              { return h.tip }
 func (h *testChain) IsValidator(peer.ID) bool { return true }
 func (h *testChain) SyncBlocks() error        { return nil }
 
-func (h *testChain) HasWork(now time.Time) bool {
-	if wait := h.executedAt.Add(testBlockInterval).Sub(now); wait > 0 && h.node.cluster.hasWork {
-		h.node.wakeAfter(wait)
-		return false
+// GetWaitingSince models an endless backlog, which every block serves unless its leader censors.
+func (h *testChain) GetWaitingSince(now time.Time) time.Time {
+	if !h.node.cluster.hasWork {
+		h.servedAt = now
+		return h.undeliveredAt
 	}
-	return h.node.cluster.hasWork
+	return peer.PickEarliest(h.servedAt, h.undeliveredAt)
+}
+
+func (h *testChain) DismissWork(time.Time, time.Time) { h.undeliveredAt = time.Time{} }
+
+func (h *testChain) PrepareProposal(time.Time, protocol.Hash) time.Time {
+	if !h.node.cluster.hasWork {
+		return time.Time{}
+	}
+	return peer.PickLatest(h.executedAt.Add(testBlockInterval+h.proposalDelay), testStart)
 }
 
 func (h *testChain) LoadHeader(_ time.Time, hash protocol.Hash, source peer.ID) *protocol.Header {
@@ -84,25 +100,35 @@ func (h *testChain) BuildProposal(now time.Time, _ protocol.Hash) ([]byte, error
 	if h.buildPayload != nil {
 		return h.buildPayload(), nil
 	}
-	blockTime := protocol.NewTimestamp(now)
+	blockTime := protocol.NewTimestamp(now) &^ 1
+	if h.isCensoring {
+		blockTime++
+	}
 	return codec.Encode(&blockTime), nil
 }
 
-func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error) {
+func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protocol.Hash, payload []byte) (Execution, error) {
+	c := h.node.cluster
+	if err := c.postponeExecution(h.node, payload); err != nil {
+		return Execution{}, err
+	}
 	parent, epoch := h.headers[parentHash], h.tip.Committee.Document.Epoch
 	if parent.IsClosing() && parent.Epoch == epoch {
 		h.node.cluster.t.Error("the engine executed a child of a closing block in the same epoch")
 	}
 	header := &protocol.Header{Network: testNetworkID, Epoch: epoch, Height: parent.Height + 1, ParentHash: parentHash}
 	if err := codec.Decode(payload, &header.Time); err != nil {
-		return nil, errors.New("payload is no block time")
+		return Execution{}, errors.New("payload is no block time")
 	}
 	if header.Time.Time().Sub(testStart) >= time.Duration(epoch+1)*h.node.cluster.epochDuration {
 		header.NextDocumentHash = protocol.Hash{1}
 	}
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
-	return header, nil
+	h.executionCount++
+	return Execution{Header: header, OmitsWork: !holdsWork(header) && c.detectsOmission}, nil
 }
+
+func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }
 
 func (h *testChain) Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID) {
 	c, hash := h.node.cluster, finalization.Vote.HeaderHash
@@ -119,6 +145,12 @@ func (h *testChain) Finalize(now time.Time, finalization *protocol.Certificate, 
 		height := h.headers[ancestor].Height
 		if known, isKnown := c.finalizedHashes[height]; (isKnown && known != ancestor) || height == 0 {
 			c.t.Fatalf("conflicting blocks are finalized at height %d", height)
+		}
+		if holdsWork(h.headers[ancestor]) {
+			h.servedAt = now
+			if _, isKnown := c.finalizedHashes[height]; !isKnown {
+				c.servedAt = append(c.servedAt, c.Now())
+			}
 		}
 		c.finalizedHashes[height] = ancestor
 	}

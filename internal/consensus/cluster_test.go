@@ -33,13 +33,17 @@ type testCluster struct {
 	random        *rand.Rand
 
 	// getDelay returns the delay of a message, or a negative value to drop it.
-	getDelay  func(from, to *testNode, message *Message) time.Duration
-	hasWork   bool
-	syncDelay time.Duration
+	getDelay        func(from, to *testNode, message *Message) time.Duration
+	hasWork         bool
+	syncDelay       time.Duration
+	detectsOmission bool // Members notice a block without work.
+	// postponeExecution returns the error, if any, by which node postpones a proposal.
+	postponeExecution func(node *testNode, payload []byte) error
 
 	finalized         []*protocol.CertifiedHeader // The newest certified header of each commit, without repeats.
 	finalizedHashes   map[uint64]protocol.Hash    // By height.
 	finalizedAt       []time.Duration
+	servedAt          []time.Duration // When each block with work was first committed.
 	messageCount      int
 	evidence          []*protocol.Evidence
 	signatureValidity map[string]bool
@@ -50,7 +54,8 @@ func newTestCluster(t *testing.T, stakesByEpoch ...[]uint64) *testCluster {
 	c := &testCluster{
 		t: t, stakesByEpoch: stakesByEpoch, epochDuration: 24 * time.Hour, random: rand.New(rand.NewPCG(1, 2)),
 		getDelay: fixDelay(time.Millisecond), hasWork: true, syncDelay: time.Millisecond,
-		finalizedHashes: map[uint64]protocol.Hash{}, signatureValidity: map[string]bool{},
+		postponeExecution: func(*testNode, []byte) error { return nil },
+		finalizedHashes:   map[uint64]protocol.Hash{}, signatureValidity: map[string]bool{},
 	}
 	for index := range stakesByEpoch[0] {
 		key := protocol.NewPrivateKey([32]byte{byte(index), 1})
@@ -123,6 +128,28 @@ func (c *testCluster) requireBlocks(count int, timeout time.Duration) (maxGap ti
 	return maxGap
 }
 
+// measureWorkGap runs for duration, and returns the longest time without a finalized block that holds work, and their count.
+func (c *testCluster) measureWorkGap(duration time.Duration) (maxGap time.Duration, blockCount int) {
+	firstIndex, previous := len(c.servedAt), c.Now()
+	c.RunFor(duration)
+	for _, instant := range c.servedAt[firstIndex:] {
+		maxGap, previous = max(maxGap, instant-previous), instant
+	}
+	maxGap, blockCount = max(maxGap, c.Now()-previous), len(c.servedAt)-firstIndex
+	c.t.Logf("%d blocks with work in %s, longest gap %s", blockCount, duration, maxGap)
+	return maxGap, blockCount
+}
+
+// waitForTurn runs until the last node has just entered a view of leader.
+func (c *testCluster) waitForTurn(leader *testNode) {
+	c.t.Helper()
+	isLeading := func() bool {
+		epoch := c.nodes[len(c.nodes)-1].engine.epoch
+		return epoch.getLeaderIndex(epoch.view) == leader.index
+	}
+	require.True(c.t, c.RunUntil(time.Minute, func() bool { return !isLeading() }) && c.RunUntil(time.Minute, isLeading))
+}
+
 // requireStall lets votes in flight arrive, and then expects no commit for duration.
 func (c *testCluster) requireStall(duration time.Duration) {
 	c.t.Helper()
@@ -167,6 +194,7 @@ type testNode struct {
 	wakeAt                   time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
 	withholdsVotes           bool
+	modifyMessage            func(message *Message) // Unless nil, changes what it sends.
 	sentVotes                []protocol.Vote
 }
 
@@ -176,7 +204,7 @@ func (n *testNode) wipeDisk() {
 
 func (n *testNode) start(isRestored bool) {
 	c := n.cluster
-	n.unsyncedRecords = nil
+	n.unsyncedRecords, n.servedAt = nil, c.getTime()
 	engine, err := New(c.getTime(), Config{
 		NetworkID: testNetworkID, Self: n.id, Application: &n.testChain, Network: n, Executor: n, Log: n,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
@@ -222,8 +250,11 @@ func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	require.NoError(c.t, codec.Decode(payload, message))
 	if n.withholdsVotes {
 		message.Votes = nil
-		payload = codec.Encode(message)
 	}
+	if n.modifyMessage != nil {
+		n.modifyMessage(message)
+	}
+	payload = codec.Encode(message)
 	c.messageCount++
 	for _, signed := range message.Votes {
 		if !slices.Contains(n.sentVotes[max(0, len(n.sentVotes)-4):], signed.Vote) {

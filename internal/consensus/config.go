@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -11,9 +12,20 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
-// ErrNotReady means that the application lacks data, which it is fetching. The engine repeats the call
-// in every Tick until the view ends.
-var ErrNotReady = errors.New("not ready")
+// Errors by which Application.ExecuteProposal postpones a proposal. The engine repeats the call in every Tick.
+var (
+	// ErrNotReady means that the application lacks data, which it is fetching. The wait counts against the leader.
+	ErrNotReady = errors.New("not ready")
+	// ErrInProgress is an ErrNotReady for which the application has all data and is working on it.
+	ErrInProgress = fmt.Errorf("%w: in progress", ErrNotReady)
+)
+
+// Execution is the result of a valid proposal.
+type Execution struct {
+	Header *protocol.Header
+	// OmitsWork means that the block leaves out work that its leader should have had, although there was room for it.
+	OmitsWork bool
+}
 
 // Tip is the newest committed block.
 type Tip struct {
@@ -30,17 +42,23 @@ type Application interface {
 	// IsValidator reports whether id is a registered validator or candidate of this shard. The engine
 	// itself admits the members of the current and the previous committee.
 	IsValidator(id peer.ID) bool
-	// HasWork reports whether the leader should propose now. It is polled in every Tick of the leader's
-	// view. Without work, the engine proposes after IdleInterval.
-	HasWork(now time.Time) bool
+	// GetWaitingSince returns since when work has been waiting without progress for a finalized block, or zero. It is
+	// polled in every Tick. A block is due one grace period later.
+	GetWaitingSince(now time.Time) time.Time
+	// DismissWork reports that every leader has had two turns without taking the work that has been waiting since
+	// waitingSince. So its sender did not deliver it to them, and GetWaitingSince should ignore that sender for a time.
+	DismissWork(now, waitingSince time.Time)
 	// LoadHeader returns the header of the tip, or of a stored block that descends from it through stored
 	// blocks. Otherwise it returns nil and fetches the missing blocks. It is polled in every Tick.
 	LoadHeader(now time.Time, hash protocol.Hash, source peer.ID) *protocol.Header
+	// PrepareProposal makes the work available for a child of the block that LoadHeader has just returned, and returns
+	// when to propose it, or zero. It is polled in every Tick of the leader's view, until a block is due.
+	PrepareProposal(now time.Time, parentHash protocol.Hash) (proposeAt time.Time)
 	// BuildProposal returns the payload of a child of the block that LoadHeader has just returned.
 	BuildProposal(now time.Time, parentHash protocol.Hash) (payload []byte, err error)
 	// ExecuteProposal executes and stores the child of the block that LoadHeader has just returned. The
 	// leader may be this validator. Any error but ErrNotReady rejects the proposal.
-	ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error)
+	ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (Execution, error)
 	// Finalize commits the block of a verified finalization, or fetches missing blocks. The call is repeated
 	// with the newest finalization every 125 ms until the tip has reached it.
 	Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID)

@@ -3,67 +3,99 @@ package consensus
 import (
 	"time"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
-// A leader is slow if it collects votes in slowLeaderFactor times the fastest leader's time plus slowLeaderMargin.
 const (
-	slowLeaderFactor = 3
-	slowLeaderMargin = 80 * time.Millisecond
+	// A demotion lasts baseDemotionTurns times demotionGrowth to the power of its level.
+	baseDemotionTurns = 16
+	demotionGrowth    = 4
+	maxDemotionLevel  = 3
+	// probationTurns is the number of notarized turns after which a demotion is forgotten.
+	probationTurns = 256
 )
 
-// demoteLeader makes this validator skip another leader for twice as many turns as the last time.
-func (e *Engine) demoteLeader(leader *memberState) {
-	if leader.id != e.config.Self {
-		leader.demotionTurns = min(max(2*leader.demotionTurns, minDemotionTurns), maxDemotionTurns)
-		leader.remainingTurns = leader.demotionTurns
-	}
+// reputation is what this validator has observed of one leader's turns. It rests on no other leader's turn and on no claim.
+type reputation struct {
+	debt           time.Duration // The delay of its recent turns beyond their allowance.
+	level          int           // The number of its demotions, up to maxDemotionLevel. Zero after the probation.
+	remainingTurns int           // The turns in which it is skipped.
+	goodTurnCount  int           // Its notarized turns since the last demotion.
 }
 
-// recordCollectionTime stores the time from this validator's vote to the leader's notarization, and
-// reports whether the leader was slow in this turn and the one before. It leaves out execution, which
-// depends on the size of the block.
-func (e *Engine) recordCollectionTime(leader *memberState, duration time.Duration) (isSlow bool) {
-	shorter := min(leader.collectionTime, duration)
-	leader.collectionTime = duration
-	for _, index := range e.epoch.leaderIndexes {
-		other := e.epoch.members[index].collectionTime
-		if other > 0 && index != e.epoch.selfIndex && shorter > e.timeouts.addViewDelays(slowLeaderFactor*other+slowLeaderMargin) {
-			return true
+// inheritReputations keeps a demoted leader from costing another timeout in a new epoch.
+func (s *epochState) inheritReputations(previous *epochState) {
+	for _, old := range previous.members {
+		if index, isMember := s.memberIndexes[old.id]; isMember {
+			s.members[index].reputation = old.reputation
 		}
 	}
-	return false
 }
 
-// recordViewOutcome updates demotions and the back-off when a certificate for vote ends the current view.
+// demoteLeader skips leader for a growing number of turns. It also skips the other leaders on probation for a short time,
+// so that faulty leaders that fail together cost one timeout at a time, and not one each in a row.
+func (s *epochState) demoteLeader(leader *reputation) {
+	*leader = reputation{level: min(leader.level+1, maxDemotionLevel), remainingTurns: baseDemotionTurns}
+	for range leader.level {
+		leader.remainingTurns *= demotionGrowth
+	}
+	for _, index := range s.leaderIndexes {
+		if other := &s.members[index].reputation; other.level > 0 {
+			other.remainingTurns = max(other.remainingTurns, baseDemotionTurns)
+		}
+	}
+}
+
+// getTurnStart returns the time from which this validator expected the current leader to work.
+func (e *Engine) getTurnStart(now time.Time) time.Time {
+	round := &e.epoch.round
+	expectedAt := peer.PickEarliest(now, round.proposalAt, e.epoch.waitingSince, e.getDueTime())
+	return peer.PickLatest(peer.PickLatest(round.enteredAt, e.detector.resumedAt), expectedAt)
+}
+
+// computeTurnDebt returns what the current view adds to its leader's debt if it ends now. A quick turn repays some.
+func (e *Engine) computeTurnDebt(now time.Time, isNotarized bool) time.Duration {
+	round, start, allowance := &e.epoch.round, e.getTurnStart(now), e.timing.getTurnAllowance()
+	switch {
+	case round.isRejected:
+		return allowance
+	case !isNotarized: // The time of a skipped view is not the leader's.
+		return max(0, peer.PickEarliest(now, round.nullifiedAt).Sub(start))
+	}
+	delay := now.Sub(start)
+	if !round.processingAt.IsZero() { // Execution depends on the size of the block, and on this machine.
+		delay -= peer.PickEarliest(now, round.votedAt).Sub(round.processingAt)
+	}
+	if round.omitsWork {
+		return max(delay-allowance, allowance/2)
+	}
+	return delay - allowance
+}
+
+// recordViewOutcome updates the back-off and the leader's reputation when a certificate for vote ends the current view.
 func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
-	epoch, round := e.epoch, &e.epoch.round
-	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
-	hasTimedOut := vote.View == epoch.view && !round.timedOutAt.IsZero()
-	// If the certificate comes long after the timeout, or a member is fenced, the quorum was probably missing and nobody was slow.
-	wasSlow := hasTimedOut && now.Sub(round.timedOutAt) < e.timeouts.getViewTimeout() && !epoch.hasFencedMember(now)
-	if wasSlow {
-		e.timeouts.increaseBackoff()
+	epoch, isNotarized := e.epoch, vote.Kind != protocol.VoteNullify
+	if !isNotarized {
+		e.nullifiedViewCount++
 	}
-	if vote.Kind != protocol.VoteNullify {
-		if vote.View == epoch.view && !round.votedAt.IsZero() && e.recordCollectionTime(leader, now.Sub(round.votedAt)) {
-			e.demoteLeader(leader)
-		} else if !hasTimedOut {
-			leader.demotionTurns, leader.remainingTurns = 0, 0
-		}
+	if vote.View != epoch.view || !e.isActiveIn(vote.View) { // This validator has not observed that view.
 		return
 	}
-	e.nullifiedViewCount++
-	if wasSlow || round.isRejected {
-		e.demoteLeader(leader)
-	} else if leader.remainingTurns > 0 {
-		leader.remainingTurns--
-	}
-	// Two rotations without a block mean that the members disagree about which leaders are usable.
-	if (vote.View-epoch.notarizedView)%uint64(2*len(epoch.leaderIndexes)+1) == 0 {
-		e.timeouts.increaseBackoff()
-		for _, index := range epoch.leaderIndexes {
-			epoch.members[index].remainingTurns = 0
+	if leaderIndex := epoch.getLeaderIndex(vote.View); leaderIndex != epoch.selfIndex {
+		leader := &epoch.members[leaderIndex].reputation
+		leader.remainingTurns = max(leader.remainingTurns-1, 0)
+		leader.debt = max(leader.debt+e.computeTurnDebt(now, isNotarized), 0)
+		if leader.debt >= e.timing.getTurnAllowance() {
+			epoch.demoteLeader(leader)
+		} else if isNotarized {
+			if leader.goodTurnCount++; leader.goodTurnCount >= probationTurns {
+				leader.level, leader.remainingTurns = 0, 0
+			}
 		}
 	}
+	if isNotarized {
+		e.decreaseBackoff(now.Sub(e.getTurnStart(now)))
+	}
+	e.recordOverdueView(now)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -20,17 +21,22 @@ var (
 // Engine is one validator's or candidate's part in agreement, across epochs. It is the peer.Component
 // for peer.TopicConsensus.
 type Engine struct {
-	config   Config
-	log      voteLog
-	timeouts timeoutPolicy
-	recovery recoveryState
-	silences silenceLog
-	epoch    *epochState
+	config    Config
+	log       voteLog
+	timing    timing
+	detector  failureDetector
+	recovery  recoveryState
+	offenders fetch.Penalties // Have sent something provably invalid.
+	epoch     *epochState
 
-	previousCommittee  *protocol.Committee
-	previousClosing    *protocol.Certificate // Nil if the tip skipped past that block.
-	earlyMessages      earlyMessageBuffer
-	laterEpochSource   *peer.ID // Has claimed a later epoch since the last periodic work.
+	previousCommittee *protocol.Committee
+	previousClosing   *protocol.Certificate // Nil if the tip skipped past that block.
+	earlyMessages     earlyMessageBuffer
+	laterEpochSources []peer.ID // Have claimed a later epoch since the last periodic work.
+	// audibleSince is the time since which this validator has been probing and has heard a quorum, or zero.
+	audibleSince       time.Time
+	startedAt          time.Time
+	nextPingAt         time.Time
 	nextPeriodicAt     time.Time
 	nextTickAt         time.Time // Computed by the current Tick.
 	nullifiedViewCount uint64
@@ -41,7 +47,7 @@ func New(now time.Time, config Config) (*Engine, error) {
 	if config.FindInvalidSignatures == nil {
 		config.FindInvalidSignatures = signature.FindInvalid
 	}
-	e := &Engine{config: config, silences: silenceLog{}, nextPeriodicAt: now}
+	e := &Engine{config: config, startedAt: now, nextPeriodicAt: now}
 	if err := e.log.load(&e.config); err != nil {
 		return nil, err
 	}
@@ -49,17 +55,29 @@ func New(now time.Time, config Config) (*Engine, error) {
 	return e, nil
 }
 
-// Handle implements peer.Component. The valid certificates of an invalid message still take effect.
+// Handle implements peer.Component. The valid certificates of an invalid message still take effect, and its sender
+// is then ignored for a growing time.
 func (e *Engine) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []byte) error {
 	e.followTip(now)
 	if !e.isKnownValidator(from) {
 		return fmt.Errorf("%w: %s", ErrUnknownSender, from)
 	}
+	if e.offenders.IsIgnored(now, from) {
+		return nil
+	}
+	err := e.handlePayload(now, from, payload)
+	if err != nil {
+		e.offenders.AddPenalty(now, from)
+	}
+	return err
+}
+
+func (e *Engine) handlePayload(now time.Time, from peer.ID, payload []byte) error {
 	message := new(Message)
 	if err := codec.Decode(payload, message); err != nil {
 		return err
 	}
-	e.silences.recordMessage(now, from)
+	e.detector.recordMessage(now, from)
 	if message.Sender.Epoch != e.epoch.number {
 		e.handleOtherEpoch(from, message, len(payload))
 		return nil
@@ -74,7 +92,7 @@ func (e *Engine) handleMessage(now time.Time, from peer.ID, message *Message) er
 		}
 	}
 	if message.ProbeNonce != 0 {
-		e.answerProbe(from, message.ProbeNonce)
+		e.answerProbe(now, from, message.ProbeNonce)
 	}
 	return nil
 }
@@ -89,7 +107,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 			return err
 		}
 	}
-	e.recordStatus(now, sender, message.Sender)
+	sender.status = message.Sender
 	for index := range message.Votes {
 		e.addVote(now, memberIndex, &message.Votes[index])
 	}
@@ -103,6 +121,12 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 	}
 	if message.ProbeReply != nil {
 		e.addProbeReply(now, memberIndex, message)
+	}
+	if message.PingTime != 0 {
+		e.answerPing(sender.id, message.PingTime)
+	}
+	if message.Pong != nil {
+		e.recordPong(now, sender.id, message.Pong)
 	}
 	return nil
 }
@@ -129,7 +153,6 @@ func (e *Engine) Tick(now time.Time) time.Time {
 		e.runPeriodicWork(now)
 	}
 	e.nextTickAt = e.nextPeriodicAt
-	e.sendHeartbeat(now)
 	e.advanceRecovery(now)
 	// Execution can take long, so finalize votes go to disk before it starts.
 	e.log.flush(now, e.listRetainedCertificates)
@@ -139,20 +162,24 @@ func (e *Engine) Tick(now time.Time) time.Time {
 	if e.canSign() {
 		e.proposeIfDue(now)
 		e.nullifyIfDue(now)
+		e.forwardCertificate(now)
 	}
 	e.broadcastFinalizeVotes(now)
+	e.sendHeartbeat(now)
 	e.announceStatusChange(now)
 	e.log.flush(now, e.listRetainedCertificates)
 	return e.nextTickAt
 }
 
 func (e *Engine) runPeriodicWork(now time.Time) {
-	e.timeouts.recordLateness(now, now.Sub(e.nextPeriodicAt))
-	e.nextPeriodicAt = now.Add(periodicInterval)
-	if source := e.laterEpochSource; source != nil {
-		e.laterEpochSource = nil
-		e.config.Application.CatchUp(now, *source)
+	if now.Sub(e.nextPeriodicAt) > leaderHeartbeatInterval+e.timing.roundTrip {
+		e.detector.resumedAt = now
 	}
+	e.nextPeriodicAt = now.Add(periodicInterval)
+	for _, source := range e.laterEpochSources {
+		e.config.Application.CatchUp(now, source)
+	}
+	e.laterEpochSources = nil
 	if e.epoch.isMember() {
 		e.epoch.requestedFinalizationView = 0
 		e.requestNewerCertificates(now)
@@ -166,8 +193,8 @@ func (e *Engine) scheduleTick(now, deadline time.Time) {
 	}
 }
 
-// isDue reports whether deadline has passed, and otherwise schedules a Tick for it.
-func (e *Engine) isDue(now, deadline time.Time) bool {
+// pollDeadline schedules a Tick for deadline, or reports that it has passed.
+func (e *Engine) pollDeadline(now, deadline time.Time) (hasPassed bool) {
 	e.scheduleTick(now, deadline)
 	return !deadline.After(now)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -22,14 +23,22 @@ type epochState struct {
 	key            *protocol.PrivateKey // Nil for a non-member, and if keyErr is set.
 	keyErr         error
 
-	anchorHash      protocol.Hash // The block of view 0, while committedView is 0.
-	views           map[uint64]*viewState
-	view            uint64 // One above the highest certified view.
-	round           roundState
-	notarizedView   uint64 // The highest view with a certified block.
-	notarizedAt     time.Time
-	proberFenceView uint64             // The newest prober recovers once a block above this view is finalized.
-	proposals       []*pendingProposal // In ascending order of view.
+	anchorHash    protocol.Hash // The block of view 0, while committedView is 0.
+	views         map[uint64]*viewState
+	view          uint64 // One above the highest certified view.
+	round         roundState
+	notarizedView uint64 // The highest view with a certified block.
+	notarizedAt   time.Time
+	proposals     []*pendingProposal // In ascending order of view.
+
+	waitingSince time.Time // The last result of Application.GetWaitingSince.
+	// unfinalizedSince is the time since which a notarized block has been waiting without any finalization.
+	unfinalizedSince time.Time
+	overdueViewCount int // The consecutive views that have ended while a block was overdue.
+
+	proberFenceView uint64          // The newest prober recovers once a block above this view is finalized.
+	probers         fetch.Penalties // Have set proberFenceView recently.
+	probeAnsweredAt map[peer.ID]time.Time
 
 	finalizedView             uint64
 	finalizationSource        peer.ID
@@ -52,13 +61,12 @@ func newEpochState(now time.Time, self peer.ID, tip Tip) *epochState {
 		number: document.Epoch, committee: tip.Committee, totalStake: document.SumStake(),
 		memberIndexes: make(map[peer.ID]int, len(nodeKeys)), leaderIndexes: ListLeaderIndexes(document),
 		selfIndex: slices.Index(nodeKeys, self), anchorHash: tip.Hash, views: map[uint64]*viewState{},
-		view: 1, round: roundState{enteredAt: now}, committedAt: now,
+		view: 1, round: roundState{enteredAt: now}, committedAt: now, probeAnsweredAt: map[peer.ID]time.Time{},
 	}
 	for index, id := range nodeKeys {
-		// A member is presumed able until it says otherwise, or stays silent for a detection interval.
+		// A member is presumed able until it says otherwise, or stays silent.
 		s.members = append(s.members, memberState{
-			id: id, stake: document.Members[index].Stake, heardAt: now, responsiveAt: now,
-			status: SenderStatus{FirstActiveView: 1, CanPropose: true},
+			id: id, stake: document.Members[index].Stake, status: SenderStatus{FirstActiveView: 1, CanPropose: true},
 		})
 		s.memberIndexes[id] = index
 		if id != self {
@@ -96,20 +104,25 @@ func (e *Engine) followTip(now time.Time) {
 	if epoch.committedView >= epoch.finalizedView {
 		epoch.committedAt = now
 	}
-	epoch.isLagging = now.Sub(epoch.committedAt) > e.timeouts.getDetectionInterval()
+	epoch.isLagging = now.Sub(epoch.committedAt) > e.timing.getSilenceTimeout(leaderHeartbeatInterval)
+	epoch.waitingSince = e.config.Application.GetWaitingSince(now)
 }
 
 func (e *Engine) startEpoch(now time.Time, tip Tip) {
 	previous := e.epoch
-	e.epoch, e.laterEpochSource = newEpochState(now, e.config.Self, tip), nil
+	e.epoch, e.laterEpochSources = newEpochState(now, e.config.Self, tip), nil
 	e.previousClosing = nil
 	if tip.Certified != nil && tip.Certified.Header.IsClosing() {
 		e.previousClosing = &tip.Certified.Certificate
 	}
 	if previous != nil {
 		e.previousCommittee = previous.committee
-		e.epoch.inheritLeaderState(previous)
+		e.epoch.inheritReputations(previous)
+		if !previous.isMember() { // It has received no heartbeats.
+			e.detector.links, e.nextPingAt = nil, now
+		}
 	}
+	e.detector.watchMembers(now, tip.Committee.Directory.NodeKeys)
 	if e.recovery.phase != PhaseRecovered {
 		e.recovery = recoveryState{}
 	}

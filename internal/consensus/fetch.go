@@ -7,23 +7,23 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 )
 
-// selectSource returns preferred if it is another member and responsive, and otherwise a random member.
+// selectSource returns preferred if it is another member and online, and otherwise a random member that is.
 func (e *Engine) selectSource(now time.Time, preferred peer.ID) peer.ID {
 	index, isMember := e.epoch.memberIndexes[preferred]
-	if isMember && index != e.epoch.selfIndex && now.Before(e.getSilenceDeadline(index)) {
+	if isMember && index != e.epoch.selfIndex && e.isOnline(now, index) {
 		return preferred
 	}
-	if id, isFound := e.selectMember(func(member *memberState) bool { return member.isOnline(now) }); isFound {
+	if id, isFound := e.selectOnlineMember(now, func(*SenderStatus) bool { return true }); isFound {
 		return id
 	}
 	return preferred
 }
 
-// selectMember draws one of the other members that satisfy predicate.
-func (e *Engine) selectMember(predicate func(*memberState) bool) (id peer.ID, isFound bool) {
+// selectOnlineMember draws one of the other online members whose status satisfies predicate.
+func (e *Engine) selectOnlineMember(now time.Time, predicate func(*SenderStatus) bool) (id peer.ID, isFound bool) {
 	matchCount := 0
 	for index := range e.epoch.members {
-		if member := &e.epoch.members[index]; index != e.epoch.selfIndex && predicate(member) {
+		if member := &e.epoch.members[index]; index != e.epoch.selfIndex && predicate(&member.status) && e.isOnline(now, index) {
 			matchCount++
 			if e.config.Random.IntN(matchCount) == 0 {
 				id = member.id
@@ -35,11 +35,25 @@ func (e *Engine) selectMember(predicate func(*memberState) bool) (id peer.ID, is
 
 // requestNewerCertificates asks one of the members that claim to be ahead.
 func (e *Engine) requestNewerCertificates(now time.Time) {
-	source, isFound := e.selectMember(func(member *memberState) bool {
-		return member.isOnline(now) && (member.status.View > e.epoch.view || member.status.FinalizedView > e.epoch.finalizedView)
+	source, isFound := e.selectOnlineMember(now, func(status *SenderStatus) bool {
+		return status.View > e.epoch.view || status.FinalizedView > e.epoch.finalizedView
 	})
 	if isFound {
 		e.sendMessage(source, &Message{RequestView: math.MaxUint64})
+	}
+}
+
+// forwardCertificate sends the certificate that opened the view to its leader when the view timeout starts. Otherwise
+// the previous leader could start that timeout while it keeps its successor out of the view.
+func (e *Engine) forwardCertificate(now time.Time) {
+	epoch, round := e.epoch, &e.epoch.round
+	leader := &epoch.members[epoch.getLeaderIndex(epoch.view)]
+	if round.isForwarded || !round.nullifiedAt.IsZero() || leader.id == e.config.Self || leader.status.View >= epoch.view {
+		return
+	}
+	if e.pollDeadline(now, e.getDueTime()) {
+		round.isForwarded = true
+		e.sendMessage(leader.id, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1)})
 	}
 }
 
@@ -47,7 +61,7 @@ func (e *Engine) requestNewerCertificates(now time.Time) {
 // them to propose, and then from everyone, since few members may hold them.
 func (e *Engine) requestCertificates(now time.Time, view uint64) {
 	epoch := e.epoch
-	if !e.isDue(now, epoch.requestedAt.Add(periodicInterval)) {
+	if !e.pollDeadline(now, epoch.requestedAt.Add(periodicInterval)) {
 		return
 	}
 	leaderIndex := epoch.getLeaderIndex(epoch.view)
@@ -62,12 +76,17 @@ func (e *Engine) requestCertificates(now time.Time, view uint64) {
 // isStuckBehind reports whether a member's status shows a view that this validator left so long ago that the
 // certificate has probably not reached that member.
 func (e *Engine) isStuckBehind(now time.Time, status *SenderStatus) bool {
-	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > e.timeouts.addViewDelays(periodicInterval)
+	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > periodicInterval+e.timing.roundTrip
+}
+
+// isAnsweredRecently limits a requester to twice the rate of an honest one, because responses are much larger than requests.
+func isAnsweredRecently(now, answeredAt time.Time) bool {
+	return now.Sub(answeredAt) < periodicInterval/2
 }
 
 func (e *Engine) answerRequest(now time.Time, requester *memberState, highestView uint64) {
 	epoch := e.epoch
-	if now.Sub(requester.answeredAt) < minResponseInterval {
+	if isAnsweredRecently(now, requester.answeredAt) {
 		return
 	}
 	var response Message

@@ -9,6 +9,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+const unusableRank = maxDemotionLevel + 1
+
 // ListLeaderIndexes returns the indexes of the heaviest third of the members, by descending stake and then
 // ascending index. View v is led by element (v-1) modulo their count. They hold at least a third of the
 // stake, so every quorum contains one.
@@ -27,69 +29,56 @@ func (s *epochState) getLeaderIndex(view uint64) int {
 	return s.leaderIndexes[(view-1)%uint64(len(s.leaderIndexes))]
 }
 
-// inheritLeaderState keeps a dead or demoted leader from costing another timeout in a new epoch.
-func (s *epochState) inheritLeaderState(previous *epochState) {
-	if !previous.isMember() {
-		return
-	}
-	for _, previousIndex := range previous.leaderIndexes {
-		old := &previous.members[previousIndex]
-		if index, isMember := s.memberIndexes[old.id]; isMember {
-			member := &s.members[index]
-			member.heardAt, member.responsiveAt = old.heardAt, old.responsiveAt
-			member.demotionTurns, member.remainingTurns = old.demotionTurns, old.remainingTurns
-		}
-	}
+func (s *epochState) isLeader(memberIndex int) bool {
+	return slices.Contains(s.leaderIndexes, memberIndex)
 }
 
-// getSilenceDeadline returns the time from which the member at memberIndex counts as silent.
-func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
-	return peer.PickLatest(e.epoch.members[memberIndex].responsiveAt, e.timeouts.resumedAt).Add(e.timeouts.getDetectionInterval())
-}
-
-// canLead reports whether the leader at memberIndex is responsive and says that it can propose in view.
+// canLead reports whether the leader at memberIndex is online and says that it can propose in view.
 func (e *Engine) canLead(now time.Time, memberIndex int, view uint64) bool {
-	if memberIndex == e.epoch.selfIndex {
-		return e.isActiveIn(view) && !e.epoch.isLagging
-	}
-	status := &e.epoch.members[memberIndex].status
-	return status.CanPropose && status.isActiveIn(view) && now.Before(e.getSilenceDeadline(memberIndex))
+	status := e.getMemberStatus(memberIndex)
+	return status.CanPropose && status.isActiveIn(view) && e.isOnline(now, memberIndex)
 }
 
-// findBetterLeader returns the first later leader that is better than that of view, or nil. Without one,
-// skipping would only spin through views.
-func (e *Engine) findBetterLeader(now time.Time, view uint64) *memberState {
-	epoch := e.epoch
-	leaderIndex := epoch.getLeaderIndex(view)
-	canLead := e.canLead(now, leaderIndex, view)
-	if canLead && epoch.members[leaderIndex].remainingTurns == 0 {
-		return nil
+// rankLeader returns 0 for a leader of view that this validator has no reason to skip, its demotion level for a demoted
+// one, and unusableRank for one that cannot lead. Demotions do not count while a block is overdue, so nothing that a
+// faulty member controls can keep an honest leader from its turn for longer.
+func (e *Engine) rankLeader(now time.Time, view uint64) int {
+	index := e.epoch.getLeaderIndex(view)
+	switch reputation := &e.epoch.members[index].reputation; {
+	case !e.canLead(now, index, view):
+		return unusableRank
+	case reputation.remainingTurns > 0 && !e.isOverdue(now):
+		return reputation.level
 	}
-	lastView := view + uint64(len(epoch.leaderIndexes)) - 1
-	if !canLead { // A leader that has just restarted takes its first turn within one rotation after its fence.
+	return 0
+}
+
+// findBetterLeader returns the first later leader of the best rank, if that is better than the rank of the leader
+// of view, and otherwise nil. Without a better one, skipping would only spin through views.
+func (e *Engine) findBetterLeader(now time.Time, view uint64) (better *memberState) {
+	epoch := e.epoch
+	bestRank, lastView := e.rankLeader(now, view), view+uint64(len(epoch.leaderIndexes))-1
+	if bestRank == unusableRank { // A leader that has just restarted takes its first turn within one rotation after its fence.
 		lastView += fenceDistance + 1
 	}
-	for laterView := view + 1; laterView <= lastView; laterView++ {
-		index := epoch.getLeaderIndex(laterView)
-		if e.canLead(now, index, laterView) && (!canLead || epoch.members[index].remainingTurns == 0) {
-			return &epoch.members[index]
+	for laterView := view + 1; laterView <= lastView && bestRank > 0; laterView++ {
+		if rank := e.rankLeader(now, laterView); rank < bestRank {
+			better, bestRank = &epoch.members[epoch.getLeaderIndex(laterView)], rank
 		}
 	}
-	return nil
+	return better
 }
 
-// shouldSkipLeader reports whether to nullify the current view for a better leader. Once this validator has voted
-// for the proposal, finishing the view is faster than another, unless its leader has failed.
-func (e *Engine) shouldSkipLeader(now time.Time) bool {
-	epoch := e.epoch
-	isUnderWay := !epoch.round.votedAt.IsZero() && e.canLead(now, epoch.getLeaderIndex(epoch.view), epoch.view)
-	return !isUnderWay && e.findBetterLeader(now, epoch.view) != nil
+// isAwaitingSkip reports whether the current view will probably be skipped within a round trip. Until then its proposal
+// is not executed, so that a demoted leader cannot spend the members' time.
+func (e *Engine) isAwaitingSkip(now time.Time) bool {
+	return now.Sub(e.epoch.round.enteredAt) < e.timing.getCollectorWait() && e.findBetterLeader(now, e.epoch.view) != nil
 }
 
 // findNullifyCollector returns the leader that forms the nullification of a skipped view, which saves an
-// all-to-all round. It returns nil if other members need to see the votes in order to cast their own.
+// all-to-all round. It returns nil if fenced members need to see the votes in order to cast their own.
 func (e *Engine) findNullifyCollector(now time.Time, view uint64) *memberState {
-	if e.epoch.getLeaderIndex(view) == e.epoch.selfIndex || !e.isActiveIn(view) || e.epoch.hasFencedMember(now) {
+	if !e.isActiveIn(view) || e.isShortOfActiveStake(now) {
 		return nil
 	}
 	return e.findBetterLeader(now, view)
@@ -104,21 +93,18 @@ func (e *Engine) isCollector(now time.Time, vote *protocol.Vote) bool {
 	return collector != nil && collector.id == e.config.Self
 }
 
-// ListUpcomingLeaders returns at most count distinct leaders in the order of their turns, starting with the
-// current view. It leaves out those that this validator expects to skip, unless that is all of them.
-func (e *Engine) ListUpcomingLeaders(now time.Time, count int) []peer.ID {
-	epoch := e.epoch
-	var usable, skipped []peer.ID
-	for view := epoch.view; view < epoch.view+uint64(len(epoch.leaderIndexes)) && len(usable) < count; view++ {
-		index := epoch.getLeaderIndex(view)
-		if leader := &epoch.members[index]; e.canLead(now, index, view) && leader.remainingTurns == 0 {
-			usable = append(usable, leader.id)
-		} else {
-			skipped = append(skipped, leader.id)
+// ListUpcomingLeaders returns the distinct leaders in the order of their turns, starting with the current view. It
+// leaves out those that this validator expects to skip.
+func (e *Engine) ListUpcomingLeaders(now time.Time) (leaders []peer.ID) {
+	epoch, bestRank := e.epoch, unusableRank
+	for view := epoch.view; view < epoch.view+uint64(len(epoch.leaderIndexes)); view++ {
+		rank := e.rankLeader(now, view)
+		if rank < bestRank {
+			leaders, bestRank = nil, rank
+		}
+		if rank == bestRank {
+			leaders = append(leaders, epoch.members[epoch.getLeaderIndex(view)].id)
 		}
 	}
-	if len(usable) == 0 {
-		return skipped[:min(count, len(skipped))]
-	}
-	return usable
+	return leaders
 }

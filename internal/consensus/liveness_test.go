@@ -41,7 +41,7 @@ func TestDeadLeadersShareOneDetectionInterval(t *testing.T) {
 	gap := c.requireBlocks(10, 3*time.Second)
 	t.Logf("longest gap: %s", gap)
 	assert.Less(t, gap, 700*time.Millisecond)
-	assert.Equal(t, c.nodes[8].id, c.nodes[20].engine.ListUpcomingLeaders(c.getTime(), 2)[0])
+	assert.Equal(t, c.nodes[8].id, c.nodes[20].engine.ListUpcomingLeaders(c.getTime())[0])
 }
 
 func TestSkippedViewsCostLinearMessages(t *testing.T) {
@@ -91,7 +91,7 @@ func TestNotarizationThatReachesOneMemberSpreadsBeforeAnyTimeout(t *testing.T) {
 		return isLeaderCut && (from.index == 0 || to.index == 0)
 	})
 	require.True(t, c.RunUntil(time.Second, func() bool { return isLeaderCut }))
-	assert.Less(t, c.requireBlocks(1, time.Second), baseDetectionInterval)
+	assert.Less(t, c.requireBlocks(1, time.Second), 500*time.Millisecond)
 }
 
 func TestDeadLeaderDoesNotDelayAFencedMember(t *testing.T) {
@@ -102,18 +102,7 @@ func TestDeadLeaderDoesNotDelayAFencedMember(t *testing.T) {
 	require.True(t, c.RunUntil(3*time.Second, func() bool { return c.nodes[3].getStatus().View%3 == 0 })) // Node 2 leads.
 	c.RunFor(10 * time.Millisecond)
 	c.startNodes(c.nodes[5:]...)
-	c.requireBlocks(1, baseDetectionInterval)
-}
-
-func TestTimeoutForLackOfAQuorumDemotesNoLeader(t *testing.T) {
-	c := startTestCluster(t, []uint64{1, 1, 1, 1})
-	c.killNodes(c.nodes[3])
-	c.requireBlocks(3, time.Second)
-	c.startNodes(c.nodes[2]) // Node 3 still counts as online, so the fence is passed only after a timeout.
-	require.True(t, c.RunUntil(2*time.Second, func() bool { return c.nodes[2].getStatus().Phase == PhaseActive }))
-	for _, node := range c.nodes[:2] {
-		assert.Len(t, node.engine.ListUpcomingLeaders(c.getTime(), 2), 2)
-	}
+	c.requireBlocks(1, 500*time.Millisecond)
 }
 
 func TestDistantValidatorsNeedNoTimeout(t *testing.T) {

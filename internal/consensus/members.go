@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
@@ -10,35 +9,15 @@ import (
 
 // memberState is this validator's knowledge of one member. It affects liveness only.
 type memberState struct {
-	id      peer.ID
-	stake   uint64
-	status  SenderStatus
-	heardAt time.Time
-	// responsiveAt is when the member last showed that it also receives: it was in the current view, or in
-	// a later view than before.
-	responsiveAt time.Time
-	answeredAt   time.Time   // When it was last sent requested certificates.
-	newestVote   *SignedVote // Not verified.
+	id         peer.ID
+	stake      uint64
+	status     SenderStatus
+	answeredAt time.Time   // When it was last sent requested certificates.
+	newestVote *SignedVote // Not verified.
+	reputation reputation
 
 	hasWithheldNullify bool
-
-	collectionTime time.Duration // In its last notarized turn.
-	demotionTurns  int           // The length of its last demotion, or zero after a successful turn.
-	remainingTurns int           // Of that demotion.
 }
-
-func (e *Engine) recordStatus(now time.Time, member *memberState, status SenderStatus) {
-	expectedView := e.epoch.view
-	if now.Sub(e.epoch.round.enteredAt) < baseResendInterval {
-		expectedView-- // The certificate may still be on its way to the member.
-	}
-	if status.View >= expectedView || status.View > member.status.View {
-		member.responsiveAt = now
-	}
-	member.status, member.heardAt = status, now
-}
-
-func (m *memberState) isOnline(now time.Time) bool { return now.Sub(m.heardAt) < onlineInterval }
 
 func (e *Engine) getSenderStatus() SenderStatus {
 	epoch := e.epoch
@@ -50,56 +29,26 @@ func (e *Engine) getSenderStatus() SenderStatus {
 	return status
 }
 
-// sumActiveStake returns the stake that can vote in the current view, among the members that satisfy isPresent.
-func (e *Engine) sumActiveStake(isPresent func(memberIndex int) bool) uint64 {
-	epoch := e.epoch
-	return epoch.sumStake(func(index int) bool {
-		if index == epoch.selfIndex {
-			return e.isActiveIn(epoch.view)
-		}
-		return epoch.members[index].status.isActiveIn(epoch.view) && isPresent(index)
+// getMemberStatus returns the newest status of the member at memberIndex, which may be this validator.
+func (e *Engine) getMemberStatus(memberIndex int) SenderStatus {
+	if memberIndex == e.epoch.selfIndex {
+		return e.getSenderStatus()
+	}
+	return e.epoch.members[memberIndex].status
+}
+
+// sumActiveStake returns the stake of the online members that can cast every vote in the current view.
+func (e *Engine) sumActiveStake(now time.Time) uint64 {
+	return e.epoch.sumStake(func(index int) bool {
+		status := e.getMemberStatus(index)
+		return status.isActiveIn(e.epoch.view) && e.isOnline(now, index)
 	})
 }
 
-// isShortOfActiveStake reports whether the current view cannot be notarized because of fenced members.
-// They need nullify votes in order to pass their fence.
+// isShortOfActiveStake reports whether the current view cannot be notarized. Fenced members then need nullify votes in
+// order to pass their fence. A false status changes nothing while the honest active members are a quorum.
 func (e *Engine) isShortOfActiveStake(now time.Time) bool {
-	epoch := e.epoch
-	if !epoch.hasFencedMember(now) {
-		return false
-	}
-	isPresent := func(index int) bool {
-		member := &epoch.members[index]
-		switch {
-		case slices.Contains(epoch.leaderIndexes, index):
-			return now.Before(e.getSilenceDeadline(index))
-		case epoch.getCertificate(epoch.view-1, protocol.VoteNullify) != nil: // Every member that receives has just broadcast a vote.
-			return member.responsiveAt.After(epoch.round.enteredAt.Add(-e.timeouts.getDetectionInterval()))
-		}
-		return member.isOnline(now)
-	}
-	return !protocol.IsQuorum(e.sumActiveStake(isPresent), epoch.totalStake)
-}
-
-func (s *epochState) hasFencedMember(now time.Time) bool {
-	for index := range s.members {
-		if member := &s.members[index]; member.status.FirstActiveView > s.view && member.isOnline(now) {
-			return true
-		}
-	}
-	return false
-}
-
-// sendHeartbeat broadcasts the status unless another broadcast has carried it recently.
-func (e *Engine) sendHeartbeat(now time.Time) {
-	epoch := e.epoch
-	interval := memberHeartbeatInterval
-	if slices.Contains(epoch.leaderIndexes, epoch.selfIndex) {
-		interval = leaderHeartbeatInterval
-	}
-	if epoch.isMember() && e.isDue(now, epoch.broadcastAt.Add(interval)) {
-		e.broadcastMessage(now, &Message{})
-	}
+	return !protocol.IsQuorum(e.sumActiveStake(now), e.epoch.totalStake)
 }
 
 // announceStatusChange tells the members at once when this one starts or stops voting or proposing.

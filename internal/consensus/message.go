@@ -5,7 +5,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var tagMessage = codec.Tag{Domain: "CM", Version: 1}
+var tagMessage = codec.Tag{Domain: "CM", Version: 2}
 
 // Message is the payload of peer.TopicConsensus. With only a Sender it is a heartbeat. Everything in it
 // belongs to Sender.Epoch.
@@ -19,6 +19,8 @@ type Message struct {
 	RequestView uint64
 	ProbeNonce  uint64 // Unless zero, requests a ProbeReply.
 	ProbeReply  *ProbeReply
+	PingTime    uint64 // Unless zero, requests a Pong. Only the sender interprets it.
+	Pong        *Pong
 }
 
 // Code implements codec.Value.
@@ -31,6 +33,8 @@ func (m *Message) Code(c *codec.Codec) {
 	c.Varint(&m.RequestView)
 	c.Varint(&m.ProbeNonce)
 	codec.Optional(c, &m.ProbeReply, (*ProbeReply).code)
+	c.Varint(&m.PingTime)
+	codec.Optional(c, &m.Pong, (*Pong).code)
 }
 
 // SenderStatus is what a validator claims about itself in every message.
@@ -88,4 +92,16 @@ func (r *ProbeReply) code(c *codec.Codec) {
 	c.Varint(&r.Nonce)
 	c.Bool(&r.IsLogComplete)
 	codec.Optional(c, &r.ProberVote, (*SignedVote).code)
+}
+
+// Pong answers a ping.
+type Pong struct {
+	PingTime uint64
+	// WriteMicroseconds is the time that the responder needs to make a vote durable.
+	WriteMicroseconds uint64
+}
+
+func (p *Pong) code(c *codec.Codec) {
+	c.Varint(&p.PingTime)
+	c.Varint(&p.WriteMicroseconds)
 }

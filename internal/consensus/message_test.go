@@ -62,11 +62,12 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		"proposal of a non-leader": {Message{Sender: SenderStatus{View: 1}, Proposal: &Proposal{}}, ErrInvalidMessage},
 		"proposal in view 0":       {Message{Proposal: &Proposal{}}, ErrInvalidMessage},
 	} {
+		node.start(false) // It ignores the sender of an invalid message.
 		require.ErrorIs(t, node.receiveMessage(c.nodes[1], &test.message), test.expected, name)
+		assert.EqualValues(t, 1, node.getStatus().View, name)
 	}
 	require.ErrorIs(t, node.receiveMessage(node, &Message{}), ErrUnknownSender)
-	require.ErrorIs(t, node.engine.Handle(c.getTime(), c.nodes[1].id, peer.TopicConsensus, []byte("NCM")), codec.ErrMalformed)
-	assert.EqualValues(t, 1, node.getStatus().View)
+	require.ErrorIs(t, node.engine.Handle(c.getTime(), c.nodes[2].id, peer.TopicConsensus, []byte("NCM")), codec.ErrMalformed)
 }
 
 func TestSignaturesAreVerifiedOnlyForAPossibleQuorum(t *testing.T) {
@@ -154,6 +155,7 @@ func buildSampleMessage() *Message {
 	return &Message{
 		Sender: SenderStatus{View: 4}, Certificates: []*protocol.Certificate{certificate}, Votes: []SignedVote{{Vote: certificate.Vote}},
 		Proposal: &Proposal{ParentView: 3, Payload: []byte{1}}, ProbeReply: &ProbeReply{ProberVote: &SignedVote{Vote: certificate.Vote}},
+		PingTime: 1, Pong: &Pong{PingTime: 1 << 63, WriteMicroseconds: 1 << 63},
 	}
 }
 

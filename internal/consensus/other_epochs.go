@@ -12,9 +12,14 @@ import (
 // epoch to catch up.
 func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int) {
 	isNullify := func(vote SignedVote) bool { return vote.Vote.Kind == protocol.VoteNullify }
+	if index, isMember := e.epoch.memberIndexes[from]; isMember && message.Sender.Epoch < e.epoch.number && !message.Sender.CanPropose {
+		e.epoch.members[index].status = SenderStatus{} // It has restarted from an old disk.
+	}
 	switch epoch := message.Sender.Epoch; {
 	case epoch > e.epoch.number:
-		e.laterEpochSource = &from
+		if !slices.Contains(e.laterEpochSources, from) {
+			e.laterEpochSources = append(e.laterEpochSources, from)
+		}
 		if epoch == e.epoch.number+1 {
 			e.earlyMessages.addMessage(from, message, byteCount)
 		}
@@ -29,26 +34,26 @@ func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int)
 }
 
 type earlyMessage struct {
-	from    peer.ID
-	message *Message
+	from      peer.ID
+	message   *Message
+	byteCount int
 }
 
 // earlyMessageBuffer holds messages of the next epoch that overtook the closing certificate.
 type earlyMessageBuffer struct {
-	messages  []earlyMessage
-	byteCount int
+	messages []earlyMessage
 }
 
 func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int) {
-	senderMessageCount := 0
+	senderMessageCount, senderByteCount := 1, byteCount
 	for _, early := range b.messages {
 		if early.from == from {
 			senderMessageCount++
+			senderByteCount += early.byteCount
 		}
 	}
-	if senderMessageCount < maxEarlyMessagesPerSender && b.byteCount+byteCount <= maxEarlyMessageBytes {
-		b.messages = append(b.messages, earlyMessage{from, message})
-		b.byteCount += byteCount
+	if senderMessageCount <= maxEarlyMessagesPerSender && senderByteCount <= maxEarlyBytesPerSender {
+		b.messages = append(b.messages, earlyMessage{from, message, byteCount})
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/protocol"
 )
 
 type responderState uint8
@@ -27,13 +26,13 @@ type probeRound struct {
 func (e *Engine) sendProbe(now time.Time) {
 	recovery := &e.recovery
 	if recovery.probe == nil {
-		if !e.isDue(now, recovery.nextProbeAt) {
+		if !e.pollDeadline(now, recovery.nextProbeAt) {
 			return
 		}
 		recovery.probe = &probeRound{nonce: e.config.Random.Uint64() | 1, responders: make([]responderState, len(e.epoch.members))}
 	}
 	probe := recovery.probe
-	if !e.isDue(now, probe.sentAt.Add(e.timeouts.getResendInterval())) {
+	if !e.pollDeadline(now, probe.sentAt.Add(e.timing.getGracePeriod())) {
 		return
 	}
 	probe.sentAt = now
@@ -43,18 +42,22 @@ func (e *Engine) sendProbe(now time.Time) {
 	}
 }
 
-func (e *Engine) answerProbe(prober peer.ID, nonce uint64) {
+func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 	epoch := e.epoch
-	if !epoch.isMember() || e.log.isAheadOf(epoch.number) {
+	if !epoch.isMember() || e.log.isAheadOf(epoch.number) || isAnsweredRecently(now, epoch.probeAnsweredAt[prober]) {
 		return
 	}
-	epoch.proberFenceView = epoch.view + fenceDistance
+	epoch.probeAnsweredAt[prober] = now
+	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
+		epoch.probers.AddPenalty(now, prober)
+		epoch.proberFenceView = epoch.view + fenceDistance
+	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
 	if index, isMember := epoch.memberIndexes[prober]; isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}
 	certificates := epoch.appendCertificates(epoch.appendCertificates(nil, epoch.finalizedView), epoch.view-1)
-	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.sentVotes, ProbeReply: reply})
+	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.nullifyVotes, ProbeReply: reply})
 }
 
 // addProbeReply runs after the certificates of message have been applied.
@@ -88,8 +91,8 @@ func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
 	epoch, member := e.epoch, &e.epoch.members[memberIndex]
 	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
 	timeout := warmWait // Without an active quorum, an active member nullifies at once.
-	if protocol.IsQuorum(e.sumActiveStake(func(int) bool { return true }), epoch.totalStake) {
-		timeout = IdleInterval + e.timeouts.getViewTimeout()
+	if !e.isShortOfActiveStake(now) {
+		timeout = IdleInterval + e.timing.getViewTimeout()
 	}
 	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex) {
 		member.hasWithheldNullify = true

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -70,8 +71,8 @@ func (s *epochState) findParentView() (view uint64, isKnown bool) {
 	return view, true
 }
 
-// findParent returns the block that the current view extends. header is nil while a certificate or block is being fetched.
-func (e *Engine) findParent(now time.Time) (view uint64, header *protocol.Header, hash protocol.Hash) {
+// fetchParent returns the block that the current view extends. header is nil while a certificate or block is being fetched.
+func (e *Engine) fetchParent(now time.Time) (view uint64, header *protocol.Header, hash protocol.Hash) {
 	view, isKnown := e.epoch.findParentView()
 	if !isKnown {
 		e.requestCertificates(now, view)
@@ -81,36 +82,32 @@ func (e *Engine) findParent(now time.Time) (view uint64, header *protocol.Header
 	return view, header, hash
 }
 
-// getIdleWait returns the longest time from the newest notarization to the next proposal.
-func (s *epochState) getIdleWait() time.Duration {
-	if s.notarizedView > s.finalizedView {
-		return finalizationWait
+// prepareProposal returns when to propose a child of parent: when the application says so, at once for a prober that
+// needs blocks above its fence, and at the latest when a block is due.
+func (e *Engine) prepareProposal(now time.Time, parent *protocol.Header, parentHash protocol.Hash) time.Time {
+	epoch := e.epoch
+	if epoch.closesEpoch(parent) {
+		return e.getDueTime()
 	}
-	return IdleInterval
+	proposeAt := peer.PickEarliest(e.config.Application.PrepareProposal(now, parentHash), e.getDueTime())
+	if epoch.proberFenceView > 0 && epoch.notarizedView <= epoch.proberFenceView {
+		return now
+	}
+	return proposeAt
 }
 
 func (e *Engine) proposeIfDue(now time.Time) {
 	epoch := e.epoch
 	if epoch.getLeaderIndex(epoch.view) != epoch.selfIndex || !e.isActiveIn(epoch.view) ||
-		!epoch.round.proposalAt.IsZero() || epoch.round.hasNullified {
+		!epoch.round.proposalAt.IsZero() || !epoch.round.nullifiedAt.IsZero() {
 		return
 	}
-	parentView, parent, parentHash := e.findParent(now)
-	if parent == nil {
-		return
-	}
-	isClosed, wait := epoch.closesEpoch(parent), epoch.getIdleWait()
-	if !isClosed && epoch.proberFenceView > 0 && epoch.finalizedView <= epoch.proberFenceView {
-		wait = recoveryWait
-	}
-	if parentView > epoch.finalizedView && epoch.isNullifiedByThird(parentView) {
-		wait = 0 // Only a later view can finalize the parent.
-	}
-	if !e.isDue(now, epoch.notarizedAt.Add(wait)) && (isClosed || !e.config.Application.HasWork(now)) {
+	parentView, parent, parentHash := e.fetchParent(now)
+	if parent == nil || !e.pollDeadline(now, e.prepareProposal(now, parent, parentHash)) {
 		return
 	}
 	proposal := &Proposal{ParentView: parentView}
-	if !isClosed {
+	if !epoch.closesEpoch(parent) {
 		var err error
 		if proposal.Payload, err = e.config.Application.BuildProposal(now, parentHash); err != nil {
 			e.rejectProposal(epoch.view, err)
@@ -140,8 +137,14 @@ func (e *Engine) executeProposals(now time.Time) {
 	})
 	for index := 0; index < len(epoch.proposals); index++ {
 		proposal := epoch.proposals[index]
-		if epoch.getBlockCertificate(proposal.view) == nil && !e.isVotable(now, proposal) {
-			continue
+		if epoch.getBlockCertificate(proposal.view) == nil {
+			if proposal.view != epoch.view || proposal.ParentView < epoch.finalizedView || e.isAwaitingSkip(now) {
+				continue
+			}
+			if view, isMissing := epoch.findMissingCertificate(proposal); isMissing {
+				e.requestCertificates(now, view)
+				continue
+			}
 		}
 		switch err := e.executeProposal(now, proposal); {
 		case err == nil: // The application holds all ancestors, so earlier proposals are obsolete.
@@ -155,22 +158,14 @@ func (e *Engine) executeProposals(now time.Time) {
 	}
 }
 
-// isVotable reports whether proposal belongs to the current view and has all the certificates that it
-// needs. It requests those that are missing.
-func (e *Engine) isVotable(now time.Time, proposal *pendingProposal) bool {
-	epoch := e.epoch
-	if proposal.view != epoch.view || proposal.ParentView < epoch.finalizedView {
-		return false
-	}
-	view := proposal.view - 1
-	for view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil {
+// findMissingCertificate returns the highest view whose certificate proposal needs and this validator lacks: a
+// nullification of each view after the parent, and the notarization of the parent.
+func (s *epochState) findMissingCertificate(proposal *pendingProposal) (view uint64, isMissing bool) {
+	view = proposal.view - 1
+	for view > proposal.ParentView && s.getCertificate(view, protocol.VoteNullify) != nil {
 		view--
 	}
-	if view > proposal.ParentView || (view > 0 && epoch.getBlockCertificate(view) == nil) {
-		e.requestCertificates(now, view)
-		return false
-	}
-	return true
+	return view, view > proposal.ParentView || (view > 0 && s.getBlockCertificate(view) == nil)
 }
 
 // executeProposal obtains the proposed block, and votes for it if its view is the current one.
@@ -182,11 +177,14 @@ func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error
 	}
 	if !epoch.closesEpoch(header) {
 		leader := epoch.members[epoch.getLeaderIndex(proposal.view)].id
-		var err error
-		if header, err = e.config.Application.ExecuteProposal(now, leader, hash, proposal.Payload); err != nil {
+		execution, err := e.config.Application.ExecuteProposal(now, leader, hash, proposal.Payload)
+		if round := &epoch.round; proposal.view == epoch.view && (err == nil || errors.Is(err, ErrInProgress)) {
+			round.processingAt, round.omitsWork = peer.PickEarliest(round.processingAt, now), execution.OmitsWork
+		}
+		if err != nil {
 			return err
 		}
-		hash = protocol.HashValue(header)
+		header, hash = execution.Header, protocol.HashValue(execution.Header)
 	}
 	epoch.ensureView(proposal.view).isClosing = header.IsClosing()
 	if proposal.view == epoch.view && e.isActiveIn(proposal.view) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -37,7 +38,7 @@ func (e *Engine) advanceRecovery(now time.Time) {
 			recovery.hasCaughtUp, recovery.caughtUpAt = true, now
 		}
 		if epoch.isMember() {
-			e.findParent(now) // The first vote above the fence will probably need that block.
+			e.fetchParent(now) // The first vote above the fence will probably need that block.
 		}
 		if epoch.view > recovery.fence {
 			recovery.isCold, recovery.probe = false, nil
@@ -49,7 +50,7 @@ func (e *Engine) advanceRecovery(now time.Time) {
 func (e *Engine) setPhase(phase Phase) {
 	e.recovery.phase = phase
 	if phase >= PhaseActive {
-		clear(e.silences) // Nobody is being probed.
+		e.audibleSince = time.Time{} // Nobody is being probed.
 	}
 	e.config.Logger.Info("recovery advanced", "phase", phase.String(), "epoch", e.epoch.number, "view", e.epoch.view,
 		"fence", e.recovery.fence, "is_cold", e.recovery.isCold, "is_log_complete", e.log.signer.IsComplete)
@@ -61,7 +62,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	if probe == nil {
 		return
 	}
-	e.updateSilences(now)
+	e.updateAudibleSince(now)
 	if e.log.isAheadOf(epoch.number) {
 		return
 	}
@@ -84,13 +85,13 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		if probe.coldSince.IsZero() {
 			probe.coldSince = now
 		}
-		if e.canTurnWarm(now) && !e.isDue(now, probe.coldSince.Add(warmWait)) {
+		if e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait)) {
 			return
 		}
 	}
 	recovery.isCold = !isWarm
 	recovery.probe = nil
-	recovery.nextProbeAt = now.Add(e.timeouts.getResendInterval())
+	recovery.nextProbeAt = now.Add(e.timing.getGracePeriod())
 	if recovery.phase == PhaseProbing {
 		recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
 		e.setPhase(PhaseFenced)
@@ -102,8 +103,26 @@ func (e *Engine) canTurnWarm(now time.Time) bool {
 	epoch, responders := e.epoch, e.recovery.probe.responders
 	return protocol.IntersectsQuorums(epoch.sumStake(func(index int) bool {
 		isAwaited := responders[index] == responderSilent && epoch.members[index].status.isActiveIn(epoch.view)
-		return responders[index] == responderActive || (isAwaited && !e.isAbsent(now, index))
+		return responders[index] == responderActive || (isAwaited && !e.hasIgnoredProbes(now, index))
 	}), epoch.totalStake)
+}
+
+// updateAudibleSince runs in every Tick of a probe round. Silence counts only while a quorum is audible, because
+// otherwise this validator's own connections may be the cause.
+func (e *Engine) updateAudibleSince(now time.Time) {
+	epoch, oldest := e.epoch, now.Add(-2*e.timing.getGracePeriod())
+	audibleStake := epoch.sumStake(func(index int) bool {
+		return index == epoch.selfIndex || e.detector.links[epoch.members[index].id].heardAt.After(oldest)
+	})
+	if e.audibleSince.IsZero() || !protocol.IsQuorum(audibleStake, epoch.totalStake) {
+		e.audibleSince = now
+	}
+}
+
+// hasIgnoredProbes reports whether the member at memberIndex has been silent for warmWait while it was being probed. That
+// time spans probe rounds and epochs, so the wait for active responders runs while this validator, or another, is catching up.
+func (e *Engine) hasIgnoredProbes(now time.Time, memberIndex int) bool {
+	return now.Sub(peer.PickLatest(e.detector.getSilenceStart(e.epoch.members[memberIndex].id), e.audibleSince)) >= warmWait
 }
 
 // confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its

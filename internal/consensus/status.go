@@ -24,7 +24,8 @@ type Status struct {
 	Epoch         uint64
 	View          uint64
 	FinalizedView uint64
-	ViewTimeout   time.Duration // With the current back-off.
+	// ViewDuration is the time from entering View to its timeout, without an idle leader's wait.
+	ViewDuration time.Duration
 	// WriteLatency is the moving average of the time that a vote takes to become durable. It includes waiting
 	// for the disk and for a core.
 	WriteLatency  time.Duration
@@ -45,13 +46,13 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
 		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
-		ViewTimeout: e.timeouts.getViewTimeout(), WriteLatency: e.log.writeLatency,
+		ViewDuration: e.getViewDuration(), WriteLatency: e.log.writeLatency,
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
 	}
 	if epoch.isMember() {
 		status.OwnStake = epoch.members[epoch.selfIndex].stake
-		status.ActiveStake = e.sumActiveStake(func(index int) bool { return epoch.members[index].isOnline(now) })
-		status.OnlineStake = epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || epoch.members[index].isOnline(now) })
+		status.ActiveStake = e.sumActiveStake(now)
+		status.OnlineStake = epoch.sumStake(func(index int) bool { return e.isOnline(now, index) })
 	}
 	return status
 }
@@ -59,7 +60,7 @@ func (e *Engine) GetStatus(now time.Time) Status {
 // ListOfflineMembers returns the indexes of the members that Status.OnlineStake omits. Only a member knows any.
 func (e *Engine) ListOfflineMembers(now time.Time) (indexes []int) {
 	for index := range e.epoch.members {
-		if e.epoch.isMember() && index != e.epoch.selfIndex && !e.epoch.members[index].isOnline(now) {
+		if e.epoch.isMember() && !e.isOnline(now, index) {
 			indexes = append(indexes, index)
 		}
 	}

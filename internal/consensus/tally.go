@@ -47,11 +47,6 @@ func (s *epochState) hasNullifyVote(memberIndex int) bool {
 		state.tallies[protocol.VoteNullify].entries[memberIndex].vote != nil
 }
 
-// isAbandonedByLeader reports whether the current leader has nullified its view without proposing.
-func (s *epochState) isAbandonedByLeader() bool {
-	return s.round.proposalAt.IsZero() && s.hasNullifyVote(s.getLeaderIndex(s.view))
-}
-
 func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {
 	epoch, vote := e.epoch, &signed.Vote
 	member := &epoch.members[memberIndex]
@@ -82,7 +77,7 @@ func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {
 	}
 	if vote.Kind == protocol.VoteFinalize && state.isClosing && votes.stake < epoch.totalStake {
 		if epoch.closingTally == nil {
-			epoch.closingTally = &delayedTally{vote: *vote, deadline: now.Add(lateVoteWait)}
+			epoch.closingTally = &delayedTally{vote: *vote, deadline: now.Add(e.timing.getViewTimeout() / 2)}
 		}
 		return
 	}
@@ -99,7 +94,7 @@ func (t *tallyEntry) isCountedFor(vote *protocol.Vote) bool {
 }
 
 func (e *Engine) publishClosingCertificate(now time.Time) {
-	if delayed := e.epoch.closingTally; delayed != nil && e.isDue(now, delayed.deadline) {
+	if delayed := e.epoch.closingTally; delayed != nil && e.pollDeadline(now, delayed.deadline) {
 		e.epoch.closingTally = nil
 		if delayed.vote.View > e.epoch.finalizedView {
 			e.formCertificate(now, &delayed.vote)
@@ -111,7 +106,7 @@ func (e *Engine) publishClosingCertificate(now time.Time) {
 func (e *Engine) formCertificate(now time.Time, vote *protocol.Vote) {
 	epoch := e.epoch
 	votes := epoch.views[vote.View].tallies[vote.Kind]
-	e.verifyTally(votes, vote)
+	e.verifyTally(now, votes, vote)
 	if !epoch.hasQuorum(votes, vote) {
 		return
 	}
@@ -121,27 +116,27 @@ func (e *Engine) formCertificate(now time.Time, vote *protocol.Vote) {
 			certificate.AddSignature(index, entry.vote.Signature)
 		}
 	}
-	// Notarize votes reach a member other than the leader only in a fault, and then possibly no other.
-	shouldPublish := e.isCollector(now, vote) || vote.Kind == protocol.VoteNotarize
+	shouldPublish := e.isCollector(now, vote)
 	e.addCertificate(now, certificate, e.config.Self)
 	if shouldPublish {
 		e.broadcastMessage(now, &Message{Certificates: []*protocol.Certificate{certificate}})
 	}
 }
 
-func (e *Engine) verifyTally(votes *tally, vote *protocol.Vote) {
+func (e *Engine) verifyTally(now time.Time, votes *tally, vote *protocol.Vote) {
 	encodedVote := codec.Encode(vote)
 	items := make([]signature.Item, 0, len(votes.entries))
-	entries := make([]*tallyEntry, 0, len(votes.entries))
+	memberIndexes := make([]int, 0, len(votes.entries))
 	for index := range votes.entries {
 		if entry := &votes.entries[index]; entry.isCountedFor(vote) && !entry.isVerified {
 			items = append(items, e.epoch.committee.Document.Members[index].ConsensusKey.NewBatchItem(encodedVote, &entry.vote.Signature))
-			entries = append(entries, entry)
+			memberIndexes = append(memberIndexes, index)
 			entry.isVerified = true
 		}
 	}
 	for _, index := range e.config.FindInvalidSignatures(items) {
-		entries[index].isInvalid = true
+		votes.entries[memberIndexes[index]].isInvalid = true
+		e.offenders.AddPenalty(now, e.epoch.members[memberIndexes[index]].id)
 	}
 }
 

@@ -28,11 +28,12 @@ type voteLog struct {
 	needsRewrite   bool
 	needsBlockSync bool
 
-	isWriting     bool
-	writeLatency  time.Duration // A moving average.
-	appendedBytes int
-	err           error // Of the last write. Nothing is signed while it is set.
-	retryAt       time.Time
+	isWriting       bool
+	writeLatency    time.Duration    // A moving average.
+	recentLatencies [2]time.Duration // The durations of the last two writes.
+	appendedBytes   int
+	err             error // Of the last write. Nothing is signed while it is set.
+	retryAt         time.Time
 }
 
 type heldVote struct {
@@ -66,6 +67,9 @@ func (l *voteLog) load(config *Config) error {
 	}
 	return nil
 }
+
+// getRecentLatency returns the current duration of a write. One stalled write does not raise it.
+func (l *voteLog) getRecentLatency() time.Duration { return slices.Min(l.recentLatencies[:]) }
 
 // isAheadOf reports whether the log belongs to a later epoch, as after the loss of the data directory.
 // It then says nothing about the votes in epoch.
@@ -165,6 +169,7 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 		}
 	}, func(finishedAt time.Time) {
 		l.writeLatency += (min(finishedAt.Sub(now), maxWriteLatencySample) - l.writeLatency) / writeLatencyWeight
+		l.recentLatencies = [2]time.Duration{finishedAt.Sub(now), l.recentLatencies[0]}
 		l.finishWrite(finishedAt, heldVotes, err)
 	})
 }
@@ -179,7 +184,7 @@ func (l *voteLog) finishWrite(now time.Time, heldVotes []heldVote, err error) {
 	l.isWriting, l.err = false, err
 	if err != nil {
 		l.heldVotes = append(heldVotes, l.heldVotes...)
-		l.retryAt = now.Add(logRetryInterval)
+		l.retryAt = now.Add(periodicInterval)
 		l.isDirty, l.needsRewrite, l.needsBlockSync = true, true, true
 		return
 	}

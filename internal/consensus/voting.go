@@ -28,10 +28,6 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 	}}
 	signed.Signature = epoch.key.Sign(codec.Encode(&signed.Vote))
 	message := &Message{Votes: []SignedVote{*signed}}
-	if kind == protocol.VoteNullify {
-		// With the notarize votes, the members can form the notarization that the leader failed to publish.
-		message.Votes = append(message.Votes, epoch.round.sentVotes...)
-	}
 	e.log.sendAfterSync(e.listVoteRecipients(view, kind), e.encodeMessage(message), func(now time.Time) {
 		if e.epoch != epoch {
 			return
@@ -43,7 +39,7 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 			epoch.ownProposalVote = signed
 		}
 		if kind == protocol.VoteFinalize {
-			epoch.finalizeVotes = append(epoch.finalizeVotes, finalizeVote{signed, now.Add(e.timeouts.addViewDelays(baseResendInterval))})
+			epoch.finalizeVotes = append(epoch.finalizeVotes, finalizeVote{signed, now.Add(e.timing.getGracePeriod())})
 		}
 		e.addVote(now, epoch.selfIndex, signed)
 	})
@@ -68,14 +64,13 @@ func (e *Engine) listVoteRecipients(view uint64, kind protocol.VoteKind) []peer.
 // recordSentVote runs when a vote of the current view has become durable.
 func (e *Engine) recordSentVote(now time.Time, signed *SignedVote) {
 	round := &e.epoch.round
-	round.sentVotes = append(round.sentVotes, *signed)
-	switch {
-	case signed.Vote.Kind != protocol.VoteNullify:
+	if signed.Vote.Kind != protocol.VoteNullify {
 		round.votedAt = now
-	case round.nullifyCollector != nil:
-		round.resendAt = now.Add(e.timeouts.getCollectorWait())
-	default:
-		round.resendAt = now.Add(e.timeouts.getResendInterval())
+		return
+	}
+	round.nullifyVotes, round.resendAt = []SignedVote{*signed}, now.Add(e.timing.getGracePeriod())
+	if round.nullifyCollector != nil {
+		round.resendAt = now.Add(e.timing.getCollectorWait())
 	}
 }
 
@@ -93,7 +88,7 @@ func (e *Engine) broadcastFinalizeVotes(now time.Time) {
 		if oldest.Vote.View <= epoch.finalizedView {
 			continue
 		}
-		if !e.isDue(now, oldest.broadcastAt) {
+		if !e.pollDeadline(now, oldest.broadcastAt) {
 			return
 		}
 		certificates := epoch.appendCertificates(nil, oldest.Vote.View)
@@ -103,48 +98,35 @@ func (e *Engine) broadcastFinalizeVotes(now time.Time) {
 
 func (e *Engine) nullifyIfDue(now time.Time) {
 	epoch, round := e.epoch, &e.epoch.round
-	switch {
-	case !round.resendAt.IsZero():
-		if e.isDue(now, round.resendAt) {
-			round.resendAt = now.Add(e.timeouts.getResendInterval())
-			e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1), Votes: round.sentVotes})
+	if !round.nullifiedAt.IsZero() {
+		if !round.resendAt.IsZero() && e.pollDeadline(now, round.resendAt) {
+			round.resendAt = now.Add(e.timing.getGracePeriod())
+			e.broadcastMessage(now, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1), Votes: round.nullifyVotes})
 		}
-	case !round.hasNullified && e.shouldNullify(now):
-		round.hasNullified = true
-		round.nullifyCollector = e.findNullifyCollector(now, epoch.view)
+		return
+	}
+	hasTimedOut := e.isActiveIn(epoch.view) && e.pollDeadline(now, e.getViewDeadline())
+	if hasTimedOut {
+		e.nextPingAt = now // The round trip may have grown.
+	}
+	if hasTimedOut || e.shouldNullifyEarly(now) {
+		round.nullifiedAt, round.nullifyCollector = now, e.findNullifyCollector(now, epoch.view)
 		e.castVote(epoch.view, protocol.VoteNullify, 0, protocol.Hash{})
 	}
 }
 
-func (e *Engine) shouldNullify(now time.Time) bool {
+// shouldNullifyEarly reports whether to vote nullify in the current view before its timeout.
+func (e *Engine) shouldNullifyEarly(now time.Time) bool {
 	epoch := e.epoch
-	switch {
-	case epoch.isNullifiedByThird(epoch.view):
-		// The others' timeout counts as this validator's, so that all members demote the same leaders.
-		proposalAt := epoch.round.proposalAt
-		if e.isActiveIn(epoch.view) && !proposalAt.IsZero() && now.Sub(proposalAt) > baseDetectionInterval {
-			epoch.round.timedOutAt = now
-		}
-		return true
-	case !e.isActiveIn(epoch.view):
-		return e.recovery.isCold && e.log.signer.IsComplete
-	case epoch.round.isRejected || epoch.isAbandonedByLeader() || e.isShortOfActiveStake(now) || e.shouldSkipLeader(now):
-		return true
-	case e.isDue(now, e.getViewDeadline()):
-		epoch.round.timedOutAt = now
-		return true
+	if !e.isActiveIn(epoch.view) {
+		return epoch.isNullifiedByThird(epoch.view) || e.canNullifyCold()
 	}
-	if leaderIndex := epoch.getLeaderIndex(epoch.view); leaderIndex != epoch.selfIndex {
-		e.scheduleTick(now, e.getSilenceDeadline(leaderIndex))
-	}
-	return false
+	// The faulty members and one honest member can be a third, so their votes do not count while a block is overdue.
+	return epoch.round.isRejected || (epoch.isNullifiedByThird(epoch.view) && !e.isOverdue(now)) ||
+		e.isShortOfActiveStake(now) || e.findBetterLeader(now, epoch.view) != nil
 }
 
-// getViewDeadline leaves an idle leader's wait out of the view timeout.
-func (e *Engine) getViewDeadline() time.Time {
-	start := e.epoch.round.proposalAt
-	if start.IsZero() {
-		start = peer.PickLatest(e.epoch.round.enteredAt, e.epoch.notarizedAt.Add(e.epoch.getIdleWait()))
-	}
-	return start.Add(e.timeouts.getViewTimeout())
+// canNullifyCold reports whether a fenced validator may rely on its own log, because too few members are active.
+func (e *Engine) canNullifyCold() bool {
+	return e.recovery.isCold && e.log.signer.IsComplete
 }

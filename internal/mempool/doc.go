@@ -2,6 +2,9 @@
 // name them.
 //
 // Signatures are verified on arrival, off the event loop, so a validator does that work while it would
-// otherwise wait for the leader. Fairness between senders is the gateways' job; the pool only bounds
-// each gateway and takes batches from all gateways in turn.
+// otherwise wait for the leader. Fairness between senders is the gateways' job. Between sources, the pool
+// keeps these invariants:
+//   - Each source has its own bounded queue. Signature checks and proposals serve the queues in turn, by cost.
+//   - A proposal names only verified batches of gateways, and a voter can store all batches of any valid proposal.
+//   - A source that sends an empty batch or an invalid signature is ignored for a growing time.
 package mempool

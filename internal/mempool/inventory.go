@@ -2,8 +2,10 @@ package mempool
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -30,16 +32,17 @@ func IsInventory(payload []byte) bool {
 	return bytes.HasPrefix(payload, c.Buffer())
 }
 
-// CompareInventory restarts the lifetime of the batches in an encoded Inventory. It returns an encoded
-// Inventory of those that are neither present nor consumed, or nil if there are none.
-func (p *Pool) CompareInventory(now time.Time, payload []byte) ([]byte, error) {
+// CompareInventory restarts the lifetime of the batches in a gateway's encoded Inventory. It returns an encoded
+// Inventory of those that are neither in that gateway's queue nor consumed, or nil if there are none.
+func (p *Pool) CompareInventory(now time.Time, gateway peer.ID, payload []byte) ([]byte, error) {
 	var offered, missing Inventory
 	if err := codec.Decode(payload, &offered); err != nil {
 		return nil, err
 	}
+	queue := p.ensureSource(gateway, true)
 	for _, id := range offered.IDs {
-		if present := p.entries[id]; present != nil {
-			present.receivedAt = now
+		if present := p.entries[id]; present != nil && slices.Contains(present.sources, queue) {
+			present.renewedAt = now
 		} else if !p.isConsumed(id) {
 			missing.IDs = append(missing.IDs, id)
 		}

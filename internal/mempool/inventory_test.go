@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/codec/codectest"
@@ -15,18 +16,18 @@ func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
 	presentID := f.addBatch(t, 1, 0, signTransfer(1))
 	consumedID := protocol.Hash{1}
 	missingID := protocol.Hash{2}
-	f.Consume([]protocol.Hash{consumedID})
+	f.Consume(startTime, []protocol.Hash{consumedID})
 	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
 	require.True(t, IsInventory(payload))
 	require.False(t, IsInventory(f.GetPayload(presentID)))
 
-	reply, err := f.CompareInventory(startTime.Add(batchLifetime), payload)
+	reply, err := f.CompareInventory(startTime.Add(batchLifetime), peer.ID{1}, payload)
 	require.NoError(t, err)
 	require.Equal(t, codec.Encode(&Inventory{IDs: []protocol.Hash{missingID}}), reply)
 	f.Tick(startTime.Add(2 * batchLifetime))
 	require.NotNil(t, f.GetPayload(presentID))
 
-	reply, err = f.CompareInventory(startTime, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
+	reply, err = f.CompareInventory(startTime, peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
 	require.NoError(t, err)
 	require.Nil(t, reply)
 }

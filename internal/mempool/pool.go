@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -19,8 +20,12 @@ const (
 	consumedIDCount = 8192
 )
 
-// ErrFull means that a source has exceeded MaxGatewayTransactions, MaxGatewayBatches or MaxGatewayBytes.
-var ErrFull = errors.New("source has too many unconsumed batches")
+var (
+	// ErrFull means that a gateway has exceeded MaxGatewayTransactions, MaxGatewayBatches or MaxGatewayBytes.
+	ErrFull = errors.New("gateway has too many unconsumed batches")
+	// ErrInvalidBatch means that a batch is too large, is empty or holds an invalid signature. No honest node sends one.
+	ErrInvalidBatch = errors.New("invalid batch")
+)
 
 // Config holds the dependencies of a Pool.
 type Config struct {
@@ -29,43 +34,16 @@ type Config struct {
 	VerifierCount int
 }
 
-type entry struct {
-	id               protocol.Hash
-	source           *source
-	payload          []byte
-	transactionCount int
-	// transactions loses its invalid signatures when isVerified is set.
-	transactions      []*protocol.Transaction
-	isVerified        bool
-	isRemoved         bool
-	receivedAt        time.Time // An inventory renews it.
-	verificationDueAt time.Time
-}
-
-// source is the queue of one gateway, or of one leader from which batches were fetched.
-type source struct {
-	id               peer.ID
-	entries          []*entry
-	transactionCount int
-	byteCount        int
-}
-
-// canAdmit reports whether one more batch of transactionCount and byteCount stays within the limits of a source.
-func (s *source) canAdmit(transactionCount, byteCount int) bool {
-	return len(s.entries) < MaxGatewayBatches &&
-		s.byteCount+byteCount <= MaxGatewayBytes &&
-		s.transactionCount+transactionCount <= MaxGatewayTransactions
-}
-
 // Pool is the set of unconsumed batches. All methods run on the event loop.
 type Pool struct {
-	config             Config
-	entries            map[protocol.Hash]*entry
-	sources            []*source
-	consumed           [2]map[protocol.Hash]struct{} // The current and the previous generation.
-	unverified         []*entry
-	activeVerifierJobs int
-	isLagging          bool
+	config    Config
+	entries   map[protocol.Hash]*entry
+	sources   []*source
+	consumed  [2]map[protocol.Hash]struct{} // The current and the previous generation.
+	offenders fetch.Penalties               // Have sent an invalid batch.
+	dismissed fetch.Penalties               // Gateways that have sent batches which the leaders lack.
+	verifier  verifierState
+	isLagging bool
 }
 
 // New returns an empty pool.
@@ -77,9 +55,58 @@ func New(config Config) *Pool {
 // without using them. The pool then keeps the newest batches, and verifies them only on demand.
 func (p *Pool) SetLagging(isLagging bool) { p.isLagging = isLagging }
 
-// Add admits an encoded Batch from a gateway. It ignores a batch that is present or consumed.
-func (p *Pool) Add(now time.Time, from peer.ID, payload []byte) error {
-	return p.AddIf(now, from, payload, func(id protocol.Hash) bool { return !p.isConsumed(id) })
+// Add admits an encoded Batch from a gateway. It ignores a batch that is consumed, or that this gateway has sent before.
+func (p *Pool) Add(now time.Time, gateway peer.ID, payload []byte) error {
+	return p.addBatch(now, p.ensureSource(gateway, true), payload, func(id protocol.Hash) bool { return !p.isConsumed(id) })
+}
+
+// AddFetched admits an encoded Batch from a leader, even a consumed one, if isRequired holds for its ID. It displaces the
+// batches of that leader's earlier proposals, and is not proposed by this validator.
+func (p *Pool) AddFetched(now time.Time, leader peer.ID, payload []byte, isRequired func(protocol.Hash) bool) error {
+	return p.addBatch(now, p.ensureSource(leader, false), payload, isRequired)
+}
+
+func (p *Pool) addBatch(now time.Time, queue *source, payload []byte, isAdmissible func(protocol.Hash) bool) error {
+	if p.offenders.IsIgnored(now, queue.id) {
+		return nil
+	}
+	batch, err := decodeBatch(payload)
+	if err != nil {
+		p.offenders.AddPenalty(now, queue.id)
+		return err
+	}
+	id := batch.ComputeID()
+	added := p.entries[id]
+	if added == nil {
+		added = &entry{id: id, payload: payload, transactions: batch.Transactions, receivedAt: now}
+	}
+	if slices.Contains(added.sources, queue) || !isAdmissible(id) {
+		return nil
+	}
+	for !queue.canAdmit(added) {
+		if queue.isGateway && !p.isLagging {
+			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes",
+				ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
+		}
+		p.releaseOldest(queue)
+	}
+	queue.appendEntry(added)
+	p.entries[id], added.renewedAt, queue.activeAt = added, now, now
+	return nil
+}
+
+func decodeBatch(payload []byte) (*Batch, error) {
+	if len(payload) > MaxBatchBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", ErrInvalidBatch, len(payload), MaxBatchBytes)
+	}
+	batch := new(Batch)
+	if err := codec.Decode(payload, batch); err != nil {
+		return nil, err
+	}
+	if len(batch.Transactions) == 0 {
+		return nil, fmt.Errorf("%w: it has no transaction", ErrInvalidBatch)
+	}
+	return batch, nil
 }
 
 func (p *Pool) isConsumed(id protocol.Hash) bool {
@@ -88,87 +115,65 @@ func (p *Pool) isConsumed(id protocol.Hash) bool {
 	return isRecent || isOld
 }
 
-// AddIf admits an encoded Batch, even a consumed one, if isAdmissible holds for its ID.
-func (p *Pool) AddIf(now time.Time, from peer.ID, payload []byte, isAdmissible func(protocol.Hash) bool) error {
-	if len(payload) > MaxBatchBytes {
-		return fmt.Errorf("batch has %d bytes, the limit is %d", len(payload), MaxBatchBytes)
-	}
-	var batch Batch
-	if err := codec.Decode(payload, &batch); err != nil {
-		return err
-	}
-	id := batch.ComputeID()
-	if p.entries[id] != nil || !isAdmissible(id) {
-		return nil
-	}
-	queue := p.getSource(from)
-	for !queue.canAdmit(len(batch.Transactions), len(payload)) {
-		if !p.isLagging {
-			return fmt.Errorf("%w: %d batches, %d transactions, %d bytes",
-				ErrFull, len(queue.entries), queue.transactionCount, queue.byteCount)
-		}
-		p.removeEntry(queue.entries[0])
-	}
-	added := &entry{
-		id:                id,
-		source:            queue,
-		payload:           payload,
-		transactionCount:  len(batch.Transactions),
-		transactions:      batch.Transactions,
-		receivedAt:        now,
-		verificationDueAt: now.Add(maxVerificationDelay),
-	}
-	queue.entries = append(queue.entries, added)
-	queue.transactionCount += added.transactionCount
-	queue.byteCount += len(payload)
-	p.entries[id] = added
-	p.unverified = append(p.unverified, added)
-	return nil
-}
-
-func (p *Pool) getSource(id peer.ID) *source {
+func (p *Pool) ensureSource(id peer.ID, isGateway bool) *source {
 	for _, queue := range p.sources {
-		if queue.id == id {
+		if queue.id == id && queue.isGateway == isGateway {
 			return queue
 		}
 	}
-	p.sources = append(p.sources, &source{id: id})
+	p.sources = append(p.sources, &source{id: id, isGateway: isGateway})
 	return p.sources[len(p.sources)-1]
 }
 
-// Consume removes the batches that a finalized block lists.
-func (p *Pool) Consume(ids []protocol.Hash) {
+// listGateways returns the gateways that hold a batch or have sent one within batchLifetime.
+func (p *Pool) listGateways() []*source {
+	return slices.DeleteFunc(slices.Clone(p.sources), func(queue *source) bool { return !queue.isGateway })
+}
+
+// Consume removes the batches that a finalized block lists. A gateway counts as served if its next batch would have
+// exceeded its share of the smallest block, so a leader cannot hide censorship behind a trickle.
+func (p *Pool) Consume(now time.Time, ids []protocol.Hash) {
+	consumedCosts := map[*source]int{}
 	for _, id := range ids {
 		if len(p.consumed[0]) >= consumedIDCount {
 			p.consumed = [2]map[protocol.Hash]struct{}{{}, p.consumed[0]}
 		}
 		p.consumed[0][id] = struct{}{}
 		if consumed := p.entries[id]; consumed != nil {
-			p.removeEntry(consumed)
+			for _, queue := range slices.Clone(consumed.sources) {
+				consumedCosts[queue] += consumed.getCost()
+				p.releaseEntry(queue, consumed)
+			}
+		}
+	}
+	gateways := p.listGateways()
+	for _, queue := range gateways {
+		if cost := consumedCosts[queue]; cost > 0 && len(queue.entries) > 0 && cost+queue.entries[0].getCost() > MaxBatchCost/len(gateways) {
+			queue.servedAt = now
 		}
 	}
 }
 
-func (p *Pool) removeEntry(removed *entry) {
-	queue := removed.source
-	index := slices.Index(queue.entries, removed)
-	queue.entries = slices.Delete(queue.entries, index, index+1)
-	queue.transactionCount -= removed.transactionCount
-	queue.byteCount -= len(removed.payload)
-	removed.isRemoved = true
-	delete(p.entries, removed.id)
+func (p *Pool) releaseOldest(queue *source) { p.releaseEntry(queue, queue.entries[0]) }
+
+// releaseEntry removes released from queue, and from the pool unless another source holds it.
+func (p *Pool) releaseEntry(queue *source, released *entry) {
+	if queue.deleteEntry(released); len(released.sources) == 0 {
+		delete(p.entries, released.id)
+	}
 }
 
 // Tick expires old batches and starts signature checks if enough are waiting. Calling it once after a group of Add calls
 // lets their signatures share one check.
 func (p *Pool) Tick(now time.Time) {
 	for _, queue := range p.sources {
-		for len(queue.entries) > 0 && now.Sub(queue.entries[0].receivedAt) > batchLifetime {
-			p.removeEntry(queue.entries[0])
+		for len(queue.entries) > 0 && now.Sub(queue.entries[0].renewedAt) > batchLifetime {
+			p.releaseOldest(queue)
 		}
 	}
-	p.sources = slices.DeleteFunc(p.sources, func(queue *source) bool { return len(queue.entries) == 0 })
-	p.dropRemovedFromQueue()
+	p.sources = slices.DeleteFunc(p.sources, func(queue *source) bool {
+		return len(queue.entries) == 0 && now.Sub(queue.activeAt) > batchLifetime
+	})
 	if !p.isLagging && p.isVerifierJobDue(now) {
 		p.StartVerifiers()
 	}
@@ -182,7 +187,7 @@ func (p *Pool) GetPayload(id protocol.Hash) []byte {
 	return nil
 }
 
-// CountTransactions returns the number of transactions in the pool.
+// CountTransactions returns the number of transactions in the sources' queues.
 func (p *Pool) CountTransactions() (count int) {
 	for _, queue := range p.sources {
 		count += queue.transactionCount

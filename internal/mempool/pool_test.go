@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	startTime = time.Unix(1_800_000_000, 0)
-	senderKey = protocol.NewPrivateKey([32]byte{1})
+	startTime     = time.Unix(1_800_000_000, 0)
+	senderKey     = protocol.NewPrivateKey([32]byte{1})
+	validTransfer = signTransfer(1)
 )
 
 func signTransfer(nonce uint64) *protocol.Transaction {
@@ -31,6 +32,7 @@ func corruptSignature(transaction *protocol.Transaction) *protocol.Transaction {
 type fixture struct {
 	*Pool
 	executor peertest.Executor
+	lastSalt uint64
 }
 
 func newFixture() *fixture {
@@ -46,10 +48,22 @@ func (f *fixture) addBatch(t require.TestingT, gateway byte, salt uint64, transa
 }
 
 func (f *fixture) verifyAll() {
-	for len(f.unverified) > 0 || f.activeVerifierJobs > 0 {
-		f.StartVerifiers()
+	for f.StartVerifiers(); f.verifier.activeJobCount > 0; f.StartVerifiers() {
 		f.executor.RunAll(startTime)
 	}
+}
+
+func (f *fixture) selectBatches(costLimit int) []protocol.Hash {
+	return f.Select(map[protocol.Hash]bool{}, costLimit)
+}
+
+// addBatches adds batchCount batches of transactionCount copies of validTransfer.
+func (f *fixture) addBatches(t *testing.T, gateway byte, batchCount, transactionCount int) (ids []protocol.Hash) {
+	for range batchCount {
+		f.lastSalt++
+		ids = append(ids, f.addBatch(t, gateway, f.lastSalt, slices.Repeat([]*protocol.Transaction{validTransfer}, transactionCount)...))
+	}
+	return ids
 }
 
 func listIDs(transactions []*protocol.Transaction) (ids []protocol.Hash) {
@@ -59,18 +73,15 @@ func listIDs(transactions []*protocol.Transaction) (ids []protocol.Hash) {
 	return ids
 }
 
-func TestResolveDropsOnlyInvalidSignatures(t *testing.T) {
+func TestResolveReturnsTheTransactionsOfVerifiedBatchesInOrder(t *testing.T) {
 	f := newFixture()
 	valid := []*protocol.Transaction{signTransfer(1), signTransfer(2), signTransfer(3)}
-	ids := []protocol.Hash{
-		f.addBatch(t, 1, 0, corruptSignature(valid[0]), valid[0]),
-		f.addBatch(t, 2, 0, valid[1], corruptSignature(valid[1]), corruptSignature(valid[2]), valid[2]),
-	}
-	_, err := f.Resolve(ids)
+	ids := []protocol.Hash{f.addBatch(t, 2, 0, valid[0]), f.addBatch(t, 1, 0, valid[1:]...)}
+	_, _, err := f.Resolve(ids)
 	require.ErrorIs(t, err, ErrUnverified)
-	require.Empty(t, f.Select(nil, MaxBatchTransactions, 0))
+	require.Empty(t, f.selectBatches(MaxBatchCost))
 	f.verifyAll()
-	resolved, err := f.Resolve(ids)
+	resolved, _, err := f.Resolve(ids)
 	require.NoError(t, err)
 	require.Equal(t, listIDs(valid), listIDs(resolved))
 }
@@ -79,65 +90,53 @@ func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
 	f := newFixture()
 	id := f.addBatch(t, 1, 0, signTransfer(1))
 	f.Tick(startTime)
-	require.Zero(t, f.activeVerifierJobs)
-	_, err := f.Resolve([]protocol.Hash{id})
+	require.Zero(t, f.verifier.activeJobCount)
+	_, _, err := f.Resolve([]protocol.Hash{id})
 	require.ErrorIs(t, err, ErrUnverified)
 	f.executor.RunAll(startTime)
-	_, err = f.Resolve([]protocol.Hash{id})
+	_, _, err = f.Resolve([]protocol.Hash{id})
 	require.NoError(t, err, "a proposal starts the check")
 
 	for salt := range uint64(minVerifierJobTransactions) {
-		require.Zero(t, f.activeVerifierJobs)
+		require.Zero(t, f.verifier.activeJobCount)
 		f.addBatch(t, 2, salt, signTransfer(2))
 		f.Tick(startTime)
 	}
-	require.Equal(t, 1, f.activeVerifierJobs)
-	require.Empty(t, f.unverified)
+	require.Equal(t, 1, f.verifier.activeJobCount)
+	require.Nil(t, f.takeUnverified())
 }
 
 func TestSmallBatchIsVerifiedWithoutAProposal(t *testing.T) {
 	f := newFixture()
 	id := f.addBatch(t, 1, 0, signTransfer(1))
-	_, err := f.CompareInventory(startTime.Add(maxVerificationDelay/2), codec.Encode(&Inventory{IDs: []protocol.Hash{id}}))
+	_, err := f.CompareInventory(startTime.Add(maxVerificationDelay/2), peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{id}}))
 	require.NoError(t, err)
 	f.Tick(startTime.Add(maxVerificationDelay))
 	f.executor.RunAll(startTime)
-	require.Equal(t, []protocol.Hash{id}, f.Select(nil, MaxBatchTransactions, 0))
+	require.Equal(t, []protocol.Hash{id}, f.selectBatches(MaxBatchCost))
 }
 
 func TestResolveNamesMissingBatches(t *testing.T) {
 	f := newFixture()
-	_, err := f.Resolve([]protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})
+	_, _, err := f.Resolve([]protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})
 	require.Equal(t, &MissingBatchesError{IDs: []protocol.Hash{{7}}}, err)
 }
 
 func TestResolveRefusesRepeatsBeyondTheBlockLimit(t *testing.T) {
 	f := newFixture()
 	id := f.addBatch(t, 1, 0, slices.Repeat([]*protocol.Transaction{signTransfer(1)}, 64)...)
-	_, err := f.Resolve(slices.Repeat([]protocol.Hash{id}, protocol.MaxBlockBatches))
-	require.ErrorContains(t, err, "65536 transactions")
-}
-
-func TestSelectTakesGatewaysInTurn(t *testing.T) {
-	f := newFixture()
-	transfer := signTransfer(1)
-	busy := []protocol.Hash{f.addBatch(t, 1, 1, transfer), f.addBatch(t, 1, 2, transfer), f.addBatch(t, 1, 3, transfer)}
-	quiet := f.addBatch(t, 2, 4, transfer)
-	f.verifyAll()
-	require.Equal(t, []protocol.Hash{busy[0], quiet}, f.Select(nil, 2, 0))
-	require.Equal(t, []protocol.Hash{quiet, busy[1], busy[2]}, f.Select(map[protocol.Hash]bool{busy[0]: true}, 9, 1))
+	_, _, err := f.Resolve(slices.Repeat([]protocol.Hash{id}, protocol.MaxBlockBatches))
+	require.ErrorContains(t, err, "a cost of 65536")
 }
 
 func TestFullGatewayDoesNotBlockOthers(t *testing.T) {
 	f := newFixture()
-	for salt := range uint64(MaxGatewayBatches) {
-		f.addBatch(t, 1, salt)
-	}
-	extra := codec.Encode(&Batch{Salt: MaxGatewayBatches})
+	f.addBatches(t, 1, MaxGatewayBatches, 1)
+	extra := codec.Encode(&Batch{Transactions: []*protocol.Transaction{validTransfer}})
 	require.ErrorIs(t, f.Add(startTime, peer.ID{1}, extra), ErrFull)
 	require.NoError(t, f.Add(startTime, peer.ID{2}, extra))
 	require.ErrorIs(t, f.Add(startTime, peer.ID{2}, extra[1:]), codec.ErrMalformed)
-	require.ErrorContains(t, f.Add(startTime, peer.ID{2}, make([]byte, MaxBatchBytes+1)), "the limit is")
+	require.ErrorContains(t, f.Add(startTime, peer.ID{3}, make([]byte, MaxBatchBytes+1)), "the limit is")
 }
 
 func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
@@ -147,7 +146,7 @@ func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 	last := signTransfer(3)
 	forged := corruptSignature(signTransfer(4))
 	body := &protocol.Body{
-		BatchIDs:     []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last, forged)},
+		BatchIDs:     []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last), f.addBatch(t, 2, 0, forged)},
 		Transactions: []*protocol.Transaction{first, last, forged},
 	}
 	require.Len(t, f.ListUnverified(body), 3)
@@ -174,7 +173,7 @@ func TestPoolMatchesModel(t *testing.T) {
 			},
 			"consume": func(t *rapid.T) {
 				id := drawBatch(t).ComputeID()
-				f.Consume([]protocol.Hash{id})
+				f.Consume(now, []protocol.Hash{id})
 				consumed[id] = true
 				delete(receivedAt, id)
 			},
@@ -191,7 +190,7 @@ func TestPoolMatchesModel(t *testing.T) {
 						expectedIDs = append(expectedIDs, id)
 					}
 				}
-				require.ElementsMatch(t, expectedIDs, f.Select(nil, MaxBatchTransactions, 0))
+				require.ElementsMatch(t, expectedIDs, f.selectBatches(MaxBatchCost))
 				require.Equal(t, len(expectedIDs), f.CountTransactions())
 			},
 		})
@@ -210,9 +209,9 @@ func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {
 		ids = append(ids, f.addBatch(t, 1, salt, signTransfer(1)))
 	}
 	f.Tick(startTime)
-	require.Zero(t, f.activeVerifierJobs)
+	require.Zero(t, f.verifier.activeJobCount)
 	require.Nil(t, f.GetPayload(ids[0]))
-	_, err := f.Resolve(ids[1:])
+	_, _, err := f.Resolve(ids[1:])
 	require.ErrorIs(t, err, ErrUnverified)
-	require.Equal(t, 1, f.activeVerifierJobs)
+	require.Equal(t, 1, f.verifier.activeJobCount)
 }

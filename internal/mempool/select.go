@@ -3,12 +3,10 @@ package mempool
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/protocol"
 )
-
-// maxProposalBytes bounds the batches of one proposal, so that its block fits one peer message.
-const maxProposalBytes = 12 << 20
 
 // ErrUnverified means that every batch is present, and that some signature checks have not finished.
 var ErrUnverified = errors.New("batches are not verified yet")
@@ -22,37 +20,40 @@ func (e *MissingBatchesError) Error() string {
 	return fmt.Sprintf("%d batches are missing", len(e.IDs))
 }
 
-// Select returns the IDs of verified batches for a proposal, oldest first and from each source in turn.
-// They hold at most transactionLimit transactions, which must be at least MaxBatchTransactions.
-func (p *Pool) Select(excludedIDs map[protocol.Hash]bool, transactionLimit int, firstSource uint64) (ids []protocol.Hash) {
-	positions := make([]int, len(p.sources))
-	transactionCount, byteCount := 0, 0
-	for hasProgress := true; hasProgress; {
-		hasProgress = false
-		for offset := range p.sources {
-			index := (firstSource + uint64(offset)) % uint64(len(p.sources))
-			entries, position := p.sources[index].entries, &positions[index]
-			for *position < len(entries) && excludedIDs[entries[*position].id] {
-				*position++
-			}
-			if *position == len(entries) || !entries[*position].isVerified {
-				continue
-			}
-			next := entries[*position]
-			transactionCount += next.transactionCount
-			byteCount += len(next.payload)
-			if transactionCount > transactionLimit || byteCount > maxProposalBytes || len(ids) == protocol.MaxBlockBatches {
-				return ids
-			}
-			ids = append(ids, next.id)
-			hasProgress = true
-			*position++
+// selectionCursor is the part of one gateway's queue that Select has not passed yet.
+type selectionCursor struct {
+	entries      []*entry
+	selectedCost int
+}
+
+// Select returns the IDs of verified batches for a proposal. Their cost is at most costLimit, which must be
+// from MaxBatchCost to MaxProposalCost. It takes each gateway's batches in order, and always from the gateway that has
+// the least cost in the proposal. The gateway that has waited longest is first. It adds the IDs to excludedIDs.
+func (p *Pool) Select(excludedIDs map[protocol.Hash]bool, costLimit int) (ids []protocol.Hash) {
+	gateways, cost := p.listGateways(), 0
+	slices.SortStableFunc(gateways, func(first, second *source) int { return first.getWaitingSince().Compare(second.getWaitingSince()) })
+	var cursors []*selectionCursor
+	for _, queue := range gateways {
+		cursors = append(cursors, &selectionCursor{entries: queue.entries})
+	}
+	for len(cursors) > 0 {
+		cursor := slices.MinFunc(cursors, func(first, second *selectionCursor) int { return first.selectedCost - second.selectedCost })
+		for len(cursor.entries) > 0 && excludedIDs[cursor.entries[0].id] {
+			cursor.entries = cursor.entries[1:]
 		}
+		if len(cursor.entries) == 0 || cursor.entries[0].state != stateValid || cost+cursor.entries[0].getCost() > costLimit {
+			cursors = slices.DeleteFunc(cursors, func(other *selectionCursor) bool { return other == cursor })
+			continue
+		}
+		next := cursor.entries[0]
+		ids, excludedIDs[next.id] = append(ids, next.id), true
+		cost += next.getCost()
+		cursor.selectedCost += next.getCost()
 	}
 	return ids
 }
 
-// CountBatchTransactions returns the number of validly signed transactions in a result of Select.
+// CountBatchTransactions returns the number of transactions in a result of Select.
 func (p *Pool) CountBatchTransactions(ids []protocol.Hash) (count int) {
 	for _, id := range ids {
 		count += len(p.entries[id].transactions)
@@ -60,36 +61,39 @@ func (p *Pool) CountBatchTransactions(ids []protocol.Hash) (count int) {
 	return count
 }
 
-// Resolve returns the validly signed transactions of the batches with ids, in order. It fails with
-// *MissingBatchesError or ErrUnverified if it can succeed later, and starts the missing signature checks.
-func (p *Pool) Resolve(ids []protocol.Hash) ([]*protocol.Transaction, error) {
+// Resolve returns the transactions of the batches with ids, in order, and their cost. It fails with *MissingBatchesError
+// or ErrUnverified if it can succeed later, and starts the missing signature checks before all others.
+func (p *Pool) Resolve(ids []protocol.Hash) (transactions []*protocol.Transaction, cost int, err error) {
 	var missingIDs []protocol.Hash
-	transactionCount, byteCount, isVerified := 0, 0, true
+	var unverified []*entry
 	for _, id := range ids {
 		named := p.entries[id]
-		if named == nil {
+		switch {
+		case named == nil:
 			missingIDs = append(missingIDs, id)
 			continue
+		case named.state == stateInvalid:
+			return nil, 0, fmt.Errorf("%w: %s holds an invalid signature", ErrInvalidBatch, id)
+		case named.state != stateValid:
+			unverified = append(unverified, named)
 		}
-		transactionCount += named.transactionCount
-		byteCount += len(named.payload)
-		isVerified = isVerified && named.isVerified
+		cost += named.getCost()
 	}
-	if !isVerified {
+	if cost > MaxProposalCost {
+		return nil, 0, fmt.Errorf("batches have a cost of %d, the limit is %d", cost, MaxProposalCost)
+	}
+	if p.verifier.required = unverified; len(unverified) > 0 {
 		p.StartVerifiers()
 	}
 	switch {
-	case transactionCount > protocol.MaxBlockTransfers || byteCount > maxProposalBytes:
-		return nil, fmt.Errorf("batches hold %d transactions in %d bytes, the limits are %d and %d",
-			transactionCount, byteCount, protocol.MaxBlockTransfers, maxProposalBytes)
 	case len(missingIDs) > 0:
-		return nil, &MissingBatchesError{IDs: missingIDs}
-	case !isVerified:
-		return nil, ErrUnverified
+		return nil, 0, &MissingBatchesError{IDs: missingIDs}
+	case len(unverified) > 0:
+		return nil, 0, ErrUnverified
 	}
-	transactions := make([]*protocol.Transaction, 0, transactionCount)
+	transactions = make([]*protocol.Transaction, 0, cost)
 	for _, id := range ids {
 		transactions = append(transactions, p.entries[id].transactions...)
 	}
-	return transactions, nil
+	return transactions, cost, nil
 }

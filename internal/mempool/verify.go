@@ -11,61 +11,114 @@ const (
 	// A signature check has a fixed cost of about 25 signatures, so fewer than minVerifierJobTransactions
 	// wait until a proposal needs them, or for maxVerificationDelay, so that a leader that must propose at once has them.
 	minVerifierJobTransactions = 128
-	maxVerificationDelay       = 250 * time.Millisecond
+	maxVerificationDelay       = 125 * time.Millisecond
 	// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
 	// cost less per signature, but delay their first batch.
 	verifierJobTransactions = 2048
 )
 
+type verifierState struct {
+	activeJobCount int
+	required       []*entry // The newest proposal names them.
+	// servedCost is the source.verifiedCost at which the last source had its turn.
+	servedCost int
+}
+
+func isUnverified(queued *entry) bool { return queued.state == stateUnverified }
+
 func (p *Pool) isVerifierJobDue(now time.Time) bool {
+	if p.verifier.activeJobCount >= p.config.VerifierCount {
+		return false
+	}
 	transactionCount := 0
-	for _, queued := range p.unverified {
-		transactionCount += queued.transactionCount
-		if transactionCount >= minVerifierJobTransactions || !now.Before(queued.verificationDueAt) {
-			return true
+	for _, queue := range p.sources {
+		for _, queued := range queue.entries {
+			if !isUnverified(queued) {
+				continue
+			}
+			transactionCount += len(queued.transactions)
+			if transactionCount >= minVerifierJobTransactions || now.Sub(queued.receivedAt) >= maxVerificationDelay {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-func (p *Pool) dropRemovedFromQueue() {
-	p.unverified = slices.DeleteFunc(p.unverified, func(queued *entry) bool { return queued.isRemoved })
+// takeUnverified returns the next batch to verify, or nil: one that a proposal needs, or else the oldest of the source
+// that has had the least cost verified.
+func (p *Pool) takeUnverified() (taken *entry) {
+	verifier := &p.verifier
+	if index := slices.IndexFunc(verifier.required, isUnverified); index >= 0 {
+		taken, verifier.required = verifier.required[index], verifier.required[index+1:]
+		return taken
+	}
+	var next *source
+	for _, queue := range p.sources {
+		if next == nil || queue.verifiedCost < next.verifiedCost {
+			if oldest := queue.findFirst(isUnverified); oldest != nil {
+				next, taken = queue, oldest
+			}
+		}
+	}
+	if next != nil {
+		verifier.servedCost = max(verifier.servedCost, next.verifiedCost)
+		next.verifiedCost = verifier.servedCost + taken.getCost()
+	}
+	return taken
 }
 
 // StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
 func (p *Pool) StartVerifiers() {
-	p.dropRemovedFromQueue()
-	for p.activeVerifierJobs < p.config.VerifierCount && len(p.unverified) > 0 {
+	for p.verifier.activeJobCount < p.config.VerifierCount {
 		var job []*entry
 		var transactions []*protocol.Transaction
-		for len(job) < len(p.unverified) && len(transactions) < verifierJobTransactions {
-			job = append(job, p.unverified[len(job)])
-			transactions = append(transactions, job[len(job)-1].transactions...)
+		for len(transactions) < verifierJobTransactions {
+			next := p.takeUnverified()
+			if next == nil {
+				break
+			}
+			next.state = stateVerifying
+			job, transactions = append(job, next), append(transactions, next.transactions...)
 		}
-		p.unverified = slices.Delete(p.unverified, 0, len(job))
-		p.activeVerifierJobs++
+		if len(job) == 0 {
+			return
+		}
+		p.verifier.activeJobCount++
 		var invalidIndexes []int
-		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(time.Time) {
-			p.activeVerifierJobs--
-			markVerified(job, invalidIndexes)
+		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(now time.Time) {
+			p.verifier.activeJobCount--
+			p.finishVerification(now, job, invalidIndexes)
 		})
 	}
 }
 
-// markVerified drops the transactions at invalidIndexes, which count through all of job. Every validator
-// drops the same ones, so a batch with a bad signature still executes identically everywhere.
-func markVerified(job []*entry, invalidIndexes []int) {
-	firstIndex := 0
+// finishVerification applies invalidIndexes, which count through all transactions of job.
+func (p *Pool) finishVerification(now time.Time, job []*entry, invalidIndexes []int) {
+	endIndex := 0
 	for _, verified := range job {
-		for len(invalidIndexes) > 0 && invalidIndexes[0] < firstIndex+verified.transactionCount {
-			verified.transactions[invalidIndexes[0]-firstIndex] = nil
-			invalidIndexes = invalidIndexes[1:]
+		endIndex += len(verified.transactions)
+		verified.state, verified.verifiedAt = stateValid, now
+		for len(invalidIndexes) > 0 && invalidIndexes[0] < endIndex {
+			verified.state, invalidIndexes = stateInvalid, invalidIndexes[1:]
 		}
-		verified.transactions = slices.DeleteFunc(verified.transactions, func(transaction *protocol.Transaction) bool {
-			return transaction == nil
-		})
-		verified.isVerified = true
-		firstIndex += verified.transactionCount
+		if verified.state == stateInvalid {
+			p.penalizeSources(now, verified)
+		}
+	}
+}
+
+// penalizeSources ignores the senders of invalid for a growing time, because every honest node verifies a batch before
+// it sends it. It drops the unverified batches of such a gateway. A leader's stay, so that Resolve rejects its proposal.
+func (p *Pool) penalizeSources(now time.Time, invalid *entry) {
+	for _, queue := range slices.Clone(invalid.sources) {
+		p.offenders.AddPenalty(now, queue.id)
+		for _, queued := range slices.Clone(queue.entries) {
+			// Another leader's proposal may name a valid batch, and this validator may have to serve it.
+			if queue.isGateway && queued.state != stateValid {
+				p.releaseEntry(queue, queued)
+			}
+		}
 	}
 }
 
@@ -75,7 +128,7 @@ func (p *Pool) ListUnverified(body *protocol.Body) []*protocol.Transaction {
 	remaining := body.Transactions
 	for _, id := range body.BatchIDs {
 		named := p.entries[id]
-		if named == nil || !named.isVerified {
+		if named == nil || named.state != stateValid {
 			break
 		}
 		for _, transaction := range named.transactions {

@@ -21,9 +21,9 @@ type application struct {
 	executedLeader  peer.ID   // Its leader, until the end of the Tick.
 	executedView    uint64
 	writeLatency    time.Duration
-	loadedHash      protocol.Hash // Of the last header that LoadHeader returned.
 	decodedPayload  []byte
-	decodedProposal *proposal
+	decodedProposal *Proposal
+	decodedAt       time.Time
 	// isExecuting means that the engine's last Tick executed a proposal, or waited only for its signature checks.
 	isExecuting bool
 	// finalizations wait for missing blocks, oldest first.
@@ -58,7 +58,6 @@ func (a *application) LoadHeader(now time.Time, hash protocol.Hash, source peer.
 		}
 		ancestorHash = block.Header.ParentHash
 	}
-	a.loadedHash = hash
 	return header
 }
 

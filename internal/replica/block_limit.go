@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	maxProposalTransactions = 12288
 	// minBlockShare admits one full batch.
-	minBlockShare = float64(mempool.MaxBatchTransactions) / maxProposalTransactions
-	// targetViewShare is the part of the view timeout that a view with a full block should take.
+	minBlockShare = float64(mempool.MaxBatchCost) / mempool.MaxProposalCost
+	// targetViewShare is the part of the time until its timeout that a view with a full block should take.
 	targetViewShare = 0.6
 	maxBlockGrowth  = 2
 )
@@ -26,27 +25,30 @@ type blockLimit struct {
 	executedShare float64 // Of the proposal of the current view.
 	epoch, view   uint64
 	enteredAt     time.Time
+	viewDuration  time.Duration // The last consensus.Status.ViewDuration of the current view.
 }
 
 func newBlockLimit() blockLimit { return blockLimit{share: minBlockShare} }
 
-func (l *blockLimit) getTransactionLimit() int {
-	return max(mempool.MaxBatchTransactions, int(l.share*maxProposalTransactions))
+func (l *blockLimit) getCostLimit() int {
+	return max(mempool.MaxBatchCost, int(l.share*mempool.MaxProposalCost))
 }
 
 func (l *blockLimit) getCreditLimit() int { return int(l.share * relay.MaxCreditLimit) }
 
-func (l *blockLimit) recordExecution(transactionCount, creditCount int) {
-	l.executedShare = max(float64(transactionCount)/maxProposalTransactions, float64(creditCount)/relay.MaxCreditLimit)
+func (l *blockLimit) recordExecution(batchCost, creditCount int) {
+	l.executedShare = max(float64(batchCost)/mempool.MaxProposalCost, float64(creditCount)/relay.MaxCreditLimit)
 }
 
 // observeView shrinks the limit after a slow view, such as a stall. After a fast one it grows only as far
 // as that view's block has shown to be safe.
 func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
+	viewDuration := l.viewDuration
+	l.viewDuration = status.ViewDuration
 	if status.Epoch == l.epoch && status.View == l.view {
 		return
 	}
-	slack := targetViewShare * status.ViewTimeout.Seconds() / max(now.Sub(l.enteredAt), time.Millisecond).Seconds()
+	slack := targetViewShare * viewDuration.Seconds() / max(now.Sub(l.enteredAt), time.Millisecond).Seconds()
 	if slack < 1 {
 		l.share = max(l.share*slack, minBlockShare)
 	} else {

@@ -20,14 +20,14 @@ type limitModel struct {
 
 func (m *limitModel) finishView(duration time.Duration) {
 	m.now = m.now.Add(duration)
-	m.observeView(m.now, &consensus.Status{View: m.view + 1, ViewTimeout: testViewTimeout})
+	m.observeView(m.now, &consensus.Status{View: m.view + 1, ViewDuration: testViewTimeout})
 }
 
 // runFullViews returns the duration of the longest view.
 func (m *limitModel) runFullViews(viewCount int, fixedCost, transactionCost time.Duration) (longest time.Duration) {
 	for range viewCount {
-		duration := fixedCost + time.Duration(m.getTransactionLimit())*transactionCost
-		m.recordExecution(m.getTransactionLimit(), 0)
+		duration := fixedCost + time.Duration(m.getCostLimit())*transactionCost
+		m.recordExecution(m.getCostLimit(), 0)
 		m.finishView(duration)
 		longest = max(longest, duration)
 	}
@@ -43,7 +43,7 @@ func newLimitModel() *limitModel {
 func TestBlockLimitReachesTheMaximumOnAFastCommittee(t *testing.T) {
 	model := newLimitModel()
 	model.runFullViews(3, 10*time.Millisecond, 10*time.Microsecond)
-	require.Equal(t, maxProposalTransactions, model.getTransactionLimit())
+	require.Equal(t, mempool.MaxProposalCost, model.getCostLimit())
 }
 
 func TestBlockLimitKeepsViewsOfASlowCommitteeWithinTheTimeout(t *testing.T) {
@@ -60,5 +60,5 @@ func TestBlockLimitRestartsAtTheMinimumAfterAStall(t *testing.T) {
 	for range 8 {
 		model.finishView(time.Millisecond) // A skipped leader shows nothing about capacity.
 	}
-	require.Equal(t, mempool.MaxBatchTransactions, model.getTransactionLimit())
+	require.Equal(t, mempool.MaxBatchCost, model.getCostLimit())
 }

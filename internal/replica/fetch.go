@@ -86,7 +86,7 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 	case FetchBatchRequest:
 		f.serveBatches(now, from, message.BatchIDs)
 	case FetchBatchReply:
-		return f.pool.AddIf(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
+		return f.pool.AddFetched(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
 	case FetchBlockRequest:
 		f.serveBlocks(now, from, message.Hash, message.Height)
 	case FetchBlockReply:

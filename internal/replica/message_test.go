@@ -12,12 +12,12 @@ import (
 
 func TestProposalMustNotCarryTransactions(t *testing.T) {
 	transaction := protocol.TransactionContent{Amount: 1, Nonce: 1}.AttachSignature(protocol.Signature{})
-	encoded := codec.Encode(&proposal{Time: 1, Body: protocol.Body{Transactions: []*protocol.Transaction{transaction}}})
-	require.ErrorContains(t, codec.Decode(encoded, new(proposal)), "expected only batch IDs")
+	encoded := codec.Encode(&Proposal{Time: 1, Body: protocol.Body{Transactions: []*protocol.Transaction{transaction}}})
+	require.ErrorContains(t, codec.Decode(encoded, new(Proposal)), "expected only batch IDs")
 }
 
 func FuzzProposal(f *testing.F) {
-	codectest.Fuzz(f, &proposal{Time: 1, Body: protocol.Body{BatchIDs: []protocol.Hash{{1}}}})
+	codectest.Fuzz(f, &Proposal{Time: 1, Body: protocol.Body{BatchIDs: []protocol.Hash{{1}}}})
 }
 
 func FuzzFetchMessage(f *testing.F) {

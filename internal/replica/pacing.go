@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 // The votes, certificates and fsyncs of a block cost as much as about 400 transfers at any size, so a leader
@@ -18,7 +20,6 @@ const (
 	// then waits too, so fewer blocks shorten its latency. A block below largeBlockSize waits for a multiple of the excess.
 	normalWriteLatency       = 8 * time.Millisecond
 	intervalPerExcessLatency = 40
-	maxBlockInterval         = 300 * time.Millisecond
 )
 
 // computeBlockInterval returns the time from the execution of a block to the proposal of a child of blockSize.
@@ -30,25 +31,36 @@ func computeBlockInterval(blockSize int, writeLatency time.Duration) time.Durati
 	if blockSize < smallBlockSize {
 		interval = smallBlockInterval
 	}
-	return min(interval+intervalPerExcessLatency*max(0, writeLatency-normalWriteLatency), maxBlockInterval)
+	return interval + computePacingExtension(writeLatency)
 }
 
-// HasWork implements consensus.Application.
-func (a *application) HasWork(now time.Time) bool {
+func computePacingExtension(writeLatency time.Duration) time.Duration {
+	return min(intervalPerExcessLatency*max(0, writeLatency-normalWriteLatency), consensus.BaseGracePeriod)
+}
+
+// GetWaitingSince implements consensus.Application. It grants the leader the extension that this validator would take.
+func (a *application) GetWaitingSince(now time.Time) time.Time {
+	since := a.pool.GetWaitingSince(now)
+	if since.IsZero() {
+		return since
+	}
+	return since.Add(computePacingExtension(a.writeLatency))
+}
+
+// DismissWork implements consensus.Application.
+func (a *application) DismissWork(now, waitingSince time.Time) { a.pool.Dismiss(now, waitingSince) }
+
+// PrepareProposal implements consensus.Application.
+func (a *application) PrepareProposal(now time.Time, parentHash protocol.Hash) time.Time {
 	a.pool.StartVerifiers()
-	if dueAt := a.executedAt.Add(minBlockInterval); now.Before(dueAt) {
-		a.requestTick(dueAt)
-		return false
+	if earliest := a.executedAt.Add(minBlockInterval); now.Before(earliest) {
+		return earliest
 	}
 	// The head may be a block of a nullified view, whose batches and slices must be proposed again.
-	if a.chain.MoveHead(a.loadedHash) != nil {
-		return true // BuildProposal reports the error.
+	if a.chain.MoveHead(parentHash) != nil {
+		return now // BuildProposal reports the error.
 	}
-	dueAt := a.computeProposalTime()
-	if now.Before(dueAt) {
-		a.requestTick(dueAt)
-	}
-	return !now.Before(dueAt)
+	return a.computeProposalTime()
 }
 
 // computeProposalTime returns when the pending work justifies a block, at the latest the end of the epoch.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/nalora/nalora/internal/consensus"
 )
 
 func TestBlockIntervalFollowsSizeAndWriteLatency(t *testing.T) {
@@ -16,7 +18,7 @@ func TestBlockIntervalFollowsSizeAndWriteLatency(t *testing.T) {
 		{1, millisecond, smallBlockInterval},
 		{smallBlockSize, normalWriteLatency, minBlockInterval},
 		{smallBlockSize, normalWriteLatency + 2*millisecond, 100 * millisecond},
-		{1, time.Second, maxBlockInterval},
+		{1, time.Second, smallBlockInterval + consensus.BaseGracePeriod},
 		{largeBlockSize, time.Second, minBlockInterval},
 	} {
 		assert.Equal(t, expected.interval, computeBlockInterval(expected.blockSize, expected.writeLatency), "%+v", expected)

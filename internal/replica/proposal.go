@@ -17,13 +17,14 @@ const maxProposalBytes = 12 << 20
 
 var tagProposal = codec.Tag{Domain: "PP", Version: 1}
 
-// proposal is the payload of a consensus proposal. Body has no transactions: they are those of its batches.
-type proposal struct {
+// Proposal is the payload of a consensus proposal. Body has no transactions: they are those of its batches.
+type Proposal struct {
 	Time protocol.Timestamp
 	Body protocol.Body
 }
 
-func (p *proposal) Code(c *codec.Codec) {
+// Code implements codec.Value.
+func (p *Proposal) Code(c *codec.Codec) {
 	c.Tag(tagProposal)
 	p.Time.Code(c)
 	p.Body.Code(c)
@@ -32,16 +33,20 @@ func (p *proposal) Code(c *codec.Codec) {
 	}
 }
 
-// selectBatches returns the batches that no unfinalized ancestor of the next block has consumed.
-func (a *application) selectBatches() []protocol.Hash {
-	head := a.chain.State().Head()
-	excludedIDs := map[protocol.Hash]bool{}
-	for block := a.chain.GetPendingBlock(head.Hash); block != nil; block = a.chain.GetPendingBlock(block.Header.ParentHash) {
+// listPendingBatchIDs returns the batches of the head and its unfinalized ancestors.
+func (a *application) listPendingBatchIDs() map[protocol.Hash]bool {
+	ids := map[protocol.Hash]bool{}
+	for block := a.chain.GetPendingBlock(a.chain.State().Head().Hash); block != nil; block = a.chain.GetPendingBlock(block.Header.ParentHash) {
 		for _, id := range block.Body.BatchIDs {
-			excludedIDs[id] = true
+			ids[id] = true
 		}
 	}
-	return a.pool.Select(excludedIDs, a.blockLimit.getTransactionLimit(), head.Header.Height)
+	return ids
+}
+
+// selectBatches returns the batches for a child of the head.
+func (a *application) selectBatches() []protocol.Hash {
+	return a.pool.Select(a.listPendingBatchIDs(), a.blockLimit.getCostLimit())
 }
 
 // BuildProposal implements consensus.Application.
@@ -49,7 +54,7 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 	if err := a.chain.MoveHead(parentHash); err != nil {
 		return nil, err
 	}
-	return codec.Encode(&proposal{
+	return codec.Encode(&Proposal{
 		Time: max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
 		Body: protocol.Body{
 			BatchIDs: a.selectBatches(), Slices: a.relay.CollectSlices(a.blockLimit.getCreditLimit()), Notices: a.notices.listPending(),
@@ -58,49 +63,59 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 }
 
 // decodeProposal keeps its last result, because the engine repeats ExecuteProposal until the batches are verified.
-func (a *application) decodeProposal(payload []byte) (*proposal, error) {
+func (a *application) decodeProposal(now time.Time, payload []byte) (*Proposal, error) {
 	if len(payload) == 0 || len(payload) > maxProposalBytes {
 		return nil, fmt.Errorf("proposal has %d bytes, expected 1 to %d", len(payload), maxProposalBytes)
 	}
 	isDecoded := len(payload) == len(a.decodedPayload) && &payload[0] == &a.decodedPayload[0]
 	if !isDecoded {
-		decoded := new(proposal)
+		decoded := new(Proposal)
 		if err := codec.Decode(payload, decoded); err != nil {
 			return nil, err
 		}
-		a.decodedPayload, a.decodedProposal = payload, decoded
+		a.decodedPayload, a.decodedProposal, a.decodedAt = payload, decoded, now
 	}
 	return a.decodedProposal, nil
 }
 
 // ExecuteProposal implements consensus.Application.
-func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (*protocol.Header, error) {
-	proposed, err := a.decodeProposal(payload)
+func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (consensus.Execution, error) {
+	proposed, err := a.decodeProposal(now, payload)
 	if err != nil {
-		return nil, err
+		return consensus.Execution{}, err
 	}
+	body, cost, err := a.resolveBody(now, leader, proposed)
+	if err != nil {
+		return consensus.Execution{}, err
+	}
+	result, err := a.chain.Execute(parentHash, proposed.Time, body)
+	if err != nil {
+		return consensus.Execution{}, err
+	}
+	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
+	a.blockLimit.recordExecution(cost, ledger.CountCredits(body))
+	// The leader's block limit may be lower than this validator's.
+	spareCost := max(a.blockLimit.getCostLimit()/maxBlockGrowth, mempool.MaxBatchCost) - cost
+	return consensus.Execution{
+		Header: &result.Block.Header, OmitsWork: a.pool.OmitsMostGateways(a.decodedAt, a.listPendingBatchIDs(), spareCost),
+	}, nil
+}
+
+// resolveBody returns the body of proposed with its transactions, and the cost of its batches.
+func (a *application) resolveBody(now time.Time, leader peer.ID, proposed *Proposal) (_ *protocol.Body, cost int, err error) {
 	if allowedAt := proposed.Time.Time().Add(-protocol.MaxClockDrift); now.Before(allowedAt) {
 		a.requestTick(allowedAt)
-		return nil, consensus.ErrNotReady
+		return nil, 0, consensus.ErrNotReady
 	}
 	body := proposed.Body
-	body.Transactions, err = a.pool.Resolve(body.BatchIDs)
+	body.Transactions, cost, err = a.pool.Resolve(body.BatchIDs)
 	if missing, isMissing := errors.AsType[*mempool.MissingBatchesError](err); isMissing {
 		a.requestTick(a.fetcher.requireBatches(now, leader, missing.IDs))
-		return nil, consensus.ErrNotReady
+		return nil, 0, consensus.ErrNotReady
 	}
 	if errors.Is(err, mempool.ErrUnverified) {
 		a.isExecuting = true
-		return nil, consensus.ErrNotReady
+		return nil, 0, consensus.ErrInProgress
 	}
-	if err != nil {
-		return nil, err
-	}
-	result, err := a.chain.Execute(parentHash, proposed.Time, &body)
-	if err != nil {
-		return nil, err
-	}
-	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
-	a.blockLimit.recordExecution(len(body.Transactions), ledger.CountCredits(&body))
-	return &result.Block.Header, nil
+	return &body, cost, err
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const readyRetryInterval = time.Second
+// missingKeyLogAttempts is the number of failed attempts per log entry.
+const missingKeyLogAttempts = 32
 
 // announceReady adds this validator's Ready notice when it is due, and returns when to check again.
 func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Time {
 	committed := r.chain.State().Committed()
 	document := &committed.Committee.Document
-	dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(readyRetryInterval))
+	dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(noticeResendInterval))
 	if now.Before(dueAt) {
 		return dueAt
 	}
@@ -27,16 +28,18 @@ func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Ti
 	record := committed.Registry.FindValidator(r.self)
 	key, nextKey := r.findReadyKeys(record, document.Epoch)
 	if key == nil {
-		r.config.Logger.Error("cannot announce ready: the signer directory lacks the registered consensus key",
-			"consensus_key", record.ConsensusKey, "pending_consensus_key", record.PendingConsensusKey)
-		return now.Add(readyRetryInterval)
+		r.missingKeyLog.Do(func() {
+			r.config.Logger.Error("cannot announce ready: the signer directory lacks the registered consensus key",
+				"consensus_key", record.ConsensusKey, "pending_consensus_key", record.PendingConsensusKey)
+		})
+		return now.Add(noticeResendInterval)
 	}
 	content := protocol.ReadyContent{
 		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
 		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
 	}
 	r.notices.addOwn(content.Sign(key, nextKey))
-	return now.Add(readyRetryInterval)
+	return now.Add(noticeResendInterval)
 }
 
 // findReadyKeys returns the key that signs the Ready notice of epoch, and the key that it announces for the next

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/directory"
@@ -66,6 +68,7 @@ type Replica struct {
 
 	appliedRegistry    *protocol.Registry
 	readyAttemptAt     time.Time
+	missingKeyLog      rate.Sometimes
 	formerSources      []peer.ID
 	formerSourcesEpoch uint64
 }
@@ -73,6 +76,7 @@ type Replica struct {
 // Open restores a validator from its directories. The caller must call Close after the event loop has stopped.
 func Open(now time.Time, config Config) (_ *Replica, err error) {
 	r := &Replica{config: config, self: config.Signer.NodeKey().PublicKey(), blockLimit: newBlockLimit()}
+	r.missingKeyLog.Every = missingKeyLogAttempts
 	r.application = application{Replica: r}
 	r.fetcher = newFetcher(r)
 	r.notices = noticePool{Replica: r}
@@ -147,7 +151,7 @@ func (r *Replica) Chain() *chain.Chain { return r.chain }
 
 func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 	for _, result := range results {
-		r.pool.Consume(result.Block.Body.BatchIDs)
+		r.pool.Consume(now, result.Block.Body.BatchIDs)
 	}
 	r.applyMembership(r.chain.State().Committed())
 	r.eraseRetiredKeys(now)
@@ -178,7 +182,7 @@ func (r *Replica) handleGatewayMessage(now time.Time, gateway peer.ID, payload [
 	if !mempool.IsInventory(payload) {
 		return r.pool.Add(now, gateway, payload)
 	}
-	reply, err := r.pool.CompareInventory(now, payload)
+	reply, err := r.pool.CompareInventory(now, gateway, payload)
 	if reply != nil {
 		r.config.Network.Send(gateway, peer.TopicBatch, reply)
 	}
@@ -214,7 +218,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 // describeLeaders returns the leaders for the relay. A member that has executed the current view's proposal expects
 // the next block from the following leader.
 func (r *Replica) describeLeaders(now time.Time, status *consensus.Status) relay.Leaders {
-	upcoming := r.engine.ListUpcomingLeaders(now, protocol.MaxCommitteeSize)
+	upcoming := r.engine.ListUpcomingLeaders(now)
 	leaders := relay.Leaders{Online: slices.Clone(upcoming), NextProposers: upcoming, CreditLimit: r.blockLimit.getCreditLimit()}
 	slices.SortFunc(leaders.Online, func(first, second peer.ID) int { return bytes.Compare(first[:], second[:]) })
 	if r.application.executedLeader == upcoming[0] {

@@ -62,7 +62,7 @@ func (s *shard) startLoad() {
 	})
 }
 
-// drawTransaction returns a transfer, an overdraft, a retry, a reused nonce or a bad signature.
+// drawTransaction returns a transfer, an overdraft, a retry or a reused nonce.
 func (s *shard) drawTransaction() *protocol.Transaction {
 	sender := s.accounts[s.random.IntN(accountCount)]
 	destination := drawElement(s.random, s.shards...)
@@ -78,8 +78,6 @@ func (s *shard) drawTransaction() *protocol.Transaction {
 	switch kind := s.random.IntN(16); {
 	case kind == 0 && len(s.gateway.sent) > 0:
 		return drawElement(s.random, s.gateway.sent...)
-	case kind == 1:
-		return content.AttachSignature(protocol.Signature{1})
 	case kind == 2 && sender.lastNonce > 0:
 		content.Nonce = sender.lastNonce
 	case kind == 3:

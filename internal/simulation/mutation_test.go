@@ -45,7 +45,7 @@ var mutations = []mutation{
 	},
 	{
 		"parent without nullifications", TagFinality, "internal/consensus/proposal.go",
-		"view > proposal.ParentView && epoch.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView",
+		"view > proposal.ParentView && s.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView",
 	},
 	{
 		"closing block is not proposed again", TagLiveness, "internal/consensus/proposal.go",

@@ -1,0 +1,62 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/peer"
+)
+
+// getDueTime returns when the next block is due: one grace period after work or a notarized block began to wait for a
+// finalization, or after IdleInterval. Views and blocks that bring no progress do not move it.
+func (e *Engine) getDueTime() time.Time {
+	epoch, gracePeriod := e.epoch, e.timing.getGracePeriod()
+	dueAt := epoch.notarizedAt.Add(IdleInterval)
+	if epoch.notarizedView > epoch.finalizedView {
+		dueAt = epoch.unfinalizedSince.Add(gracePeriod)
+	}
+	if epoch.waitingSince.IsZero() {
+		return dueAt
+	}
+	return peer.PickEarliest(dueAt, epoch.waitingSince.Add(gracePeriod))
+}
+
+// isOverdue reports whether a block has been due for so long that every leader must get its turn.
+func (e *Engine) isOverdue(now time.Time) bool {
+	return now.Sub(e.getDueTime()) >= e.timing.getOverdueDelay(len(e.epoch.leaderIndexes))
+}
+
+// getViewDeadline returns when the current view times out. Nothing that its leader sends postpones it.
+func (e *Engine) getViewDeadline() time.Time {
+	return peer.PickLatest(e.epoch.round.enteredAt, e.getDueTime()).Add(e.timing.getViewTimeout())
+}
+
+// getViewDuration returns the time that the current view has for a block.
+func (e *Engine) getViewDuration() time.Duration {
+	return min(e.getViewDeadline().Sub(e.epoch.round.enteredAt), e.timing.getGracePeriod()+e.timing.getViewTimeout())
+}
+
+// recordOverdueView runs when a view ends. A whole rotation that leaves a block overdue includes an honest leader's turn.
+// So the view timeout is too short or, if a longer one does not help and blocks are finalized, that leader lacks the work.
+func (e *Engine) recordOverdueView(now time.Time) {
+	epoch := e.epoch
+	if !e.isOverdue(now) {
+		epoch.overdueViewCount = 0
+		return
+	}
+	epoch.overdueViewCount++
+	rotationLength := len(epoch.leaderIndexes) + 1 // The first view may have begun earlier.
+	if epoch.overdueViewCount%rotationLength == 0 {
+		e.timing.backoffLevel = min(e.timing.backoffLevel+1, maxBackoffLevel)
+	}
+	if epoch.overdueViewCount >= 2*rotationLength && epoch.finalizedView+uint64(rotationLength) >= epoch.view {
+		e.config.Application.DismissWork(now, epoch.waitingSince)
+	}
+}
+
+// decreaseBackoff runs when a view was notarized after duration, and takes one step back if that would have sufficed.
+func (e *Engine) decreaseBackoff(duration time.Duration) {
+	lower := timing{roundTrip: e.timing.roundTrip, backoffLevel: max(e.timing.backoffLevel-1, 0)}
+	if duration < lower.getViewTimeout() {
+		e.timing = lower
+	}
+}
