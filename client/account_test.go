@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -271,53 +272,27 @@ func (failingSigner) Sign(context.Context, []byte) (protocol.Signature, error) {
 	return protocol.Signature{}, context.DeadlineExceeded
 }
 
-func TestInvalidPaymentReservesNoNonce(t *testing.T) {
+func TestInvalidPaymentFailsBeforeAnyRequest(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
-		account := openAccount(connected, owner)
+		// Every request of an account needs a signature, so this signer would turn any I/O into another error.
+		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
 		for expected, payment := range map[string]client.Payment{
-			"invalid amount":   {Recipient: owner.Address},
-			"unknown shard":    {Recipient: protocol.Address{Shard: 9}, Amount: 1},
-			"reference has 65": {Recipient: owner.Address, Amount: 1, Reference: make([]byte, 65)},
-			"valid_until":      {Recipient: owner.Address, Amount: 1, ValidUntil: time.Now().Add(25 * time.Hour)},
+			"invalid amount":              {Recipient: owner.Address},
+			"unknown shard":               {Recipient: protocol.Address{Shard: 9}, Amount: 1},
+			"reference has 65":            {Recipient: owner.Address, Amount: 1, Reference: make([]byte, 65)},
+			"valid_until":                 {Recipient: owner.Address, Amount: 1, ValidUntil: time.Now().Add(25 * time.Hour)},
+			"it has 256 bytes":            {Recipient: owner.Address, Amount: 1, Key: strings.Repeat("k", 256)},
+			"together with a payment key": {Recipient: owner.Address, Amount: 1, Key: "k", Nonce: 1},
+			"belong to payment keys":      {Recipient: owner.Address, Amount: 1, Nonce: protocol.KeyedNonceBase + 1},
 		} {
 			_, err := account.Pay(t.Context(), payment)
 			require.ErrorContains(t, err, expected)
 		}
-		first, err := account.ReserveNonces(t.Context(), 1)
-		require.NoError(t, err)
-		require.EqualValues(t, 1, first)
-
-		account = connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
+		_, err := account.CancelKey(t.Context(), "")
+		require.ErrorIs(t, err, protocol.ErrInvalidPaymentKey)
 		_, err = account.Pay(t.Context(), client.Payment{Recipient: owner.Address, Amount: 1, Nonce: 1})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-	})
-}
-
-func TestAccountWithoutAllocatorReservesNoNonce(t *testing.T) {
-	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
-		payment := client.Payment{Recipient: n.GetAccount(0, 2).Address, Amount: 1}
-		// Every request needs a signature, so this signer would turn any I/O into another error.
-		signer := failingSigner{client.NewKeySigner(owner.Key)}
-		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: signer})
-		_, err := account.ReserveNonces(t.Context(), 1)
-		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
-		_, err = account.SignPayment(t.Context(), payment)
-		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
-		_, err = account.Pay(t.Context(), payment)
-		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
-		_, err = account.ExecuteOperation(t.Context(), protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: signer.PublicKey()}))
-		require.ErrorIs(t, err, client.ErrNoNonceAllocator)
-
-		account = connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: client.NewKeySigner(owner.Key)})
-		payment.Nonce = 1
-		result, err := account.Pay(t.Context(), payment)
-		require.NoError(t, err)
-		require.Equal(t, client.StatusSettled, result.Status)
-		amounts, err := readAmounts(t, account, client.Period{})
-		require.NoError(t, err)
-		require.Equal(t, []uint64{1}, amounts)
 	})
 }
 

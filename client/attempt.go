@@ -107,11 +107,16 @@ func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position
 	if index >= uint32(len(a.batch)) || a.batch[index] == nil || position >= uint32(len(receipts)) {
 		return nil
 	}
-	receipt := &receipts[position]
-	if lightclient.ClassifyReceipt(a.batch[index].Transaction, receipt) == StatusUnknown || isLocalCredit(receipt) {
-		return nil
+	pending, receipt := a.batch[index], &receipts[position]
+	if pending.debit != nil && isCreditOf(pending.debit, receipt) ||
+		pending.debit == nil && receipt.Consumes(&pending.Transaction.TransactionContent) {
+		return receipt
 	}
-	return receipt
+	return nil
+}
+
+func isCreditOf(debit, receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptCredit && receipt.TransactionID == debit.TransactionID && receipt.Account == debit.Counterparty
 }
 
 // reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.
@@ -119,24 +124,32 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 	debited := map[protocol.ShardID][]*transfer{}
 	for index, pending := range transfers {
 		receipt := receipts[index]
-		switch status := lightclient.ClassifyReceipt(pending.Transaction, receipt); {
-		case status == StatusDebited:
-			pending.debit = receipt
-			pending.refusedBy = 0
-			pending.deferredBy = 0
-			pending.hasWaited = false
-			debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
-			if pending.OnDebited != nil {
-				pending.OnDebited(Result{ID: pending.Transaction.ID, Nonce: pending.Transaction.Nonce, Status: status, Receipt: receipt})
-			}
-		case pending.debit != nil:
-			c.finishTransfer(pending, Result{Status: status, Receipt: pending.debit, Credit: receipt})
-		default:
-			c.finishTransfer(pending, Result{Status: status, Receipt: receipt})
+		if pending.debit != nil {
+			result := newReceiptResult(pending.debit)
+			result.Status, result.Credit = StatusSettled, receipt
+			c.finishTransfer(pending, result)
+			continue
+		}
+		result := pending.classifyReceipt(receipt)
+		if result.Status != StatusDebited {
+			c.finishTransfer(pending, result)
+			continue
+		}
+		*pending = transfer{Submission: pending.Submission, debit: receipt}
+		debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
+		if pending.OnDebited != nil {
+			pending.OnDebited(result)
 		}
 	}
 	for destination, group := range debited {
-		c.getCreditLane(destination).enqueueTransfers(group, 0)
+		lanes, err := c.openLanes(destination, group[0].Transaction.Sender.Shard)
+		if err == nil {
+			lanes.credits.enqueueTransfers(group, 0)
+			continue
+		}
+		for _, pending := range group {
+			c.abandonTransfer(pending, err)
+		}
 	}
 }
 

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -49,6 +51,9 @@ type Client struct {
 	ctx         context.Context // Ends with Close.
 	cancel      context.CancelCauseFunc
 
+	tariffs     []atomic.Pointer[epochTariff] // By shard.
+	tariffCalls singleflight.Group
+
 	mutex  sync.Mutex
 	shards []*shardLanes // Each is nil until its first transaction.
 }
@@ -58,6 +63,7 @@ func New(network *Network, options Options) (*Client, error) {
 	shardCount := len(network.Genesis.Shards)
 	c := &Client{
 		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
+		tariffs:  make([]atomic.Pointer[epochTariff], shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -90,6 +96,17 @@ func (c *Client) Close() {
 	c.cancel(ErrClosed)
 	c.mutex.Unlock()
 	c.workers.Wait()
+}
+
+// startWorker runs work on a goroutine that Close waits for, and reports false if the client is closed.
+func (c *Client) startWorker(work func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.workers.Go(work)
+	return true
 }
 
 // GetNetwork returns the network that the client was created with.

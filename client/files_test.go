@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/genesis"
@@ -69,10 +68,6 @@ func TestSamplesOfStoredFormatsOpen(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []client.Gateway{{Shard: 1, URL: "https://gateway.example.com", Operator: "example"}}, network.Gateways)
 
-	first, err := client.NewFileAllocator(directory, sampleNetwork, sampleAddress).ReserveNonces(t.Context(), 1, 0)
-	require.NoError(t, err)
-	require.EqualValues(t, sampleReservedCount+1, first)
-
 	wallet, err := client.LoadWalletFile(filepath.Join(directory, "wallet.json"))
 	require.NoError(t, err)
 	require.Equal(t, client.WalletKey{Address: sampleAddress, Key: sampleKey}, wallet)
@@ -98,26 +93,6 @@ func TestDamagedCheckpointIsAnErrorAndNotAFreshStart(t *testing.T) {
 			_, err := store.LoadCheckpoint(sampleNetwork, 3)
 			require.ErrorContains(t, err, "is damaged")
 		}
-	}
-}
-
-func TestFileAllocatorsShareOneCounter(t *testing.T) {
-	const allocatorCount, reservationCount, blockSize, highestUsed = 4, 10, 3, 100
-	directory, firsts := t.TempDir(), make([]uint64, allocatorCount*reservationCount)
-	var group errgroup.Group
-	for index := range allocatorCount {
-		allocator := client.NewFileAllocator(directory, sampleNetwork, sampleAddress)
-		for reservation := range reservationCount {
-			group.Go(func() (err error) {
-				firsts[index*reservationCount+reservation], err = allocator.ReserveNonces(t.Context(), blockSize, highestUsed)
-				return err
-			})
-		}
-	}
-	require.NoError(t, group.Wait())
-	slices.Sort(firsts)
-	for index, first := range firsts {
-		require.EqualValues(t, highestUsed+1+index*blockSize, first)
 	}
 }
 

@@ -1,27 +1,20 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	minCreditPollDelay = 100 * time.Millisecond
-	maxCreditPollDelay = 2 * time.Second
-)
-
 // LookUpID returns the verified state of the transaction id, given the shard of its sender or of its
 // recipient. On the recipient's shard the Result has only a Credit. The error wraps ErrNotFound if no
-// gateway has a receipt.
+// gateway has a receipt. The transaction can be between any two accounts: see Account.LookUpID.
 func (c *Client) LookUpID(ctx context.Context, shard protocol.ShardID, id protocol.Hash) (Result, error) {
 	receipt, err := c.findReceipt(ctx, shard, id)
 	if err != nil {
@@ -30,30 +23,77 @@ func (c *Client) LookUpID(ctx context.Context, shard protocol.ShardID, id protoc
 	return c.resolveReceipt(ctx, receipt), nil
 }
 
+// LookUpID is Client.LookUpID for a transaction from or to this account. For any other the error wraps ErrNotFound.
+func (a *Account) LookUpID(ctx context.Context, id protocol.Hash) (Result, error) {
+	result, err := a.client.LookUpID(ctx, a.config.Address.Shard, id)
+	if receipt := cmp.Or(result.Receipt, result.Credit); err == nil &&
+		receipt.Account != a.config.Address && receipt.Counterparty != a.config.Address {
+		err = fmt.Errorf("%w: transaction %s is neither from nor to %s", ErrNotFound, id, a.config.Address)
+		return Result{ID: id, Status: StatusUnknown, Err: err}, err
+	}
+	return result, err
+}
+
+// LookUpKey returns the verified state of the payment that key names. The error wraps ErrNotFound if no gateway
+// has a receipt. That is not a proof: repeat the payment, or call CancelKey.
+func (a *Account) LookUpKey(ctx context.Context, key string) (Result, error) {
+	paymentKey, err := protocol.HashPaymentKey(a.config.Address, key)
+	result := Result{Status: StatusUnknown, Err: err}
+	if err == nil {
+		result, err = a.lookUpConsumer(ctx, protocol.TransactionContent{PaymentKey: paymentKey})
+	}
+	if imported := result.Receipt; result.Status == StatusImported {
+		result, err = a.LookUpNonce(ctx, imported.ImportedNonce)
+		result = restrictToImport(imported, result)
+	}
+	result.Key = key
+	return result, err
+}
+
+// restrictToImport converts the result of whichever transaction used the nonce of imported into that of its payment.
+func restrictToImport(imported *protocol.Receipt, result Result) Result {
+	receipt := result.Receipt
+	if receipt == nil || result.Status == StatusNotExecuted ||
+		lightclient.DescribesTransfer(receipt, imported.Counterparty, imported.Amount, imported.Reference) {
+		return result
+	}
+	return Result{ID: imported.TransactionID, Nonce: result.Nonce, Status: StatusNotExecuted, Receipt: receipt}
+}
+
 // LookUpNonce returns the verified state of whichever transaction used nonce, or StatusNotExecuted if
 // the nonce is void. The error wraps ErrNotFound if no gateway has a receipt.
 func (a *Account) LookUpNonce(ctx context.Context, nonce uint64) (Result, error) {
+	return a.lookUpConsumer(ctx, protocol.TransactionContent{Nonce: nonce})
+}
+
+// lookUpConsumer returns the state of the transaction that used the PaymentKey of identity, or else its Nonce.
+func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.TransactionContent) (Result, error) {
+	identity.Sender = a.config.Address
 	var receipt *protocol.Receipt
 	token, err := a.IssueToken(ctx, protocol.ScopeHistory)
 	if err == nil {
-		receipt, err = a.client.queryReceipt(ctx, token.Address.Shard,
+		receipt, err = a.client.queryReceipt(ctx, identity.Sender.Shard,
 			func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
-				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: nonce})
+				if key := identity.PaymentKey; !key.IsZero() {
+					response, err := service.GetKeyReceipt(ctx, &api.GetKeyReceiptRequest{Token: codec.Encode(token), PaymentKey: key.String()})
+					return response.GetReceiptProof(), err
+				}
+				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: identity.Nonce})
 				return response.GetReceiptProof(), err
-			}, func(receipt *protocol.Receipt) bool { return lightclient.ConsumesNonce(receipt, token.Address, nonce) })
+			}, func(receipt *protocol.Receipt) bool { return receipt.Consumes(&identity) })
 	}
 	switch {
 	case err != nil:
-		return Result{Nonce: nonce, Status: StatusUnknown, Err: err}, err
+		return Result{Nonce: identity.Nonce, Status: StatusUnknown, Err: err}, err
 	case receipt.Kind == protocol.ReceiptVoid:
-		return Result{Nonce: nonce, Status: StatusNotExecuted, Receipt: receipt}, nil
+		return Result{Nonce: identity.Nonce, Status: StatusNotExecuted, Receipt: receipt}, nil
 	}
 	return a.client.resolveReceipt(ctx, receipt), nil
 }
 
 // resolveReceipt looks up the credit of a cross-shard debit. Without one the result is StatusDebited.
 func (c *Client) resolveReceipt(ctx context.Context, receipt *protocol.Receipt) Result {
-	result := Result{ID: receipt.TransactionID, Nonce: receipt.Nonce, Status: lightclient.ClassifyOwnReceipt(receipt), Receipt: receipt}
+	result := newReceiptResult(receipt)
 	if receipt.Kind == protocol.ReceiptCredit {
 		result.Receipt, result.Credit = nil, receipt
 	}
@@ -112,26 +152,4 @@ func (c *Client) verifyReceipts(ctx context.Context, source *lightclient.Gateway
 		return nil, err
 	}
 	return proof, c.verifier.VerifyReceipts(ctx, source, proof)
-}
-
-// ResolveRepeat interprets the result of a payment that was signed again under its stored Nonce. If an
-// earlier signing of the same payment used that nonce, it returns that transaction's result instead of
-// StatusNotExecuted, and waits for its credit until ctx ends. Otherwise it returns result itself.
-func (a *Account) ResolveRepeat(ctx context.Context, payment Payment, result Result) Result {
-	earlier := result.Receipt
-	if result.Status != StatusNotExecuted || earlier == nil || !payment.matchesReceipt(earlier) {
-		return result
-	}
-	for delay := minCreditPollDelay; ; delay = min(2*delay, maxCreditPollDelay) {
-		result = a.client.resolveReceipt(ctx, earlier)
-		if result.Status != StatusDebited || a.client.ctx.Err() != nil || !failover.Sleep(ctx, delay) {
-			return result
-		}
-	}
-}
-
-// matchesReceipt reports whether receipt is the sender's receipt of a transfer with the content of p.
-func (p *Payment) matchesReceipt(receipt *protocol.Receipt) bool {
-	return receipt.UsesNonce() && receipt.Operation == protocol.KindTransfer &&
-		receipt.Counterparty == p.Recipient && receipt.Amount == p.Amount && bytes.Equal(receipt.Reference, p.Reference)
 }

@@ -192,23 +192,8 @@ func (n *mockNetwork) newClient(options client.Options) *client.Client {
 	return connected
 }
 
-// memoryAllocator is a client.NonceAllocator that spares tests an fsync per payment.
-type memoryAllocator struct {
-	mutex           sync.Mutex
-	highestReserved uint64
-}
-
-func (a *memoryAllocator) ReserveNonces(_ context.Context, count, highestUsed uint64) (uint64, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.highestReserved = max(a.highestReserved, highestUsed) + count
-	return a.highestReserved - count + 1, nil
-}
-
 func openAccount(connected *client.Client, account ledgertest.Account) *client.Account {
-	return connected.OpenAccount(client.AccountConfig{
-		Address: account.Address, Signer: client.NewKeySigner(account.Key), Nonces: &memoryAllocator{},
-	})
+	return connected.OpenAccount(client.AccountConfig{Address: account.Address, Signer: client.NewKeySigner(account.Key)})
 }
 
 // signTransfer pays 1 from account 1 of shard 0 to account 2 of destination.

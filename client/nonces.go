@@ -65,3 +65,12 @@ func (a *fileAllocator) ReserveNonces(ctx context.Context, count, highestUsed ui
 	counter = nonceCounter(first + count - 1)
 	return first, writeRecord(a.path, &counter)
 }
+
+// ReserveNonces returns the first of count consecutive unused nonces from AccountConfig.Nonces.
+func (a *Account) ReserveNonces(ctx context.Context, count uint64) (first uint64, err error) {
+	balance, err := acceptStale(a.GetBalance(ctx))
+	if err != nil {
+		return 0, fmt.Errorf("read the highest used nonce: %w", err)
+	}
+	return a.config.Nonces.ReserveNonces(ctx, count, balance.Account.Nonces.Highest)
+}

@@ -44,7 +44,7 @@ var creditOperation = &operation{
 			query := &queries[index]
 			query.SourceShard = uint32(pending.debit.Account.Shard)
 			query.OutboxIndex = pending.debit.OutboxIndex
-			query.TransactionId = pending.Transaction.ID[:]
+			query.TransactionId = pending.debit.TransactionID[:]
 			request.Credits[index] = query
 		}
 		return listMessages[answers](service.WatchCredits(ctx, request))

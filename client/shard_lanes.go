@@ -37,10 +37,3 @@ func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, er
 	}
 	return lanes, nil
 }
-
-// getCreditLane returns the lane of a destination that Submit has opened.
-func (c *Client) getCreditLane(shard protocol.ShardID) *lane {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.shards[shard].credits
-}

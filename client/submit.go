@@ -2,13 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
-// Status is what is known about a transaction.
+// Status is what is known about a payment.
 type Status = lightclient.Status
 
 // Statuses, as package lightclient describes them.
@@ -19,54 +21,97 @@ const (
 	StatusSettled     = lightclient.StatusSettled
 	StatusRejected    = lightclient.StatusRejected
 	StatusNotExecuted = lightclient.StatusNotExecuted
+	StatusConflict    = lightclient.StatusConflict
+	StatusImported    = lightclient.StatusImported
 )
 
-// Result is the verified state of a transaction.
+// ErrKeyConflict means that a payment key names a payment with other content.
+var ErrKeyConflict = errors.New("the payment key names another payment")
+
+var errImported = errors.New("the payment key names the payment under an imported nonce; Account.Pay and Account.LookUpKey give its result")
+
+// Result is the verified state of a payment.
 type Result struct {
-	ID     protocol.Hash
+	Key string // The name of the payment, if the request had one or the Account generated it.
+	// ID is that of the signing that executed, or else of the newest one. It is zero if nothing was signed.
+	ID protocol.Hash
+	// Nonce is 0 for a payment with a key until it has executed. The ledger then gives it one.
 	Nonce  uint64
 	Status Status
-	// Receipt consumed the sender's nonce: the debit or the rejection, or with StatusNotExecuted another
-	// transaction's receipt or a void receipt. It is nil for an expired transaction.
+	// Receipt used the key or nonce: the debit, the rejection or the cancellation. With StatusConflict, and with
+	// StatusNotExecuted under a nonce, it can be another payment's receipt or a void receipt.
 	Receipt *protocol.Receipt
 	Credit  *protocol.Receipt // The destination's receipt of a settled cross-shard transfer.
-	// Err says why a last result is not final: a *RefusalError, a *lightclient.ConflictError, an error
-	// of package protocol for an invalid transaction, or ErrClosed.
+	// Err says why a last result is not final: ErrKeyConflict, a *RefusalError, a *lightclient.ConflictError,
+	// an error of package protocol for an invalid payment, or ErrClosed.
 	Err error
 }
 
-// Submission is a signed transaction with the callbacks for its results. Callbacks run on the client's
-// goroutines, concurrently with those of other submissions, and must not block.
-type Submission struct {
-	Transaction *protocol.Transaction
+// newReceiptResult returns the result of the transaction that receipt names, which must be a sender's.
+func newReceiptResult(receipt *protocol.Receipt) Result {
+	result := Result{ID: receipt.TransactionID, Nonce: receipt.Nonce, Status: lightclient.ClassifyOwnReceipt(receipt), Receipt: receipt}
+	if result.Status == StatusImported {
+		result.Err = errImported
+	}
+	return result
+}
+
+// Callbacks receive the results of one payment. They run on the client's goroutines, concurrently with those
+// of other payments, and must not block.
+type Callbacks struct {
 	// OnResult is called exactly once, with the final result or with the last known one.
 	OnResult func(Result)
 	// OnDebited, if not nil, is called before OnResult when a cross-shard transfer is debited.
 	OnDebited func(Result)
-	// Sender, if not nil, lets the client prove that an expired transaction is StatusNotExecuted.
-	// Without it such a transaction ends as StatusRefused.
-	Sender TokenSource
+}
+
+// Submission is a signed transaction with its Callbacks.
+type Submission struct {
+	Transaction *protocol.Transaction
+	OnResult    func(Result)
+	OnDebited   func(Result)
+	// endsIfStale makes one gateway's word for a stale point enough, because the payment is then signed again.
+	endsIfStale bool
 }
 
 // transfer is a pending Submission. One queue or one attempt owns it at a time.
 type transfer struct {
 	Submission
-	debit            *protocol.Receipt
-	refusal          *RefusalError // The newest one.
-	refusedBy        uint64        // A bit for each gateway that refused it without a retry delay.
-	hasWaited        bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
-	deferredBy       uint64        // A bit for each gateway that refused it with a retry delay in the current round.
-	isExposed        bool          // A gateway received it and left it unanswered or pending, so it may be in a pool.
-	expiryCheckCount uint8         // Of the failed attempts to prove that it expired.
+	debit      *protocol.Receipt
+	refusal    *RefusalError // The newest one.
+	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
+	hasWaited  bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
+	deferredBy uint64        // A bit for each gateway that refused it with a retry delay in the current round.
+	isExposed  bool          // A gateway received it and left it unanswered or pending, so it may be in a pool.
+}
+
+// newResult returns a result that no receipt of the transfer's own payment proves.
+func (s *Submission) newResult(status Status, cause error) Result {
+	return Result{ID: s.Transaction.ID, Nonce: s.Transaction.Nonce, Status: status, Err: cause}
+}
+
+// classifyReceipt returns the result that receipt, which consumes the transaction, proves.
+func (s *Submission) classifyReceipt(receipt *protocol.Receipt) Result {
+	result := s.newResult(lightclient.ClassifyReceipt(s.Transaction, receipt), nil)
+	switch {
+	case result.Status == StatusConflict:
+		result.Err = fmt.Errorf("%w: %s of %d to %s with the reference %q",
+			ErrKeyConflict, receipt.Operation, receipt.Amount, receipt.Counterparty, receipt.Reference)
+	case result.Status != StatusNotExecuted || receipt.Kind == protocol.ReceiptCancelled:
+		return newReceiptResult(receipt)
+	}
+	result.Receipt = receipt
+	return result
 }
 
 // Submit queues a transaction, and blocks only while Options.MaxPending others have no result. ctx
 // bounds that wait alone: the client retries until it has a result or is closed. After an error no
-// callback runs. Submitting the same transaction again is safe and gives the same result.
+// callback runs. Submitting the same payment again, in this or another signing, is safe and gives the
+// same result. Account.SubmitPayment also signs, and signs again when that is needed.
 func (c *Client) Submit(ctx context.Context, submission Submission) error {
 	transaction := submission.Transaction
 	if err := transaction.Validate(c.network.ID, len(c.shards)); err != nil {
-		submission.OnResult(Result{ID: transaction.ID, Nonce: transaction.Nonce, Status: StatusRefused, Err: err})
+		submission.OnResult(submission.newResult(StatusRefused, err))
 		return nil
 	}
 	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
@@ -92,8 +137,17 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 // first, Execute returns the last known result, and the client keeps trying until it is closed.
 // submission.OnResult may be nil.
 func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
+	callbacks := Callbacks{OnResult: submission.OnResult, OnDebited: submission.OnDebited}
+	return awaitResult(ctx, callbacks, func(callbacks Callbacks) (Result, error) {
+		submission.OnResult, submission.OnDebited = callbacks.OnResult, callbacks.OnDebited
+		return submission.newResult(StatusUnknown, nil), c.Submit(ctx, submission)
+	})
+}
+
+// awaitResult waits until ctx ends for the result of the payment that start begins. start returns what is known
+// without a callback. Either of callbacks may be nil.
+func awaitResult(ctx context.Context, callbacks Callbacks, start func(Callbacks) (Result, error)) (Result, error) {
 	var latest atomic.Pointer[Result]
-	latest.Store(&Result{ID: submission.Transaction.ID, Nonce: submission.Transaction.Nonce, Status: StatusUnknown})
 	recordResult := func(callback func(Result), result Result) {
 		latest.Store(&result)
 		if callback != nil {
@@ -101,10 +155,9 @@ func (c *Client) Execute(ctx context.Context, submission Submission) (Result, er
 		}
 	}
 	done := make(chan struct{})
-	err := c.Submit(ctx, Submission{
-		Transaction: submission.Transaction, Sender: submission.Sender,
-		OnDebited: func(result Result) { recordResult(submission.OnDebited, result) },
-		OnResult:  func(result Result) { recordResult(submission.OnResult, result); close(done) },
+	result, err := start(Callbacks{
+		OnDebited: func(result Result) { recordResult(callbacks.OnDebited, result) },
+		OnResult:  func(result Result) { recordResult(callbacks.OnResult, result); close(done) },
 	})
 	if err == nil {
 		select {
@@ -113,7 +166,9 @@ func (c *Client) Execute(ctx context.Context, submission Submission) (Result, er
 			err = context.Cause(ctx)
 		}
 	}
-	result := *latest.Load()
+	if reported := latest.Load(); reported != nil {
+		result = *reported
+	}
 	if result.Err == nil && !result.Status.IsFinal() {
 		result.Err = err
 	}
@@ -121,7 +176,6 @@ func (c *Client) Execute(ctx context.Context, submission Submission) (Result, er
 }
 
 func (c *Client) finishTransfer(pending *transfer, result Result) {
-	result.ID, result.Nonce = pending.Transaction.ID, pending.Transaction.Nonce
 	c.capacity.Release(1)
 	pending.OnResult(result)
 }
@@ -130,10 +184,12 @@ func (c *Client) finishTransfer(pending *transfer, result Result) {
 func (c *Client) abandonTransfer(pending *transfer, cause error) {
 	switch {
 	case pending.debit != nil:
-		c.finishTransfer(pending, Result{Status: StatusDebited, Receipt: pending.debit, Err: cause})
+		result := newReceiptResult(pending.debit)
+		result.Err = cause
+		c.finishTransfer(pending, result)
 	case pending.refusal != nil && !pending.isExposed:
-		c.finishTransfer(pending, Result{Status: StatusRefused, Err: pending.refusal})
+		c.finishTransfer(pending, pending.newResult(StatusRefused, pending.refusal))
 	default:
-		c.finishTransfer(pending, Result{Status: StatusUnknown, Err: cause})
+		c.finishTransfer(pending, pending.newResult(StatusUnknown, cause))
 	}
 }

@@ -53,19 +53,15 @@ func TestEachFinalResult(t *testing.T) {
 		result, err := account.Pay(t.Context(), client.Payment{Recipient: remote.Recipient, Amount: initialBalance})
 		require.NoError(t, err)
 		require.Equal(t, client.StatusRejected, result.Status)
-		require.EqualValues(t, 3, result.Nonce)
+		require.EqualValues(t, protocol.KeyedNonceBase+1, result.Nonce)
 
-		result, err = account.Pay(t.Context(), client.Payment{
-			Recipient:  remote.Recipient,
-			Amount:     1,
-			ValidUntil: time.Now().Add(-100 * time.Millisecond),
-		})
+		result, err = account.CancelNonce(t.Context(), 3)
 		require.NoError(t, err)
 		require.Equal(t, client.StatusNotExecuted, result.Status)
 
 		balance, err := account.GetBalance(t.Context())
 		require.NoError(t, err)
-		require.EqualValues(t, initialBalance-2-3*2, balance.Account.Balance)
+		require.EqualValues(t, initialBalance-2-4*2, balance.Account.Balance)
 	})
 }
 
@@ -86,35 +82,7 @@ func TestInvalidTransactionsEndAsRefused(t *testing.T) {
 	})
 }
 
-type tokenSourceFunc func(context.Context, protocol.Scope) (*protocol.ReadToken, error)
-
-func (f tokenSourceFunc) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
-	return f(ctx, scope)
-}
-
-func TestExpiredTransferWhoseNonceIsThenUsedIsNotExecuted(t *testing.T) {
-	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		connected := n.newClient(client.Options{})
-		sender := n.GetAccount(0, 1)
-		replacement := n.signTransfer(0, 1)
-		expired := n.SignTransfer(sender, replacement.Recipient, 1, 1, protocol.NewTimestamp(time.Now()))
-		time.Sleep(2 * idleBlockInterval)
-		result, err := connected.Execute(t.Context(), client.Submission{
-			Transaction: expired,
-			Sender: tokenSourceFunc(func(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
-				if _, err := connected.Execute(ctx, client.Submission{Transaction: replacement}); err != nil {
-					return nil, err
-				}
-				return openAccount(connected, sender).IssueToken(ctx, scope)
-			}),
-		})
-		require.NoError(t, err)
-		require.Equal(t, client.StatusNotExecuted, result.Status)
-		require.Equal(t, replacement.ID, result.Receipt.TransactionID)
-	})
-}
-
-func TestExpiryIsProvedWhileOneGatewayAlwaysDefers(t *testing.T) {
+func TestExpiryIsReportedWhileOneGatewayAlwaysDefers(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		n.shards[0].gateways[0].fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT, "")})
 		account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1))
@@ -122,9 +90,9 @@ func TestExpiryIsProvedWhileOneGatewayAlwaysDefers(t *testing.T) {
 		time.Sleep(2 * idleBlockInterval)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		result, err := account.Pay(ctx, payment)
-		require.NoError(t, err)
-		require.Equal(t, client.StatusNotExecuted, result.Status)
+		result, _ := account.Pay(ctx, payment)
+		require.Equal(t, client.StatusRefused, result.Status)
+		require.NoError(t, ctx.Err())
 	})
 }
 

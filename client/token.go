@@ -17,7 +17,7 @@ func (a *Account) SignToken(ctx context.Context, scope protocol.Scope, expiresAt
 	return token, err
 }
 
-// IssueToken implements TokenSource with a short-lived token that it caches.
+// IssueToken returns a short-lived read token, which it caches.
 func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
 	a.tokenMutex.Lock()
 	defer a.tokenMutex.Unlock()
@@ -50,9 +50,4 @@ func (a *Account) newGrant(scope protocol.Scope, expiresAt time.Time) protocol.R
 		Scope:     scope,
 		ExpiresAt: protocol.NewTimestamp(expiresAt),
 	}
-}
-
-// TokenSource issues read tokens for one account. Account implements it.
-type TokenSource interface {
-	IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error)
 }

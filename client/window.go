@@ -34,10 +34,17 @@ func (w *senderWindow) findGroup(nonce uint64) (int, bool) {
 	})
 }
 
-// reserveNonce counts nonce as in flight if the window has room for it.
+// reserveTransaction counts transaction as in flight if the window has room for it.
+func (w *senderWindow) reserveTransaction(transaction *protocol.Transaction) bool {
+	if w.inFlightCount >= maxSenderInFlight || transaction.PaymentKey.IsZero() && !w.reserveNonce(transaction.Nonce) {
+		return false
+	}
+	w.inFlightCount++
+	return true
+}
+
 func (w *senderWindow) reserveNonce(nonce uint64) bool {
-	wouldVoidNonce := len(w.groups) > 0 && nonce/nonceGroupSize >= w.groups[0].index+protocol.NonceWindow/nonceGroupSize
-	if w.inFlightCount >= maxSenderInFlight || wouldVoidNonce {
+	if len(w.groups) > 0 && nonce/nonceGroupSize >= w.groups[0].index+protocol.NonceWindow/nonceGroupSize {
 		return false
 	}
 	position, isFound := w.findGroup(nonce)
@@ -45,8 +52,14 @@ func (w *senderWindow) reserveNonce(nonce uint64) bool {
 		w.groups = slices.Insert(w.groups, position, nonceGroup{index: nonce / nonceGroupSize})
 	}
 	w.groups[position].count++
-	w.inFlightCount++
 	return true
+}
+
+func (w *senderWindow) releaseNonce(nonce uint64) {
+	position, _ := w.findGroup(nonce)
+	if w.groups[position].count--; w.groups[position].count == 0 {
+		w.groups = slices.Delete(w.groups, position, position+1)
+	}
 }
 
 // senderWindows has an entry for each sender with a transaction in flight.
@@ -59,7 +72,7 @@ func (s senderWindows) admitTransfer(ready []*transfer, pending *transfer) []*tr
 		window = &senderWindow{}
 		s[pending.Transaction.Sender] = window
 	}
-	if len(window.waiting) == 0 && window.reserveNonce(pending.Transaction.Nonce) {
+	if len(window.waiting) == 0 && window.reserveTransaction(pending.Transaction) {
 		return append(ready, pending)
 	}
 	window.waiting = append(window.waiting, pending)
@@ -69,13 +82,11 @@ func (s senderWindows) admitTransfer(ready []*transfer, pending *transfer) []*tr
 // releaseTransfer stops counting an admitted transfer, and appends those that waited for it to ready.
 func (s senderWindows) releaseTransfer(ready []*transfer, finished *transfer) []*transfer {
 	window := s[finished.Transaction.Sender]
-	position, _ := window.findGroup(finished.Transaction.Nonce)
 	window.inFlightCount--
-	window.groups[position].count--
-	if window.groups[position].count == 0 {
-		window.groups = slices.Delete(window.groups, position, position+1)
+	if finished.Transaction.PaymentKey.IsZero() {
+		window.releaseNonce(finished.Transaction.Nonce)
 	}
-	for len(window.waiting) > 0 && window.reserveNonce(window.waiting[0].Transaction.Nonce) {
+	for len(window.waiting) > 0 && window.reserveTransaction(window.waiting[0].Transaction) {
 		ready = append(ready, window.waiting[0])
 		window.waiting[0], window.waiting = nil, window.waiting[1:]
 	}

@@ -1,23 +1,31 @@
 package lightclient
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
 	"github.com/nalora/nalora/protocol"
 )
 
-// Status is what is known about a transaction.
+// Status is what is known about a payment, which is every signing of one content under one payment key or nonce.
 type Status string
 
 // Statuses. All but StatusUnknown and StatusRefused are proved by a certificate.
 const (
-	StatusUnknown     Status = "unknown"      // No verified answer. It may still execute.
-	StatusRefused     Status = "refused"      // Gateways refused it. It may still execute until it expires.
-	StatusDebited     Status = "debited"      // The sender has paid, and the recipient's shard will credit it.
-	StatusSettled     Status = "settled"      // The recipient has the money.
-	StatusRejected    Status = "rejected"     // It failed, used its nonce and paid the fee.
-	StatusNotExecuted Status = "not_executed" // It did not execute and never can.
+	StatusUnknown  Status = "unknown"  // No verified answer. It may still execute.
+	StatusRefused  Status = "refused"  // Gateways refused a signing, or it expired. The payment may still execute.
+	StatusDebited  Status = "debited"  // The sender has paid, and the recipient's shard will credit it.
+	StatusSettled  Status = "settled"  // The recipient has the money.
+	StatusRejected Status = "rejected" // It failed, used its key or nonce, and paid the fee.
+	// StatusNotExecuted means that no signing executed or ever can: the payment was cancelled, or its nonce is
+	// void or was used for other content.
+	StatusNotExecuted Status = "not_executed"
+	// StatusConflict means that the key names a payment with other content. It is not final, because the
+	// caller must not conclude that the key is unpaid.
+	StatusConflict Status = "conflict"
+	// StatusImported means that the key names the payment under the receipt's ImportedNonce.
+	StatusImported Status = "imported"
 )
 
 // IsFinal reports whether the status can never change.
@@ -45,6 +53,10 @@ func ClassifyOwnReceipt(receipt *protocol.Receipt) Status {
 	switch {
 	case receipt.Kind == protocol.ReceiptRejected:
 		return StatusRejected
+	case receipt.Kind == protocol.ReceiptCancelled:
+		return StatusNotExecuted
+	case receipt.Kind == protocol.ReceiptImported:
+		return StatusImported
 	case receipt.Kind == protocol.ReceiptDebit && receipt.Counterparty.Shard != receipt.Account.Shard:
 		return StatusDebited
 	case receipt.Kind == protocol.ReceiptDebit, receipt.Kind == protocol.ReceiptCredit:
@@ -53,36 +65,38 @@ func ClassifyOwnReceipt(receipt *protocol.Receipt) Status {
 	return StatusUnknown
 }
 
-// ConsumesNonce reports whether receipt uses or voids nonce of sender.
-func ConsumesNonce(receipt *protocol.Receipt, sender protocol.Address, nonce uint64) bool {
-	if receipt.Account != sender {
-		return false
-	}
-	if receipt.Kind == protocol.ReceiptVoid {
-		return receipt.Voided.Contains(nonce)
-	}
-	return receipt.UsesNonce() && receipt.Nonce == nonce
+// DescribesTransfer reports whether receipt, which is a sender's, is of a transfer or import with this content.
+func DescribesTransfer(receipt *protocol.Receipt, recipient protocol.Address, amount uint64, reference []byte) bool {
+	return receipt.UsesNonce() && receipt.Operation.HasReference() &&
+		receipt.Counterparty == recipient && receipt.Amount == amount && bytes.Equal(receipt.Reference, reference)
 }
 
-// ClassifyReceipt returns what a verified receipt proves about transaction: StatusUnknown if nothing.
+// isOtherSigning reports whether receipt, which consumes transaction, is of the same content. A receipt does not
+// hold the payload of an operation, so only a payment key and the kind identify that.
+func isOtherSigning(transaction *protocol.Transaction, receipt *protocol.Receipt) bool {
+	if transaction.Kind.HasReference() {
+		return DescribesTransfer(receipt, transaction.Recipient, transaction.Amount, transaction.Payload)
+	}
+	return !transaction.PaymentKey.IsZero() && receipt.Operation == transaction.Kind
+}
+
+// ClassifyReceipt returns what a verified receipt proves about the payment of transaction: StatusUnknown if
+// nothing. The payment of a cancellation is whichever transaction used its key or nonce.
 func ClassifyReceipt(transaction *protocol.Transaction, receipt *protocol.Receipt) Status {
 	isOwn := receipt.TransactionID == transaction.ID
 	switch {
 	case isOwn && receipt.Kind == protocol.ReceiptCredit && receipt.Account == transaction.Recipient:
 		return StatusSettled
-	case !ConsumesNonce(receipt, transaction.Sender, transaction.Nonce):
+	case !receipt.Consumes(&transaction.TransactionContent):
 		return StatusUnknown
-	case isOwn && receipt.Kind != protocol.ReceiptVoid:
+	case receipt.Kind == protocol.ReceiptVoid, receipt.Kind == protocol.ReceiptCancelled:
+		return StatusNotExecuted
+	case isOwn, transaction.Kind == protocol.KindCancel, isOtherSigning(transaction, receipt):
 		return ClassifyOwnReceipt(receipt)
+	case transaction.PaymentKey.IsZero():
+		return StatusNotExecuted
 	}
-	return StatusNotExecuted
-}
-
-// IsExpiryProved reports whether the sender's verified state shows that transaction expired with its
-// nonce unused. A nonce that has left the window does not count as unused.
-func IsExpiryProved(transaction *protocol.Transaction, sender *Balance) bool {
-	return sender.Account.Address == transaction.Sender && sender.Header.Time > transaction.ValidUntil &&
-		sender.Account.Nonces.IsUnused(transaction.Nonce)
+	return StatusConflict
 }
 
 // VerifyReceipts checks that the shard of source finalized the receipts of proof, and that they belong

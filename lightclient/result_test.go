@@ -3,6 +3,7 @@ package lightclient_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,26 +49,58 @@ func TestReceiptAnswersOnlyItsOwnQuestion(t *testing.T) {
 	}, proved)
 }
 
-func TestExpiryNeedsALaterHeaderAndAnUnusedNonceInsideTheWindow(t *testing.T) {
+func TestReceiptAnswersEverySigningOfItsPayment(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
-	sender := &lightclient.Balance{Account: protocol.Account{Address: f.owner.Address}, Header: protocol.Header{Time: 100}}
-	isProved := func(account ledgertest.Account, nonce uint64, validUntil protocol.Timestamp) bool {
-		return lightclient.IsExpiryProved(f.network.SignTransfer(account, f.owner.Address, 1, nonce, validUntil), sender)
+	source := f.shards[0].Chain
+	payee := source.GetAccount(2).Address
+	sign := func(key string, nonce uint64, kind protocol.TransactionKind, amount uint64, validity time.Duration) *protocol.Transaction {
+		content := protocol.TransactionContent{
+			Network: f.network.ID, Kind: kind, Sender: f.owner.Address, Recipient: payee, Amount: amount, Nonce: nonce,
+			ValidUntil: f.getTip().Time.Add(validity), HasMaxFee: true,
+		}
+		if kind == protocol.KindCancel {
+			content.Recipient = content.Sender
+		}
+		content.PaymentKey, _ = protocol.HashPaymentKey(f.owner.Address, key)
+		return content.Sign(f.owner.Key)
 	}
-	sender.Account.Nonces.Use(2)
-	require.True(t, isProved(f.owner, 1, 99))
-	require.True(t, isProved(f.owner, 3, 99))
-	require.False(t, isProved(f.owner, 2, 99), "the nonce is used")
-	require.False(t, isProved(f.owner, 1, 100), "the header is not later")
-	require.False(t, isProved(f.network.GetAccount(0, 2), 1, 99), "the state is another account's")
-	sender.Account.Nonces.Use(2 + protocol.NonceWindow)
-	require.False(t, isProved(f.owner, 2, 99), "the nonce has left the window")
+	receipts := source.AppendTransactions(
+		sign("paid", 0, protocol.KindTransfer, 5, time.Hour), sign("", 1, protocol.KindTransfer, 5, time.Hour),
+		sign("cancelled", 0, protocol.KindCancel, 0, time.Hour), sign("imported", 1, protocol.KindImport, 5, time.Hour),
+	).Receipts
+	for _, test := range []struct {
+		key           string
+		nonce, amount uint64
+		kind          protocol.TransactionKind
+		expected      []lightclient.Status
+	}{
+		{key: "paid", amount: 5, expected: []lightclient.Status{lightclient.StatusSettled}},
+		{key: "paid", amount: 6, expected: []lightclient.Status{lightclient.StatusConflict}},
+		{key: "paid", kind: protocol.KindCancel, expected: []lightclient.Status{lightclient.StatusSettled}},
+		{key: "other key", amount: 5},
+		{key: "cancelled", amount: 5, expected: []lightclient.Status{lightclient.StatusNotExecuted}},
+		{key: "imported", amount: 5, expected: []lightclient.Status{lightclient.StatusImported}},
+		{key: "imported", amount: 6, expected: []lightclient.Status{lightclient.StatusConflict}},
+		{nonce: 1, amount: 5, expected: []lightclient.Status{lightclient.StatusSettled}},
+		{nonce: 1, amount: 6, expected: []lightclient.Status{lightclient.StatusNotExecuted}},
+		{nonce: 2, amount: 5},
+	} {
+		var proved []lightclient.Status
+		for index := range receipts {
+			status := lightclient.ClassifyReceipt(sign(test.key, test.nonce, test.kind, test.amount, 2*time.Hour), &receipts[index])
+			if status != lightclient.StatusUnknown {
+				proved = append(proved, status)
+			}
+		}
+		require.Equal(t, test.expected, proved, "%+v", test)
+	}
 }
 
 func TestISO20022Codes(t *testing.T) {
 	for status, code := range map[lightclient.Status]string{
 		lightclient.StatusSettled: "ACCC", lightclient.StatusDebited: "ACSC", lightclient.StatusRejected: "RJCT",
 		lightclient.StatusNotExecuted: "RJCT", lightclient.StatusRefused: "PDNG", lightclient.StatusUnknown: "PDNG",
+		lightclient.StatusConflict: "PDNG",
 	} {
 		require.Equal(t, code, status.GetISO20022Code())
 	}

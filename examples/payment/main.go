@@ -1,5 +1,5 @@
-// Command payment is a short integration with the SDK: it pays an invoice at most once, however often it
-// runs, and then prints the account's statement.
+// Command payment is a short integration with the SDK: it pays an invoice at most once, however often and
+// wherever it runs, and then prints the account's statement.
 //
 // Start "nalora devnet", export the two variables that it prints, and run:
 //
@@ -8,18 +8,14 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -33,7 +29,7 @@ func main() {
 }
 
 func payInvoice(invoice, recipient, amount string) (err error) {
-	payment := client.Payment{Reference: []byte(invoice)}
+	payment := client.Payment{Key: invoice, Reference: []byte(invoice)}
 	if payment.Recipient, err = protocol.ParseAddress(recipient); err != nil {
 		return err
 	}
@@ -54,17 +50,16 @@ func payInvoice(invoice, recipient, amount string) (err error) {
 		return err
 	}
 	defer connection.Close()
-	account := connection.OpenAccount(client.AccountConfig{
-		Address: wallet.Address,
-		Signer:  client.NewKeySigner(wallet.Key),
-		Nonces:  client.NewFileAllocator(stateDirectory, network.ID, wallet.Address),
-	})
+	account := connection.OpenAccount(client.AccountConfig{Address: wallet.Address, Signer: client.NewKeySigner(wallet.Key)})
 
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	if payment.Nonce, err = assignNonce(ctx, account, filepath.Join(stateDirectory, "invoice-"+url.PathEscape(invoice))); err != nil {
+	tariff, err := connection.GetTariff(ctx, wallet.Address.Shard)
+	if err != nil {
 		return err
 	}
+	payment.MaxFee = &tariff.Fee
+	fmt.Printf("paying %s for a fee of %s\n", tariff.Currency.FormatAmount(payment.Amount), tariff.Currency.FormatAmount(tariff.Fee))
 	result, err := account.Pay(ctx, payment)
 	if err != nil {
 		return fmt.Errorf("%s is %s; run this again: %w", invoice, result.Status, err)
@@ -78,22 +73,7 @@ func payInvoice(invoice, recipient, amount string) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d entries in the last hour, proved complete; balance %d\n", statement.EntryCount, statement.Current.Account.Balance)
+	fmt.Printf("%d entries in the last hour, proved complete; balance %s\n",
+		statement.EntryCount, tariff.Currency.FormatAmount(statement.Current.Account.Balance))
 	return nil
-}
-
-// assignNonce stores a nonce with the invoice before anything is signed. A firm would use a column of
-// its invoice table instead of the file at path.
-func assignNonce(ctx context.Context, account *client.Account, path string) (uint64, error) {
-	stored, err := os.ReadFile(path)
-	if err == nil {
-		return strconv.ParseUint(string(stored), 10, 64)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	nonce, err := account.ReserveNonces(ctx, 1)
-	if err != nil {
-		return 0, err
-	}
-	return nonce, atomicfile.WriteBytes(path, strconv.AppendUint(nil, nonce, 10), 0o600)
 }

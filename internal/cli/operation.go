@@ -43,8 +43,8 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 	case output.IsFinal:
 		err = fmt.Errorf("final result is %s (%s)", result.Status, output.Reason)
 	default:
-		err = fmt.Errorf("no final result, so it may still execute; check 'nalora wallet status %s' before you repeat it: %w",
-			result.ID, err)
+		err = fmt.Errorf("no final result, so it may still execute; run 'nalora wallet cancel --key %s' before you repeat it: %w",
+			result.Key, err)
 	}
 	return errors.Join(printResult(run.command, output, "Transaction %s is %s.", result.ID, result.Status), err)
 }

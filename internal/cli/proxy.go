@@ -20,6 +20,7 @@ import (
 	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/proxy"
+	"github.com/nalora/nalora/internal/store"
 )
 
 const (
@@ -64,21 +65,19 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	defer wallet.client.Close()
-	directory, lock, err := wallet.lockCommandDirectory("proxy")
-	if err != nil {
+	if err := store.MakeDirectory(vfs.Default, wallet.stateDirectory); err != nil {
 		return err
 	}
-	defer lock.Close()
 	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout}
 	tokenPath := cmp.Or(o.tokenPath, filepath.Join(wallet.stateDirectory, "proxy.token"))
 	if config.Token, err = loadOrCreateToken(tokenPath); err != nil {
 		return err
 	}
 	if o.wallet.delegation == "" {
-		if config.Keys, err = proxy.OpenKeyStore(vfs.Default, directory); err != nil {
+		if _, err := importProxyKeys(command, wallet); err != nil {
 			return err
 		}
-		defer config.Keys.Close()
+		go func() { _ = wallet.account.SyncKeys(command.Context()) }() // After a failure, a payment tries again and reports it.
 	}
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
@@ -99,9 +98,9 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 func loadOrCreateToken(path string) (string, error) {
 	err := atomicfile.CheckPrivate(path, 0o640)
 	if errors.Is(err, fs.ErrNotExist) {
-		token := rand.Text()
-		return token, atomicfile.WriteBytes(path, []byte(token+"\n"), 0o600)
-	} else if err != nil {
+		err = atomicfile.Create(path, []byte(rand.Text()+"\n"), 0o600)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) { // Another proxy may have just created it.
 		return "", fmt.Errorf("token file: %w", err)
 	}
 	content, err := os.ReadFile(path)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"strings"
@@ -66,10 +67,14 @@ func TestProxy(t *testing.T) {
 	proxy = user.startProxy()
 	settled := proxy.sendRequest(t, "/v1/payments", "first", payment)
 	require.Subset(t, settled, map[string]any{"http": http.StatusOK, "status": "settled", "iso20022": "ACCC", "reference": "<invoice>"})
-	for _, result := range append(results, proxy.sendRequest(t, "/v1/nonces/1", "", ""),
-		proxy.sendRequest(t, fmt.Sprint("/v1/payments/", settled["id"]), "", "")) {
+	for _, result := range append(results,
+		proxy.sendRequest(t, "/v1/keys/first", "", ""), proxy.sendRequest(t, "/v1/keys/first/cancel", "", "{}")) {
 		require.Equal(t, settled, result)
 	}
+	delete(settled, "key") // The ledger has only its hash.
+	require.Equal(t, settled, proxy.sendRequest(t, fmt.Sprintf("/v1/nonces/%.0f", settled["nonce"]), "", ""))
+	require.Equal(t, settled, proxy.sendRequest(t, fmt.Sprint("/v1/payments/", settled["id"]), "", ""))
+	require.Equal(t, "0", proxy.sendRequest(t, "/v1/tariff", "", "")["fee"])
 	require.Equal(t, "25", user.readBalance("payee.key"))
 	require.Equal(t, "999999999975", proxy.sendRequest(t, "/v1/balance", "", "")["balance"])
 	require.Len(t, proxy.sendRequest(t, "/v1/statement?from=2020-01-01T00:00:00+01:00&balances=true", "", "")["entries"], 1)
@@ -91,6 +96,11 @@ func TestProxy(t *testing.T) {
 		fmt.Sprintf(`{"transaction":%q}`, base64.StdEncoding.EncodeToString(overdraft.Bytes()))),
 		map[string]any{"http": http.StatusOK, "status": "rejected", "reason": "insufficient_funds"})
 
+	cancelled := proxy.sendRequest(t, "/v1/keys/"+url.PathEscape("a/b c")+"/cancel", "", "{}")
+	require.Subset(t, cancelled, map[string]any{"http": http.StatusOK, "status": "not_executed", "reason": "cancelled"})
+	require.Equal(t, cancelled, proxy.sendRequest(t, "/v1/payments", "a/b c", payment))
+	require.Equal(t, "not_executed", proxy.sendRequest(t, "/v1/nonces/1/cancel", "", "{}")["status"])
+
 	for _, test := range []struct{ path, key, body, expectedCode string }{
 		{"/v1/payments", "first", strings.Replace(payment, "25", "26", 1), "idempotency_conflict"},
 		{"/v1/payments", "", payment, "invalid_request"},
@@ -105,6 +115,9 @@ func TestProxy(t *testing.T) {
 		{"/v1/payments", "second", strings.Replace(payment, "invoice", "\xe9", 1), "invalid_request"},
 		{"/v1/payments", "", "", "unknown_endpoint"},
 		{"/v1/nonces/2", "", "", "not_found"},
+		{"/v1/keys/second", "", "", "not_found"},
+		{"/v1/keys/" + strings.Repeat("k", 256), "", "", "invalid_request"},
+		{"/v1/payments", "second", strings.Replace(payment, `"amount"`, `"max_fee":"-1","amount"`, 1), "invalid_request"},
 	} {
 		require.Equal(t, test.expectedCode, proxy.sendRequest(t, test.path, test.key, test.body)["code"], "%s %.100s", test.path, test.body)
 	}

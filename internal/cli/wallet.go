@@ -34,7 +34,7 @@ func (f *walletFlags) addFlags(command *cobra.Command) {
 	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"),
 		"`file` with the address and its key ($NALORA_WALLET)")
 	flags.StringVar(&f.stateDirectory, "state", os.Getenv("NALORA_STATE"),
-		"`directory` of the account's checkpoints, nonces, payouts and idempotency keys "+
+		"`directory` of the account's checkpoints and caches "+
 			"($NALORA_STATE, or ADDRESS.state beside the wallet file)")
 	flags.StringVar(&f.delegation, "delegation", "",
 		"read the account that signed this `text` of 'nalora wallet delegate' for the wallet's key")
@@ -94,9 +94,20 @@ func (f *walletFlags) openWallet() (*openedWallet, error) {
 	return wallet, nil
 }
 
+// getCommandDirectory returns the path of the state of one command for this network and account.
+func (w *openedWallet) getCommandDirectory(commandName string) string {
+	return filepath.Join(w.stateDirectory, fmt.Sprintf("%s-%s.%s", w.client.GetNetwork().ID, w.account.GetAddress(), commandName))
+}
+
+// readCurrency returns the zero currency if it cannot be read, so that a result is then shown in minor units.
+func (w *openedWallet) readCurrency(ctx context.Context) protocol.Currency {
+	tariff, _ := w.client.GetTariff(ctx, w.account.GetAddress().Shard)
+	return tariff.Currency
+}
+
 // lockCommandDirectory creates and locks the state of one command for this network and account.
 func (w *openedWallet) lockCommandDirectory(commandName string) (directory string, lock io.Closer, err error) {
-	directory = filepath.Join(w.stateDirectory, fmt.Sprintf("%s-%s.%s", w.client.GetNetwork().ID, w.account.GetAddress(), commandName))
+	directory = w.getCommandDirectory(commandName)
 	if err := store.MakeDirectory(vfs.Default, directory); err != nil {
 		return "", nil, err
 	}
@@ -137,9 +148,10 @@ func newWalletCommand() *cobra.Command {
 	command := newCommandGroup("wallet", "Create a wallet, send payments and read verified balances",
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
-		newWalletSignCommand(flags), newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
+		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
+		newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
 	command.Long = command.Short +
-		".\n\nEvery result is verified against the signatures of the shard's committee. Amounts are in minor units."
+		".\n\nEvery result is verified against the signatures of the shard's committee. Arguments and JSON count minor units."
 	flags.addFlags(command)
 	return command
 }

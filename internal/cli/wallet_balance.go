@@ -25,8 +25,8 @@ func printBalance(ctx context.Context, run walletRun) error {
 		state = "no account yet, " + state
 	}
 	output := jsonview.NewBalance(balance, isStale)
-	return errors.Join(printResult(run.command, output, "%d (%s at height %d of shard %d, %s)",
-		output.Balance, state, output.Height, output.Shard, output.Time.Format(time.RFC3339)), err)
+	return errors.Join(printResult(run.command, output, "%s (%s at height %d of shard %d, %s)",
+		formatAmount(run.readCurrency(ctx), output.Balance), state, output.Height, output.Shard, output.Time.Format(time.RFC3339)), err)
 }
 
 func newWalletBalanceCommand(flags *walletFlags) *cobra.Command {

@@ -91,10 +91,6 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 			}
 		}
 		nextStep := fmt.Sprintf("Pay with --wallet %s from now on.", run.arguments[0])
-		if flags.getStateDirectory(run.arguments[0], next.Address) != run.stateDirectory {
-			nextStep = fmt.Sprintf("Pay with --wallet %s --state %s from now on, so that no payout or idempotency key is forgotten.",
-				run.arguments[0], run.stateDirectory)
-		}
 		return executeOperation(ctx, run, protocol.NewSetAccountKeysOperation(keys), nextStep)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,53 +16,94 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-func printTransferResult(command *cobra.Command, result client.Result) error {
+// formatAmount returns minorUnits in currency, or as a bare number if the network names none.
+func formatAmount(currency protocol.Currency, minorUnits uint64) string {
+	if currency.IsZero() {
+		return strconv.FormatUint(minorUnits, 10)
+	}
+	return currency.FormatAmount(minorUnits)
+}
+
+func printTransferResult(command *cobra.Command, currency protocol.Currency, result client.Result) error {
 	output := jsonview.NewResult(result)
 	text := string(output.Status)
 	if output.Reason != "" {
 		text += " (" + output.Reason + ")"
 	}
 	if output.Amount > 0 {
-		text += fmt.Sprintf(": %d from %s to %s, fee %d, reference %q",
-			output.Amount, output.Sender, output.Recipient, output.Fee, cmp.Or(output.Text, output.Hex))
+		text += fmt.Sprintf(": %s from %s to %s, fee %s, reference %q", formatAmount(currency, output.Amount),
+			output.Sender, output.Recipient, formatAmount(currency, output.Fee), cmp.Or(output.Text, output.Hex))
 	}
 	if output.ID != (protocol.Hash{}) {
 		text += "\nid " + output.ID.String()
 	}
-	return printResult(command, output, "%s\nnonce %d", text, output.Nonce)
+	if output.Key != "" {
+		text += fmt.Sprintf("\nkey %q", output.Key)
+	} else {
+		text += fmt.Sprintf("\nnonce %d", output.Nonce)
+	}
+	return printResult(command, output, "%s", text)
 }
 
-// reportSettlement prints result, and returns an error unless it is settled.
-func reportSettlement(command *cobra.Command, result client.Result) error {
+// formatIdentityFlag returns the flag that names the payment of result.
+func formatIdentityFlag(result client.Result) string {
+	if result.Key != "" {
+		return fmt.Sprintf("--key %q", result.Key)
+	}
+	return fmt.Sprintf("--nonce %d", result.Nonce)
+}
+
+// reportSettlement prints result, and returns an error unless it has the status expected.
+func reportSettlement(command *cobra.Command, currency protocol.Currency, result client.Result, expected client.Status) error {
 	if result.ID == (protocol.Hash{}) {
 		return result.Err // Nothing was signed.
 	}
-	if err := printTransferResult(command, result); err != nil || result.Status == client.StatusSettled {
+	if err := printTransferResult(command, currency, result); err != nil || result.Status == expected {
 		return err
 	}
 	switch {
+	case result.Status == client.StatusConflict:
+		return result.Err
 	case result.Status == client.StatusDebited:
 		return fmt.Errorf(
 			"debited, and the recipient's shard will credit it; do not send it again, and check 'nalora wallet status %s': %w",
 			result.ID, result.Err,
 		)
 	case result.Status.IsFinal():
-		return fmt.Errorf("final result is %s (%s)", result.Status, jsonview.NewResult(result).Reason)
+		return fmt.Errorf("final result is %s (%s)", result.Status, cmp.Or(jsonview.NewResult(result).Reason, "the payment came first"))
 	}
-	return fmt.Errorf("no final result, so it may still execute; repeat it only with --nonce %d: %w", result.Nonce, result.Err)
+	return fmt.Errorf("no final result, so it may still execute; repeat it only with %s, or pass that to 'nalora wallet cancel': %w",
+		formatIdentityFlag(result), result.Err)
+}
+
+// addIdentityFlags adds --key and --nonce, of which at most one may be given. It refuses an empty key, which the SDK
+// would replace with a new one.
+func addIdentityFlags(command *cobra.Command, payment *client.Payment, keyUsage, nonceUsage string) {
+	command.Flags().Func("key", keyUsage, func(text string) error {
+		payment.Key = text
+		_, err := protocol.HashPaymentKey(protocol.Address{}, text)
+		return err
+	})
+	addNonceFlag(command, &payment.Nonce, nonceUsage)
+	command.MarkFlagsMutuallyExclusive("key", "nonce")
 }
 
 // addPaymentFlags returns the function that parses the arguments ADDRESS AMOUNT and the flags that it adds.
 func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Payment, error) {
 	reference := command.Flags().String("reference", "",
 		fmt.Sprintf("`text` of at most %d bytes that reaches the payee", protocol.MaxReferenceBytes))
-	var nonce uint64
+	maxFee := command.Flags().Uint64("max-fee", 0, "the highest fee to pay, in minor `units` (default: the fee in force)")
+	var payment client.Payment
 	var validity time.Duration
-	addNonceFlag(command, &nonce, "repeat a payment under its earlier `nonce`; at most one of the two executes")
+	addIdentityFlags(command, &payment, "the `name` of the payment, which pays once from any machine (default: a new random one)",
+		"name the payment by this `nonce` instead of a key")
 	addDurationFlag(command, &validity, "valid-for", client.DefaultValidity,
-		"time after which the payment can no longer execute, at most 24h")
-	return func(arguments []string) (payment client.Payment, err error) {
-		payment = client.Payment{Reference: []byte(*reference), Nonce: nonce, ValidUntil: time.Now().Add(validity)}
+		"time after which this signing can no longer execute, at most 24h")
+	return func(arguments []string) (_ client.Payment, err error) {
+		payment.Reference, payment.ValidUntil = []byte(*reference), time.Now().Add(validity)
+		if command.Flags().Changed("max-fee") {
+			payment.MaxFee = maxFee
+		}
 		if payment.Recipient, err = protocol.ParseAddress(arguments[0]); err == nil {
 			payment.Amount, err = parseMinorUnits(arguments[1])
 		}
@@ -69,10 +111,30 @@ func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Pa
 	}
 }
 
+// announcePayment fixes the fee limit and the key of payment, and shows them before anything is signed, so that an
+// interrupted command can be repeated.
+func announcePayment(ctx context.Context, run walletRun, verb string, payment *client.Payment) (protocol.Currency, error) {
+	if err := run.account.ValidatePayment(*payment); err != nil {
+		return protocol.Currency{}, err
+	}
+	tariff, err := run.client.GetTariff(ctx, run.account.GetAddress().Shard)
+	if err == nil && payment.Key == "" && payment.Nonce == 0 {
+		payment.Key, err = run.account.GenerateKey(ctx)
+	}
+	if err != nil {
+		return protocol.Currency{}, err
+	}
+	payment.MaxFee = cmp.Or(payment.MaxFee, &tariff.Fee)
+	_, err = fmt.Fprintf(run.command.ErrOrStderr(), "%s %s to %s for a fee of %s, as %s.\n",
+		verb, tariff.Currency.FormatAmount(payment.Amount), payment.Recipient, tariff.Currency.FormatAmount(tariff.Fee),
+		formatIdentityFlag(client.Result{Key: payment.Key, Nonce: payment.Nonce}))
+	return tariff.Currency, err
+}
+
 func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "send ADDRESS AMOUNT", Short: "Pay AMOUNT minor units and wait for the verified result", Args: cobra.ExactArgs(2),
-		Long: "The exit code is 0 only if the payment is settled.",
+		Long: "The exit code is 0 only if the payment is settled. With the same --key, the command is safe to repeat.",
 	}
 	parsePayment := addPaymentFlags(command)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
@@ -80,8 +142,12 @@ func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		currency, err := announcePayment(ctx, run, "Paying", &payment)
+		if err != nil {
+			return err
+		}
 		result, _ := run.account.Pay(ctx, payment)
-		return reportSettlement(run.command, result)
+		return reportSettlement(run.command, currency, result, client.StatusSettled)
 	})
 }
 
@@ -90,21 +156,47 @@ func newWalletSignCommand(flags *walletFlags) *cobra.Command {
 		Use:   "sign ADDRESS AMOUNT",
 		Short: "Print a signed payment as base64 for the gateway API, without sending it",
 		Args:  cobra.ExactArgs(2),
-		Long:  "With --nonce it contacts no gateway.",
+		Long:  "With --nonce it contacts no gateway, and --max-fee defaults to the fee of the genesis.",
 	}
 	parsePayment := addPaymentFlags(command)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		payment, err := parsePayment(run.arguments)
+		if err == nil && payment.Nonce == 0 {
+			_, err = announcePayment(ctx, run, "Signing", &payment)
+		}
 		if err != nil {
 			return err
 		}
+		payment.MaxFee = cmp.Or(payment.MaxFee, &run.client.GetNetwork().Genesis.Parameters.Fee)
 		transaction, err := run.account.SignPayment(ctx, payment)
 		if err != nil {
 			return err
 		}
 		encoded := base64.StdEncoding.EncodeToString(transaction.Bytes())
-		return printResult(run.command, map[string]any{"id": transaction.ID, "nonce": transaction.Nonce, "transaction": encoded},
-			"%s", encoded)
+		return printResult(run.command, map[string]any{
+			"id": transaction.ID, "key": payment.Key, "nonce": transaction.Nonce,
+			"max_fee": strconv.FormatUint(transaction.MaxFee, 10), "transaction": encoded,
+		}, "%s", encoded)
+	})
+}
+
+func newWalletCancelCommand(flags *walletFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "cancel", Short: "Make sure that a payment without a result never executes", Args: cobra.NoArgs,
+		Long: "It costs the fee. The exit code is 0 only if the result is not_executed: a payment that has executed stays.",
+	}
+	var payment client.Payment
+	addIdentityFlags(command, &payment, "the `name` of the payment", "the `nonce` of the payment")
+	command.MarkFlagsOneRequired("key", "nonce")
+	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
+		currency := run.readCurrency(ctx)
+		var result client.Result
+		if payment.Key != "" {
+			result, _ = run.account.CancelKey(ctx, payment.Key)
+		} else {
+			result, _ = run.account.CancelNonce(ctx, payment.Nonce)
+		}
+		return reportSettlement(run.command, currency, result, client.StatusNotExecuted)
 	})
 }
 
@@ -114,27 +206,30 @@ func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 		Short: "Print the verified result of a payment from or to this wallet",
 		Args:  cobra.MaximumNArgs(1),
 	}
-	var nonce uint64
-	addNonceFlag(command, &nonce, "look up this wallet's payment with this `nonce` instead of an ID")
+	var payment client.Payment
+	addIdentityFlags(command, &payment, "look up this wallet's payment with this `name` instead of an ID",
+		"look up this wallet's payment with this `nonce` instead of an ID")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
 		var result client.Result
 		switch {
-		case (len(run.arguments) == 0) == (nonce == 0):
-			return errors.New("expected either an ID or --nonce")
-		case nonce != 0:
-			result, err = run.account.LookUpNonce(ctx, nonce)
+		case (len(run.arguments) == 0) == (payment.Key == "" && payment.Nonce == 0):
+			return errors.New("expected either an ID, --key or --nonce")
+		case payment.Key != "":
+			result, err = run.account.LookUpKey(ctx, payment.Key)
+		case payment.Nonce != 0:
+			result, err = run.account.LookUpNonce(ctx, payment.Nonce)
 		default:
 			if err := result.ID.UnmarshalText([]byte(run.arguments[0])); err != nil {
 				return fmt.Errorf("ID: %w", err)
 			}
-			result, err = run.client.LookUpID(ctx, run.account.GetAddress().Shard, result.ID)
+			result, err = run.account.LookUpID(ctx, result.ID)
 		}
 		if errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("%w on shard %d; a payment that has not expired may still execute",
-				client.ErrNotFound, run.account.GetAddress().Shard)
+			return fmt.Errorf("%w for a payment from or to %s; one that was not cancelled may still execute",
+				client.ErrNotFound, run.account.GetAddress())
 		} else if err != nil {
 			return err
 		}
-		return printTransferResult(run.command, result)
+		return printTransferResult(run.command, run.readCurrency(ctx), result)
 	})
 }

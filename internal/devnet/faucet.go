@@ -24,17 +24,12 @@ type Faucet struct {
 	accounts []*client.Account // By shard.
 }
 
-// NewFaucet returns the faucet of a network that has an account on every shard. It keeps its nonce
-// counters in stateDirectory.
-func NewFaucet(connection *client.Client, spec *Spec, stateDirectory string) *Faucet {
+// NewFaucet returns the faucet of a network that has an account on every shard.
+func NewFaucet(connection *client.Client, spec *Spec) *Faucet {
 	faucet := &Faucet{}
 	for shard := range spec.ShardCount {
 		key, address := spec.DeriveAccount(shard)
-		faucet.accounts = append(faucet.accounts, connection.OpenAccount(client.AccountConfig{
-			Address: address,
-			Signer:  client.NewKeySigner(key),
-			Nonces:  client.NewFileAllocator(stateDirectory, connection.GetNetwork().ID, address),
-		}))
+		faucet.accounts = append(faucet.accounts, connection.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)}))
 	}
 	return faucet
 }

@@ -182,7 +182,7 @@ func (l *Local) connectClient(context.Context) error {
 		return err
 	}
 	l.closers = append(l.closers, l.Client.Close)
-	l.Faucet = NewFaucet(l.Client, &l.Network.Spec, filepath.Join(l.Network.Directory, "faucet"))
+	l.Faucet = NewFaucet(l.Client, &l.Network.Spec)
 	l.routes.Handle("POST /faucet", l.Faucet)
 	web.RegisterWallet(l.routes, network)
 	return nil

@@ -43,7 +43,6 @@ func fillAccount(c *cluster, connected *client.Client, accountIndex, transferCou
 		Account: connected.OpenAccount(client.AccountConfig{
 			Address: address,
 			Signer:  client.NewKeySigner(key),
-			Nonces:  client.NewFileAllocator(c.t.TempDir(), connected.GetNetwork().ID, address),
 		}),
 		results: make([]client.Result, transferCount),
 	}

@@ -117,7 +117,7 @@ func (c *cluster) openAccount(node *devnet.Node, options client.Options) *client
 	c.t.Cleanup(connection.Close)
 	key, address := c.Spec.DeriveAccount(0)
 	return connection.OpenAccount(client.AccountConfig{
-		Address: address, Signer: client.NewKeySigner(key), Nonces: client.NewFileAllocator(c.t.TempDir(), network.ID, address),
+		Address: address, Signer: client.NewKeySigner(key),
 	})
 }
 

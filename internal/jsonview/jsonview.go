@@ -31,6 +31,7 @@ func newReference(reference []byte) Reference {
 
 // Result is the state of a transaction.
 type Result struct {
+	Key      string        `json:"key,omitzero"`
 	ID       protocol.Hash `json:"id,omitzero"`
 	Nonce    uint64        `json:"nonce,omitzero"`
 	Status   client.Status `json:"status"`
@@ -49,6 +50,7 @@ type Result struct {
 // NewResult converts result.
 func NewResult(result client.Result) Result {
 	output := Result{
+		Key:      result.Key,
 		ID:       result.ID,
 		Nonce:    result.Nonce,
 		Status:   result.Status,
@@ -58,6 +60,10 @@ func NewResult(result client.Result) Result {
 	switch receipt := cmp.Or(result.Receipt, result.Credit); {
 	case result.Status == client.StatusNotExecuted && receipt == nil:
 		output.Reason = ReasonExpired
+	case result.Status == client.StatusConflict:
+		output.Reason = "key_used_by_" + receipt.TransactionID.String()
+	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptCancelled:
+		output.Reason, output.Fee, output.Time = receipt.Kind.String(), receipt.Fee, receipt.Time.Time()
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
 		output.Reason = "nonce_void"
 	case result.Status == client.StatusNotExecuted:
@@ -80,6 +86,12 @@ func NewResult(result client.Result) Result {
 		}
 	}
 	return output
+}
+
+// Tariff is a shard's fee and currency.
+type Tariff struct {
+	Fee      uint64            `json:"fee,string"`
+	Currency protocol.Currency `json:"currency,omitzero"`
 }
 
 // Balance is a verified balance with the block that proves it.

@@ -6,18 +6,14 @@ import (
 	"github.com/nalora/nalora/client"
 )
 
-// maxConcurrentLookups bounds the lookups of earlier signings, which are needed after a key rotation.
-const maxConcurrentLookups = 16
-
 type accountPayer struct {
 	*client.Account
-	connection  *client.Client
-	lookupSlots chan struct{}
+	connection *client.Client
 }
 
 // NewPayer returns the Payer of an account of connection.
 func NewPayer(connection *client.Client, account *client.Account) Payer {
-	return &accountPayer{Account: account, connection: connection, lookupSlots: make(chan struct{}, maxConcurrentLookups)}
+	return &accountPayer{Account: account, connection: connection}
 }
 
 func (p *accountPayer) SendPayment(ctx context.Context, payment client.Payment, onResult func(client.Result, bool)) error {
@@ -26,18 +22,8 @@ func (p *accountPayer) SendPayment(ctx context.Context, payment client.Payment, 
 		return err
 	}
 	return p.connection.Submit(ctx, client.Submission{
-		Transaction: transaction, Sender: p.Account,
-		OnDebited: func(result client.Result) { onResult(result, false) },
-		OnResult: func(result client.Result) {
-			if result.Status != client.StatusNotExecuted || result.Receipt == nil {
-				onResult(result, true)
-				return
-			}
-			go func() { // A callback must not block.
-				p.lookupSlots <- struct{}{}
-				defer func() { <-p.lookupSlots }()
-				onResult(p.ResolveRepeat(ctx, payment, result), true)
-			}()
-		},
+		Transaction: transaction,
+		OnDebited:   func(result client.Result) { onResult(result, false) },
+		OnResult:    func(result client.Result) { onResult(result, true) },
 	})
 }

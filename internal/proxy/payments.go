@@ -5,9 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
@@ -15,14 +15,24 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const maxIdempotencyKeyBytes = 255
-
-// newResultResponse answers 200 for a final result, and 202 for one that can still change.
-func newResultResponse(result client.Result) (status int, body any, err error) {
-	if result.Status.IsFinal() {
+// newResultResponse answers 200 for a final result, and 202 for one that can still change. err is the answer
+// to a conflict, and if no transaction was signed or found.
+func newResultResponse(result client.Result, err error) (status int, body any, _ error) {
+	switch {
+	case result.Status.IsFinal():
 		return http.StatusOK, jsonview.NewResult(result), nil
+	case result.Status == client.StatusConflict, result.ID == protocol.Hash{}:
+		return 0, nil, err
 	}
 	return http.StatusAccepted, jsonview.NewResult(result), nil
+}
+
+func parseAmount(name string, number json.Number) (uint64, error) {
+	amount, err := strconv.ParseUint(number.String(), 10, 64)
+	if err != nil {
+		return 0, newInvalidRequestError(fmt.Errorf("%s is %.40q, expected a whole number of minor units", name, number))
+	}
+	return amount, nil
 }
 
 func (s *server) decodePayment(request *http.Request) (payment client.Payment, err error) {
@@ -30,6 +40,7 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 		Recipient *protocol.Address `json:"recipient"`
 		Amount    json.Number       `json:"amount"`
 		Reference string            `json:"reference"`
+		MaxFee    *json.Number      `json:"max_fee"`
 	}
 	if err := decodeRequest(request, &body); err != nil {
 		return payment, err
@@ -37,63 +48,35 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 	if body.Recipient == nil {
 		return payment, newInvalidRequestError(errors.New("recipient is missing"))
 	}
-	amount, err := strconv.ParseUint(body.Amount.String(), 10, 64)
-	if err != nil {
-		return payment, newInvalidRequestError(fmt.Errorf("amount is %.40q, expected a whole number of minor units", body.Amount))
+	payment = client.Payment{Recipient: *body.Recipient, Reference: []byte(body.Reference)}
+	if payment.Amount, err = parseAmount("amount", body.Amount); err != nil {
+		return payment, err
 	}
-	payment = client.Payment{Recipient: *body.Recipient, Amount: amount, Reference: []byte(body.Reference)}
-	content := protocol.TransactionContent{
-		Network:   s.Client.GetNetwork().ID,
-		Sender:    s.Account.GetAddress(),
-		Recipient: payment.Recipient,
-		Amount:    amount,
-		Nonce:     1,
-		Payload:   payment.Reference,
+	if body.MaxFee != nil {
+		maxFee, err := parseAmount("max_fee", *body.MaxFee)
+		if err != nil {
+			return payment, err
+		}
+		payment.MaxFee = &maxFee
 	}
-	return payment, s.validateContent(&content)
-}
-
-func (s *server) validateContent(content *protocol.TransactionContent) error {
-	if err := content.Validate(s.Client.GetNetwork().ID, len(s.Client.GetNetwork().Genesis.Shards)); err != nil {
-		return newInvalidRequestError(err)
-	}
-	return nil
+	return payment, nil
 }
 
 func (s *server) handlePayment(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	key := request.Header.Get("Idempotency-Key")
-	if key == "" || len(key) > maxIdempotencyKeyBytes {
-		return 0, nil, newInvalidRequestError(fmt.Errorf("expected the header Idempotency-Key with 1 to %d bytes that name this payment",
-			maxIdempotencyKeyBytes))
+	keys := request.Header.Values("Idempotency-Key")
+	if len(keys) != 1 || keys[0] == "" || len(keys[0]) > protocol.MaxPaymentKeyBytes {
+		return 0, nil, newInvalidRequestError(fmt.Errorf("expected one header Idempotency-Key with 1 to %d bytes that name this payment",
+			protocol.MaxPaymentKeyBytes))
 	}
 	payment, err := s.decodePayment(request)
 	if err != nil {
 		return 0, nil, err
 	}
-	if s.Keys == nil {
-		return 0, nil, client.ErrReadOnly
+	payment.Key = keys[0]
+	if err := s.Account.ValidatePayment(payment); err != nil && !errors.Is(err, client.ErrReadOnly) {
+		return 0, nil, newInvalidRequestError(err)
 	}
-	stored, err := s.Keys.loadOrStorePayment(key, func() (*client.Payment, error) {
-		assigned := payment
-		assigned.ValidUntil = time.Now().Add(client.DefaultValidity)
-		assigned.Nonce, err = s.nonces.reserveNonce(ctx)
-		return &assigned, err
-	})
-	if err != nil {
-		return 0, nil, err
-	}
-	if stored.Recipient != payment.Recipient || stored.Amount != payment.Amount || string(stored.Reference) != string(payment.Reference) {
-		return 0, nil, &requestError{
-			status: http.StatusConflict,
-			code:   "idempotency_conflict",
-			error:  errors.New("this Idempotency-Key was used for another payment"),
-		}
-	}
-	result, err := s.Account.Pay(ctx, *stored)
-	if result.ID == (protocol.Hash{}) {
-		return 0, nil, err // Nothing was signed.
-	}
-	return newResultResponse(result)
+	return newResultResponse(s.Account.Pay(ctx, payment))
 }
 
 func (s *server) handleTransaction(ctx context.Context, request *http.Request) (status int, body any, err error) {
@@ -107,14 +90,11 @@ func (s *server) handleTransaction(ctx context.Context, request *http.Request) (
 	if err := codec.Decode(signed.Transaction, submission.Transaction); err != nil {
 		return 0, nil, newInvalidRequestError(fmt.Errorf("transaction: %w", err))
 	}
-	if err := s.validateContent(&submission.Transaction.TransactionContent); err != nil {
-		return 0, nil, err
+	network := s.Client.GetNetwork()
+	if err := submission.Transaction.Validate(network.ID, len(network.Genesis.Shards)); err != nil {
+		return 0, nil, newInvalidRequestError(err)
 	}
-	if submission.Transaction.Sender == s.Account.GetAddress() {
-		submission.Sender = s.Account
-	}
-	result, _ := s.Client.Execute(ctx, submission) // The result states its own error.
-	return newResultResponse(result)
+	return newResultResponse(s.Client.Execute(ctx, submission))
 }
 
 func (s *server) handleIDLookup(ctx context.Context, request *http.Request) (status int, body any, err error) {
@@ -122,21 +102,41 @@ func (s *server) handleIDLookup(ctx context.Context, request *http.Request) (sta
 	if err := id.UnmarshalText([]byte(request.PathValue("id"))); err != nil {
 		return 0, nil, newInvalidRequestError(fmt.Errorf("id: %w", err))
 	}
-	result, err := s.Client.LookUpID(ctx, s.Account.GetAddress().Shard, id)
+	result, err := s.Account.LookUpID(ctx, id)
 	if err != nil {
 		return 0, nil, err
 	}
-	return newResultResponse(result)
+	return newResultResponse(result, nil)
+}
+
+func (s *server) handleKeyLookup(ctx context.Context, request *http.Request) (status int, body any, err error) {
+	return newResultResponse(s.Account.LookUpKey(ctx, request.PathValue("key")))
+}
+
+func (s *server) handleKeyCancellation(ctx context.Context, request *http.Request) (status int, body any, err error) {
+	return newResultResponse(s.Account.CancelKey(ctx, request.PathValue("key")))
+}
+
+func parseNonce(request *http.Request, limit uint64) (uint64, error) {
+	nonce, err := strconv.ParseUint(request.PathValue("nonce"), 10, 64)
+	if err != nil || nonce == 0 || nonce > limit {
+		return 0, newInvalidRequestError(fmt.Errorf("nonce: expected an integer from 1 to %d", limit))
+	}
+	return nonce, nil
 }
 
 func (s *server) handleNonceLookup(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	nonce, err := strconv.ParseUint(request.PathValue("nonce"), 10, 64)
-	if err != nil || nonce == 0 {
-		return 0, nil, newInvalidRequestError(errors.New("nonce: expected a positive integer"))
-	}
-	result, err := s.Account.LookUpNonce(ctx, nonce)
+	nonce, err := parseNonce(request, math.MaxUint64)
 	if err != nil {
 		return 0, nil, err
 	}
-	return newResultResponse(result)
+	return newResultResponse(s.Account.LookUpNonce(ctx, nonce))
+}
+
+func (s *server) handleNonceCancellation(ctx context.Context, request *http.Request) (status int, body any, err error) {
+	nonce, err := parseNonce(request, protocol.KeyedNonceBase)
+	if err != nil {
+		return 0, nil, err
+	}
+	return newResultResponse(s.Account.CancelNonce(ctx, nonce))
 }

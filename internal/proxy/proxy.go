@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
 )
 
 const (
@@ -27,7 +28,6 @@ const (
 type Config struct {
 	Client  *client.Client
 	Account *client.Account
-	Keys    *KeyStore     // Nil for a delegate, which cannot pay.
 	Token   string        // The bearer token that every request must carry.
 	Timeout time.Duration // Of a request other than a stream.
 }
@@ -51,27 +51,26 @@ type jsonHandler func(context.Context, *http.Request) (status int, body any, err
 
 type server struct {
 	Config
-	slots  chan struct{}
-	nonces nonceBatcher
+	slots chan struct{}
 }
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &server{
-		Config: config,
-		slots:  make(chan struct{}, maxConcurrentRequests),
-		nonces: nonceBatcher{reserveNonces: config.Account.ReserveNonces},
-	}
+	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
 	routes := http.NewServeMux()
 	for pattern, handle := range map[string]endpointHandler{
-		"POST /v1/payments":      s.wrapJSONHandler(s.handlePayment),
-		"POST /v1/transactions":  s.wrapJSONHandler(s.handleTransaction),
-		"GET /v1/payments/{id}":  s.wrapJSONHandler(s.handleIDLookup),
-		"GET /v1/nonces/{nonce}": s.wrapJSONHandler(s.handleNonceLookup),
-		"GET /v1/balance":        s.wrapJSONHandler(s.handleBalance),
-		"GET /v1/statement":      s.handleStatement,
-		"GET /v1/feed":           s.handleFeed,
-		"/":                      handleUnknownEndpoint,
+		"POST /v1/payments":              s.wrapJSONHandler(s.handlePayment),
+		"POST /v1/transactions":          s.wrapJSONHandler(s.handleTransaction),
+		"GET /v1/payments/{id}":          s.wrapJSONHandler(s.handleIDLookup),
+		"GET /v1/nonces/{nonce}":         s.wrapJSONHandler(s.handleNonceLookup),
+		"POST /v1/nonces/{nonce}/cancel": s.wrapJSONHandler(s.handleNonceCancellation),
+		"GET /v1/keys/{key}":             s.wrapJSONHandler(s.handleKeyLookup),
+		"POST /v1/keys/{key}/cancel":     s.wrapJSONHandler(s.handleKeyCancellation),
+		"GET /v1/tariff":                 s.wrapJSONHandler(s.handleTariff),
+		"GET /v1/balance":                s.wrapJSONHandler(s.handleBalance),
+		"GET /v1/statement":              s.handleStatement,
+		"GET /v1/feed":                   s.handleFeed,
+		"/":                              handleUnknownEndpoint,
 	} {
 		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/json")
@@ -101,6 +100,12 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 			error:  errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`),
 		}
 	}
+	// An incomplete body must not hold a slot.
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+	if err != nil {
+		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
+	}
+	request.Body = io.NopCloser(bytes.NewReader(body))
 	select {
 	case s.slots <- struct{}{}:
 		defer func() { <-s.slots }()
@@ -115,10 +120,9 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 	}
 }
 
-// wrapJSONHandler bounds the size and duration of a request, and writes the one JSON value that handle returns.
+// wrapJSONHandler bounds the duration of a request, and writes the one JSON value that handle returns.
 func (s *server) wrapJSONHandler(handle jsonHandler) endpointHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		request.Body = http.MaxBytesReader(writer, request.Body, maxRequestBytes)
 		ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
 		defer cancel()
 		status, body, err := handle(ctx, request)
@@ -130,11 +134,8 @@ func (s *server) wrapJSONHandler(handle jsonHandler) endpointHandler {
 }
 
 func decodeRequest(request *http.Request, target any) error {
-	body, err := io.ReadAll(request.Body)
-	if err != nil {
-		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
-	}
-	if !utf8.Valid(body) { // The decoder would silently alter the reference.
+	body, _ := io.ReadAll(request.Body) // admitRequest has buffered it.
+	if !utf8.Valid(body) {              // The decoder would silently alter the reference.
 		return newInvalidRequestError(errors.New("request body: expected UTF-8"))
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
@@ -159,6 +160,12 @@ func writeError(writer http.ResponseWriter, err error) {
 	case isClassified:
 	case errors.Is(err, client.ErrNotFound):
 		failure = &requestError{status: http.StatusNotFound, code: "not_found", error: client.ErrNotFound}
+	case errors.Is(err, client.ErrKeyConflict):
+		failure = &requestError{status: http.StatusConflict, code: "idempotency_conflict", error: err}
+	case errors.Is(err, protocol.ErrInvalidPaymentKey):
+		failure = &requestError{status: http.StatusBadRequest, code: "invalid_request", error: err}
+	case errors.Is(err, client.ErrPeriodNotEnded):
+		failure = &requestError{status: http.StatusServiceUnavailable, code: "period_not_ended", error: err}
 	case errors.Is(err, client.ErrReadOnly):
 		failure = &requestError{status: http.StatusForbidden, code: "read_only", error: err}
 	default:

@@ -32,6 +32,11 @@ func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int
 	return http.StatusOK, jsonview.NewBalance(balance, false), nil
 }
 
+func (s *server) handleTariff(ctx context.Context, _ *http.Request) (status int, body any, err error) {
+	tariff, err := s.Client.GetTariff(ctx, s.Account.GetAddress().Shard)
+	return http.StatusOK, jsonview.Tariff(tariff), err
+}
+
 // streamWriter sends each write at once.
 type streamWriter struct {
 	http.ResponseWriter

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+// keyRefreshInterval is the least time between two refreshes of an account's index. A point stays usable for
+// protocol.MaxRecentKeys payments of its shard, which take several seconds at any rate.
+const keyRefreshInterval = 250 * time.Millisecond
+
+// keyRefresh is one update of the index.
+type keyRefresh struct {
+	done chan struct{}
+	err  error // Valid once done is closed.
+}
+
+// keyHistory is what an Account knows about its used payment keys. Generated keys need only their count, so
+// the index is opened when the caller first names a key.
+type keyHistory struct {
+	mutex         sync.Mutex
+	count         uint64 // The highest verified key count, if hasCount.
+	hasCount      bool
+	generatedKeys map[string]uint64 // The count before each was generated, until its first use.
+
+	index       *keyIndex
+	requests    chan *keyRefresh // Holds nextRefresh.
+	nextRefresh *keyRefresh      // Requested and not started, or nil.
+	loaded      chan struct{}    // Closed after the first successful refresh.
+}
+
+func (h *keyHistory) recordCount(count uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.count, h.hasCount = max(h.count, count), true
+}
+
+func (h *keyHistory) takeGeneratedKey(key string) (point uint64, isGenerated bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	point, isGenerated = h.generatedKeys[key]
+	delete(h.generatedKeys, key)
+	return point, isGenerated
+}
+
+// GenerateKey returns a random key for a payment that has no name of its own. Store or show it before paying, so
+// that the payment can be repeated. Its first use through this Account needs none of the account's history.
+func (a *Account) GenerateKey(ctx context.Context) (string, error) {
+	h := &a.keys
+	h.mutex.Lock()
+	hasCount := h.hasCount
+	h.mutex.Unlock()
+	if !hasCount {
+		if _, err := acceptStale(a.GetBalance(ctx)); err != nil {
+			return "", fmt.Errorf("read the account's key count: %w", err)
+		}
+	}
+	key := rand.Text()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.generatedKeys == nil {
+		h.generatedKeys = map[string]uint64{}
+	}
+	h.generatedKeys[key] = h.count // The key did not exist when that count was certified.
+	return key, nil
+}
+
+// recordKeyReceipt keeps the account's points from going stale behind its own payments. receipt may be nil.
+func (a *Account) recordKeyReceipt(receipt *protocol.Receipt) {
+	if receipt == nil || receipt.PaymentKey.IsZero() {
+		return
+	}
+	h := &a.keys
+	h.recordCount(receipt.GetKeyNumber())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.index != nil {
+		h.requestRefresh()
+	}
+}
+
+// requestRefresh returns a refresh that has not started. It requires the mutex and an open index.
+func (h *keyHistory) requestRefresh() *keyRefresh {
+	if h.nextRefresh == nil {
+		h.nextRefresh = &keyRefresh{done: make(chan struct{})}
+		h.requests <- h.nextRefresh
+	}
+	return h.nextRefresh
+}
+
+// runRefreshes serves requests until the client is closed. A refresh outlasts the call that requested it, so a
+// long history arrives although each payment gives up earlier.
+func (a *Account) runRefreshes() {
+	h, ctx, isLoaded := &a.keys, a.client.ctx, false
+	defer h.index.close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case refresh := <-h.requests:
+			h.mutex.Lock()
+			h.nextRefresh = nil
+			h.mutex.Unlock()
+			token, err := a.IssueToken(ctx, protocol.ScopeHistory)
+			if err == nil {
+				err = h.index.refresh(ctx, token)
+			}
+			if err == nil && !isLoaded {
+				isLoaded = true
+				close(h.loaded)
+			}
+			refresh.err = err
+			close(refresh.done)
+			failover.Sleep(ctx, keyRefreshInterval)
+		}
+	}
+}
+
+// awaitKeys waits for a refresh that starts after the call. Unless needsCurrent, any successful one is enough.
+func (a *Account) awaitKeys(ctx context.Context, needsCurrent bool) (err error) {
+	h := &a.keys
+	h.mutex.Lock()
+	if h.index == nil {
+		h.index, h.requests, h.loaded = a.client.openKeyIndex(a.config.Address), make(chan *keyRefresh, 1), make(chan struct{})
+		a.client.startWorker(a.runRefreshes)
+	}
+	loaded := h.loaded
+	if needsCurrent {
+		loaded = nil
+	}
+	select {
+	case <-loaded:
+		h.mutex.Unlock()
+		return nil
+	default:
+	}
+	refresh := h.requestRefresh()
+	h.mutex.Unlock()
+	select {
+	case <-loaded:
+	case <-refresh.done:
+		err = refresh.err
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-a.client.ctx.Done():
+		err = ErrClosed
+	}
+	if err != nil {
+		return fmt.Errorf("read the payment keys of %s: %w", a.config.Address, err)
+	}
+	return nil
+}
+
+// SyncKeys brings the index of the account's payment keys up to date. Payments do that by themselves, so a
+// call only spares the first one the wait.
+func (a *Account) SyncKeys(ctx context.Context) error { return a.awaitKeys(ctx, true) }
+
+// findPoint returns the highest count of the account's first keys that is verified not to include key.
+func (a *Account) findPoint(ctx context.Context, key protocol.PaymentKey) (point uint64, isUsed bool, err error) {
+	if err := a.awaitKeys(ctx, false); err != nil {
+		return 0, false, err
+	}
+	if point, isUsed, err = a.keys.index.findPoint(key); isUsed {
+		point = 0
+	}
+	return point, isUsed, err
+}
+
+// ListUsedKeys reports for each of keys whether the account has used it, as of a verified state that the call reads.
+func (a *Account) ListUsedKeys(ctx context.Context, keys []string) ([]bool, error) {
+	if err := a.SyncKeys(ctx); err != nil {
+		return nil, err
+	}
+	areUsed := make([]bool, len(keys))
+	for index, key := range keys {
+		paymentKey, err := protocol.HashPaymentKey(a.config.Address, key)
+		if err == nil {
+			_, areUsed[index], err = a.keys.index.findPoint(paymentKey)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return areUsed, nil
+}

@@ -1,9 +1,0 @@
-package client
-
-import (
-	"testing"
-
-	"github.com/nalora/nalora/protocol/codec/codectest"
-)
-
-func FuzzNonceCounter(f *testing.F) { codectest.Fuzz(f, new(nonceCounter(7))) }

@@ -1,0 +1,231 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// settlement signs one payment as often as it takes to learn its result. That is always safe: each signing
+// has the same key or nonce and a true point, so the ledger executes at most one. One goroutine owns it at a time.
+type settlement struct {
+	account   *Account
+	payment   Payment
+	content   protocol.TransactionContent
+	callbacks Callbacks
+	// callerContext bounds the signings that follow an expiry. Those within the first one's validity do not depend on it.
+	callerContext context.Context
+	// isGenerated is set while content.KeyPoint is the one from before the key was generated, which needs no index.
+	isGenerated bool
+	isKeyUsed   bool              // The index holds the key, so a signing only fetches its receipt.
+	imported    *protocol.Receipt // Once the key has turned out to name a nonce, which content then has.
+	hasSlot     bool
+	// endsIfStale is set for the first signing. Later ones need all gateways' word, so that one cannot cause a loop.
+	endsIfStale bool
+}
+
+func (a *Account) newSettlement(kind protocol.TransactionKind, payment Payment) *settlement {
+	return &settlement{account: a, payment: payment, content: protocol.TransactionContent{
+		Network: a.client.network.ID, Kind: kind, Sender: a.config.Address, Recipient: payment.Recipient,
+		Amount: payment.Amount, Nonce: payment.Nonce, Payload: payment.Reference, HasMaxFee: true,
+	}}
+}
+
+// validateContent performs no I/O, so that bad input fails at once.
+func (s *settlement) validateContent() (err error) {
+	content, network := s.content, s.account.client.network
+	switch {
+	case s.account.config.Delegation != nil:
+		return ErrReadOnly
+	case s.needsKey():
+		content.Nonce = 1
+	case s.payment.Key != "" || s.payment.Nonce == 0:
+		if content.PaymentKey, err = protocol.HashPaymentKey(content.Sender, s.payment.Key); err != nil {
+			return err
+		}
+	}
+	if validUntil := s.payment.ValidUntil; !validUntil.IsZero() && (validUntil.Unix() < 0 || time.Until(validUntil) > protocol.MaxValidity) {
+		return fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now",
+			validUntil.Format(time.RFC3339), protocol.MaxValidity)
+	}
+	return content.Validate(network.ID, len(network.Genesis.Shards))
+}
+
+func (s *settlement) needsKey() bool {
+	return s.payment.Key == "" && s.payment.Nonce == 0 && s.content.Kind != protocol.KindCancel && s.content.Kind != protocol.KindImport
+}
+
+// prepareContent sets the fields that all signings share.
+func (s *settlement) prepareContent(ctx context.Context) (err error) {
+	if err := s.validateContent(); err != nil {
+		return err
+	}
+	s.content.Key = s.account.config.Signer.PublicKey()
+	if s.payment.MaxFee != nil {
+		s.content.MaxFee = *s.payment.MaxFee
+	} else if tariff, err := s.account.client.GetTariff(ctx, s.content.Sender.Shard); err != nil {
+		return err
+	} else {
+		s.content.MaxFee = tariff.Fee
+	}
+	if s.needsKey() {
+		if s.payment.Key, err = s.account.GenerateKey(ctx); err != nil {
+			return err
+		}
+	}
+	if s.payment.Key != "" {
+		s.content.KeyPoint, s.isGenerated = s.account.keys.takeGeneratedKey(s.payment.Key)
+		s.content.PaymentKey, err = protocol.HashPaymentKey(s.content.Sender, s.payment.Key)
+	}
+	return err
+}
+
+// signContent signs with the highest point that is known to be true.
+func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, err error) {
+	if !s.content.PaymentKey.IsZero() && !s.isGenerated {
+		if s.content.KeyPoint, s.isKeyUsed, err = s.account.findPoint(ctx, s.content.PaymentKey); err != nil {
+			return nil, err
+		}
+	}
+	if s.content.ValidUntil == 0 {
+		s.content.ValidUntil = protocol.NewTimestamp(cmp.Or(s.payment.ValidUntil, time.Now().Add(DefaultValidity)))
+	}
+	signed, err := signMessage(ctx, s.account.config.Signer, codec.Encode(&s.content))
+	if err != nil {
+		return nil, err
+	}
+	return s.content.AttachSignature(signed), nil
+}
+
+func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
+	return awaitResult(ctx, Callbacks{}, func(callbacks Callbacks) (Result, error) { return s.start(ctx, callbacks) })
+}
+
+// start submits the first signing, and returns what is known without a callback. After an error no callback runs.
+func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, error) {
+	s.callerContext, s.callbacks, s.endsIfStale = ctx, callbacks, true
+	err := s.prepareContent(ctx)
+	result := Result{Key: s.payment.Key, Nonce: s.payment.Nonce, Status: StatusRefused}
+	if err != nil {
+		return result, err
+	}
+	if s.account.signingSlots.Acquire(ctx, 1) != nil {
+		return result, fmt.Errorf("wait for one of the account's %d pending payments: %w", maxSenderInFlight, context.Cause(ctx))
+	}
+	s.hasSlot = true
+	if result.ID, err = s.submitSigning(ctx); err != nil {
+		s.releaseSlot()
+		return result, err
+	}
+	result.Status = StatusUnknown
+	return result, nil
+}
+
+// submitSigning hands s to the client's goroutines, unless it returns an error.
+func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
+	transaction, err := s.signContent(ctx)
+	if err == nil {
+		err = s.account.client.Submit(ctx, Submission{
+			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult, endsIfStale: s.endsIfStale && !s.isKeyUsed,
+		})
+	}
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return transaction.ID, nil
+}
+
+func (s *settlement) releaseSlot() {
+	if s.hasSlot {
+		s.hasSlot = false
+		s.account.signingSlots.Release(1)
+	}
+}
+
+func (s *settlement) reportResult(callback func(Result), result Result) {
+	s.releaseSlot()
+	if s.imported != nil {
+		result = restrictToImport(s.imported, result)
+	}
+	if result.Key = s.payment.Key; callback != nil {
+		callback(result)
+	}
+}
+
+func (s *settlement) handleDebit(result Result) {
+	s.account.recordKeyReceipt(result.Receipt)
+	s.reportResult(s.callbacks.OnDebited, result)
+}
+
+func (s *settlement) handleResult(result Result) {
+	if result.Credit == nil {
+		s.account.recordKeyReceipt(result.Receipt)
+	}
+	var refusalCode api.RefusalCode
+	if refusal, isRefusal := errors.AsType[*RefusalError](result.Err); isRefusal && result.Status == StatusRefused {
+		refusalCode = refusal.Code
+	}
+	switch {
+	case result.Status == StatusImported && s.content.Kind != protocol.KindImport:
+		s.imported = result.Receipt
+		s.content.PaymentKey, s.content.KeyPoint, s.content.Nonce = protocol.PaymentKey{}, 0, s.imported.ImportedNonce
+		s.signAgain(Result{ID: result.ID, Status: StatusUnknown}, nil)
+	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && s.isKeyUsed:
+		result.Status, result.Err = StatusUnknown, fmt.Errorf("the account has used the key, and no gateway has its receipt: %w", result.Err)
+		s.reportResult(s.callbacks.OnResult, result)
+	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && !s.content.PaymentKey.IsZero():
+		s.signAgain(result, func(ctx context.Context) error { return s.renewPoint(ctx, result.Err) })
+	case refusalCode == api.RefusalCode_REFUSAL_CODE_EXPIRED && s.payment.ValidUntil.IsZero() && s.callerContext.Err() == nil &&
+		protocol.NewTimestamp(time.Now()) > s.content.ValidUntil:
+		s.content.ValidUntil = 0
+		s.signAgain(result, nil)
+	case refusalCode == api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT:
+		s.account.client.forgetTariff(s.content.Sender.Shard)
+		fallthrough
+	default:
+		s.reportResult(s.callbacks.OnResult, result)
+	}
+}
+
+// renewPoint brings the index up to date. It returns refusal if all gateways call a point stale that is current.
+func (s *settlement) renewPoint(ctx context.Context, refusal error) error {
+	if err := s.account.SyncKeys(ctx); err != nil {
+		return err
+	}
+	s.isGenerated = false
+	point, isUsed, err := s.account.findPoint(ctx, s.content.PaymentKey)
+	if err == nil && !isUsed && point <= s.content.KeyPoint && !s.endsIfStale {
+		return refusal
+	}
+	return err
+}
+
+// signAgain submits another signing after prepare, which may be nil. If it cannot, it reports latest with the cause.
+func (s *settlement) signAgain(latest Result, prepare func(context.Context) error) {
+	client := s.account.client
+	reportFailure := func(cause error) {
+		latest.Err = cause
+		s.reportResult(s.callbacks.OnResult, latest)
+	}
+	isStarted := client.startWorker(func() {
+		var err error
+		if prepare != nil {
+			err = prepare(client.ctx)
+		}
+		if s.endsIfStale = false; err == nil {
+			_, err = s.submitSigning(client.ctx)
+		}
+		if err != nil {
+			reportFailure(err)
+		}
+	})
+	if !isStarted {
+		reportFailure(ErrClosed)
+	}
+}

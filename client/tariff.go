@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// epochTariff is a verified tariff with the epoch in which it applies. A tariff changes only between epochs.
+type epochTariff struct {
+	protocol.Tariff
+	epoch uint64
+}
+
+// GetTariff returns the verified fee and currency of shard. It reads them once per epoch.
+func (c *Client) GetTariff(ctx context.Context, shard protocol.ShardID) (protocol.Tariff, error) {
+	checkpoint, err := c.verifier.GetCheckpoint(shard)
+	if err != nil {
+		return protocol.Tariff{}, err
+	}
+	if cached := c.tariffs[shard].Load(); cached != nil && cached.epoch >= checkpoint.Document.Epoch {
+		return cached.Tariff, nil
+	}
+	select {
+	case call := <-c.tariffCalls.DoChan(strconv.Itoa(int(shard)), func() (any, error) { return c.fetchTariff(shard) }):
+		if tariff, _ := call.Val.(*epochTariff); call.Err == nil {
+			return tariff.Tariff, nil
+		}
+		err = call.Err
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	return protocol.Tariff{}, fmt.Errorf("read the fee of shard %d: %w", shard, err)
+}
+
+func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
+	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*epochTariff, error) {
+		response, err := getService(source).GetTariff(ctx, &api.GetTariffRequest{})
+		if err != nil {
+			return nil, convertError(err)
+		}
+		var proof protocol.TariffProof
+		if err := codec.Decode(response.GetTariffProof(), &proof); err != nil {
+			return nil, err
+		}
+		if err := proof.VerifyInclusion(len(c.shards)); err != nil {
+			return nil, err
+		}
+		tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch}
+		if proof.Header.Header.IsClosing() {
+			tariff.epoch++
+		}
+		return tariff, c.verifier.VerifyHeader(ctx, source, &proof.Header)
+	})
+	if err == nil {
+		c.tariffs[shard].Store(tariff)
+	}
+	return tariff, err
+}
+
+// forgetTariff makes the next payment read the fee again, after a refusal suggests that it has changed.
+func (c *Client) forgetTariff(shard protocol.ShardID) { c.tariffs[shard].Store(nil) }
