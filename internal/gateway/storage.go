@@ -30,9 +30,11 @@ func openStorage(chainConfig chain.Config) (_ *storage, err error) {
 		FS: s.chainConfig.FS, Directory: filepath.Join(s.chainConfig.Directory, archiveDirectory),
 		GetFirstHeight: func() uint64 { return s.chain.GetFirstHeight() },
 	}
-	if s.archive, err = archive.Open(s.archiveConfig); errors.Is(err, store.ErrDamaged) {
+	s.archive, err = archive.Open(s.archiveConfig)
+	// Damage in the receipts can hide damage in the key log, which the first attempt keeps.
+	for attempt := 0; attempt < 2 && errors.Is(err, store.ErrDamaged); attempt++ {
 		chainConfig.Logger.Error("discarding the damaged receipt archive", "error", err)
-		if err = s.discardData(); err == nil {
+		if err = s.discardData(err); err == nil {
 			s.archive, err = archive.Open(s.archiveConfig)
 		}
 	}
@@ -53,11 +55,11 @@ func openStorage(chainConfig chain.Config) (_ *storage, err error) {
 }
 
 // discardData removes the chain with the archive, because only executing the blocks again restores receipts.
-func (s *storage) discardData() error {
+func (s *storage) discardData(damage error) error {
 	if err := chain.Quarantine(s.chainConfig); err != nil {
 		return err
 	}
-	return s.archiveConfig.FS.RemoveAll(s.archiveConfig.Directory)
+	return archive.Discard(s.archiveConfig, damage)
 }
 
 // checkDamage returns an error that wraps store.ErrDamaged if the data must be replaced.
@@ -70,8 +72,8 @@ func (s *storage) checkDamage() error {
 
 func (s *storage) close() error {
 	err := errors.Join(s.chain.Close(), s.archive.Close())
-	if s.archive.CheckDamage() != nil {
-		err = errors.Join(err, s.discardData())
+	if damage := s.archive.CheckDamage(); damage != nil {
+		err = errors.Join(err, s.discardData(damage))
 	}
 	return err
 }

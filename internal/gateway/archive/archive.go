@@ -16,6 +16,11 @@ import (
 )
 
 const (
+	receiptLogDirectory   = "receipts"
+	receiptIndexDirectory = "index"
+	keyLogDirectory       = "keys"
+	keyIndexDirectory     = "key-index"
+
 	defaultSegmentBytes = 256 << 20
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
 	defaultFlushEntries = 1 << 18
@@ -54,7 +59,7 @@ type Archive struct {
 
 // Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
 func Open(config Config) (*Archive, error) {
-	opened, encodedPoint, err := index.Open(config.FS, config.FS.PathJoin(config.Directory, "index"))
+	opened, encodedPoint, err := index.Open(config.FS, config.FS.PathJoin(config.Directory, receiptIndexDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -68,10 +73,11 @@ func Open(config Config) (*Archive, error) {
 	a.heights.Store(&point.heights)
 	if err == nil {
 		a.keys, err = openKeyLog(config.FS, config.Directory, config.SegmentBytes)
+		err = markKeyLogError(err)
 	}
 	if err == nil {
 		replayer := logReplayer{archive: a}
-		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, "receipts"),
+		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, receiptLogDirectory),
 			config.SegmentBytes, point.position, replayer.replayRecord)
 		if err != nil {
 			err = errors.Join(err, a.keys.close())
@@ -134,6 +140,18 @@ func (a *Archive) CheckDamage() error {
 		return *err
 	}
 	return nil
+}
+
+// Discard deletes the closed archive in which damage was found. It keeps an intact key log, because the blocks of its
+// keys may no longer exist.
+func Discard(config Config, damage error) (err error) {
+	if errors.Is(damage, errKeyLog) {
+		return config.FS.RemoveAll(config.Directory)
+	}
+	for _, name := range []string{receiptIndexDirectory, receiptLogDirectory} {
+		err = errors.Join(err, config.FS.RemoveAll(config.FS.PathJoin(config.Directory, name)))
+	}
+	return err
 }
 
 // Close syncs and releases the archive.

@@ -25,6 +25,16 @@ var (
 	tagKeyLogSummary = codec.Tag{Domain: "XL", Version: 1}
 )
 
+// errKeyLog marks a failure of the key log, for Discard.
+var errKeyLog = errors.New("key log")
+
+func markKeyLogError(err error) error {
+	if errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: %w", errKeyLog, err)
+	}
+	return err
+}
+
 // keyRecord holds consecutive payment keys of one account. Its index entry has firstNumber as the ordinal.
 type keyRecord struct {
 	account     protocol.Address
@@ -72,7 +82,7 @@ type keyLog struct {
 }
 
 func openKeyLog(fileSystem vfs.FS, directory string, segmentBytes uint64) (*keyLog, error) {
-	opened, encodedSummary, err := index.Open(fileSystem, fileSystem.PathJoin(directory, "key-index"))
+	opened, encodedSummary, err := index.Open(fileSystem, fileSystem.PathJoin(directory, keyIndexDirectory))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +92,7 @@ func openKeyLog(fileSystem vfs.FS, directory string, segmentBytes uint64) (*keyL
 		err = codec.Decode(encodedSummary, &summary)
 	}
 	if err == nil {
-		k.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, "keys"), segmentBytes, summary.end, nil)
+		k.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, keyLogDirectory), segmentBytes, summary.end, nil)
 	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
@@ -140,7 +150,7 @@ func (k *keyLog) appendFrozen() ([]index.Entry, error) {
 		// Backfilled blocks arrive after newer ones. Readers share keys, so a copy is sorted.
 		sorted = append(sorted[:0], keys...)
 		slices.SortFunc(sorted, func(left, right numberedKey) int { return cmp.Compare(left.number, right.number) })
-		for keys = sorted; len(keys) > 0; {
+		for keys = slices.Compact(sorted); len(keys) > 0; {
 			record = keyRecord{account: account, firstNumber: keys[0].number, keys: record.keys[:0]}
 			for len(keys) > 0 && record.countKeys() < maxRecordKeys && keys[0].number == record.firstNumber+record.countKeys() {
 				record.keys, keys = append(record.keys, keys[0].key[:]...), keys[1:]
@@ -192,7 +202,8 @@ func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count in
 		}
 	}
 	if page.missingCount > 0 {
-		return nil, fmt.Errorf("%w: it lacks %d of the %d payment keys from number %d on", ErrIncomplete, page.missingCount, count, firstNumber)
+		return nil, fmt.Errorf("%w: it lacks %d of the %d payment keys from number %d on",
+			ErrIncomplete, page.missingCount, count, firstNumber)
 	}
 	return page.keys, nil
 }

@@ -104,7 +104,7 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 		case <-compactTicks:
 			// A compaction with nothing to claim returns at once, so at most one per level is running.
 			tasks.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
-			tasks.Go(func() { reportError(a.recordDamage(a.keys.index.Compact(ctx))) })
+			tasks.Go(func() { reportError(a.recordDamage(markKeyLogError(a.keys.index.Compact(ctx)))) })
 		}
 	}
 }

@@ -145,7 +145,7 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 // The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
 	keys, err := r.archive.keys.listKeys(account, afterCount+1, count)
-	return keys, r.archive.recordDamage(err)
+	return keys, r.archive.recordDamage(markKeyLogError(err))
 }
 
 // FindByNonce returns the receipt that used or voided a nonce of sender.
