@@ -65,6 +65,7 @@ func TestCurlExamplesOfTheReference(t *testing.T) {
 		command.Env = []string{
 			"PATH=" + os.Getenv("PATH"), "GATEWAY=" + c.gateways[0].APIURL(), "TOKEN=" + string(tokenText),
 			"TRANSACTION=" + base64.StdEncoding.EncodeToString(transaction.Bytes()), "TRANSACTION_ID=" + transaction.ID.String(),
+			"PAYMENT_KEY=" + transaction.PaymentKey.String(),
 		}
 		output, err := command.Output()
 		require.NoError(t, err, example[1])
