@@ -6,6 +6,7 @@
 // slice, buffers it, and offers it to the validator that proposes next.
 //
 // Nothing here is trusted: execution verifies every slice again, and only the certified cursor
-// deduplicates. A silent or stale source member is replaced, and carriers rotate, so a faulty node on
-// either side costs only time.
+// deduplicates. A carrier replaces a silent member. Every leader also has a standby subscription with
+// another member, which delivers only overdue entries. So a member or a carrier that withholds entries
+// delays them by less than leaseDuration plus renewalInterval, if one leader and its standby member are honest.
 package relay

@@ -10,19 +10,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	// deliveryInterval spaces the slices of a stream that has no backlog. Every validator of the
-	// destination verifies one certificate per slice.
-	deliveryInterval = 50 * time.Millisecond
-	// smallDeliveryInterval replaces deliveryInterval while fewer than smallSliceEntries wait.
-	smallDeliveryInterval = 120 * time.Millisecond
-	smallSliceEntries     = 32
-	keepAliveInterval     = 200 * time.Millisecond
-	// acknowledgementInterval spaces slices without entries. It exceeds the time that the destination
-	// needs to report one as executed.
-	acknowledgementInterval = 600 * time.Millisecond
-	streamLease             = 2 * time.Second
-)
+// largeSliceEntries is the size from which a slice does not wait for deliveryInterval. Its certificate then costs little.
+const largeSliceEntries = 512
 
 // stream is the source's side of one subscription. Each subscriber has at most one.
 type stream struct {
@@ -32,69 +21,92 @@ type stream struct {
 	renewedAt   time.Time
 	sentAt      time.Time
 	slicedAt    time.Time // When the last slice was sent.
-	hasBacklog  bool
-	isBuilding  bool
-}
-
-// computeSliceInterval returns the time from the last slice to the next, given the size of the outbox.
-func (s *stream) computeSliceInterval(outboxSize uint64) time.Duration {
-	switch {
-	case s.hasBacklog:
-		return 0
-	case outboxSize < s.Position.Index+smallSliceEntries:
-		return smallDeliveryInterval
-	}
-	return deliveryInterval
+	// isContinuing means that Position follows the last slice. A subscriber that keeps going back is served slowly.
+	isContinuing bool
+	isBuilding   bool
 }
 
 // exporter serves this shard's outboxes.
 type exporter struct {
 	config  *Config
 	streams []*stream
+	// commits holds the committed versions of the last leaseDuration and the one before them, oldest first.
+	commits []commit
+}
+
+type commit struct {
+	version *ledger.Version
+	seenAt  time.Time
+}
+
+// getOutboxEnd returns the position that follows everything that version has for destination.
+func getOutboxEnd(version *ledger.Version, destination protocol.ShardID) Position {
+	return Position{Epoch: version.Committee.Document.Epoch, Index: version.Channels[destination].Outbox.Size}
+}
+
+func (e *exporter) isOverdue(now time.Time, destination protocol.ShardID, position Position) bool {
+	return len(e.commits) > 0 && now.Sub(e.commits[0].seenAt) >= leaseDuration &&
+		position.isBefore(getOutboxEnd(e.commits[0].version, destination))
 }
 
 func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol.ShardID, request *Subscription) {
+	if request.IsStandby && !e.isOverdue(now, destination, request.Position) {
+		return
+	}
 	index := slices.IndexFunc(e.streams, func(open *stream) bool { return open.subscriber == from })
 	if index < 0 {
 		index = len(e.streams)
 		e.streams = append(e.streams, &stream{subscriber: from, destination: destination})
 	}
 	renewed := e.streams[index]
-	if renewed.StreamID == request.StreamID && request.Position.isBefore(renewed.Position) {
+	if renewed.StreamID != request.StreamID || request.IsStandby {
+		renewed.isContinuing = false
+	} else if request.Position.isBefore(renewed.Position) {
 		request.Position = renewed.Position
 	}
 	renewed.Subscription, renewed.renewedAt = *request, now
 }
 
+func (e *exporter) recordCommit(now time.Time, committed *ledger.Version) {
+	if len(e.commits) == 0 || e.commits[len(e.commits)-1].version != committed {
+		e.commits = append(e.commits, commit{committed, now})
+	}
+	for len(e.commits) > 1 && now.Sub(e.commits[1].seenAt) >= leaseDuration {
+		e.commits = slices.Delete(e.commits, 0, 1)
+	}
+}
+
 func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Time) {
-	e.streams = slices.DeleteFunc(e.streams, func(open *stream) bool { return now.Sub(open.renewedAt) > streamLease })
-	next = now.Add(keepAliveInterval)
+	e.recordCommit(now, committed)
+	e.streams = slices.DeleteFunc(e.streams, func(open *stream) bool { return now.Sub(open.renewedAt) > leaseDuration })
 	for _, open := range e.streams {
-		if open.isBuilding {
+		end := getOutboxEnd(committed, open.destination)
+		hasProgress := open.Position.Index < open.IndexLimit && open.Position.isBefore(end)
+		if open.isBuilding || (open.IsStandby && !hasProgress) {
 			continue
 		}
-		channel := &committed.Channels[open.destination]
-		hasProgress := open.Position.Index < open.IndexLimit &&
-			open.Position.isBefore(Position{Epoch: committed.Committee.Document.Epoch, Index: channel.Outbox.Size})
 		dueAt := open.sentAt.Add(keepAliveInterval)
 		if hasProgress {
-			dueAt = open.slicedAt.Add(open.computeSliceInterval(channel.Outbox.Size))
+			dueAt = open.slicedAt.Add(deliveryInterval)
+			if open.isContinuing && (open.Position.Epoch < end.Epoch || end.Index >= open.Position.Index+largeSliceEntries) {
+				dueAt = now
+			}
 		}
-		isAcknowledgementDue := channel.Inbox.Size > open.Acknowledged && open.Position.Epoch == committed.Header.Epoch &&
-			now.Sub(open.slicedAt) >= acknowledgementInterval
+		isAcknowledgementDue := committed.Channels[open.destination].Inbox.Size > open.Acknowledged &&
+			open.Position.Epoch == committed.Header.Epoch && now.Sub(open.slicedAt) >= renewalInterval
 		switch {
 		case dueAt.After(now):
 			next = peer.PickEarliest(next, dueAt)
 		case hasProgress || isAcknowledgementDue:
-			e.deliverSlice(open, committed.Header.Time)
+			e.deliverSlice(open)
 		default:
-			e.sendDelivery(now, open, committed.Header.Time, nil)
+			e.sendDelivery(now, open, nil)
 		}
 	}
 	return next
 }
 
-func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
+func (e *exporter) deliverSlice(open *stream) {
 	request, destination := open.Subscription, open.destination
 	entryLimit := int(min(segmentEntries, request.IndexLimit-min(request.IndexLimit, request.Position.Index)))
 	var slice *protocol.Slice
@@ -103,25 +115,22 @@ func (e *exporter) deliverSlice(open *stream, tipTime protocol.Timestamp) {
 	e.config.Executor.Go(func() {
 		slice, err = e.config.Chain.BuildSlice(destination, request.Position.Epoch, request.Position.Index, entryLimit)
 	}, func(now time.Time) {
-		open.isBuilding, open.slicedAt = false, now
+		open.isBuilding, open.isContinuing, open.slicedAt, open.sentAt = false, false, now, now
 		if err != nil {
-			// The subscriber asked for released entries, or is ahead of this node. It replaces a member that
-			// reports no block time.
+			// The subscriber asked for released entries, or is ahead of this node. It replaces a member that is silent.
 			e.config.Logger.Debug("cannot build a slice", "destination", destination, "index", request.Position.Index, "error", err)
-			e.sendDelivery(now, open, 0, nil)
 		} else if open.StreamID == request.StreamID {
 			if end := getEnd(slice); open.Position.isBefore(end) {
-				open.Position = end
+				open.Position, open.isContinuing = end, true
 			}
-			e.sendDelivery(now, open, tipTime, slice)
+			e.sendDelivery(now, open, slice)
 		}
 	})
 }
 
-func (e *exporter) sendDelivery(now time.Time, open *stream, tipTime protocol.Timestamp, slice *protocol.Slice) {
+func (e *exporter) sendDelivery(now time.Time, open *stream, slice *protocol.Slice) {
 	open.sentAt = now
-	open.hasBacklog = slice != nil && (len(slice.Entries) == segmentEntries || slice.NextDocument != nil)
 	e.config.Network.Send(open.subscriber, peer.TopicRelay, codec.Encode(&Message{
-		Delivery: &Delivery{StreamID: open.StreamID, Position: open.Position, TipTime: tipTime, Slice: slice},
+		Delivery: &Delivery{StreamID: open.StreamID, Position: open.Position, Slice: slice},
 	}))
 }

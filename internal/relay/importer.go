@@ -5,50 +5,45 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	renewalInterval = 400 * time.Millisecond
-	// silenceTimeout is the time after which a carrier also asks other members, and asks the next ones.
-	silenceTimeout = 500 * time.Millisecond
-	// probeFanout is the number of members asked at once. Light members can be most of a committee, and all dead.
-	probeFanout = 4
-	// maxTipAge exceeds the idle block interval plus the permitted clock drift.
-	maxTipAge = 3 * time.Second
-	// dutyOverlap keeps a former carrier subscribed until its successor's stream runs.
-	dutyOverlap = 2 * time.Second
-	// maxDutyDuration restarts a duty that never ends, as in a shard with at most carrierCount online leaders.
-	maxDutyDuration = 2 * carrierTerm
-)
+// probeFanout is the number of members asked at once. Light members can be most of a committee, and all dead.
+const probeFanout = 4
 
 // importer is the destination's side of one channel.
 type importer struct {
 	inbox
-	config *Config
+	config  *Config
+	fetcher *fetch.Fetcher
 
-	carriesUntil  time.Time
-	member        peer.ID   // The source member that serves the subscription.
-	dutyStartedAt time.Time // Zero before the first duty.
-	heardAt       time.Time
-	sentAt        time.Time
-	sent          Subscription
+	carriesUntil time.Time
+	offersUntil  time.Time // Later than carriesUntil after a standby subscription has delivered.
+	// member serves the subscription of a carrier. The next member of the committee serves the standby subscription.
+	member  peer.ID
+	movedAt time.Time
+	sentAt  time.Time
+	sent    Subscription
+	// probe looks for another member while member is silent. The first that responds replaces it.
+	probe fetch.Request
 
-	// While isProbing, the first member that answers the subscription becomes member.
-	isProbing   bool
-	probeOffset int
-	probedAt    time.Time
+	standbyAt   time.Time
+	standbyHead *ledger.Version // The head at standbyAt.
 
 	offered progress // What Relay.offeredTo has received from this validator.
+}
+
+func (m *importer) listMembers() []peer.ID {
+	return m.config.Directory.GetCommittee(m.source).Directory.NodeKeys
 }
 
 // getMember returns the source member at offset from the current one. Without a current one it counts
 // from an index that differs between the members of this shard, so that two carriers do not share a member.
 func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
-	nodeKeys := m.config.Directory.GetCommittee(m.source).Directory.NodeKeys
+	nodeKeys := m.listMembers()
 	index := slices.Index(nodeKeys, m.member)
 	if index < 0 {
 		index = max(0, slices.Index(head.Committee.Directory.NodeKeys, m.config.Self))*probeFanout/2 + int(head.Header.Shard)
@@ -56,57 +51,70 @@ func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
 	return nodeKeys[(index+offset)%len(nodeKeys)]
 }
 
-// updateSubscription opens, renews or moves the subscription while this validator is a carrier.
-func (m *importer) updateSubscription(now time.Time, isCarrier bool, committed, head *ledger.Version) {
-	isSubscribed := now.Before(m.carriesUntil)
+// updateSubscriptions opens, renews or moves the subscriptions of this validator.
+func (m *importer) updateSubscriptions(now time.Time, isLeader, isCarrier bool, committed, head *ledger.Version) {
+	wasSubscribed := now.Before(m.carriesUntil)
 	if isCarrier {
-		m.carriesUntil = now.Add(dutyOverlap)
-	} else if !isSubscribed {
-		return
+		m.carriesUntil = now.Add(leaseDuration) // A former carrier stays subscribed until its successor's stream runs.
 	}
-	if !isSubscribed || now.Sub(m.dutyStartedAt) >= maxDutyDuration {
-		m.startDuty(now, head)
+	switch {
+	case m.movedAt.IsZero():
+		m.moveToMember(now, m.getMember(0, head))
+	case (isCarrier && !wasSubscribed) || now.Sub(m.movedAt) >= carrierTerm: // So no pair of faulty members serves for long.
+		m.moveToMember(now, m.getMember(1, head))
 	}
+	if now.Before(m.carriesUntil) {
+		m.renewSubscription(now, committed, head)
+	} else {
+		m.probe = fetch.Request{}
+	}
+	if isLeader && now.Sub(m.standbyAt) >= renewalInterval {
+		m.renewStandby(now, head)
+	}
+}
+
+func (m *importer) moveToMember(now time.Time, member peer.ID) {
+	m.member, m.movedAt = member, now
+	m.restartStream(now)
+	m.recordResponse(now)
+}
+
+func (m *importer) recordResponse(now time.Time) {
+	m.probe = fetch.Request{}
+	m.probe.Postpone(now.Add(renewalInterval))
+}
+
+func (m *importer) renewSubscription(now time.Time, committed, head *ledger.Version) {
+	m.sent.Position, m.sent.Acknowledged = m.getEnd(), head.Channels[m.source].Acknowledged
 	indexLimit := getCursor(committed, m.source).Index + windowEntries
 	if now.Sub(m.sentAt) >= renewalInterval || indexLimit >= m.sent.IndexLimit+windowEntries/4 {
 		m.sent.IndexLimit, m.sentAt = indexLimit, now
-		m.sendSubscription(m.member, head)
+		m.sendSubscription(m.member, m.sent)
 	}
-	if now.Sub(m.probedAt) >= silenceTimeout {
-		m.probeMembers(now, head)
+	if m.probe.IsDue(now) {
+		others := slices.DeleteFunc(slices.Clone(m.listMembers()), func(id peer.ID) bool { return id == m.member })
+		for _, member := range m.fetcher.SelectSources(now, &m.probe, m.getMember(1, head), others) {
+			m.sendSubscription(member, m.sent)
+		}
+		if m.probe.CountSources() > 1 { // Only the first has an open connection.
+			m.probe.Postpone(now.Add(renewalInterval))
+		}
 	}
 }
 
-// startDuty opens a new stream with the next member. A member that withholds entries cannot be distinguished
-// from one whose outbox is idle, so no member serves two consecutive duties.
-func (m *importer) startDuty(now time.Time, head *ledger.Version) {
-	offset := 0
-	if !m.dutyStartedAt.IsZero() {
-		offset = 1
-	}
-	m.member = m.getMember(offset, head)
-	m.dutyStartedAt, m.heardAt = now, now
-	m.restartStream(now)
-}
-
-// probeMembers subscribes to the next probeFanout members if the current one is silent or has left its committee.
-func (m *importer) probeMembers(now time.Time, head *ledger.Version) {
-	m.isProbing = now.Sub(m.heardAt) > silenceTimeout || m.getMember(0, head) != m.member
-	if !m.isProbing {
-		m.probeOffset = 0
+// renewStandby asks for overdue entries. A leader that still holds entries, or whose shard is draining a backlog, needs none.
+func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
+	previous, cursor := m.standbyHead, getCursor(head, m.source)
+	m.standbyAt, m.standbyHead = now, head
+	if previous == nil || m.probe.IsStarted() || cursor.isBefore(m.getEnd()) ||
+		cursor.Index >= getCursor(previous, m.source).Index+largeSliceEntries {
 		return
 	}
-	m.probedAt = now
-	for range probeFanout {
-		m.probeOffset++
-		m.sendSubscription(m.getMember(m.probeOffset, head), head)
-	}
+	m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, Position: cursor, IndexLimit: cursor.Index + segmentEntries})
 }
 
-func (m *importer) sendSubscription(to peer.ID, head *ledger.Version) {
-	m.sent.Position = m.getEnd()
-	m.sent.Acknowledged = head.Channels[m.source].Acknowledged
-	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&Message{Subscription: &m.sent}))
+func (m *importer) sendSubscription(to peer.ID, request Subscription) {
+	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&Message{Subscription: &request}))
 }
 
 // restartStream derives the ID from the clock, so that it also differs from those of an earlier process.
@@ -117,26 +125,35 @@ func (m *importer) restartStream(now time.Time) {
 
 // handleDelivery also accepts slices from a replaced member, whose stream runs until its lease ends.
 func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Delivery, committed, head *ledger.Version) error {
+	previousEnd := m.getEnd()
 	if received.Slice != nil {
 		if err := m.add(*received.Slice, committed, head); err != nil && !errors.Is(err, errGap) {
 			return err
 		}
 	}
-	isCurrent := received.Slice != nil || protocol.NewTimestamp(now) < received.TipTime.Add(maxTipAge)
-	if received.StreamID != m.sent.StreamID || !isCurrent {
+	if received.StreamID != m.sent.StreamID {
+		if previousEnd.isBefore(m.getEnd()) && from == m.getMember(1, head) {
+			m.offersUntil = now.Add(leaseDuration)
+			if now.Before(m.carriesUntil) {
+				m.moveToMember(now, from) // It has delivered what member had not.
+			}
+		}
 		return nil
 	}
-	if m.isProbing && slices.Contains(m.config.Directory.GetCommittee(m.source).Directory.NodeKeys, from) {
-		m.member, m.isProbing = from, false
-	}
-	if from != m.member {
+	if !slices.Contains(m.listMembers(), from) || (from != m.member && !m.probe.IsStarted()) {
 		return nil
 	}
+	m.member = from
 	// A full buffer is no fault of the member. The next keep-alive shows the gap again.
 	if m.getEnd().isBefore(received.Position) && len(m.segments) < maxSegments {
 		m.restartStream(now)
-		return nil
+	} else {
+		m.recordResponse(now)
 	}
-	m.heardAt = now
 	return nil
+}
+
+// isOffering reports whether this validator offers the channel's entries to proposers.
+func (m *importer) isOffering(now time.Time) bool {
+	return now.Before(m.carriesUntil) || now.Before(m.offersUntil)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -18,21 +17,16 @@ const (
 	// maxSliceEntries bounds a received slice, and thereby a segment. A selection takes up to MaxCreditLimit
 	// credits, one more segment and the channels' shares, which together must not exceed protocol.MaxBlockCredits.
 	maxSliceEntries = protocol.MaxBlockCredits - 2*MaxCreditLimit
-	// maxEarlySlices bounds the offers that wait for this validator to execute the block before them.
-	maxEarlySlices = 4
-	// maxEarlySliceBytes admits MaxCreditLimit entries and one more segment, all with the longest reference.
-	maxEarlySliceBytes = 2 << 20
 )
 
 var errGap = errors.New("slice starts beyond the buffered entries")
 
 // inbox buffers the verified slices of one source. They are consecutive, and end at frontier under document.
 type inbox struct {
-	source      protocol.ShardID
-	segments    []protocol.Slice
-	frontier    protocol.Frontier
-	document    *protocol.StakeDocument
-	earlySlices []protocol.Slice // Not verified.
+	source   protocol.ShardID
+	segments []protocol.Slice
+	frontier protocol.Frontier
+	document *protocol.StakeDocument
 }
 
 func getCursor(version *ledger.Version, source protocol.ShardID) Position {
@@ -136,29 +130,4 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 		b.segments = append(b.segments, slice)
 	}
 	return nil
-}
-
-// addOffer is add for a slice from this shard, whose sender may have executed one block more than head.
-func (b *inbox) addOffer(slice protocol.Slice, committed, head *ledger.Version) error {
-	if err := b.add(slice, committed, head); !errors.Is(err, errGap) {
-		return err
-	}
-	// The slice is unverified and may never connect. A copy does not keep the rest of its message in memory.
-	encoded := codec.Encode(&slice)
-	if len(encoded) > maxEarlySliceBytes {
-		return nil
-	}
-	var copied protocol.Slice
-	if err := codec.Decode(encoded, &copied); err != nil {
-		return err
-	}
-	b.earlySlices = append(b.earlySlices[max(0, len(b.earlySlices)+1-maxEarlySlices):], copied)
-	return nil
-}
-
-// retryEarlySlices drops an invalid slice without an error, because its sender is no longer known.
-func (b *inbox) retryEarlySlices(committed, head *ledger.Version) {
-	b.earlySlices = slices.DeleteFunc(b.earlySlices, func(slice protocol.Slice) bool {
-		return !errors.Is(b.add(slice, committed, head), errGap)
-	})
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var tagMessage = codec.Tag{Domain: "RL", Version: 1}
+var tagMessage = codec.Tag{Domain: "RL", Version: 2}
 
 // Position is a point in a channel: the source epoch whose committee certifies the next slice, and the
 // index of the next entry.
@@ -14,6 +14,7 @@ type Position struct {
 	Index uint64
 }
 
+// Code implements codec.Value.
 func (p *Position) Code(c *codec.Codec) {
 	c.Varint(&p.Epoch)
 	c.Varint(&p.Index)
@@ -43,27 +44,30 @@ type Subscription struct {
 	Position     Position
 	IndexLimit   uint64 // The source sends no entry at or above this index.
 	Acknowledged uint64 // The destination's record of the source's own cursor.
+	// IsStandby opens a stream only if entries from Position on are overdue. It gets no keep-alive.
+	IsStandby bool
 }
 
+// Code implements codec.Value.
 func (s *Subscription) Code(c *codec.Codec) {
 	c.Varint(&s.StreamID)
 	s.Position.Code(c)
 	c.Varint(&s.IndexLimit)
 	c.Varint(&s.Acknowledged)
+	c.Bool(&s.IsStandby)
 }
 
 // Delivery is the next slice of a stream, or a keep-alive without one.
 type Delivery struct {
 	StreamID uint64
-	Position Position           // The end of everything sent so far, which reveals a lost message.
-	TipTime  protocol.Timestamp // Of the sender's newest finalized block.
+	Position Position // The end of everything sent so far, which reveals a lost message.
 	Slice    *protocol.Slice
 }
 
+// Code implements codec.Value.
 func (d *Delivery) Code(c *codec.Codec) {
 	c.Varint(&d.StreamID)
 	d.Position.Code(c)
-	d.TipTime.Code(c)
 	codec.Optional(c, &d.Slice, (*protocol.Slice).Code)
 }
 
@@ -74,6 +78,7 @@ type Message struct {
 	Offer        []protocol.Slice // From a carrier to the next proposer of its own shard.
 }
 
+// Code implements codec.Value.
 func (m *Message) Code(c *codec.Codec) {
 	c.Tag(tagMessage)
 	codec.Optional(c, &m.Subscription, (*Subscription).Code)

@@ -3,20 +3,18 @@ package relay
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	carrierCount = 2
-	// carrierTerm is how long one leader carries a channel. The carriers' terms are staggered.
-	carrierTerm = 20 * time.Second
-)
+const carrierCount = 2
 
 // Chain is the shard's state and outbox storage.
 type Chain interface {
@@ -56,6 +54,10 @@ type Relay struct {
 	config    Config
 	exporter  exporter
 	importers []*importer // By source shard; nil for this shard.
+	// invalidSenders have sent a slice that failed verification. Their messages are dropped.
+	invalidSenders fetch.Penalties
+	earlyOffers    []earlyOffer // Oldest first.
+	tickedAt       time.Time
 	// alignedWith holds the committed and head versions at the last alignment of the inboxes.
 	alignedWith [2]*ledger.Version
 	// relayPeers are the source members to which connections stay open.
@@ -72,9 +74,10 @@ func New(config Config) *Relay {
 	r.exporter.config = &r.config
 	head := config.Chain.State().Head()
 	r.importers = make([]*importer, len(head.Channels))
+	fetcher := fetch.New(rand.New(rand.NewChaCha8(config.Self)), probeFanout)
 	for index := range r.importers {
 		if source := protocol.ShardID(index); source != head.Header.Shard {
-			r.importers[index] = &importer{inbox: inbox{source: source}, config: &r.config}
+			r.importers[index] = &importer{inbox: inbox{source: source}, config: &r.config, fetcher: fetcher}
 		}
 	}
 	return r
@@ -88,9 +91,9 @@ func (r *Relay) alignInboxes() (committed, head *ledger.Version) {
 		for _, channel := range r.importers {
 			if channel != nil {
 				channel.align(committed, head)
-				channel.retryEarlySlices(committed, head)
 			}
 		}
+		r.retryEarlyOffers(r.tickedAt, committed, head)
 	}
 	return committed, head
 }
@@ -101,6 +104,9 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if !isMember {
 		return fmt.Errorf("relay message from %s, which is in no known committee", from)
 	}
+	if r.invalidSenders.IsIgnored(now, from) {
+		return nil
+	}
 	var received Message
 	if err := codec.Decode(payload, &received); err != nil {
 		return err
@@ -109,17 +115,28 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if isLocal := shard == head.Header.Shard; isLocal != (received.Offer != nil) {
 		return fmt.Errorf("relay message of the wrong kind from a member of shard %d", shard)
 	}
-	if received.Subscription != nil {
+	var err error
+	switch {
+	case received.Subscription != nil:
 		r.exporter.renewStream(now, from, shard, received.Subscription)
-	} else if received.Delivery != nil {
-		return r.importers[shard].handleDelivery(now, from, received.Delivery, committed, head)
+	case received.Delivery != nil:
+		err = r.importers[shard].handleDelivery(now, from, received.Delivery, committed, head)
+	default:
+		err = r.handleOffer(from, received.Offer, committed, head)
 	}
-	for _, slice := range received.Offer {
+	if err != nil {
+		r.invalidSenders.AddPenalty(now, from)
+	}
+	return err
+}
+
+func (r *Relay) handleOffer(from peer.ID, offer []protocol.Slice, committed, head *ledger.Version) error {
+	for _, slice := range offer {
 		source := slice.Source.Header.Shard
 		if int(source) >= len(r.importers) || r.importers[source] == nil {
 			return fmt.Errorf("%w %d as the source of a slice", protocol.ErrUnknownShard, source)
 		}
-		if err := r.importers[source].addOffer(slice, committed, head); err != nil {
+		if err := r.addOffer(from, slice, committed, head); err != nil {
 			return err
 		}
 	}
@@ -128,11 +145,13 @@ func (r *Relay) Handle(now time.Time, from peer.ID, payload []byte) error {
 
 // Tick serves streams, maintains subscriptions and sends offers. It returns the time of the next due work.
 func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
+	r.tickedAt = now
 	committed, head := r.alignInboxes()
-	r.updateRelayPeers(now, leaders.Online, head)
+	isLeader := slices.Contains(leaders.Online, r.config.Self)
+	r.updateRelayPeers(now, isLeader, head)
 	for _, channel := range r.importers {
 		if channel != nil {
-			channel.updateSubscription(now, r.isCarrier(now, channel.source, leaders.Online), committed, head)
+			channel.updateSubscriptions(now, isLeader, r.isCarrier(now, channel.source, leaders.Online), committed, head)
 		}
 	}
 	r.sendOffer(now, leaders, head)
@@ -141,14 +160,14 @@ func (r *Relay) Tick(now time.Time, leaders Leaders) time.Time {
 
 // updateRelayPeers keeps a leader connected to its member of each source and to the next one, so that
 // neither a new duty nor a failover waits for a handshake.
-func (r *Relay) updateRelayPeers(now time.Time, online []peer.ID, head *ledger.Version) {
+func (r *Relay) updateRelayPeers(now time.Time, isLeader bool, head *ledger.Version) {
 	if now.Sub(r.relayPeersAt) < renewalInterval {
 		return
 	}
 	r.relayPeersAt = now
 	var relayPeers []peer.ID
 	for _, channel := range r.importers {
-		if channel != nil && slices.Contains(online, r.config.Self) {
+		if channel != nil && isLeader {
 			relayPeers = append(relayPeers, channel.getMember(0, head), channel.getMember(1, head))
 		}
 	}

@@ -48,9 +48,9 @@ func TestReplacesSilentSourceMembers(t *testing.T) {
 	}
 	h.filterMessage = func(sent *peertest.Message) bool { return !slices.Contains(silentIDs, sent.From) }
 	h.sendTransfers(5)
-	h.runFor(silenceTimeout / 2)
+	h.runFor(renewalInterval / 2)
 	require.Zero(t, h.getCreditedAmount())
-	h.runFor(silenceTimeout)
+	h.runFor(renewalInterval)
 	require.Equal(t, 5, h.getCreditedAmount())
 }
 

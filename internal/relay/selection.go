@@ -105,7 +105,7 @@ func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) 
 		}
 	}
 	var offer []protocol.Slice
-	isCarried := func(channel *importer) bool { return now.Before(channel.carriesUntil) }
+	isCarried := func(channel *importer) bool { return channel.isOffering(now) }
 	for _, selected := range r.selectSegments(head, leaders.CreditLimit, isCarried) {
 		channel, known := selected.channel, getProgress(head, selected.channel.source)
 		if !channel.offered.cursor.isBefore(known.cursor) {

@@ -2,11 +2,13 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -42,4 +44,101 @@ func TestReplacesSourceMemberThatWithholdsEntries(t *testing.T) {
 			require.Equal(t, 5, h.getCreditedAmount())
 		})
 	}
+}
+
+// filterDecoded sets filterMessage to a filter of decoded messages, which may alter them.
+func (h *harness) filterDecoded(filter func(sent *peertest.Message, decoded *Message) bool) {
+	h.filterMessage = func(sent *peertest.Message) bool {
+		var decoded Message
+		require.NoError(h.t, codec.Decode(sent.Payload, &decoded))
+		isKept := filter(sent, &decoded)
+		sent.Payload = codec.Encode(&decoded)
+		return isKept
+	}
+}
+
+func (h *harness) listCarriers() (carriers []*importer) {
+	for _, id := range h.listMembers(destinationShard) {
+		if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.carriesUntil) {
+			carriers = append(carriers, channel)
+		}
+	}
+	return carriers
+}
+
+// withholdEntries makes members send only keep-alives.
+func (h *harness) withholdEntries(members ...peer.ID) {
+	h.filterDecoded(func(sent *peertest.Message, decoded *Message) bool {
+		if decoded.Delivery != nil && slices.Contains(members, sent.From) {
+			decoded.Delivery = &Delivery{StreamID: decoded.Delivery.StreamID}
+		}
+		return true
+	})
+}
+
+func TestCarriersLeaveMembersThatSendOnlyKeepAlives(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	carriers := h.listCarriers()
+	h.withholdEntries(carriers[0].member, carriers[1].member)
+	h.sendTransfers(5)
+	h.runFor(2 * time.Second)
+	require.Equal(t, 5, h.getCreditedAmount())
+	h.runFor(2 * leaseDuration)
+	h.sendTransfers(5)
+	h.runFor(4 * stepDuration)
+	require.Equal(t, 10, h.getCreditedAmount(), "a carrier has moved to an honest member")
+}
+
+func TestCarrierLeavesAPairOfWithholdingMembersWithinATerm(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount = 1
+	h.runFor(time.Second)
+	carrier := h.listCarriers()[0]
+	h.withholdEntries(carrier.member, carrier.getMember(1, h.chains[destinationShard].State.Head()))
+	h.sendTransfers(5)
+	h.runFor(carrierTerm + time.Second)
+	require.Equal(t, 5, h.getCreditedAmount())
+}
+
+func TestOtherLeadersRelayWhatBothCarriersWithhold(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount = 3
+	h.runFor(time.Second)
+	carriers := h.listCarriers()
+	require.Len(t, carriers, carrierCount)
+	h.filterMessage = func(sent *peertest.Message) bool {
+		return sent.From != carriers[0].config.Self && sent.From != carriers[1].config.Self
+	}
+	h.sendTransfers(5)
+	h.runFor(2 * time.Second)
+	require.Equal(t, 5, h.getCreditedAmount())
+}
+
+func TestStandbySubscriptionsDeliverNothingWithoutFaults(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount = 3
+	h.filterDecoded(func(_ *peertest.Message, decoded *Message) bool {
+		require.True(t, decoded.Delivery == nil || decoded.Delivery.StreamID != 0)
+		return true
+	})
+	for range 100 {
+		h.sendTransfers(3)
+		h.step()
+	}
+	h.sendTransfers(8 * MaxCreditLimit / 2)
+	h.sendTransfers(8 * MaxCreditLimit / 2)
+	h.runFor(3 * time.Second)
+	require.Equal(t, 300+8*MaxCreditLimit, h.getCreditedAmount())
+}
+
+func TestSenderOfAnInvalidSliceIsIgnored(t *testing.T) {
+	h := newHarness(t)
+	h.sendTransfers(1)
+	members := h.listMembers(destinationShard)
+	altered := h.chains[sourceShard].BuildSlice(destinationShard, 0, 0, 1)
+	altered.Entries = []protocol.OutboxEntry{{Amount: 2}}
+	offer := codec.Encode(&Message{Offer: []protocol.Slice{altered}})
+	require.ErrorIs(t, h.getRelay(members[3]).Handle(h.now, members[0], offer), protocol.ErrInvalidProof)
+	require.NoError(t, h.getRelay(members[3]).Handle(h.now, members[0], offer), "it is not verified again")
 }

@@ -6,43 +6,40 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	// fetchLifetime ends a fetch that nothing has required since.
-	fetchLifetime = time.Second
+	// fetchDelay lets a batch or a proposal arrive just after the message that names it, which is cheaper than a fetch.
+	fetchDelay = 15 * time.Millisecond
 	// replyBytesPerSecond bounds the replies to one peer, whose requests are a few bytes each.
 	replyBytesPerSecond = 32 << 20
 )
 
-// fetch is the retry state of one missing batch or block.
-type fetch struct {
-	requiredAt   time.Time
-	dueAt        time.Time
-	attemptCount int
+// missingItem is a batch or a block that consensus is waiting for.
+type missingItem struct {
+	fetch.Request
+	requiredAt time.Time
 }
 
-// markRequired keeps the fetch alive, and reports whether a request is due.
-func (f *fetch) markRequired(now time.Time, retryInterval time.Duration) (isDue bool) {
-	f.requiredAt = now
-	if now.Before(f.dueAt) {
-		return false
-	}
-	f.dueAt = now.Add(retryInterval)
-	f.attemptCount++
-	return true
+func newMissingItem(dueAt time.Time) (item missingItem) {
+	item.Postpone(dueAt)
+	return item
 }
 
-func (f *fetch) isObsolete(now time.Time) bool { return now.Sub(f.requiredAt) > fetchLifetime }
+// isObsolete reports whether the item's newest attempt has passed without anything requiring it.
+func (m *missingItem) isObsolete(now time.Time) bool { return now.Sub(m.requiredAt) > fetch.MaxTimeout }
 
 // fetcher obtains the batches and unfinalized blocks that consensus is waiting for, and serves them.
 type fetcher struct {
 	*Replica
-	batches map[protocol.Hash]*batchFetch
-	blocks  map[protocol.Hash]*blockFetch
+	// Leaders and holders of blocks have separate penalties, since a leader's reply waits behind its proposals.
+	batchSources, blockSources *fetch.Fetcher
+	batches                    map[protocol.Hash]*batchFetch
+	blocks                     map[protocol.Hash]*blockFetch
 	// blocksAllowedAt is the earliest time of the next request for a block.
 	blocksAllowedAt time.Time
 	orphans         []orphan // Ordered from newest to oldest.
@@ -53,6 +50,8 @@ type fetcher struct {
 func newFetcher(r *Replica) fetcher {
 	return fetcher{
 		Replica:      r,
+		batchSources: fetch.New(r.config.Random, 1),
+		blockSources: fetch.New(r.config.Random, blockFetchFanout),
 		batches:      map[protocol.Hash]*batchFetch{},
 		blocks:       map[protocol.Hash]*blockFetch{},
 		replyBudgets: map[peer.ID]*rate.Limiter{},

@@ -7,16 +7,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	// batchFetchDelay lets a gateway's batch arrive just after the proposal that names it.
-	batchFetchDelay = 15 * time.Millisecond
-	// batchRetryInterval is long because a slow reply means that the leader's uplink is full.
-	batchRetryInterval = time.Second
-)
-
 type batchFetch struct {
-	fetch
-	leader peer.ID // Of the proposal that names the batch.
+	missingItem
+	leader peer.ID // The leader whose proposal names the batch.
 }
 
 // requireBatches requests the batches from leader when due, and returns the time of the next attempt.
@@ -25,13 +18,14 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 	for _, id := range ids {
 		state := f.batches[id]
 		if state == nil || state.leader != leader {
-			state = &batchFetch{fetch: fetch{dueAt: now.Add(batchFetchDelay)}, leader: leader}
+			state = &batchFetch{missingItem: newMissingItem(now.Add(fetchDelay)), leader: leader}
 			f.batches[id] = state
 		}
-		if state.markRequired(now, batchRetryInterval) {
+		state.requiredAt = now
+		if len(f.batchSources.SelectSources(now, &state.Request, leader, nil)) > 0 {
 			dueIDs = append(dueIDs, id)
 		}
-		retryAt = peer.PickEarliest(retryAt, state.dueAt)
+		retryAt = peer.PickEarliest(retryAt, state.GetRetryTime(now))
 	}
 	if len(dueIDs) > 0 {
 		f.send(leader, &FetchMessage{Kind: FetchBatchRequest, BatchIDs: dueIDs})

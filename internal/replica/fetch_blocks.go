@@ -6,17 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
-	// blockFetchDelay lets a late proposal execute from the pool, which is cheaper than fetching its block.
-	blockFetchDelay = 100 * time.Millisecond
-	// blockRetryInterval is short because the member that was asked may be dead.
-	blockRetryInterval = 250 * time.Millisecond
-	// blockFetchFanout is the number of members asked at once, since a dead one ends a walk over them.
+	// blockFetchFanout is the number of members asked at once. After disk losses only one may hold the block.
 	blockFetchFanout = 3
 	// maxOrphans bounds the fetched blocks that wait for their parent. Blocks are fetched from the newest
 	// backwards, so the newest one is evicted, and is fetched again after the older ones are imported.
@@ -27,10 +24,8 @@ const (
 )
 
 type blockFetch struct {
-	fetch
+	missingItem
 	isVerifying bool
-	// memberOffset walks over the members; remainingMembers bounds the walk between two attempts.
-	memberOffset, remainingMembers int
 }
 
 // orphan is a fetched block with valid signatures.
@@ -41,15 +36,15 @@ type orphan struct {
 
 // postponeBlocks is called while the validator works through proposals that it holds. If it trails the quorum
 // for lack of CPU, downloading and verifying the same blocks again would put it further behind.
-func (f *fetcher) postponeBlocks(now time.Time) { f.blocksAllowedAt = now.Add(blockFetchDelay) }
+func (f *fetcher) postponeBlocks(now time.Time) { f.blocksAllowedAt = now.Add(fetch.MinTimeout) }
 
 // requireBlock requests the block, or its oldest missing ancestor, when due. The first request goes to
 // source, and later ones to the other members in turn. It returns the time of the next attempt.
 func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID) (retryAt time.Time) {
 	if f.syncer.IsStreaming() {
-		return now.Add(blockFetchDelay) // Sync delivers the finalized blocks first.
+		return time.Time{} // Sync delivers the finalized blocks first.
 	}
-	delay := blockFetchDelay
+	delay := fetchDelay
 	for _, waiting := range f.orphans {
 		if waiting.hash == hash {
 			hash, delay = waiting.block.Header.ParentHash, 0
@@ -57,46 +52,27 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 	}
 	// A validator that falls behind requires a new block in every view, so the delay counts from the first.
 	for _, state := range f.blocks {
-		if state.attemptCount > 0 && !state.isVerifying {
+		if state.IsStarted() {
 			delay = 0
 		}
 	}
 	state := f.blocks[hash]
 	if state == nil {
-		state = &blockFetch{fetch: fetch{dueAt: now.Add(delay)}}
+		state = &blockFetch{missingItem: newMissingItem(now.Add(delay))}
 		f.blocks[hash] = state
 	}
-	state.dueAt = peer.PickLatest(state.dueAt, f.blocksAllowedAt)
-	if !state.markRequired(now, blockRetryInterval) || state.isVerifying {
-		return state.dueAt
+	state.requiredAt = now
+	state.Postpone(f.blocksAllowedAt)
+	if source == f.self {
+		source = peer.ID{}
 	}
-	state.remainingMembers = len(f.listSyncSources())
-	if state.attemptCount == 1 {
-		state.memberOffset = f.config.Random.IntN(protocol.MaxCommitteeSize)
-		if source != f.self && source != (peer.ID{}) {
-			f.requestBlock(source, hash)
-			return state.dueAt
+	if state.IsDue(now) && !state.isVerifying {
+		request := &FetchMessage{Kind: FetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height}
+		for _, member := range f.blockSources.SelectSources(now, &state.Request, source, f.listSyncSources()) {
+			f.send(member, request)
 		}
 	}
-	for range blockFetchFanout {
-		f.askNextMember(hash, state)
-	}
-	return state.dueAt
-}
-
-// askNextMember requests a block that, after disk losses, only one member may hold.
-func (f *fetcher) askNextMember(hash protocol.Hash, state *blockFetch) {
-	members := f.listSyncSources()
-	if state.remainingMembers == 0 || len(members) == 0 {
-		return
-	}
-	state.remainingMembers--
-	state.memberOffset++
-	f.requestBlock(members[state.memberOffset%len(members)], hash)
-}
-
-func (f *fetcher) requestBlock(member peer.ID, hash protocol.Hash) {
-	f.send(member, &FetchMessage{Kind: FetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height})
+	return state.GetRetryTime(now)
 }
 
 func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, hash protocol.Hash, requesterHeight uint64) {
@@ -120,8 +96,8 @@ func (f *fetcher) handleBlocks(now time.Time, from peer.ID, hash protocol.Hash, 
 	}
 	if len(blocks) == 0 {
 		f.syncer.CatchUp(now, from)
-		if state.attemptCount > 1 {
-			f.askNextMember(hash, state)
+		if state.CountSources() > 1 { // The first refusal usually means that the block is final, and sync delivers it.
+			state.RecordRefusal(from)
 		}
 		return nil
 	}
@@ -132,12 +108,14 @@ func (f *fetcher) handleBlocks(now time.Time, from peer.ID, hash protocol.Hash, 
 			break
 		}
 		if protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash {
+			f.blockSources.RecordFailure(now, &state.Request, from)
 			return fmt.Errorf("fetched block does not have the hash %s", hash)
 		}
 		missing = append(missing, orphan{hash, block})
 		hash = block.Header.ParentHash
 	}
 	if len(missing) > 0 {
+		f.blockSources.RecordDelivery(now, &state.Request, from)
 		state.isVerifying = true
 		f.verifyBlocks(missing)
 	}

@@ -10,8 +10,10 @@ import (
 
 var tagFetch = codec.Tag{Domain: "FE", Version: 1}
 
+// FetchKind is the type of a FetchMessage.
 type FetchKind uint8
 
+// Kinds of FetchMessage.
 const (
 	FetchBatchRequest FetchKind = iota + 1
 	FetchBatchReply
@@ -30,6 +32,7 @@ type FetchMessage struct {
 	Blocks []*protocol.Block
 }
 
+// Code implements codec.Value.
 func (m *FetchMessage) Code(c *codec.Codec) {
 	c.Tag(tagFetch)
 	c.Uint8((*uint8)(&m.Kind))

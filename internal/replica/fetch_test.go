@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
 	mailbox := new(peertest.Mailbox)
-	return newFetcher(&Replica{config: Config{Network: mailbox.NewNetwork(peer.ID{9})}}), mailbox, time.Unix(1e9, 0)
+	return newFetcher(&Replica{config: Config{Random: rand.New(rand.NewPCG(1, 0)), Network: mailbox.NewNetwork(peer.ID{9})}}), mailbox, time.Unix(1e9, 0)
 }
 
 func TestRequestsABatchOncePerLeader(t *testing.T) {

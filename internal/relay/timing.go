@@ -1,0 +1,19 @@
+package relay
+
+import "time"
+
+const (
+	// deliveryInterval spaces the small slices of a stream. Every validator of the destination verifies one
+	// certificate per slice.
+	deliveryInterval = 120 * time.Millisecond
+	// keepAliveInterval fits twice into renewalInterval, so one lost keep-alive is not taken for silence.
+	keepAliveInterval = 200 * time.Millisecond
+	// renewalInterval spaces subscriptions, and slices that only acknowledge. A carrier that has heard nothing for that long
+	// also asks other members.
+	renewalInterval = 500 * time.Millisecond
+	// leaseDuration is how long a stream outlives its last renewal, and a carrier's subscription its term. An entry
+	// that has been final for that long is overdue.
+	leaseDuration = 1200 * time.Millisecond
+	// carrierTerm is how long one leader carries a channel. The carriers' terms are staggered.
+	carrierTerm = 20 * time.Second
+)
