@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/adversary"
 	"github.com/nalora/nalora/internal/scenario/host"
 	"github.com/nalora/nalora/internal/scenario/workload"
 )
@@ -24,6 +25,7 @@ func newRootCommand() *cobra.Command {
 	}})
 	for _, command := range []*cobra.Command{cli.NewNodeCommand(), cli.NewGatewayCommand()} {
 		command.Hidden = true
+		command.PreRun = func(command *cobra.Command, _ []string) { command.SetContext(adversary.Attach(command.Context())) }
 		root.AddCommand(command)
 	}
 	return root

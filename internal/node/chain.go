@@ -39,6 +39,7 @@ func NewChainConfig(settings *config.Node, network *protocol.Genesis) chain.Conf
 // ObserveChain exports the metrics of observed, and writes the commit log if one is configured. Call it once,
 // before Run.
 func (n *Node) ObserveChain(observed *chain.Chain) error {
+	n.observed = observed
 	metrics := newChainMetrics(n.Metrics, observed.GetCommitted, observed.Err)
 	observed.OnCommit(metrics.recordCommit)
 	if path := n.Config.Testing.CommitLog; path != "" {

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/eventloop"
@@ -45,7 +46,7 @@ type Node struct {
 	Logger  *slog.Logger
 	Genesis *protocol.Genesis
 	Key     *protocol.PrivateKey
-	Network *transport.Transport
+	Network *Network
 	Loop    *eventloop.Loop // Also the peer.Executor for work that blocks on the disk.
 	Compute peer.Executor   // For CPU-bound work.
 	// ComputeWorkers is the number of goroutines of Compute, which is the number of cores.
@@ -56,6 +57,7 @@ type Node struct {
 
 	closers        []func() error
 	adminAddress   string
+	observed       *chain.Chain
 	isRunning      atomic.Bool
 	buildStatus    func(now time.Time) any
 	checkReadiness func(now time.Time) error
@@ -125,7 +127,8 @@ func (n *Node) openTransport(context.Context) (err error) {
 			return fmt.Errorf(`key "testing.region": %w`, err)
 		}
 	}
-	n.Network, err = transport.Listen(transport.Config{
+	n.Network = new(Network)
+	n.Network.Transport, err = transport.Listen(transport.Config{
 		Network: n.Genesis.ComputeNetworkID(), Shard: n.Config.Shard, Key: n.Key, ListenAddress: n.Config.Listen, Deliver: n.Loop.Deliver,
 		InjectLatency: n.Config.Testing.InjectLatency, Region: region,
 		Logger: n.Logger, Registerer: n.Metrics,
@@ -164,6 +167,10 @@ func (n *Node) OpenDirectory(archive directory.Archive) (*directory.Directory, e
 // Run drives component until ctx ends and all background work has finished. It returns the cause that ctx was
 // canceled with, or nil after a plain cancellation.
 func (n *Node) Run(ctx context.Context, component peer.Component) error {
+	component, err := n.installInterceptor(ctx, component)
+	if err != nil {
+		return err
+	}
 	n.Network.Start()
 	n.isRunning.Store(true)
 	n.Loop.Run(ctx, component)

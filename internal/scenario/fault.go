@@ -3,6 +3,8 @@ package scenario
 import (
 	"slices"
 	"time"
+
+	"github.com/nalora/nalora/internal/byzantine"
 )
 
 // FaultType selects what a Fault does to its targets.
@@ -19,10 +21,11 @@ const (
 	FaultTwin        FaultType = "twin"
 	FaultReplace     FaultType = "replace"
 	FaultLie         FaultType = "lie"
+	FaultByzantine   FaultType = "byzantine"
 )
 
 var faultTypes = []FaultType{
-	FaultKill, FaultPause, FaultPartition, FaultDropInbound, FaultIsolate, FaultDelay, FaultTwin, FaultReplace, FaultLie,
+	FaultKill, FaultPause, FaultPartition, FaultDropInbound, FaultIsolate, FaultDelay, FaultTwin, FaultReplace, FaultLie, FaultByzantine,
 }
 
 // Disk selects the data directory and vote log with which a killed node restarts.
@@ -57,15 +60,16 @@ var (
 
 // Fault is one [[fault]] table.
 type Fault struct {
-	At         Duration  `toml:"at" json:"at"`
-	Duration   Duration  `toml:"duration" json:"duration"` // By default, the rest of the load period.
-	Type       FaultType `toml:"type" json:"type"`
-	Shards     []int     `toml:"shards" json:"shards"`
-	Validators []int     `toml:"validators" json:"validators,omitempty"`
-	Gateways   []int     `toml:"gateways" json:"gateways,omitempty"`
-	Disk       Disk      `toml:"disk" json:"disk,omitempty"`
-	Delay      Duration  `toml:"delay" json:"delay,omitzero"`
-	Modes      []LieMode `toml:"modes" json:"modes,omitempty"`
+	At         Duration       `toml:"at" json:"at"`
+	Duration   Duration       `toml:"duration" json:"duration"` // By default, the rest of the load period.
+	Type       FaultType      `toml:"type" json:"type"`
+	Shards     []int          `toml:"shards" json:"shards"`
+	Validators []int          `toml:"validators" json:"validators,omitempty"`
+	Gateways   []int          `toml:"gateways" json:"gateways,omitempty"`
+	Disk       Disk           `toml:"disk" json:"disk,omitempty"`
+	Delay      Duration       `toml:"delay" json:"delay,omitzero"`
+	Modes      []LieMode      `toml:"modes" json:"modes,omitempty"`
+	Behavior   byzantine.Name `toml:"behavior" json:"behavior,omitempty"`
 	// External declares a fault that something else applies. The checks account for it; no host applies it.
 	External bool `toml:"external" json:"external,omitempty"`
 }
@@ -91,6 +95,23 @@ func (f *Fault) Targets(node Process) bool {
 		return slices.Contains(f.Gateways, node.Index)
 	}
 	return slices.Contains(f.Validators, node.Index)
+}
+
+// IsByzantine reports whether a byzantine fault names the node at any time.
+func (s *Scenario) IsByzantine(node Process) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Type == FaultByzantine && fault.Targets(node) })
+}
+
+// ListLoadGateways returns the indexes of the gateways of shard that the load uses. It avoids Byzantine ones, so that
+// the latencies are those through honest gateways; what a gateway can do to its own clients is the lie fault.
+func (s *Scenario) ListLoadGateways(shard int) (indexes []int) {
+	for index := range s.Network.GatewaysPerShard {
+		isSelected := len(s.Load.Gateways) == 0 || slices.Contains(s.Load.Gateways, index)
+		if isSelected && !s.IsByzantine(Process{Role: RoleGateway, Shard: shard, Index: index}) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func (f *Fault) applyDefaults(s *Scenario) {

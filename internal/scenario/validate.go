@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -136,7 +137,25 @@ func (f *Fault) validate(checker *keyChecker, prefix string, s *Scenario) {
 	if f.Type == FaultDelay {
 		requireRange(checker, prefix+"delay", f.Delay.Duration, time.Microsecond, time.Minute)
 	}
+	f.validateBehavior(checker, prefix, s)
 	for _, mode := range f.Modes {
 		requireOneOf(checker, prefix+"modes", mode, lieModes...)
+	}
+}
+
+func (f *Fault) validateBehavior(checker *keyChecker, prefix string, s *Scenario) {
+	if f.Type != FaultByzantine {
+		checker.require(f.Behavior == "", prefix+"behavior", "only type %q takes it", FaultByzantine)
+		return
+	}
+	requireRole := func(key string, indexes []int, role byzantine.Role) {
+		names := append(byzantine.ListNames(role), byzantine.All)
+		checker.require(len(indexes) == 0 || slices.Contains(names, f.Behavior), prefix+"behavior",
+			"expected for %s one of %v, got %q", key, names, f.Behavior)
+	}
+	requireRole("validators", f.Validators, byzantine.RoleValidator)
+	requireRole("gateways", f.Gateways, byzantine.RoleGateway)
+	for _, shard := range f.Shards {
+		checker.require(len(s.ListLoadGateways(shard)) > 0, prefix+"gateways", "the load has no honest gateway on shard %d", shard)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/internal/scenario/workload"
@@ -22,16 +23,17 @@ type History struct {
 	Outcomes []record.Outcome
 	IDs      []protocol.Hash
 
-	Rechecks      []record.Recheck // With indexes into Rows.
-	Reads         []record.BalanceRead
-	FinalBalances []record.BalanceRead // By ascending account.
-	Loads         []*record.Load
-	Wakes         []record.Wake // By wake-up, summed over the wallet processes.
-	Nodes         []*record.Node
-	LieCounts     map[scenario.LieMode]int64
-	EndMicros     int64 // The end of the drain.
-	Errors        []string
-	MissingHosts  []string // Hosts of the inventory that have processes and no record. The caller of Merge sets it.
+	Rechecks        []record.Recheck // With indexes into Rows.
+	Reads           []record.BalanceRead
+	FinalBalances   []record.BalanceRead // By ascending account.
+	Loads           []*record.Load
+	Wakes           []record.Wake // By wake-up, summed over the wallet processes.
+	Nodes           []*record.Node
+	LieCounts       map[scenario.LieMode]int64
+	ByzantineCounts map[byzantine.Name]int64
+	EndMicros       int64 // The end of the drain.
+	Errors          []string
+	MissingHosts    []string // Hosts of the inventory that have processes and no record. The caller of Merge sets it.
 
 	// Analyze sets the remaining fields.
 	Shards []*Shard
@@ -43,10 +45,11 @@ type History struct {
 // Merge combines the records of all hosts of one run.
 func Merge(s *scenario.Scenario, schedule *workload.Schedule, hosts []*record.Host, loadCount int) (*History, error) {
 	h := &History{
-		Scenario:  s,
-		Loads:     make([]*record.Load, loadCount),
-		Wakes:     make([]record.Wake, len(s.Wakes)),
-		LieCounts: map[scenario.LieMode]int64{},
+		Scenario:        s,
+		Loads:           make([]*record.Load, loadCount),
+		Wakes:           make([]record.Wake, len(s.Wakes)),
+		LieCounts:       map[scenario.LieMode]int64{},
+		ByzantineCounts: map[byzantine.Name]int64{},
 	}
 	for _, host := range hosts {
 		if host.Fingerprint != hosts[0].Fingerprint || host.Start != hosts[0].Start || host.Network != hosts[0].Network {
@@ -74,6 +77,9 @@ func (h *History) addHost(host *record.Host) {
 	}
 	for mode, count := range host.LieCounts {
 		h.LieCounts[mode] += count
+	}
+	for name, count := range host.ByzantineCounts {
+		h.ByzantineCounts[name] += count
 	}
 	for _, share := range host.Wakes {
 		wake := &h.Wakes[share.WakeIndex]

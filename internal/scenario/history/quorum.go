@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"math/big"
 	"slices"
 	"strconv"
@@ -24,8 +25,9 @@ func ExceedsTwoThirds(stake, totalStake uint64) bool {
 	return multiply(3, stake).Cmp(multiply(2, totalStake)) > 0
 }
 
-func (h *History) buildPeriods(shard *Shard) (periods []Period) {
-	changes := []int64{0}
+// listChanges returns the times in the run, with extraChanges, at which a node, a fault or the committee changes.
+func (h *History) listChanges(shard *Shard, extraChanges ...int64) []int64 {
+	changes := append([]int64{0}, extraChanges...)
 	for _, node := range shard.Nodes {
 		for _, event := range node.Events {
 			changes = append(changes, event.Micros)
@@ -40,11 +42,12 @@ func (h *History) buildPeriods(shard *Shard) (periods []Period) {
 		}
 	}
 	slices.Sort(changes)
-	for _, micros := range slices.Compact(changes) {
-		if micros < 0 || micros >= h.EndMicros {
-			continue
-		}
-		hasQuorum := h.hasQuorum(shard, micros)
+	return slices.DeleteFunc(slices.Compact(changes), func(micros int64) bool { return micros < 0 || micros >= h.EndMicros })
+}
+
+func (h *History) buildPeriods(shard *Shard) (periods []Period) {
+	for _, micros := range h.listChanges(shard) {
+		hasQuorum := h.hasQuorum(shard, micros, func(scenario.Process) bool { return true })
 		if len(periods) > 0 {
 			if periods[len(periods)-1].HasQuorum == hasQuorum {
 				continue
@@ -75,17 +78,24 @@ func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Membe
 }
 
 // hasQuorum reports whether running members on one side of every partition hold more than 2/3 of the stake.
-func (h *History) hasQuorum(shard *Shard, micros int64) bool {
-	var totalStake, largestStake uint64
-	stakeBySide := map[string]uint64{}
+func (h *History) hasQuorum(shard *Shard, micros int64, isCounted func(scenario.Process) bool) bool {
+	stakeBySide, totalStake := h.sumStakeBySide(shard, micros, isCounted)
+	return slices.ContainsFunc(slices.Collect(maps.Values(stakeBySide)), func(stake uint64) bool { return ExceedsTwoThirds(stake, totalStake) })
+}
+
+// sumStakeBySide sums the stake of the running members that satisfy isCounted, by the result of findSide.
+func (h *History) sumStakeBySide(
+	shard *Shard, micros int64, isCounted func(scenario.Process) bool,
+) (stakeBySide map[string]uint64, totalStake uint64) {
+	stakeBySide = map[string]uint64{}
 	for _, member := range h.GetMembers(shard, micros) {
 		totalStake += member.Stake
-		if side, canReceive := h.findSide(member.Process, micros); canReceive && shard.isRunning(member.Process, micros) {
+		side, canReceive := h.findSide(member.Process, micros)
+		if canReceive && shard.isRunning(member.Process, micros) && isCounted(member.Process) {
 			stakeBySide[side] += member.Stake
-			largestStake = max(largestStake, stakeBySide[side])
 		}
 	}
-	return ExceedsTwoThirds(largestStake, totalStake)
+	return stakeBySide, totalStake
 }
 
 // findSide names the partitions that hold process at micros.
@@ -151,7 +161,8 @@ func (h *History) ListDisturbances(shard *Shard) (disturbances []Interval) {
 	}
 	for index := range h.Scenario.Faults {
 		fault := &h.Scenario.Faults[index]
-		affectsClients := fault.Type == scenario.FaultIsolate || fault.Type == scenario.FaultDelay || len(fault.Gateways) > 0
+		affectsClients := fault.Type == scenario.FaultIsolate || fault.Type == scenario.FaultDelay ||
+			(len(fault.Gateways) > 0 && fault.Type != scenario.FaultByzantine)
 		if affectsClients && slices.Contains(fault.Shards, shard.Index) {
 			disturbances = append(disturbances, Interval{fault.At.Microseconds(), fault.ComputeEnd().Microseconds()})
 		}

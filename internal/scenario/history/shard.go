@@ -20,6 +20,8 @@ type Shard struct {
 	Channels   record.Channels    // After the highest block.
 	// Periods divide the run, from the start to the end of the drain, by whether a quorum was connected.
 	Periods []Period
+	// Conditions divide the same time by what LIVENESS promises.
+	Conditions []Condition
 }
 
 func (h *History) buildShard(index int) *Shard {
@@ -58,6 +60,7 @@ func (h *History) buildShard(index int) *Shard {
 		shard.Blocks[position].ObservedMicros = min(shard.Blocks[position].ObservedMicros, shard.Blocks[position+1].ObservedMicros)
 	}
 	shard.Periods = h.buildPeriods(shard)
+	shard.Conditions = h.buildConditions(shard)
 	return shard
 }
 

@@ -111,6 +111,7 @@ func Run(ctx context.Context, options Options) (*record.Host, error) {
 	}
 	r.record.Start = protocol.NewTimestamp(r.clock.Start)
 	r.record.Network = r.environment.Network.ID
+	r.recordError(r.collectByzantineCounts())
 	r.record.Nodes, err = r.collectNodes()
 	return r.record, err
 }

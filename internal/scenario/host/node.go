@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/internal/scenario/adversary"
 	"github.com/nalora/nalora/internal/scenario/record"
 )
 
@@ -110,6 +111,9 @@ func (n *nodeRunner) start() (err error) {
 	options := devnet.StartOptions{CPUs: n.cpus}
 	if cores := n.getCoreLimit(); cores > 0 {
 		options.Environment = []string{"GOMAXPROCS=" + strconv.Itoa(cores)}
+	}
+	if n.isByzantine() {
+		options.Environment = append(options.Environment, adversary.PlanVariable+"="+n.getPlanPath())
 	}
 	n.journal.recordEvent(n.process, record.EventStarted)
 	n.isPaused = false

@@ -14,6 +14,9 @@ import (
 
 // prepareRun starts the nodes and connects the clients. On one machine it then fixes the start time.
 func (r *runner) prepareRun(ctx context.Context) error {
+	if err := r.writeByzantinePlans(); err != nil {
+		return err
+	}
 	deadline := r.Start
 	if r.isLocal() {
 		deadline = time.Now().Add(readyTimeout)
@@ -48,7 +51,7 @@ func (r *runner) prepareRun(ctx context.Context) error {
 		return err
 	}
 	r.clock.Start = time.Now().Add(startDelay)
-	return r.scheduleLinkFaults(ctx)
+	return errors.Join(r.writeByzantinePlans(), r.scheduleLinkFaults(ctx))
 }
 
 func (r *runner) startNodes(ctx context.Context) error {

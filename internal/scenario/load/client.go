@@ -54,11 +54,12 @@ func (e Environment) newDialer(homeShard int) dialFunc {
 	}
 }
 
-// selectGateways returns the network with only the gateways at indexes in each shard, or all without any.
-func (e Environment) selectGateways(indexes []int) *client.Network {
+// selectGateways returns the network with only the gateways at the indexes of each shard, or all without any.
+func (e Environment) selectGateways(listIndexes func(shard int) []int) *client.Network {
 	selected := *e.Network
 	selected.Gateways = nil
 	for position, gateway := range e.Network.Gateways {
+		indexes := listIndexes(int(gateway.Shard))
 		if len(indexes) == 0 || slices.Contains(indexes, position%e.Scenario.Network.GatewaysPerShard) {
 			selected.Gateways = append(selected.Gateways, gateway)
 		}
@@ -68,7 +69,7 @@ func (e Environment) selectGateways(indexes []int) *client.Network {
 
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
-	return client.New(e.selectGateways(e.Scenario.Load.Gateways), client.Options{
+	return client.New(e.selectGateways(e.Scenario.ListLoadGateways), client.Options{
 		DialGateway: e.newDialer(homeShard),
 		MaxPending:  scenario.MaxRows,
 		TLSConfig:   e.authority.NewClientConfig(),

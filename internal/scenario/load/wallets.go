@@ -91,7 +91,7 @@ func (g *WalletGroup) runWake(ctx context.Context, clock record.Clock, wakeIndex
 	if g.Scenario.Wakes[wakeIndex].Strict {
 		mode = protocol.ChainStrict
 	}
-	network := g.selectGateways(g.Scenario.Wakes[wakeIndex].Gateways)
+	network := g.selectGateways(func(int) []int { return g.Scenario.Wakes[wakeIndex].Gateways })
 	var byteCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxAwakeWalletsPerCore * result.CoreCount)

@@ -6,6 +6,7 @@ package record
 import (
 	"math"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/protocol"
 )
@@ -15,16 +16,17 @@ const Never = math.MinInt64
 
 // Host is the output of one host.
 type Host struct {
-	Name        string
-	Fingerprint string // Of the scenario and inventory; equal on all hosts of a run.
-	Start       protocol.Timestamp
-	Network     protocol.NetworkID
-	SetupTime   protocol.Timestamp // From which the validity of transfers counts.
-	Nodes       []*Node
-	Loads       []*Load
-	Wakes       []*Wake
-	LieCounts   map[scenario.LieMode]int64 // Falsified responses.
-	Errors      []string                   // Failures of the run itself, such as a node that crashed.
+	Name            string
+	Fingerprint     string // Of the scenario and inventory; equal on all hosts of a run.
+	Start           protocol.Timestamp
+	Network         protocol.NetworkID
+	SetupTime       protocol.Timestamp // From which the validity of transfers counts.
+	Nodes           []*Node
+	Loads           []*Load
+	Wakes           []*Wake
+	LieCounts       map[scenario.LieMode]int64 // Falsified responses.
+	ByzantineCounts map[byzantine.Name]int64   // Messages that deviated from the protocol.
+	Errors          []string                   // Failures of the run itself, such as a node that crashed.
 }
 
 // Result is the final result of a submission, as its client saw it.

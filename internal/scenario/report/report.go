@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/check"
 	"github.com/nalora/nalora/internal/scenario/history"
@@ -28,18 +29,19 @@ type Report struct {
 	Errors       []string                  `json:"errors"`
 	MissingHosts []string                  `json:"missing_hosts"`
 	Resources
-	BalanceReads BalanceReads               `json:"balance_reads"`
-	Shards       []Shard                    `json:"shards"`
-	Wakes        []Wake                     `json:"wakes"`
-	Stalls       []Stall                    `json:"stalls"`
-	Faults       []Fault                    `json:"faults"`
-	Restarts     []Restart                  `json:"restarts"`
-	Turnover     Turnover                   `json:"turnover"`
-	Lies         map[scenario.LieMode]int64 `json:"lies"`
-	Nodes        []Node                     `json:"nodes"`
-	Timeline     []TimelinePoint            `json:"timeline"`
-	Scenario     *scenario.Scenario         `json:"scenario"`
-	GoVersion    string                     `json:"go_version"`
+	BalanceReads      BalanceReads               `json:"balance_reads"`
+	Shards            []Shard                    `json:"shards"`
+	Wakes             []Wake                     `json:"wakes"`
+	Stalls            []Stall                    `json:"stalls"`
+	Faults            []Fault                    `json:"faults"`
+	Restarts          []Restart                  `json:"restarts"`
+	Turnover          Turnover                   `json:"turnover"`
+	Lies              map[scenario.LieMode]int64 `json:"lies"`
+	ByzantineMessages map[byzantine.Name]int64   `json:"byzantine_messages"`
+	Nodes             []Node                     `json:"nodes"`
+	Timeline          []TimelinePoint            `json:"timeline"`
+	Scenario          *scenario.Scenario         `json:"scenario"`
+	GoVersion         string                     `json:"go_version"`
 }
 
 // BalanceReads describes the reads during the load period.
@@ -68,7 +70,8 @@ func Build(h *history.History) *Report {
 		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
 		MissingHosts: append([]string{}, h.MissingHosts...),
 		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
-		Lies: h.LieCounts, Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
+		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts,
+		Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {
 		r.Passed = r.Passed && verdict.Held

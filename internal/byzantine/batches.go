@@ -1,0 +1,87 @@
+package byzantine
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/mempool"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// maxOversizedTransactions of the largest size fit into one batch.
+const maxOversizedTransactions = mempool.MaxBatchBytes / (protocol.MaxPayloadBytes + 256)
+
+func (n *Node) encodeBatch(transactions []*protocol.Transaction) []byte {
+	return codec.Encode(&mempool.Batch{Salt: n.config.Random.Uint64(), Transactions: transactions})
+}
+
+// buildTransactions returns count distinct transfers from an account without funds.
+func (n *Node) buildTransactions(count int, sign func(protocol.TransactionContent) *protocol.Transaction) []*protocol.Transaction {
+	header, key := &n.config.GetCommitted().Header, n.config.NodeKey.PublicKey()
+	address := protocol.NewAddress(header.Shard, key)
+	transactions := make([]*protocol.Transaction, count)
+	for index := range transactions {
+		transactions[index] = sign(protocol.TransactionContent{
+			Network: header.Network, Sender: address, Key: key, Recipient: address, Nonce: uint64(1 + index),
+			Amount: 1 + uint64(n.config.Random.Uint32()), ValidUntil: protocol.NewTimestamp(n.now.Add(time.Hour)),
+		})
+	}
+	return transactions
+}
+
+// emptyBatches keeps each member's allowance full of empty batches that no other member has.
+type emptyBatches struct{ hasStarted bool }
+
+func (b *emptyBatches) sendFlood(n *Node) {
+	count := n.config.Flood.MessageCount
+	if !b.hasStarted {
+		b.hasStarted, count = true, mempool.MaxGatewayBatches
+	}
+	for _, member := range n.listHonestMembers() {
+		for range count {
+			n.sendAfter(0, member, peer.TopicBatch, n.encodeBatch(nil))
+		}
+	}
+}
+
+// badSignatures floods the members with transfers whose signatures are well formed and invalid.
+type badSignatures struct{}
+
+func (badSignatures) sendFlood(n *Node) {
+	unrelated := n.config.NodeKey.Sign(nil)
+	transactions := n.buildTransactions(n.config.Flood.TransactionCount, func(content protocol.TransactionContent) *protocol.Transaction {
+		return content.AttachSignature(unrelated)
+	})
+	n.sendToHonestMembers(peer.TopicBatch, n.encodeBatch(transactions), 1)
+}
+
+// duplicateBatches floods the members with the same validly signed transfers, none of which can execute.
+type duplicateBatches struct{ transactions []*protocol.Transaction }
+
+func (b *duplicateBatches) sendFlood(n *Node) {
+	if b.transactions == nil {
+		b.transactions = n.buildTransactions(n.config.Flood.TransactionCount, func(content protocol.TransactionContent) *protocol.Transaction {
+			return content.Sign(n.config.NodeKey)
+		})
+	}
+	n.sendToHonestMembers(peer.TopicBatch, n.encodeBatch(b.transactions), 1)
+}
+
+// oversizedBatches gives one member at a time a megabyte of validly signed transactions that cannot execute. If that
+// member proposes them, every other must fetch them.
+type oversizedBatches struct{ transactions []*protocol.Transaction }
+
+func (b *oversizedBatches) sendFlood(n *Node) {
+	if b.transactions == nil {
+		count := min(n.config.Flood.TransactionCount, maxOversizedTransactions)
+		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
+			content.Kind, content.Payload = protocol.KindResolution, make([]byte, protocol.MaxPayloadBytes)
+			content.Recipient, content.Amount = protocol.Address{}, 0
+			return content.Sign(n.config.NodeKey)
+		})
+	}
+	if members := n.listHonestMembers(); len(members) > 0 {
+		n.sendAfter(0, members[n.config.Random.IntN(len(members))], peer.TopicBatch, n.encodeBatch(b.transactions))
+	}
+}
