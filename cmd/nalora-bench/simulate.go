@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/simulation"
 )
 
@@ -41,6 +42,7 @@ func newSimulateCommand() *cobra.Command {
 	var seeds string
 	var workerCount int
 	var isTraced, isJSON bool
+	var behavior byzantine.Name
 	command := &cobra.Command{
 		Use: "simulate --seeds FIRST..LAST", Args: cobra.NoArgs,
 		Short:   "Run the deterministic simulator; exit with 0 only if every seed kept every promise",
@@ -52,6 +54,10 @@ func newSimulateCommand() *cobra.Command {
 			}
 			if isTraced && first != last {
 				return fmt.Errorf("--trace needs a single seed, got %q", seeds)
+			}
+			names := simulation.ListBehaviors(byzantine.RoleValidator | byzantine.RoleGateway)
+			if behavior != "" && !slices.Contains(names, behavior) {
+				return fmt.Errorf("--behavior is %q, expected one of %v", behavior, names)
 			}
 			debug.SetGCPercent(simulationGCPercent)
 			debug.SetMemoryLimit(int64(max(1, workerCount)) * workerMemoryBytes)
@@ -65,9 +71,9 @@ func newSimulateCommand() *cobra.Command {
 				}
 			}
 			if isTraced {
-				addResult(simulation.RunSeed(first, command.ErrOrStderr()))
+				addResult(simulation.RunSeed(first, behavior, command.ErrOrStderr()))
 			} else {
-				err = simulation.RunSeeds(command.Context(), first, last, workerCount, addResult)
+				err = simulation.RunSeeds(command.Context(), first, last, behavior, workerCount, addResult)
 			}
 			if summary.FailureCount > 0 {
 				err = errors.Join(err, fmt.Errorf("%d of %d seeds failed; replay one with --seeds %d --trace",
@@ -77,6 +83,7 @@ func newSimulateCommand() *cobra.Command {
 		},
 	}
 	addRequiredFlag(command, &seeds, "seeds", "one seed, or the inclusive `RANGE` FIRST..LAST")
+	command.Flags().StringVar((*string)(&behavior), "behavior", "", "give the first shard of every seed only this Byzantine `BEHAVIOR`")
 	command.Flags().IntVar(&workerCount, "workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	command.Flags().BoolVar(&isTraced, "trace", false, "write the faults, votes, commits and logs of one seed to standard error")
 	command.Flags().BoolVar(&isJSON, "json", false, "write the summary as JSON")

@@ -64,7 +64,6 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 		s.progress.targetHeight = header.Height
 	}
 	s.countEvent("block")
-	s.gateway.removeBatches(result.Block.Body.BatchIDs)
 	s.applyReceipts(result)
 	for index := range result.Version.Registry.Validators {
 		if record := &result.Version.Registry.Validators[index]; record.IsEjected {
@@ -95,7 +94,7 @@ func (s *shard) recordEpochChange(closing *ledger.Version, tip *protocol.Certifi
 				s.countEvent("key step")
 			}
 		} else if left.isByzantine() {
-			s.countEvent("ejected " + string(left.behaviour))
+			s.countEvent("ejected " + string(left.behavior))
 		}
 	}
 	if stayingCount == 0 {

@@ -10,11 +10,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	certificationLimit = 3 * time.Second
-	// byzantineLeaderAllowance is the one timeout that each Byzantine leader may add.
-	byzantineLeaderAllowance = 2 * time.Second
-)
+const certificationLimit = 3 * time.Second
 
 // progressState is what the liveness and isolation checkers know about a shard.
 type progressState struct {
@@ -25,9 +21,18 @@ type progressState struct {
 	isolatedUntil time.Duration
 	// targetHeight is what every node must reach: that of the newest block with a receipt or from the fault period.
 	targetHeight uint64
+	waits        []*transferWait
 }
 
-// checkLiveness requires a certificate within certificationLimit while one quorum has stayed healthy.
+// transferWait is a valid transaction that a client has given to an honest gateway of the shard, until it is final.
+type transferWait struct {
+	request          *request
+	submitted        *submission
+	since            time.Duration // The beginning of the current step.
+	isAwaitingCredit bool
+}
+
+// checkLiveness requires a certificate within the bound while one quorum has stayed healthy.
 func (s *shard) checkLiveness() {
 	for _, h := range s.validators {
 		if h.process != nil && !h.disk.isIntact && h.process.replica.GetStatus(h.getTime()).Phase == consensus.PhaseRecovered.String() {
@@ -38,44 +43,85 @@ func (s *shard) checkLiveness() {
 		s.progress.stalledAt = s.Now()
 		return
 	}
-	committee, limit := s.getCommittee(), certificationLimit
-	for _, index := range consensus.ListLeaderIndexes(&committee.Document) {
-		if s.hostsByID[committee.Directory.NodeKeys[index]][0].isByzantine() {
-			limit += byzantineLeaderAllowance
-		}
-	}
-	since := s.Now() - limit
-	s.checkFact(TagLiveness, since < max(s.progress.committedAt, s.progress.stalledAt) || !s.canCertify(since),
-		"shard %d has had a connected quorum for %s, but has certified nothing since %s", s.id, limit, s.progress.committedAt)
+	s.checkFact(TagLiveness, !s.isOverdue(s.progress.committedAt),
+		"shard %d has had a connected quorum for %s, but has certified nothing since %s",
+		s.id, s.computeBound(), s.progress.committedAt)
 }
 
-// canCertify reports whether the members that have been healthy since that time meet the conditions of the
-// promise: a quorum, a third with intact disks, and one that knows of the current epoch.
+// checkTransferWaits requires the gateway's response to each transfer within the bound, and then its credit on
+// another shard within the bound again.
+func (s *shard) checkTransferWaits() {
+	s.progress.waits = slices.DeleteFunc(s.progress.waits, func(wait *transferWait) bool {
+		destination := s.shards[wait.submitted.Recipient.Shard]
+		switch {
+		case !wait.request.isAnswered:
+			s.checkFact(TagLiveness, !s.isOverdue(wait.since), "shard %d has had a connected quorum for %s, but %s has waited since %s (debited=%t)",
+				s.id, s.computeBound(), wait.submitted.ID, wait.since, wait.submitted.isDebited)
+		case s.ledger.isFinal(wait.submitted):
+			return true
+		case !wait.isAwaitingCredit:
+			wait.isAwaitingCredit, wait.since = true, s.Now()
+		default:
+			since := max(wait.since, s.progress.isolatedUntil, destination.progress.isolatedUntil)
+			s.checkFact(TagLiveness, !s.isOverdue(since) || !destination.isOverdue(since),
+				"shards %d and %d have had connected quorums for %s, but %s has waited for its credit since %s",
+				s.id, destination.id, destination.computeBound(), wait.submitted.ID, wait.since)
+		}
+		return false
+	})
+}
+
+// computeBound returns the promised bound for a wait that lasts until now.
+func (s *shard) computeBound() time.Duration {
+	if until := s.progress.delayedUntil; until > 0 && s.Now()-certificationLimit < until+shardDelay {
+		return computeLivenessBound(s.plan.roundTrip + 2*shardDelay)
+	}
+	return computeLivenessBound(s.plan.roundTrip)
+}
+
+func computeLivenessBound(roundTrip time.Duration) time.Duration {
+	return max(certificationLimit, certificationLimit+10*(roundTrip-50*time.Millisecond))
+}
+
+// isOverdue reports whether one quorum has been healthy for the whole bound, all of it after waitingSince.
+func (s *shard) isOverdue(waitingSince time.Duration) bool {
+	since := s.Now() - s.computeBound()
+	return since >= max(waitingSince, s.progress.stalledAt) && s.canCertify(since)
+}
+
+// canCertify reports whether the members that have been healthy since that time are a quorum. Until one of them knows
+// of its epoch, the previous committee is still in office, and needs a quorum too.
 func (s *shard) canCertify(since time.Duration) bool {
 	committee := s.getCommittee()
-	getMember := func(index int) *host { return s.hostsByID[committee.Directory.NodeKeys[index]][0] }
-	isHealthy := func(index int) bool { return getMember(index).isHealthy() && getMember(index).healthySince <= since }
-	lacksIntactDisk := func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }
 	knowsEpoch := func(id peer.ID) bool {
 		h := s.hostsByID[id][0]
 		return h.isHealthy() && h.process.replica.Chain().GetCommitted().Committee.Document.Epoch == committee.Document.Epoch
 	}
-	return hasQuorum(&committee.Document, isHealthy) &&
-		!hasQuorum(&committee.Document, lacksIntactDisk) &&
-		slices.ContainsFunc(committee.Directory.NodeKeys, knowsEpoch)
+	return s.isOnline(committee, since) && (slices.ContainsFunc(committee.Directory.NodeKeys, knowsEpoch) ||
+		s.isOnline(s.committees[max(0, len(s.committees)-2)], since))
 }
 
-// needsToFollow reports whether h is entitled to the chain: the follower, the members and the candidates.
+// isOnline applies the promise's exceptions: validators that have lost their disks count only beside a third of the
+// stake that has not.
+func (s *shard) isOnline(committee *protocol.Committee, since time.Duration) bool {
+	getMember := func(index int) *host { return s.hostsByID[committee.Directory.NodeKeys[index]][0] }
+	isHealthy := func(index int) bool { return getMember(index).isHealthy() && getMember(index).healthySince <= since }
+	lacksIntactDisk := func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }
+	return hasQuorum(&committee.Document, isHealthy) && !hasQuorum(&committee.Document, lacksIntactDisk)
+}
+
+// needsToFollow reports whether h is entitled to the chain: the honest gateways, the members and the candidates.
 func (s *shard) needsToFollow(h *host) bool {
-	return h == s.follower || (!h.isRetired && (s.isMember(h) || slices.Contains(s.turnover.joining, h)))
+	return (h.isGateway() && !h.isByzantine()) || (!h.isRetired && (s.isMember(h) || slices.Contains(s.turnover.joining, h)))
 }
 
 // findUnconverged describes something that is still to happen after the faults, or returns an empty reason.
 func (w *world) findUnconverged() (tag Tag, reason string) {
+	isUnanswered := func(wait *transferWait) bool { return !wait.request.isAnswered }
 	for _, s := range w.shards {
-		if len(s.gateway.batches) > 0 || s.progress.committedAt < w.plan.faultPeriod {
-			return TagLiveness, fmt.Sprintf("shard %d has %d unconsumed batches, and its last block is from %s",
-				s.id, len(s.gateway.batches), s.progress.committedAt)
+		if slices.ContainsFunc(s.progress.waits, isUnanswered) || s.progress.committedAt < w.plan.faultPeriod {
+			return TagLiveness, fmt.Sprintf("shard %d has %d waiting transactions, and its last block is from %s",
+				s.id, len(s.progress.waits), s.progress.committedAt)
 		}
 	}
 	if unsettled := w.ledger.unsettled; len(unsettled) > 0 {
@@ -101,7 +147,8 @@ func (s *shard) findLaggingNode() (tag Tag, reason string) {
 	}
 	// Leavers are stopped without regard to their status, so they can take old blocks with them.
 	isHistoryServed := slices.ContainsFunc(s.hosts, func(h *host) bool {
-		return h.shard == s && (s.isMember(h) || h == s.follower) && h.process != nil && h.process.replica.Chain().IsHistoryComplete()
+		return h.shard == s && (s.isMember(h) || h.isGateway()) && !h.isByzantine() &&
+			h.process != nil && h.process.replica.Chain().IsHistoryComplete()
 	})
 	for _, h := range s.hosts {
 		if h.shard != s || !s.needsToFollow(h) {
@@ -111,7 +158,7 @@ func (s *shard) findLaggingNode() (tag Tag, reason string) {
 			return TagLiveness, fmt.Sprintf("%s is down", h)
 		}
 		status := h.process.replica.GetStatus(h.getTime())
-		isRecovering := h != s.follower && status.Phase != consensus.PhaseRecovered.String()
+		isRecovering := !h.isGateway() && status.Phase != consensus.PhaseRecovered.String()
 		isBackfilling := isHistoryServed && !status.IsHistoryStored
 		if status.Height < s.progress.targetHeight || isRecovering || isBackfilling || status.Error != "" {
 			return TagLiveness, fmt.Sprintf("%s is %s at height %d of %d, with history_stored=%t and error %q",

@@ -52,7 +52,7 @@ func (v *voteHistory) hasBlockVote(key viewKey, hash protocol.Hash) bool {
 	return slices.ContainsFunc(v.votes[key], func(known *signedVote) bool { return known.vote.HeaderHash == hash })
 }
 
-// observeMessage sees each consensus message as the replica built it, before any Byzantine behaviour.
+// observeMessage sees each consensus message as the replica built it, before any Byzantine behavior.
 func (p *process) observeMessage(payload []byte) {
 	h, s := p.host, p.host.shard
 	if s.votes.lastObserved == &payload[0] {

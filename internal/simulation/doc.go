@@ -5,5 +5,5 @@
 // within the fault model; plan.go says how. There is one checker per promise, each in a check_*.go file.
 //
 // Only the network, the clock, the disks and the gateways are simulated. A Byzantine validator is a
-// production replica whose outgoing messages pass through a behaviour that holds its keys.
+// production replica whose outgoing messages pass through a behavior that holds its keys.
 package simulation

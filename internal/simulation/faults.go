@@ -7,7 +7,11 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const maxInjectedDelay = 600 * time.Millisecond
+const (
+	maxInjectedDelay = 600 * time.Millisecond
+	// minDownloadBytes exceeds every sync request.
+	minDownloadBytes = 128
+)
 
 // fault is one kind of disturbance. apply starts it on a shard, for duration or until the fault period ends.
 type fault struct {
@@ -38,10 +42,15 @@ var faults = []fault{
 	{"loss", false, (*shard).injectLoss},
 	{"jitter", false, (*shard).injectJitter},
 	{"delay", false, (*shard).injectDelay},
+	{"slow_link", false, (*shard).injectSlowLink},
 	{"isolate", false, (*shard).injectIsolation},
 }
 
 func (s *shard) startFaults() {
+	s.startTwins()
+	if s.profile == profileByzantine {
+		return
+	}
 	s.repeatAtRandom(s.meanFaultGap, func() {
 		// A third of the stake may return with undeclared old logs only while nobody else has restarted.
 		if drawn := drawElement(s.random, faults...); !drawn.restarts || s.profile != profileStall {
@@ -66,7 +75,6 @@ func (s *shard) startFaults() {
 			}
 		}
 	})
-	s.startBehaviours()
 	switch s.profile {
 	case profileStall:
 		s.RunAfter(drawDuration(s.random, 500*time.Millisecond, 2*time.Second), s.injectStall)
@@ -75,6 +83,24 @@ func (s *shard) startFaults() {
 			s.injectIsolation(s.limitDuration(s.plan.faultPeriod))
 		})
 	default:
+	}
+}
+
+// allowsCrash reports whether an event may now trigger a crash.
+func (s *shard) allowsCrash() bool {
+	return s.isFaultPeriod() && s.profile != profileStall && s.profile != profileByzantine
+}
+
+// interruptDownload runs after a response with blocks or a part of a snapshot. Sometimes it ends the download there.
+func (p *process) interruptDownload(source *host) {
+	s := p.host.shard
+	if p.isDead || !s.allowsCrash() || s.random.IntN(16) > 0 {
+		return
+	}
+	if victim := drawElement(s.random, p.host, source); !victim.isGateway() && !victim.isRetired {
+		s.logEvent("fault on shard %d: the download of %s from %s is interrupted", s.id, p.host, source)
+		s.countEvent("fault interrupted_download")
+		victim.cutPower(s.drawDowntime())
 	}
 }
 
@@ -175,7 +201,7 @@ func (s *shard) injectPause(duration time.Duration) {
 // injectPublicationFault runs just before a leader publishes a certificate, which is when a fault hurts most.
 func (p *process) injectPublicationFault(vote *protocol.Vote) {
 	s := p.host.shard
-	if !s.isFaultPeriod() || s.profile == profileStall {
+	if !s.allowsCrash() {
 		return
 	}
 	if block := p.replica.Chain().GetPendingBlock(vote.HeaderHash); block != nil && block.Header.IsClosing() && s.random.IntN(12) == 0 {

@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+const shardDelay = 100 * time.Millisecond
+
 // injectPartition cuts a subset off from all other hosts, or only drops what it would receive from them.
 func (s *shard) injectPartition(duration time.Duration, isSymmetric bool) {
 	side := s.drawValidators()
@@ -58,7 +60,15 @@ func (s *shard) injectJitter(duration time.Duration) {
 	s.disturbLinks(duration, func() time.Duration { return drawDuration(s.random, time.Millisecond, maxInjectedDelay) })
 }
 
-// injectDelay puts 100 ms between all validators, which the liveness promise covers.
+// injectSlowLink limits the bandwidth of one validator.
+func (s *shard) injectSlowLink(duration time.Duration) {
+	h := s.drawValidator()
+	h.bytesPerSecond = drawElement(s.random, 4<<10, 32<<10, 256<<10)
+	s.impairHosts(duration+2*maxSlowLinkDelay, h)
+	s.RunAfter(duration, func() { h.bytesPerSecond = 0 })
+}
+
+// injectDelay adds shardDelay between all nodes of the shard, for which the liveness bound is a formula.
 func (s *shard) injectDelay(duration time.Duration) {
 	if s.Now() < s.progress.delayedUntil {
 		return
@@ -66,7 +76,7 @@ func (s *shard) injectDelay(duration time.Duration) {
 	s.progress.delayedUntil = s.Now() + duration
 	s.network.addRule(duration, func(from, to *host) time.Duration {
 		if from.shard == s && to.shard == s {
-			return 100 * time.Millisecond
+			return shardDelay
 		}
 		return 0
 	})

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/keys"
@@ -29,10 +30,10 @@ type host struct {
 	name         string
 	id           peer.ID
 	nodeKey      *protocol.PrivateKey
-	consensusKey *protocol.PrivateKey   // Nil for the follower.
+	consensusKey *protocol.PrivateKey   // Nil for a gateway.
 	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
 	clockOffset  time.Duration
-	behaviour    behaviour
+	behavior     byzantine.Name
 	mayLoseDisk  bool
 
 	disk    disk
@@ -44,6 +45,9 @@ type host struct {
 	// impairmentCount counts the active faults under which no promise counts on this host.
 	impairmentCount int
 	healthySince    time.Duration
+	// bytesPerSecond limits what it sends and receives, unless it is zero. Its link is busy until linkFreeAt.
+	bytesPerSecond int
+	linkFreeAt     time.Duration
 
 	newestVotes sentVotes // Those that its disk must still justify.
 	// signedViews holds, by epoch, the highest view in which any of its processes has signed or proposed.
@@ -64,7 +68,7 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 		clockOffset:  time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
 	if consensusKey == nil {
-		h.name = fmt.Sprintf("s%df", s.id)
+		h.name = fmt.Sprintf("s%dg%d", s.id, len(s.gateways))
 	} else {
 		for key := consensusKey; len(h.steppedKeys) < maxKeySteps; key = keys.DeriveNextKey(key) {
 			s.consensusKeys[key.PublicKey()] = key
@@ -90,7 +94,7 @@ func (h *host) getConsensusKey(epoch uint64) *protocol.PrivateKey {
 	return h.consensusKey
 }
 
-func (h *host) isByzantine() bool { return h.behaviour != "" }
+func (h *host) isByzantine() bool { return h.behavior != "" }
 
 // isFaulty reports whether the host counts towards the third of the stake that may sign anything.
 func (h *host) isFaulty() bool { return h.isByzantine() || h.mayEquivocate }
@@ -103,7 +107,7 @@ func (h *host) isHealthy() bool {
 // listSeeds follows the devnet: the own shard's current nodes, and one stable node of every other shard.
 func (h *host) listSeeds() (seeds []directory.Contact) {
 	for _, other := range h.shard.hosts {
-		if other.id != h.id && !other.isRetired && (other.shard == h.shard || other == other.shard.follower) {
+		if other.id != h.id && !other.isRetired && (other.shard == h.shard || other == other.shard.gateways[0]) {
 			seeds = append(seeds, directory.Contact{NodeKey: other.id, Address: other.getAddress()})
 		}
 	}
@@ -120,6 +124,11 @@ func (h *host) startProcess() {
 	s.logEvent("%s starts", h)
 	p := &process{host: h, inboundPeers: map[peer.ID]bool{}, inheritedViews: maps.Clone(h.signedViews)}
 	h.process, h.healthySince = p, s.Now()
+	p.network = link{p}
+	if h.isByzantine() {
+		p.byzantine = p.newByzantineNode()
+		p.network = p.byzantine
+	}
 	opened, err := p.openReplica()
 	switch {
 	case p.isDead:
@@ -130,8 +139,22 @@ func (h *host) startProcess() {
 	default:
 		p.replica, h.disk.needsRestoredFlag = opened, false
 		opened.Chain().OnCommit(p.checkCommit)
+		p.assembleComponent()
 		p.checkDurability()
 		p.scheduleTick(0)
+	}
+}
+
+// assembleComponent puts the pool of a gateway and the behavior of a Byzantine host around the replica.
+func (p *process) assembleComponent() {
+	p.component = p.replica
+	if p.host.isGateway() {
+		p.gateway = newGateway(p)
+		p.component = p.gateway
+	}
+	if p.byzantine != nil {
+		p.byzantine.SetComponent(p.component)
+		p.component = p.byzantine
 	}
 }
 
@@ -139,6 +162,10 @@ func (p *process) openReplica() (*replica.Replica, error) {
 	h, s := p.host, p.host.shard
 	fileSystem, logger := p.mountDisk(), newLogger(p)
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	var followers []peer.ID
+	for _, follower := range s.gateways {
+		followers = append(followers, follower.id)
+	}
 	signer, err := keys.LoadSigner(fileSystem, signerDirectory)
 	if err = errors.Join(err, store.MakeDirectory(fileSystem, dataDirectory)); err != nil {
 		return nil, err
@@ -155,7 +182,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Key:       h.nodeKey,
 			Address:   h.getAddress(),
 			Seeds:     h.listSeeds(),
-			Followers: []peer.ID{s.follower.id},
+			Followers: followers,
 			FS:        fileSystem,
 			Path:      dataDirectory + "/directory",
 			Network:   p,
@@ -174,6 +201,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 func (h *host) killProcess() {
 	if h.process != nil {
 		h.shard.logEvent("%s stops", h)
+		h.process.countByzantineMessages()
 		h.process.isDead, h.process = true, nil
 	}
 }

@@ -114,7 +114,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			t.Log(violation[0])
 			seed, err := strconv.ParseUint(violation[1], 10, 64)
 			require.NoError(t, err)
-			require.Nil(t, RunSeed(seed, nil).Violation, "the seed also fails without the mutation")
+			require.Nil(t, RunSeed(seed, "", nil).Violation, "the seed also fails without the mutation")
 		})
 	}
 }

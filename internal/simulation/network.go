@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	maxLocalDelay  = 4 * time.Millisecond
-	minRemoteDelay = 20 * time.Millisecond
-	maxRemoteDelay = 150 * time.Millisecond
+	minRemoteDelay   = 20 * time.Millisecond
+	maxRemoteDelay   = 150 * time.Millisecond
+	maxSlowLinkDelay = 2 * time.Second
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -55,7 +55,7 @@ func (n *network) transmitMessage(from *process, to peer.ID, topic peer.Topic, p
 
 func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byte) {
 	w, receiver := n.world, to.process
-	delay := 1 + time.Duration(w.random.Int64N(int64(maxLocalDelay)))
+	delay := 1 + time.Duration(w.random.Int64N(int64(w.plan.roundTrip/2)))
 	if from.shard != to.shard {
 		delay = minRemoteDelay + time.Duration(w.random.Int64N(int64(maxRemoteDelay-minRemoteDelay)))
 	}
@@ -66,19 +66,31 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 		}
 		delay += extraDelay
 	}
+	delay += from.occupyLink(len(payload)) + to.occupyLink(len(payload))
 	key := channelKey{from: from.process, to: receiver, topic: topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
 	n.updateTraceHash(uint64(deliveryTime), uint64(from.index), uint64(to.index),
 		uint64(topic), uint64(crc32.Checksum(payload, castagnoli)))
 	w.RunAt(deliveryTime, func() {
-		if topic == peer.TopicBatch && to == to.shard.follower {
-			to.shard.resendMissing(from, payload)
-		} else if topic == peer.TopicDirectory || receiver.routes[from.id].Permits(topic, len(payload)) {
+		if topic == peer.TopicDirectory || receiver.routes[from.id].Permits(topic, len(payload)) {
 			receiver.inboundPeers[from.id] = true
 			receiver.receiveMessage(from, topic, payload)
+			if topic == peer.TopicSync && len(payload) >= minDownloadBytes {
+				receiver.interruptDownload(from)
+			}
 		}
 	})
+}
+
+// occupyLink returns the time until a slow link has carried byteCount more bytes.
+func (h *host) occupyLink(byteCount int) time.Duration {
+	if h.bytesPerSecond == 0 {
+		return 0
+	}
+	now := h.shard.Now()
+	h.linkFreeAt = min(max(h.linkFreeAt, now)+time.Duration(byteCount)*time.Second/time.Duration(h.bytesPerSecond), now+maxSlowLinkDelay)
+	return h.linkFreeAt - now
 }
 
 // updateTraceHash mixes fields into traceHash, as FNV-1a does with bytes.

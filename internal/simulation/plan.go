@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -14,7 +15,12 @@ const (
 	longRunInterval = 50
 	longFaultPeriod = 80 * time.Second
 	maxKeySteps     = 4
+	// byzantineFaultPeriod leaves time to build up a state such as a demotion, and then to exceed the bound.
+	byzantineFaultPeriod = 12 * time.Second
 )
+
+// One seed in byzantineRunInterval has a shard with profileByzantine.
+const byzantineRunInterval = 8
 
 // profile selects which faults a shard may suffer. Each is one of the mixes that restart recovery tolerates.
 type profile string
@@ -32,6 +38,9 @@ const (
 	profileTurnover profile = "turnover"
 	// The same, with all members at once.
 	profileDisjoint profile = "disjoint"
+	// Just under a third of the stake, the first leaders, and a gateway collude in one behavior. No other fault
+	// suspends the liveness promise.
+	profileByzantine profile = "byzantine"
 )
 
 // plan holds the choices that are made before a run starts.
@@ -41,6 +50,7 @@ type plan struct {
 	epochDuration time.Duration
 	fee           uint64
 	maxClockSkew  time.Duration // Between any two hosts.
+	roundTrip     time.Duration // The longest within a shard.
 	meanBatchGap  time.Duration // Per shard.
 	// These two are small in most runs, so that restarts and joins go through checkpoints and snapshots.
 	checkpointBlocks, maxCatchUpBytes uint64
@@ -48,11 +58,12 @@ type plan struct {
 }
 
 type shardPlan struct {
-	profile      profile
-	stakes       []uint64
-	behaviours   []behaviour // By validator; empty for an honest one.
-	mayLoseDisk  []bool      // By validator.
-	meanFaultGap time.Duration
+	profile          profile
+	stakes           []uint64
+	behaviors        []byzantine.Name // By validator; empty for an honest one.
+	gatewayBehaviors []byzantine.Name // By gateway.
+	mayLoseDisk      []bool           // By validator.
+	meanFaultGap     time.Duration
 }
 
 func (p *shardPlan) replacesMembers() bool {
@@ -75,6 +86,7 @@ func drawPlan(seed uint64) *plan {
 		epochDuration:    drawElement(random, 1500*time.Millisecond, 2*time.Second, 3*time.Second, 5*time.Second, 24*time.Hour),
 		fee:              drawElement[uint64](random, 0, 3),
 		maxClockSkew:     drawElement(random, 0, 50*time.Millisecond, protocol.MaxClockDrift),
+		roundTrip:        drawElement(random, 8*time.Millisecond, 50*time.Millisecond),
 		meanBatchGap:     drawDuration(random, 150*time.Millisecond, time.Second),
 		checkpointBlocks: drawElement[uint64](random, 4, 16, 4096),
 		maxCatchUpBytes:  drawElement[uint64](random, 16<<10, 64<<10, 64<<20),
@@ -90,11 +102,36 @@ func drawPlan(seed uint64) *plan {
 	if seed%longRunInterval == 0 {
 		p.faultPeriod, p.epochDuration = longFaultPeriod, time.Second
 	}
+	if seed%byzantineRunInterval == 1 {
+		p.selectBehavior(drawElement(random, ListBehaviors(byzantine.RoleValidator|byzantine.RoleGateway)...))
+	}
 	return p
+}
+
+// selectBehavior gives the first shard profileByzantine with name, and keeps at most one other shard.
+func (p *plan) selectBehavior(name byzantine.Name) {
+	random := rand.New(rand.NewPCG(p.seed, 3))
+	memberCount := drawElement(random, 4, 7, 7, 10, 16)
+	shard := shardPlan{
+		profile: profileByzantine, stakes: slices.Repeat([]uint64{10}, memberCount), gatewayBehaviors: make([]byzantine.Name, 2),
+		behaviors: make([]byzantine.Name, memberCount), mayLoseDisk: make([]bool, memberCount),
+	}
+	if slices.Contains(ListBehaviors(byzantine.RoleValidator), name) {
+		copy(shard.behaviors, slices.Repeat([]byzantine.Name{name}, (memberCount-1)/3))
+	}
+	if slices.Contains(ListBehaviors(byzantine.RoleGateway), name) {
+		shard.gatewayBehaviors = append(shard.gatewayBehaviors, name)
+	}
+	p.faultPeriod, p.shards = byzantineFaultPeriod, p.shards[:min(2, len(p.shards))]
+	p.shards[0] = shard
+	if name == byzantine.All {
+		p.faultPeriod *= 3
+	}
 }
 
 func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 	p := shardPlan{profile: profile, meanFaultGap: drawDuration(random, 300*time.Millisecond, 4*time.Second)}
+	p.gatewayBehaviors = make([]byzantine.Name, drawElement(random, 1, 1, 2))
 	// In the first three no member holds a third, which a member that joins by staking must not.
 	stakeSets := [][]uint64{
 		{25, 25, 25, 25}, {20, 20, 20, 20, 20}, {32, 23, 23, 22}, {20, 15, 13, 13, 13, 13, 13}, {35, 32, 31, 2}, {10, 10, 10, 10, 10, 10},
@@ -103,7 +140,7 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 		stakeSets = stakeSets[:3]
 	}
 	p.stakes = drawElement(random, stakeSets...)
-	p.behaviours = make([]behaviour, len(p.stakes))
+	p.behaviors = make([]byzantine.Name, len(p.stakes))
 	p.mayLoseDisk = make([]bool, len(p.stakes))
 	var totalStake, faultyStake uint64
 	for _, stake := range p.stakes {
@@ -111,7 +148,7 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 	}
 	order := random.Perm(len(p.stakes))
 	if random.IntN(2) == 0 {
-		// Validator 0 is a leader, and most behaviours need one.
+		// Validator 0 is a leader, and most behaviors need one.
 		position := slices.Index(order, 0)
 		order[0], order[position] = order[position], order[0]
 	}
@@ -124,7 +161,7 @@ func drawShardPlan(random *rand.Rand, profile profile) shardPlan {
 			if random.IntN(3) == 0 {
 				p.mayLoseDisk[index] = true
 			} else {
-				p.behaviours[index] = drawElement(random, behaviours...)
+				p.behaviors[index] = drawElement(random, ListBehaviors(byzantine.RoleValidator)...)
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/replica"
 	"github.com/nalora/nalora/internal/store"
@@ -23,6 +24,11 @@ type process struct {
 	host    *host
 	replica *replica.Replica
 	isDead  bool
+	// component is the replica, inside the gateway and the Byzantine node unless they are nil.
+	component peer.Component
+	gateway   *gateway
+	byzantine *byzantine.Node
+	network   peer.Network // Follows Send.
 
 	routes       peer.Routes
 	inboundPeers map[peer.ID]bool // Peers that have connected, and so are reachable without an address.
@@ -34,7 +40,6 @@ type process struct {
 	sendsUntilCrash int // Zero unless a fault has set it.
 	newestVotes     sentVotes
 	inheritedViews  map[uint64]uint64 // host.signedViews at the start.
-	tampering       tamperingState
 }
 
 // runOnLoop runs callback now, or when the host resumes.
@@ -87,7 +92,7 @@ func (p *process) runTick(now time.Time) {
 		return
 	}
 	delay := maxTickInterval
-	if deadline := p.replica.Tick(now); !deadline.IsZero() {
+	if deadline := p.component.Tick(now); !deadline.IsZero() {
 		delay = min(delay, deadline.Sub(now))
 	}
 	p.idleTickCount++
@@ -118,9 +123,7 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	if topic == peer.TopicConsensus {
 		p.observeMessage(payload)
 	}
-	for _, sent := range p.applyBehaviour(to, topic, payload) {
-		p.host.shard.network.transmitMessage(p, to, topic, sent)
-	}
+	p.network.Send(to, topic, payload)
 	if p.sendsUntilCrash > 0 {
 		p.sendsUntilCrash--
 		if p.sendsUntilCrash == 0 {
@@ -129,16 +132,24 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	}
 }
 
+// link is the peer.Network below any Byzantine behavior.
+type link struct{ process *process }
+
+func (l link) Send(to peer.ID, topic peer.Topic, payload []byte) {
+	if !l.process.isDead {
+		l.process.host.shard.network.transmitMessage(l.process, to, topic, payload)
+	}
+}
+
 func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 	p.handleInput(func(now time.Time) {
-		err := p.replica.Handle(now, from.id, topic, payload)
+		err := p.component.Handle(now, from.id, topic, payload)
 		if err == nil {
 			return
 		}
 		s := p.host.shard
 		s.logEvent("%s refuses a %s message of %s: %v", p.host, topic, from, err)
-		// A corrupter can flip the kind of its own sync request, and then receives another kind of answer.
-		isAnswerToCorruptRequest := topic == peer.TopicSync && p.host.behaviour == behaviourCorrupter
+		isAnswerToCorruptRequest := topic == peer.TopicSync && p.byzantine != nil && p.byzantine.GetCounts()[byzantine.CorruptMessages] > 0
 		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() && !isAnswerToCorruptRequest {
 			s.reportViolation(TagRuntime, "%s cannot decode a %s message of %s: %v", p.host, topic, from, err)
 		}

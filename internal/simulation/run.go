@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/byzantine"
 )
 
 // Tag names the promise that a violation breaks.
@@ -41,7 +43,14 @@ type Result struct {
 }
 
 // RunSeed simulates one seed. Unless trace is nil, it receives the faults, the commits and the replicas' logs.
-func RunSeed(seed uint64, trace io.Writer) Result { return runPlan(drawPlan(seed), trace) }
+// Unless behavior is empty, the first shard suffers only that one of ListBehaviors.
+func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
+	plan := drawPlan(seed)
+	if behavior != "" {
+		plan.selectBehavior(behavior)
+	}
+	return runPlan(plan, trace)
+}
 
 func runPlan(plan *plan, trace io.Writer) (result Result) {
 	w := newWorld(plan, trace)
@@ -57,7 +66,7 @@ func runPlan(plan *plan, trace io.Writer) (result Result) {
 
 // RunSeeds simulates the seeds from first to last inclusive on workerCount goroutines. It passes the results
 // to report one at a time, in order of completion, and starts no seed once ctx has ended.
-func RunSeeds(ctx context.Context, first, last uint64, workerCount int, report func(Result)) error {
+func RunSeeds(ctx context.Context, first, last uint64, behavior byzantine.Name, workerCount int, report func(Result)) error {
 	if first > last || workerCount < 1 {
 		return fmt.Errorf("seeds %d..%d on %d workers: expected an ascending range and at least 1 worker", first, last, workerCount)
 	}
@@ -66,7 +75,7 @@ func RunSeeds(ctx context.Context, first, last uint64, workerCount int, report f
 	group.SetLimit(workerCount)
 	for seed := first; ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			result := RunSeed(seed, nil)
+			result := RunSeed(seed, behavior, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			report(result)

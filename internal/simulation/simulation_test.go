@@ -20,7 +20,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	counts := map[string]int{}
-	err := RunSeeds(ctx, 1, *lastSeed, runtime.GOMAXPROCS(0), func(result Result) {
+	err := RunSeeds(ctx, 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Violation != nil && ctx.Err() == nil {
 			t.Errorf("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
 			if string(result.Violation.Tag) == *stopTag {
@@ -40,8 +40,8 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 func TestSeedDeterminesTheTrace(t *testing.T) {
 	var previous Result
 	for seed := range uint64(5) {
-		result := RunSeed(seed, nil)
-		require.Equal(t, result, RunSeed(seed, io.Discard))
+		result := RunSeed(seed, "", nil)
+		require.Equal(t, result, RunSeed(seed, "", io.Discard))
 		require.NotEqual(t, previous.TraceHash, result.TraceHash)
 		previous = result
 	}

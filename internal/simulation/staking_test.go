@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/byzantine"
 )
 
 // maxScenarioSeeds bounds the search for a run in which all the events of a scenario happen.
@@ -44,7 +46,7 @@ func TestStakingScenarios(t *testing.T) {
 				}
 				if test.hasTwin {
 					p.shards[0].stakes = []uint64{25, 25, 25, 25}
-					p.shards[0].behaviours = []behaviour{behaviourTwin, "", "", ""}
+					p.shards[0].behaviors = []byzantine.Name{behaviorTwin, "", "", ""}
 					p.shards[0].mayLoseDisk = make([]bool, 4)
 				}
 				result := runPlan(p, nil)

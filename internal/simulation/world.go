@@ -51,12 +51,12 @@ type shard struct {
 	allocations protocol.Allocations
 	accounts    []*account
 	validators  []*host
-	// follower never fails. It is the seed and the gateway's identity.
-	follower *host
+	// gateways never crash. The first is honest, and is the other shards' seed.
+	gateways []*host
+	sent     []*protocol.Transaction
 
 	history    []*ledger.Result      // Finalized blocks; height 1 is at index 0.
 	committees []*protocol.Committee // By epoch.
-	gateway    gateway
 	votes      voteHistory
 	progress   progressState
 	wallet     wallet
@@ -92,7 +92,7 @@ func (w *world) createShard(id protocol.ShardID) *shard {
 	}
 	for index, stake := range s.stakes {
 		validator := s.createHost(w.generateKey(), w.generateKey())
-		validator.behaviour, validator.mayLoseDisk = s.behaviours[index], s.mayLoseDisk[index]
+		validator.behavior, validator.mayLoseDisk = s.behaviors[index], s.mayLoseDisk[index]
 		s.validators = append(s.validators, validator)
 		entry.Supply += stake
 		entry.Validators = append(entry.Validators, protocol.GenesisValidator{
@@ -100,13 +100,16 @@ func (w *world) createShard(id protocol.ShardID) *shard {
 		})
 	}
 	for _, validator := range s.validators {
-		if validator.behaviour == behaviourTwin {
+		if validator.behavior == behaviorTwin {
 			twin := s.createHost(validator.nodeKey, validator.consensusKey)
-			twin.behaviour = behaviourTwin
+			twin.behavior = behaviorTwin
 			s.validators = append(s.validators, twin)
 		}
 	}
-	s.follower = s.createHost(w.generateKey(), nil)
+	for _, behavior := range s.gatewayBehaviors {
+		created := s.createHost(w.generateKey(), nil)
+		created.behavior, s.gateways = behavior, append(s.gateways, created)
+	}
 	w.genesis.Shards = append(w.genesis.Shards, entry)
 	s.committees = []*protocol.Committee{w.genesis.BuildCommittee(id)}
 	return s
@@ -121,7 +124,11 @@ func (w *world) generateKey() *protocol.PrivateKey {
 func (w *world) runScenario() {
 	for _, created := range w.hosts {
 		created.installSigner(true)
-		w.RunAfter(drawDuration(w.random, time.Millisecond, 100*time.Millisecond), created.startProcess)
+		if created.isGateway() {
+			created.startProcess()
+		} else {
+			w.RunAfter(drawDuration(w.random, time.Millisecond, 100*time.Millisecond), created.startProcess)
+		}
 	}
 	for _, s := range w.shards {
 		w.logEvent("shard %d: %+v, epochs of %s, faults until %s", s.id, s.shardPlan, w.plan.epochDuration, w.plan.faultPeriod)
@@ -132,9 +139,9 @@ func (w *world) runScenario() {
 	for w.violation == nil {
 		w.RunUntil(checkInterval, func() bool { return w.violation != nil })
 		for _, s := range w.shards {
-			s.sendInventory()
 			s.advanceTurnover()
 			s.checkLiveness()
+			s.checkTransferWaits()
 			s.checkLightClient()
 		}
 		w.checkSettlementTimes()
@@ -152,6 +159,9 @@ func (w *world) runScenario() {
 	for _, s := range w.shards {
 		s.checkVoteHistory()
 		s.checkFinalBalances()
+	}
+	for _, h := range w.hosts {
+		h.killProcess()
 	}
 }
 
