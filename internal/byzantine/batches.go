@@ -1,16 +1,21 @@
 package byzantine
 
 import (
+	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/mempool"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/replica"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 // maxOversizedTransactions of the largest size fit into one batch.
 const maxOversizedTransactions = mempool.MaxBatchBytes / (protocol.MaxPayloadBytes + 256)
+
+const oversizedBlockBatches = 8
 
 func (n *Node) encodeBatch(transactions []*protocol.Transaction) []byte {
 	return codec.Encode(&mempool.Batch{Salt: n.config.Random.Uint64(), Transactions: transactions})
@@ -61,7 +66,8 @@ type duplicateBatches struct{ transactions []*protocol.Transaction }
 
 func (b *duplicateBatches) sendFlood(n *Node) {
 	if b.transactions == nil {
-		b.transactions = n.buildTransactions(n.config.Flood.TransactionCount, func(content protocol.TransactionContent) *protocol.Transaction {
+		count := n.config.Flood.TransactionCount
+		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
 			return content.Sign(n.config.NodeKey)
 		})
 	}
@@ -72,16 +78,56 @@ func (b *duplicateBatches) sendFlood(n *Node) {
 // member proposes them, every other must fetch them.
 type oversizedBatches struct{ transactions []*protocol.Transaction }
 
-func (b *oversizedBatches) sendFlood(n *Node) {
+func (b *oversizedBatches) createBatch(n *Node) *mempool.Batch {
 	if b.transactions == nil {
 		count := min(n.config.Flood.TransactionCount, maxOversizedTransactions)
 		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
-			content.Kind, content.Payload = protocol.KindResolution, make([]byte, protocol.MaxPayloadBytes)
-			content.Recipient, content.Amount = protocol.Address{}, 0
+			content.Kind, content.Amount, content.Payload = protocol.KindResolution, 0, make([]byte, protocol.MaxPayloadBytes)
 			return content.Sign(n.config.NodeKey)
 		})
 	}
+	return &mempool.Batch{Salt: n.config.Random.Uint64(), Transactions: b.transactions}
+}
+
+func (b *oversizedBatches) sendFlood(n *Node) {
 	if members := n.listHonestMembers(); len(members) > 0 {
-		n.sendAfter(0, members[n.config.Random.IntN(len(members))], peer.TopicBatch, n.encodeBatch(b.transactions))
+		n.sendAfter(0, members[n.config.Random.IntN(len(members))], peer.TopicBatch, codec.Encode(b.createBatch(n)))
 	}
+}
+
+// oversizedBlocks adds such batches to its own proposals, and serves them to the members that fetch them.
+type oversizedBlocks struct {
+	source  oversizedBatches
+	view    uint64
+	ids     []protocol.Hash
+	replies map[protocol.Hash][]byte
+}
+
+func (b *oversizedBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
+	editProposal(message, func(proposal *proposalPayload) {
+		if b.view != message.Sender.View {
+			b.view, b.ids, b.replies = message.Sender.View, nil, map[protocol.Hash][]byte{}
+			for range oversizedBlockBatches {
+				batch := b.source.createBatch(n)
+				id := batch.ComputeID()
+				b.ids = append(b.ids, id)
+				b.replies[id] = codec.Encode(&replica.FetchMessage{Kind: replica.FetchBatchReply, Batch: codec.Encode(batch)})
+			}
+		}
+		ids := slices.Concat(b.ids, proposal.Body.BatchIDs)
+		proposal.Body.BatchIDs = ids[:min(len(ids), protocol.MaxBlockBatches)]
+	})
+	return 0
+}
+
+func (b *oversizedBlocks) filterInbound(n *Node, from peer.ID, topic peer.Topic, payload []byte) bool {
+	var request replica.FetchMessage
+	if topic == peer.TopicFetch && codec.Decode(payload, &request) == nil {
+		for _, id := range request.BatchIDs {
+			if reply := b.replies[id]; reply != nil {
+				n.sendAfter(0, from, topic, reply)
+			}
+		}
+	}
+	return true
 }

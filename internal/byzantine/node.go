@@ -25,6 +25,7 @@ type Flood struct {
 type Config struct {
 	Network peer.Network
 	NodeKey *protocol.PrivateKey
+	Address string // The node's own peer address.
 	// Accomplices are the node keys of the shard's Byzantine nodes, which help each other.
 	Accomplices []peer.ID
 	Flood       Flood

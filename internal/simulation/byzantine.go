@@ -40,7 +40,8 @@ func (p *process) newByzantineNode() *byzantine.Node {
 		}
 	}
 	return byzantine.NewNode(byzantine.Config{
-		Network: link{p}, NodeKey: h.nodeKey, Accomplices: accomplices, Flood: flood, Random: s.random, GetTime: h.getTime,
+		Network: link{p}, NodeKey: h.nodeKey, Address: h.getAddress(),
+		Accomplices: accomplices, Flood: flood, Random: s.random, GetTime: h.getTime,
 		GetBehavior: func(time.Time) byzantine.Name {
 			if p.replica == nil || !s.isFaultPeriod() {
 				return ""

@@ -55,7 +55,8 @@ func (s *shard) checkTransferWaits() {
 		destination := s.shards[wait.submitted.Recipient.Shard]
 		switch {
 		case !wait.request.isAnswered:
-			s.checkFact(TagLiveness, !s.isOverdue(wait.since), "shard %d has had a connected quorum for %s, but %s has waited since %s (debited=%t)",
+			s.checkFact(TagLiveness, !s.isOverdue(wait.since),
+				"shard %d has had a connected quorum for %s, but %s has waited since %s (debited=%t)",
 				s.id, s.computeBound(), wait.submitted.ID, wait.since, wait.submitted.isDebited)
 		case s.ledger.isFinal(wait.submitted):
 			return true

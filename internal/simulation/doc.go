@@ -4,6 +4,6 @@
 // exactly. A run has a fault period, after which all faults end and the network must converge. Faults stay
 // within the fault model; plan.go says how. There is one checker per promise, each in a check_*.go file.
 //
-// Only the network, the clock, the disks and the gateways are simulated. A Byzantine validator is a
-// production replica whose outgoing messages pass through a behavior that holds its keys.
+// Only the network, the clock, the disks and the clients are simulated. A gateway is the production pool on a
+// following replica. A Byzantine node is a production one inside a byzantine.Node.
 package simulation

@@ -49,6 +49,9 @@ var faults = []fault{
 func (s *shard) startFaults() {
 	s.startTwins()
 	if s.profile == profileByzantine {
+		if s.random.IntN(2) == 0 {
+			s.RunAfter(drawDuration(s.random, 2*time.Second, s.plan.faultPeriod/2), s.injectHonestRestart)
+		}
 		return
 	}
 	s.repeatAtRandom(s.meanFaultGap, func() {
@@ -147,6 +150,16 @@ func (s *shard) injectDiskLoss(duration time.Duration) {
 			validator.restartProcess(min(duration, s.drawDowntime()))
 			validator.loseDisk(drawElement(s.random, losses...))
 		}
+	}
+}
+
+// injectHonestRestart makes the quorum of the honest members depend on one that must recover beside Byzantine ones.
+func (s *shard) injectHonestRestart() {
+	victim := drawElement(s.random, slices.DeleteFunc(slices.Clone(s.validators), (*host).isByzantine)...)
+	s.countEvent("fault honest_restart")
+	victim.restartProcess(s.drawDowntime())
+	if s.random.IntN(2) == 0 {
+		victim.loseDisk(diskEmptyData)
 	}
 }
 

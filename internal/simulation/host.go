@@ -174,7 +174,10 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		Chain: chain.Config{
 			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
 			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
-			Limits:          chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1},
+			Limits: chain.Limits{
+				SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
+				SnapshotAnswerBytes: s.plan.snapshotResponseBytes,
+			},
 		},
 		Directory: directory.Config{
 			Genesis:   s.genesis,

@@ -38,8 +38,8 @@ const (
 	profileTurnover profile = "turnover"
 	// The same, with all members at once.
 	profileDisjoint profile = "disjoint"
-	// Just under a third of the stake, the first leaders, and a gateway collude in one behavior. No other fault
-	// suspends the liveness promise.
+	// Just under a third of the stake, the first leaders, and a gateway collude in one behavior. The only other
+	// fault is one short restart of an honest validator, so the liveness promise applies almost throughout.
 	profileByzantine profile = "byzantine"
 )
 
@@ -54,6 +54,7 @@ type plan struct {
 	meanBatchGap  time.Duration // Per shard.
 	// These two are small in most runs, so that restarts and joins go through checkpoints and snapshots.
 	checkpointBlocks, maxCatchUpBytes uint64
+	snapshotResponseBytes             uint64 // 1 makes each part of a snapshot a response of its own.
 	shards                            []shardPlan
 }
 
@@ -83,13 +84,14 @@ func drawPlan(seed uint64) *plan {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := &plan{
 		seed: seed, faultPeriod: drawDuration(random, 4*time.Second, 10*time.Second),
-		epochDuration:    drawElement(random, 1500*time.Millisecond, 2*time.Second, 3*time.Second, 5*time.Second, 24*time.Hour),
-		fee:              drawElement[uint64](random, 0, 3),
-		maxClockSkew:     drawElement(random, 0, 50*time.Millisecond, protocol.MaxClockDrift),
-		roundTrip:        drawElement(random, 8*time.Millisecond, 50*time.Millisecond),
-		meanBatchGap:     drawDuration(random, 150*time.Millisecond, time.Second),
-		checkpointBlocks: drawElement[uint64](random, 4, 16, 4096),
-		maxCatchUpBytes:  drawElement[uint64](random, 16<<10, 64<<10, 64<<20),
+		epochDuration:         drawElement(random, 1500*time.Millisecond, 2*time.Second, 3*time.Second, 5*time.Second, 24*time.Hour),
+		fee:                   drawElement[uint64](random, 0, 3),
+		maxClockSkew:          drawElement(random, 0, 50*time.Millisecond, protocol.MaxClockDrift),
+		roundTrip:             drawElement(random, 8*time.Millisecond, 50*time.Millisecond),
+		meanBatchGap:          drawDuration(random, 150*time.Millisecond, time.Second),
+		checkpointBlocks:      drawElement[uint64](random, 4, 16, 4096),
+		maxCatchUpBytes:       drawElement[uint64](random, 16<<10, 64<<10, 64<<20),
+		snapshotResponseBytes: drawElement[uint64](random, 1, 1, 1<<20),
 	}
 	for range drawElement(random, 1, 2, 2, 2, 3) {
 		shard := drawShardPlan(random, drawElement(random,

@@ -86,7 +86,8 @@ func createInterceptor(ctx context.Context, process *node.Node, observed *chain.
 	}
 	current.Store(plan)
 	config := byzantine.Config{
-		Network: process.Network.Transport, NodeKey: process.Key, Accomplices: plan.Accomplices, Flood: flood,
+		Network: process.Network.Transport, NodeKey: process.Key, Address: process.Config.Advertise,
+		Accomplices: plan.Accomplices, Flood: flood,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), GetTime: time.Now, GetCommitted: observed.GetCommitted,
 		GetBehavior:     func(now time.Time) byzantine.Name { return current.Load().selectBehavior(now) },
 		GetConsensusKey: func(*protocol.StakeDocument) *protocol.PrivateKey { return nil },

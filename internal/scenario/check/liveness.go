@@ -34,7 +34,7 @@ func checkLiveness(h *history.History, verdict *Verdict) {
 	for wait := range listWaits(h) {
 		wait.BeginMicros = findBacklogEnd(backlogs[wait.shard], wait.BeginMicros)
 		if verdict.fails(wait.ComputeLength() <= wait.bound.Microseconds()) {
-			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d had a quorum and an honest gateway; the bound is %s",
+			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d was online; the bound is %s",
 				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard, wait.bound)
 		}
 	}
@@ -54,7 +54,8 @@ func checkCertificationGaps(shard *history.Shard, verdict *Verdict) {
 
 // computeBound returns the promised bound for the longest round trip within interval.
 func computeBound(shard *history.Shard, interval history.Interval) time.Duration {
-	return computeLivenessBound(findMaximum(shard, interval, func(condition *history.Condition) time.Duration { return condition.RoundTrip }))
+	roundTrip := findMaximum(shard, interval, func(condition *history.Condition) time.Duration { return condition.RoundTrip })
+	return computeLivenessBound(roundTrip)
 }
 
 func computeLivenessBound(roundTrip time.Duration) time.Duration {
@@ -113,6 +114,7 @@ func listWaits(h *history.History) iter.Seq[transferWait] {
 		if _, isKnown := outages[path]; !isKnown {
 			outages[path] = listRouteOutages(h, path)
 		}
+		wait.shard = path.destination
 		shard := h.Shards[wait.shard]
 		faultyCount := findMaximum(shard, wait.Interval, func(condition *history.Condition) int { return condition.FaultyGatewayCount })
 		for online := range subtractOutages(wait.Interval, outages[path]) {
@@ -140,10 +142,12 @@ func listWaits(h *history.History) iter.Seq[transferWait] {
 			if resultMicros == record.Never {
 				resultMicros = outcome.FinalMicros
 			}
-			debit := transferWait{Interval: getInterval(h.Rows[index].OffsetMicros, resultMicros), rowIndex: index, shard: source, step: "debit"}
-			credit := transferWait{Interval: getInterval(resultMicros, outcome.FinalMicros), rowIndex: index, shard: destination, step: "credit"}
-			hasCredit := source != destination && outcome.DebitedMicros != record.Never
-			if !listStepWaits(debit, route{source, source}, yield) || (hasCredit && !listStepWaits(credit, route{source, destination}, yield)) {
+			debit := transferWait{Interval: getInterval(h.Rows[index].OffsetMicros, resultMicros), rowIndex: index, step: "debit"}
+			if !listStepWaits(debit, route{source, source}, yield) {
+				return
+			}
+			credit := transferWait{Interval: getInterval(resultMicros, outcome.FinalMicros), rowIndex: index, step: "credit"}
+			if source != destination && outcome.DebitedMicros != record.Never && !listStepWaits(credit, route{source, destination}, yield) {
 				return
 			}
 		}

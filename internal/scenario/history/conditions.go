@@ -82,7 +82,9 @@ func (h *History) listDiskLosses(shard *Shard) (losses []diskLoss, downloadEnds 
 }
 
 // completeLogs removes from hasIncompleteLog the running members that reach complete logs with a third of the stake.
-func (h *History) completeLogs(shard *Shard, micros int64, hasCompleteLog func(scenario.Process) bool, hasIncompleteLog map[scenario.Process]bool) {
+func (h *History) completeLogs(
+	shard *Shard, micros int64, hasCompleteLog func(scenario.Process) bool, hasIncompleteLog map[scenario.Process]bool,
+) {
 	stakeBySide, totalStake := h.sumStakeBySide(shard, micros, hasCompleteLog)
 	for member := range hasIncompleteLog {
 		side, canReceive := h.findSide(member, micros)

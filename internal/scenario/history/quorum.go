@@ -80,7 +80,7 @@ func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Membe
 // hasQuorum reports whether running members on one side of every partition hold more than 2/3 of the stake.
 func (h *History) hasQuorum(shard *Shard, micros int64, isCounted func(scenario.Process) bool) bool {
 	stakeBySide, totalStake := h.sumStakeBySide(shard, micros, isCounted)
-	return slices.ContainsFunc(slices.Collect(maps.Values(stakeBySide)), func(stake uint64) bool { return ExceedsTwoThirds(stake, totalStake) })
+	return ExceedsTwoThirds(slices.Max(slices.AppendSeq([]uint64{0}, maps.Values(stakeBySide))), totalStake)
 }
 
 // sumStakeBySide sums the stake of the running members that satisfy isCounted, by the result of findSide.
