@@ -103,6 +103,8 @@ func (q *Queue) releaseSlot(current *flow, cost time.Duration) {
 		close(q.removeWaiter(next, next.waiters.Front()))
 	} else {
 		q.freeSlotCount++
+		// Use of capacity that no other source requested does not count in the next contention.
+		q.virtualTime = max(q.virtualTime, current.charge) + q.burst
 	}
 }
 

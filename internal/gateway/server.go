@@ -14,24 +14,24 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/service"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/node"
 )
 
 const (
 	maxConnections          = 16384
 	maxStreamsPerConnection = 4096
-	maxHeaderBytes          = 16 << 10
 	// connectionWindowBytes keeps one connection at 50,000 transfers/s over a round trip of 400 ms.
 	connectionWindowBytes = 4<<20 - 1
-	requestReadTimeout    = 15 * time.Second // For the TLS handshake, and for a request's headers and body.
-	idleTimeout           = time.Minute
-	pingInterval          = 30 * time.Second
+	// maxFrameBytes bounds the buffer that a connection allocates for a frame before its bytes arrive.
+	maxFrameBytes = 16 << 10
+	pingInterval  = 30 * time.Second
 )
 
 // apiServer serves the public API on one listener.
 type apiServer struct {
 	server   *http.Server
-	listener *httplimit.Listener
+	listener net.Listener
 	// handlers is shared by the requests in progress, so that closing can wait for them.
 	handlers sync.RWMutex
 }
@@ -39,23 +39,23 @@ type apiServer struct {
 func listenAPI(ctx context.Context, process *node.Node, handlers *service.Service, mux *http.ServeMux) (*apiServer, error) {
 	settings, logger := process.Config, process.Logger
 	limiter := httplimit.New(httplimit.Config{
+		CoreCount:         process.ComputeWorkers,
 		RequestsPerSecond: cmp.Or(settings.Gateway.ClientRequestsPerSecond, config.DefaultClientRequestsPerSecond),
-		ExemptNetworks:    settings.Gateway.ListUnlimitedNetworks(), WriteRefusal: handlers.WriteRefusal,
+		ExemptNetworks:    settings.Gateway.ListUnlimitedNetworks(),
+		WriteRefusal: func(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
+			setOriginHeaders(writer.Header(), request)
+			handlers.WriteRefusal(writer, request, refusal)
+		},
 	})
 	s := &apiServer{}
-	s.server = &http.Server{
-		Handler:        s.trackRequests(allowAnyOrigin(limiter.WrapHandler(mux))),
-		ConnContext:    limiter.AttachClient,
-		Protocols:      new(http.Protocols),
-		ReadTimeout:    requestReadTimeout,
-		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: httplimit.WriteTimeout,
-			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: api.MaxRequestBytes,
-		},
+	s.server = limiter.NewServer(s.trackRequests(allowAnyOrigin(mux)))
+	s.server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
+	s.server.HTTP2 = &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreamsPerConnection, SendPingTimeout: pingInterval, WriteByteTimeout: httpserver.WriteTimeout,
+		MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: api.MaxRequestBytes,
+		MaxReadFrameSize: maxFrameBytes,
 	}
+	s.server.Protocols = new(http.Protocols)
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(true)
 	s.server.Protocols.SetUnencryptedHTTP2(true)
@@ -70,8 +70,11 @@ func listenAPI(ctx context.Context, process *node.Node, handlers *service.Servic
 	if err != nil {
 		return nil, fmt.Errorf(`key "api_listen": %w`, err)
 	}
-	s.listener = httplimit.NewListener(listener, process.ComputeWorkers, maxConnections)
-	s.server.ConnState = s.listener.TrackState
+	connectionLimit := httpserver.ComputeConnectionLimit(maxConnections)
+	if connectionLimit < maxConnections {
+		logger.Warn("the limit on open files restricts the API's connections", "connections", connectionLimit, "maximum", maxConnections)
+	}
+	s.listener = httpserver.NewListener(listener, connectionLimit)
 	return s, nil
 }
 
@@ -108,10 +111,7 @@ func (s *apiServer) trackRequests(next http.Handler) http.Handler {
 func allowAnyOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		header.Set("Access-Control-Allow-Origin", "*")
-		if request.Header.Get("Origin") != "" {
-			header.Set("Access-Control-Expose-Headers", "*")
-		}
+		setOriginHeaders(header, request)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return
@@ -120,4 +120,11 @@ func allowAnyOrigin(next http.Handler) http.Handler {
 		header.Set("Access-Control-Max-Age", "86400")
 		writer.WriteHeader(http.StatusNoContent)
 	})
+}
+
+func setOriginHeaders(header http.Header, request *http.Request) {
+	header.Set("Access-Control-Allow-Origin", "*")
+	if request.Header.Get("Origin") != "" {
+		header.Set("Access-Control-Expose-Headers", "*")
+	}
 }

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// connectionIdleUnit is about one round trip, for which a connection in use waits for its client.
-	connectionIdleUnit = 100 * time.Millisecond
+	// minIdleUnit is about one round trip, for which a connection in use waits for its client.
+	minIdleUnit = 100 * time.Millisecond
+	// replacementInterval bounds how often equal sources replace each other's idle connections, because a replacement
+	// costs several times as much as a rejection.
+	replacementInterval = 200 * time.Microsecond
 	// fullPollInterval is how often a new source's connection retries while no other one can be closed for it.
 	fullPollInterval = 10 * time.Millisecond
 	// maxReservedFiles covers a node's peer connections and its data files.
@@ -37,7 +40,8 @@ type Listener struct {
 // NewListener wraps inner, which must be a TCP listener.
 func NewListener(inner net.Listener, maxConnections int) *Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Listener{Listener: inner, pool: fairshare.NewPool(int64(maxConnections), connectionIdleUnit), ctx: ctx, cancel: cancel}
+	idleUnit := max(minIdleUnit, time.Duration(maxConnections)*replacementInterval)
+	return &Listener{Listener: inner, pool: fairshare.NewPool(int64(maxConnections), idleUnit), ctx: ctx, cancel: cancel}
 }
 
 // Accept implements net.Listener. Its result is an idle *Connection.
@@ -96,11 +100,11 @@ func (c *Connection) GetRemoteAddress() netip.AddrPort {
 	return netip.AddrPortFrom(remote.Addr().Unmap().WithZone(""), remote.Port())
 }
 
-// RunBusy calls wait, during which the connection waits for the server and is not idle. Its ctx ends with the connection.
-func (c *Connection) RunBusy(wait func(ctx context.Context) error) error {
+// RunBusy calls wait, during which the connection waits for the server and is not idle.
+func (c *Connection) RunBusy(wait func() error) error {
 	c.addRequests(1)
 	defer c.addRequests(-1)
-	return wait(c.ctx)
+	return wait()
 }
 
 func (c *Connection) addRequests(count int) {

@@ -2,12 +2,17 @@ package httplimit
 
 import (
 	"context"
-	"net"
+	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/internal/fairshare"
 )
 
 const (
@@ -21,37 +26,112 @@ const (
 	maxPenalty     = 16 * suspectPenalty
 )
 
-// Client is one remote address, or one connection from an exempt address.
+// Estimates of CPU time. Only their ratios matter, because the work pacer measures the real total.
+const (
+	readCost    = 10 * time.Microsecond
+	byteCost    = 30 * time.Nanosecond
+	requestCost = 60 * time.Microsecond
+	// resultCredit covers a request with one transaction twice, so a client that settles transfers takes no turns.
+	resultCredit = 250 * time.Microsecond
+	maxCredit    = 250 * time.Millisecond // It also bounds a client's debt.
+)
+
+// Client is one IPv4 address or IPv6 /64, or one connection from an exempt address.
 type Client struct {
+	source      fairshare.Source
 	requestRate *rate.Limiter
-	usedBytes   [classCount]int64 // Guarded by the mutex of each class's budget.
+	workPacer   *pacer
 	penalty     atomic.Int64
+
+	mutex  sync.Mutex
+	credit time.Duration // The work that the client may cause without a turn. It is negative after unpaid work.
 }
 
+// clientKey selects the client of a connection in a context.
 type clientKey struct{}
 
-// GetClient returns the client of a request's context.
-func GetClient(ctx context.Context) *Client { return ctx.Value(clientKey{}).(*Client) }
+func (l *Limiter) isExempt(address netip.Addr) bool {
+	return slices.ContainsFunc(l.config.ExemptNetworks, func(network netip.Prefix) bool { return network.Contains(address) })
+}
 
-// AttachClient is the ConnContext of an http.Server.
-func (l *Limiter) AttachClient(ctx context.Context, connection net.Conn) context.Context {
-	remote, _ := netip.ParseAddrPort(connection.RemoteAddr().String())
-	return context.WithValue(ctx, clientKey{}, l.findClient(remote.Addr().Unmap()))
+func (c *Client) isExempt() bool { return c.source.Port != 0 }
+
+func (l *Limiter) findConnectionClient(remote netip.AddrPort) *Client {
+	if !l.isExempt(remote.Addr()) {
+		return l.findClient(remote.Addr())
+	}
+	source := fairshare.Source{Network: netip.PrefixFrom(remote.Addr(), remote.Addr().BitLen()), Port: remote.Port()}
+	return &Client{source: source, requestRate: rate.NewLimiter(rate.Inf, 0), workPacer: l.workPacer}
+}
+
+// findRequestClient believes X-Forwarded-For from its end, as far as exempt addresses have appended to it.
+func (l *Limiter) findRequestClient(request *http.Request) *Client {
+	client := request.Context().Value(clientKey{}).(*Client)
+	if !client.isExempt() {
+		return client
+	}
+	for _, field := range slices.Backward(strings.Split(strings.Join(request.Header.Values("X-Forwarded-For"), ","), ",")) {
+		address, err := netip.ParseAddr(strings.TrimSpace(field))
+		if err != nil {
+			break
+		}
+		if address = address.Unmap(); !l.isExempt(address) {
+			return l.findClient(address)
+		}
+	}
+	return client
 }
 
 func (l *Limiter) findClient(address netip.Addr) *Client {
-	if slices.ContainsFunc(l.config.ExemptNetworks, func(network netip.Prefix) bool { return network.Contains(address) }) {
-		return &Client{requestRate: rate.NewLimiter(rate.Inf, 0)}
-	}
 	network, _ := address.Prefix(min(address.BitLen(), ipv6ClientBits))
 	client, isKnown := l.clients.Get(network)
 	if !isKnown {
-		client = &Client{requestRate: rate.NewLimiter(rate.Limit(l.config.RequestsPerSecond), burstSeconds*l.config.RequestsPerSecond)}
+		client = &Client{
+			source: fairshare.NewSource(address), workPacer: l.workPacer,
+			requestRate: rate.NewLimiter(rate.Limit(l.config.RequestsPerSecond), burstSeconds*l.config.RequestsPerSecond),
+		}
 		if previous, wasAdded, _ := l.clients.PeekOrAdd(network, client); wasAdded {
 			return previous
 		}
 	}
 	return client
+}
+
+// GetSource returns the source whose share the client uses.
+func (c *Client) GetSource() fairshare.Source { return c.source }
+
+// ChargeWork pays for the estimated CPU time cost, from the client's credit and then by waiting for turns. If ctx
+// ends first, the rest becomes a debt.
+func (c *Client) ChargeWork(ctx context.Context, cost time.Duration) error {
+	for cost -= c.takeCredit(cost); cost > 0; cost -= c.takeCredit(cost) {
+		if err := c.workPacer.waitForTurn(ctx, c.source); err != nil {
+			c.addCredit(-cost)
+			return err
+		}
+		c.addCredit(workRates.turnCost)
+	}
+	return nil
+}
+
+// CreditResults credits the client of ctx, if it has one, for resultCount receipts that a new block has brought it.
+func CreditResults(ctx context.Context, resultCount int) {
+	if r, isRequest := ctx.Value(reservationKey{}).(*reservation); isRequest {
+		r.client.addCredit(time.Duration(resultCount) * resultCredit)
+	}
+}
+
+func (c *Client) addCredit(amount time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.credit = min(max(c.credit+amount, -maxCredit), maxCredit)
+}
+
+func (c *Client) takeCredit(limit time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	amount := min(max(c.credit, 0), limit)
+	c.credit -= amount
+	return amount
 }
 
 // RecordTransactions updates the client's penalty with the counts of its valid and invalid transactions.

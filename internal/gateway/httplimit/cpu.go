@@ -6,38 +6,40 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// cpuSample holds cumulative CPU times, in seconds.
-type cpuSample struct {
-	takenAt                           time.Time
-	process, machineBusy, machineIdle float64
+// cpuMeter measures busy fractions since its previous measurement.
+type cpuMeter struct {
+	coreCount                int
+	measuredAt               time.Time
+	processTime              time.Duration
+	busySeconds, idleSeconds float64 // The machine's cumulative times. They stay 0 on a system without /proc.
 }
 
-// takeCPUSample leaves the machine's times at zero on a system without /proc.
-func takeCPUSample(now time.Time) cpuSample {
-	sample := cpuSample{takenAt: now, process: readProcessCPUTime().Seconds()}
+func newCPUMeter(now time.Time, coreCount int) *cpuMeter {
+	meter := &cpuMeter{coreCount: coreCount}
+	meter.measureMachine(now)
+	return meter
+}
+
+// measureProcess returns the busy fraction of the process's cores.
+func (m *cpuMeter) measureProcess(now time.Time) float64 {
+	processTime := readProcessCPUTime()
+	utilization := (processTime - m.processTime).Seconds() / now.Sub(m.measuredAt).Seconds() / float64(m.coreCount)
+	m.measuredAt, m.processTime = now, processTime
+	return min(utilization, 1)
+}
+
+// measureMachine returns the higher of measureProcess and the machine's busy fraction, because the kernel, a tunnel
+// or a proxy can spend more time on a connection than the gateway does.
+func (m *cpuMeter) measureMachine(now time.Time) float64 {
+	utilization := m.measureProcess(now)
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		statistics, _ := proc.Stat()
 		total := statistics.CPUTotal
-		sample.machineBusy = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
-		sample.machineIdle = total.Idle + total.Iowait
-	}
-	return sample
-}
-
-// cpuMeter measures the process against its cores, and the machine, because the kernel, a tunnel or a
-// proxy can spend more time on a connection than the gateway does.
-type cpuMeter struct {
-	coreCount int
-	previous  cpuSample
-}
-
-// measureUtilization returns the higher of the two busy fractions since the previous sample.
-func (m *cpuMeter) measureUtilization(now time.Time) float64 {
-	previous, current := m.previous, takeCPUSample(now)
-	m.previous = current
-	utilization := (current.process - previous.process) / now.Sub(previous.takenAt).Seconds() / float64(m.coreCount)
-	if busy := current.machineBusy - previous.machineBusy; busy > 0 {
-		utilization = max(utilization, busy/(busy+current.machineIdle-previous.machineIdle))
+		busySeconds, idleSeconds := total.User+total.Nice+total.System+total.IRQ+total.SoftIRQ+total.Steal, total.Idle+total.Iowait
+		if busy := busySeconds - m.busySeconds; busy > 0 {
+			utilization = max(utilization, busy/(busy+idleSeconds-m.idleSeconds))
+		}
+		m.busySeconds, m.idleSeconds = busySeconds, idleSeconds
 	}
 	return min(utilization, 1)
 }

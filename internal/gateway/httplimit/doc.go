@@ -1,4 +1,4 @@
-// Package httplimit protects a gateway's HTTP server from its clients. It limits each client's request
-// rate, bounds the memory of all requests in progress and shares it between clients, and ends
-// responses that a client does not read.
+// Package httplimit shares a gateway's HTTP server between its clients. It charges each source for the connections,
+// bytes and requests that it has sent, serves the sources in turn while CPU time is scarce, and shares the memory of
+// the requests in progress between them.
 package httplimit

@@ -2,60 +2,115 @@ package httplimit
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/netip"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/fairshare"
+	"github.com/nalora/nalora/internal/httpserver"
 )
 
 // Config holds the settings of a Limiter.
 type Config struct {
-	RequestsPerSecond int            // Of one IPv4 address or IPv6 /64.
-	ExemptNetworks    []netip.Prefix // Their addresses have no rate limit, and each connection is a client.
+	CoreCount         int
+	RequestsPerSecond int // The limit for one IPv4 address or IPv6 /64.
+	// ExemptNetworks have no rate limit. Each of their connections is a client, unless X-Forwarded-For names one.
+	ExemptNetworks []netip.Prefix
 	// WriteRefusal answers a request that the limiter does not admit.
 	WriteRefusal func(http.ResponseWriter, *http.Request, *api.Refusal)
 }
 
-// Limiter admits requests.
+// Limiter admits connections and requests.
 type Limiter struct {
-	config  Config
-	clients *lru.Cache[netip.Prefix, *Client]
-	budgets [classCount]budget
+	config                     Config
+	clients                    *lru.Cache[netip.Prefix, *Client]
+	budgets                    [classCount]*fairshare.Pool
+	connectionPacer, workPacer *pacer
 }
 
-// New returns a limiter. The server must use its AttachClient.
+// New returns a limiter.
 func New(config Config) *Limiter {
 	clients, _ := lru.New[netip.Prefix, *Client](maxTrackedClients) // Fails only for a size below 1.
-	return &Limiter{config: config, clients: clients}
+	now := time.Now()
+	l := &Limiter{
+		config: config, clients: clients,
+		connectionPacer: newPacer(now, connectionRates, config.CoreCount, newCPUMeter(now, config.CoreCount).measureMachine),
+		workPacer:       newPacer(now, workRates, config.CoreCount, newCPUMeter(now, config.CoreCount).measureProcess),
+	}
+	for class, budget := range budgets {
+		l.budgets[class] = fairshare.NewPool(budget.capacityBytes, budget.idleUnit)
+	}
+	return l
 }
 
-// WrapHandler returns a handler that passes admitted requests to next.
-func (l *Limiter) WrapHandler(next http.Handler) http.Handler {
+// NewServer returns a server that passes admitted requests to handler. It must serve an httpserver.Listener.
+func (l *Limiter) NewServer(handler http.Handler) *http.Server {
+	server := httpserver.New(l.wrapHandler(handler))
+	attachConnection := server.ConnContext
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		ctx = attachConnection(ctx, connection)
+		return context.WithValue(ctx, clientKey{}, l.meterConnection(httpserver.GetConnection(ctx)))
+	}
+	return server
+}
+
+// meterConnection charges for connection when its first bytes arrive, so a silent one takes no turn, and for each read.
+func (l *Limiter) meterConnection(connection *httpserver.Connection) *Client {
+	remote := connection.GetRemoteAddress()
+	client, isAdmitted := l.findConnectionClient(remote), false
+	connection.ChargeRead = func(ctx context.Context, byteCount int) error {
+		if !isAdmitted {
+			isAdmitted = true
+			return connection.RunBusy(func() error { return l.connectionPacer.waitForTurn(ctx, fairshare.NewSource(remote.Addr())) })
+		}
+		if client.isExempt() { // A reverse proxy's connection carries the bytes of many clients.
+			return nil
+		}
+		return client.ChargeWork(ctx, readCost+time.Duration(byteCount)*byteCost)
+	}
+	return client
+}
+
+func (l *Limiter) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		timed := &timedWriter{ResponseWriter: writer}
-		requestClass := classByPath[request.URL.Path]
-		reserved := &reservation{class: requestClass, budget: &l.budgets[requestClass], client: GetClient(request.Context())}
-		defer reserved.releaseBytes()
+		reserved, request := newReservation(writer, request, l.findRequestClient(request))
+		defer reserved.release()
 		if refusal := l.admitRequest(request, reserved); refusal != nil {
-			l.config.WriteRefusal(timed, request, refusal)
-			return
+			reserved.limitRefusalTime()
+			l.config.WriteRefusal(writer, request, refusal)
+		} else if request.Method != http.MethodOptions && !reserved.client.requestRate.Allow() {
+			// A refused preflight request would hide the cause from a browser.
+			l.config.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_RATE_LIMITED,
+				"this address exceeds %d requests per second", l.config.RequestsPerSecond))
+		} else {
+			next.ServeHTTP(writer, request)
 		}
-		if request.ContentLength < 0 {
-			request.Body = &chargedBody{ReadCloser: request.Body, reservation: reserved}
+		if request.ProtoMajor == 2 {
+			// Flow control could otherwise block the server's final flush for ever, outside of any budget.
+			_ = reserved.controller.Flush() // It fails only if the client has disconnected or timed out.
 		}
-		next.ServeHTTP(timed, request.WithContext(context.WithValue(request.Context(), reservationKey{}, reserved)))
 	})
 }
 
+// admitRequest receives the whole body before it charges the budget of the request's class, so an incomplete request
+// competes only with other incomplete ones.
 func (l *Limiter) admitRequest(request *http.Request, reserved *reservation) *api.Refusal {
-	if !reserved.client.requestRate.Allow() {
-		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_RATE_LIMITED,
-			"this address exceeds %d requests per second", l.config.RequestsPerSecond)
-	}
-	if refusal := checkBodySize(request.ContentLength); refusal != nil {
+	client := reserved.client
+	if refusal := reserved.moveToBudget(l.budgets[classIncomplete], requestOverheadBytes, true); refusal != nil {
+		client.addCredit(-requestCost)
 		return refusal
 	}
-	return reserved.reserveBytes(requestOverheadBytes + bodyExpansion*max(0, request.ContentLength))
+	if client.ChargeWork(request.Context(), requestCost) != nil {
+		return newOverloadRefusal()
+	}
+	bodyBytes, refusal := reserved.receiveBody(request)
+	if refusal != nil {
+		return refusal
+	}
+	class := classByPath[request.URL.Path]
+	return reserved.moveToBudget(l.budgets[class], requestOverheadBytes+bodyExpansion*bodyBytes, budgets[class].idleUnit > 0)
 }

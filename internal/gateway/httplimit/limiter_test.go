@@ -2,13 +2,13 @@ package httplimit
 
 import (
 	"context"
+	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,35 +18,57 @@ import (
 	"github.com/nalora/nalora/api"
 )
 
-func newLimiter() *Limiter {
-	return New(Config{
-		RequestsPerSecond: 2, ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
+const (
+	overloaded = "REFUSAL_CODE_OVERLOADED"
+	submitPath = api.GatewayServiceSubmitProcedure
+)
+
+// newLimiter returns a limiter whose cores are saturated, so it grants workRates.minRate turns per second.
+func newLimiter(requestsPerSecond int) *Limiter {
+	limiter := New(Config{
+		CoreCount: 1, RequestsPerSecond: requestsPerSecond, ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
 		WriteRefusal: func(writer http.ResponseWriter, _ *http.Request, refusal *api.Refusal) {
 			_, _ = io.WriteString(writer, refusal.GetCode().String())
 		},
 	})
+	limiter.workPacer.measureUtilization = func(time.Time) float64 { return 1 }
+	return limiter
+}
+
+func connectClient(limiter *Limiter, address string) *Client {
+	return limiter.findConnectionClient(netip.AddrPortFrom(netip.MustParseAddr(address), 1))
+}
+
+func connectNumberedClient(limiter *Limiter, index int) *Client {
+	return connectClient(limiter, fmt.Sprintf("2001:db8:%x::1", index))
 }
 
 // newRequest returns a request that is only passed to a handler, and never sent.
-func newRequest(client *Client, path string, contentLength int64, body io.Reader) *http.Request {
-	request := httptest.NewRequestWithContext(context.WithValue(context.Background(), clientKey{}, client), http.MethodPost, path, body)
-	request.ContentLength = contentLength
-	return request
+func newRequest(ctx context.Context, client *Client, path string, body io.Reader) *http.Request {
+	return httptest.NewRequestWithContext(context.WithValue(ctx, clientKey{}, client), http.MethodPost, path, body)
 }
 
-func serveRequest(handler http.Handler, request *http.Request) string {
+func newBody(byteCount int) *strings.Reader { return strings.NewReader(strings.Repeat("x", byteCount)) }
+
+// serveRequest returns the code of the limiter's refusal, or what handle writes.
+func serveRequest(limiter *Limiter, request *http.Request, handle http.HandlerFunc) string {
 	recorder := httptest.NewRecorder()
-	handler.ServeHTTP(recorder, request)
+	limiter.wrapHandler(handle).ServeHTTP(recorder, request)
 	return recorder.Body.String()
 }
 
-func TestRateIsLimitedPerAddressOrIPv6Network(t *testing.T) {
+func respondAtOnce(http.ResponseWriter, *http.Request) {}
+
+func waitUntilCancelled(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
+
+func TestRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter()
-		handler := limiter.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-		countAdmitted := func(address string) (count int) {
+		limiter := newLimiter(2)
+		countAdmitted := func(address string, forwardedFor ...string) (count int) {
 			for range 20 {
-				if serveRequest(handler, newRequest(limiter.findClient(netip.MustParseAddr(address)), "/", 0, nil)) == "" {
+				request := newRequest(t.Context(), connectClient(limiter, address), "/", nil)
+				request.Header["X-Forwarded-For"] = forwardedFor
+				if serveRequest(limiter, request, respondAtOnce) == "" {
 					count++
 				}
 			}
@@ -57,68 +79,152 @@ func TestRateIsLimitedPerAddressOrIPv6Network(t *testing.T) {
 			countAdmitted("192.0.2.1"), countAdmitted("192.0.2.2"),
 			countAdmitted("2001:db8::1"), countAdmitted("2001:db8::2"), countAdmitted("2001:db8:0:1::1"), countAdmitted("10.1.1.1"),
 		})
+		require.Equal(t, burst, countAdmitted("10.1.1.1", "192.0.2.1, 192.0.2.3"), "the proxy appended the last address")
+		require.Zero(t, countAdmitted("10.1.1.1", "192.0.2.4", "192.0.2.3, 10.2.2.2"), "behind two proxies")
+		require.Zero(t, countAdmitted("192.0.2.1", "192.0.2.5"), "only an exempt address may forward")
+		require.Equal(t, 20, countAdmitted("10.1.1.1", "192.0.2.1, unknown"))
 		time.Sleep(time.Second)
 		require.Equal(t, 2, countAdmitted("192.0.2.1"))
 	})
 }
 
-func TestOneClientCannotExhaustABudget(t *testing.T) {
+func TestClientThatFillsABudgetYieldsAnEqualShareAndNoOtherBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter, release := newLimiter(), make(chan struct{})
-		blocking := limiter.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-release }))
-		immediate := limiter.WrapHandler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-		busy := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
-		other := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
-		const path = api.GatewayServiceSubmitProcedure
-		for range 100 {
-			go serveRequest(blocking, newRequest(busy, path, api.MaxRequestBytes, nil))
+		limiter := newLimiter(1 << 20)
+		ctx, cancel := context.WithCancel(t.Context())
+		const path, streamCount = api.GatewayServiceWatchHeadersProcedure, 2048
+		var openCounts [4]atomic.Int64
+		var revokedCount atomic.Int64
+		for index := range openCounts {
+			// The networks belong to two IPv6 sites.
+			client := connectClient(limiter, fmt.Sprintf("2001:db8:%d:%d::1", index/3, index))
+			for range streamCount {
+				go serveRequest(limiter, newRequest(ctx, client, path, nil), func(_ http.ResponseWriter, request *http.Request) {
+					openCounts[index].Add(1)
+					<-request.Context().Done()
+					openCounts[index].Add(-1)
+					if api.FindRefusal(context.Cause(request.Context())).GetCode().String() == overloaded {
+						revokedCount.Add(1)
+					}
+				})
+			}
+			time.Sleep(time.Minute)
 		}
+		require.Equal(t, []int64{streamCount / 2, 0, 0, streamCount / 2, streamCount / 2},
+			[]int64{openCounts[0].Load(), openCounts[1].Load(), openCounts[2].Load(), openCounts[3].Load(), revokedCount.Load()})
+		busy := connectNumberedClient(limiter, 0)
+		require.Equal(t, overloaded, serveRequest(limiter, newRequest(ctx, busy, path, nil), respondAtOnce))
+		require.Empty(t, serveRequest(limiter, newRequest(ctx, busy, api.GatewayServiceStreamEntriesProcedure, nil), respondAtOnce))
+		cancel()
 		synctest.Wait()
-		require.InDelta(t, budgetBytes[classSubmit]/2, limiter.budgets[classSubmit].usedBytes, 2*bodyExpansion*api.MaxRequestBytes)
-		require.Equal(t, "REFUSAL_CODE_OVERLOADED", serveRequest(immediate, newRequest(busy, path, api.MaxRequestBytes, nil)))
-		require.Empty(t, serveRequest(immediate, newRequest(other, path, api.MaxRequestBytes, nil)))
-		require.Empty(t, serveRequest(immediate, newRequest(busy, api.GatewayServiceWatchCreditsProcedure, api.MaxRequestBytes, nil)))
-		close(release)
+		require.Zero(t, limiter.budgets[classHeaders].GetUsage())
+	})
+}
+
+func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, sentBytes = 1000, 100
+		limiter := newLimiter(1000)
+		openRequests := func(requestsPerClient int) {
+			for index := range clientCount * requestsPerClient {
+				unsent, sender := io.Pipe()
+				t.Cleanup(func() { sender.CloseWithError(io.ErrUnexpectedEOF) })
+				request := newRequest(t.Context(), connectNumberedClient(limiter, index%clientCount), submitPath,
+					io.MultiReader(newBody(sentBytes), unsent))
+				request.ContentLength = api.MaxRequestBytes
+				go serveRequest(limiter, request, respondAtOnce)
+			}
+			time.Sleep(time.Duration(clientCount*requestsPerClient) * time.Second / time.Duration(workRates.minRate))
+			synctest.Wait()
+		}
+		openRequests(1)
+		require.EqualValues(t, clientCount*(requestOverheadBytes+bufferExpansion*sentBytes), limiter.budgets[classIncomplete].GetUsage())
+		openRequests(8)
+		require.InDelta(t, budgets[classIncomplete].capacityBytes, limiter.budgets[classIncomplete].GetUsage(), 2*requestOverheadBytes)
+		require.Zero(t, limiter.budgets[classSubmit].GetUsage())
+		largest := newRequest(t.Context(), connectClient(limiter, "192.0.2.1"), submitPath, newBody(api.MaxRequestBytes))
+		require.Empty(t, serveRequest(limiter, largest, respondAtOnce))
+	})
+}
+
+func TestHeldLongPollsDoNotExcludeALargerRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, path = 1000, api.GatewayServiceWatchCreditsProcedure
+		limiter := newLimiter(1000)
+		for index := range 5 * clientCount {
+			request := newRequest(t.Context(), connectNumberedClient(limiter, index%clientCount), path, newBody(8<<10))
+			go serveRequest(limiter, request, waitUntilCancelled)
+		}
+		time.Sleep(30 * time.Second)
+		require.InEpsilon(t, budgets[classCredits].capacityBytes, limiter.budgets[classCredits].GetUsage(), 0.001)
+		full := newRequest(t.Context(), connectClient(limiter, "192.0.2.1"), path, newBody(50*api.MaxRequestElements))
+		require.Empty(t, serveRequest(limiter, full, respondAtOnce))
+	})
+}
+
+func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount = 200
+		limiter := newLimiter(1000)
+		ctx, cancel := context.WithCancel(t.Context())
+		var floodCount atomic.Int64
+		for index := range 4 * clientCount {
+			go func() {
+				for ctx.Err() == nil {
+					serveRequest(limiter, newRequest(ctx, connectNumberedClient(limiter, index%clientCount), "/", nil), respondAtOnce)
+					floodCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(5 * time.Second) // The pacer reaches its lowest rate.
+		floodCount.Store(0)
+		time.Sleep(10 * time.Second)
+		require.InEpsilon(t, 10*workRates.minRate*float64(workRates.turnCost)/float64(requestCost), floodCount.Load(), 0.2)
+		measureRequest := func(client *Client, resultCount int) time.Duration {
+			startedAt := time.Now()
+			require.Empty(t, serveRequest(limiter, newRequest(ctx, client, "/", nil), func(_ http.ResponseWriter, request *http.Request) {
+				CreditResults(request.Context(), resultCount)
+			}))
+			return time.Since(startedAt)
+		}
+		for range 10 {
+			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 2*time.Second/time.Duration(workRates.minRate))
+		}
+		payer := connectClient(limiter, "192.0.2.2")
+		measureRequest(payer, 1)
+		for range 1000 {
+			require.Zero(t, measureRequest(payer, 1))
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestCancelledRequestLeavesItsCostAsADebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newLimiter(1000)
+		client := connectClient(limiter, "192.0.2.1")
+		go func() { _ = connectClient(limiter, "192.0.2.2").ChargeWork(t.Context(), maxCredit) }()
 		synctest.Wait()
-		require.Zero(t, limiter.budgets[classSubmit].usedBytes)
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		for range 100 {
+			require.Equal(t, overloaded, serveRequest(limiter, newRequest(cancelled, client, "/", nil), respondAtOnce))
+		}
+		require.Equal(t, -100*requestCost, client.credit)
+		time.Sleep(time.Minute)
 	})
 }
 
 func TestOversizeBodyIsRefusedWithOrWithoutALength(t *testing.T) {
-	limiter := newLimiter()
-	var readErr error
-	handler := limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		_, readErr = io.Copy(io.Discard, request.Body)
-	}))
-	client := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
-	body := strings.NewReader(strings.Repeat("x", 2*maxBodyBytes))
-	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(handler, newRequest(client, "/", body.Size(), body)))
+	limiter := newLimiter(2)
+	client, body := connectClient(limiter, "10.0.0.1"), newBody(2*maxBodyBytes)
+	request := newRequest(t.Context(), client, "/", body)
+	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(limiter, request, respondAtOnce))
 	require.Equal(t, 2*maxBodyBytes, body.Len(), "nothing is read")
-	serveRequest(handler, newRequest(client, "/", -1, body))
-	require.Equal(t, api.RefusalCode_REFUSAL_CODE_TOO_LARGE, api.FindRefusal(readErr).GetCode())
-	require.Zero(t, limiter.budgets[classRead].usedBytes)
-}
-
-// pipeWriter is a response on a connection whose other end reads nothing.
-type pipeWriter struct {
-	http.ResponseWriter
-	net.Conn
-}
-
-func (w pipeWriter) Write(data []byte) (int, error) { return w.Conn.Write(data) }
-
-func TestWriteToAStuckReaderTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter()
-		connection, _ := net.Pipe()
-		startedAt := time.Now()
-		limiter.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			_, err := writer.Write([]byte("unread"))
-			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		})).ServeHTTP(pipeWriter{httptest.NewRecorder(), connection},
-			newRequest(limiter.findClient(netip.MustParseAddr("10.0.0.1")), "/", 0, nil))
-		require.Equal(t, WriteTimeout, time.Since(startedAt))
-	})
+	request.ContentLength = -1
+	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(limiter, request, respondAtOnce))
+	require.Zero(t, limiter.budgets[classIncomplete].GetUsage())
 }
 
 func TestOccasionalInvalidTransactionsDoNotMakeAClientSuspect(t *testing.T) {
@@ -134,15 +240,14 @@ func TestOccasionalInvalidTransactionsDoNotMakeAClientSuspect(t *testing.T) {
 }
 
 func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
-	limiter := New(Config{RequestsPerSecond: 1})
-	client := limiter.findClient(netip.MustParseAddr("10.0.0.1"))
-	largestBytes := int(budgetBytes[classRead] / responseExpansion)
-	limiter.WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	limiter := newLimiter(1)
+	largestBytes := int(budgets[classRead].capacityBytes / responseExpansion)
+	request := newRequest(t.Context(), connectClient(limiter, "10.0.0.1"), "/", nil)
+	require.Empty(t, serveRequest(limiter, request, func(_ http.ResponseWriter, request *http.Request) {
 		require.NoError(t, ChargeResponse(request.Context(), largestBytes/4))
-		refusal := api.FindRefusal(ChargeResponse(request.Context(), largestBytes))
-		require.Equal(t, api.RefusalCode_REFUSAL_CODE_OVERLOADED, refusal.GetCode())
+		require.Equal(t, overloaded, api.FindRefusal(ChargeResponse(request.Context(), largestBytes)).GetCode().String())
 		require.NoError(t, ChargeResponse(request.Context(), 0))
-		require.EqualValues(t, requestOverheadBytes, client.usedBytes[classRead])
-	})).ServeHTTP(httptest.NewRecorder(), newRequest(client, "/", 0, nil))
-	require.Zero(t, limiter.budgets[classRead].usedBytes)
+		require.EqualValues(t, requestOverheadBytes, limiter.budgets[classRead].GetUsage())
+	}))
+	require.Zero(t, limiter.budgets[classRead].GetUsage())
 }

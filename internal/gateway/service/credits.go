@@ -22,6 +22,9 @@ func (s *Service) WatchCredits(
 		return err
 	}
 	reply := s.newReplyStream(len(credits), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		if err := chargeMessage(ctx, len(results)); err != nil {
+			return err
+		}
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
 	})
 	reply.needsExamination = func(err error) bool { return errors.Is(err, subscription.ErrAlreadyCredited) }

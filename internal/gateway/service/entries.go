@@ -20,8 +20,11 @@ import (
 
 const (
 	pageEntries = 1024
-	// feedInterval is the least time between two reads of a followed account.
-	feedInterval = 100 * time.Millisecond
+	// pageItemCount is the cost of a short page from the archive, as a multiple of that of an account proof.
+	pageItemCount = 12
+	// feedInterval is the least time between two reads of a followed account. Heartbeats are aligned to its
+	// multiples, so that many share one iteration of the event loop and one write to a connection.
+	feedInterval = 50 * time.Millisecond
 )
 
 // entryStream sends consecutive receipts of one account.
@@ -31,7 +34,8 @@ type entryStream struct {
 	token        *protocol.ReadToken
 	endTime      protocol.Timestamp // 0 if there is none.
 	sentSequence uint64
-	sentAt       time.Time
+	changed      <-chan struct{} // It signals new entries to a feed.
+	proofDueAt   time.Time
 }
 
 // StreamEntries implements api.GatewayServiceHandler.
@@ -48,6 +52,11 @@ func (s *Service) StreamEntries(
 		return err
 	}
 	entries := &entryStream{service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence()}
+	if request.GetFollow() {
+		var stopWatching func()
+		entries.changed, stopWatching = s.accounts.watchAccount(token.Address)
+		defer stopWatching()
+	}
 	state, err := s.config.Follower.ProveAccount(ctx, token)
 	if err == nil {
 		err = entries.seekStart(ctx, state, startTime)
@@ -57,7 +66,7 @@ func (s *Service) StreamEntries(
 		if hasEnded, err = entries.sendState(ctx, state); err != nil || hasEnded || !request.GetFollow() {
 			break
 		}
-		state, err = entries.waitForState(ctx, state.View)
+		state, err = entries.waitForState(ctx)
 	}
 	return err
 }
@@ -97,7 +106,7 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 
 // sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.
 func (e *entryStream) sendState(ctx context.Context, state *follower.AccountState) (hasEnded bool, err error) {
-	isProofDue := time.Since(e.sentAt) >= api.HeartbeatInterval-feedInterval
+	isProofDue := !time.Now().Before(e.proofDueAt)
 	for entryCount := countEntries(state); e.sentSequence < entryCount; {
 		var page *api.StreamEntriesResponse
 		if err := e.service.historyLane.runWork(ctx, func() (err error) {
@@ -118,7 +127,8 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 	if err != nil {
 		return false, err
 	}
-	e.sentAt = time.Now()
+	now := time.Now()
+	e.proofDueAt = now.Add(api.HeartbeatInterval - now.Sub(e.service.startedAt)%feedInterval)
 	return hasEnded, e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded})
 }
 
@@ -148,19 +158,20 @@ func (e *entryStream) readPage(
 	return page, hasEnded, httplimit.ChargeResponse(ctx, byteCount)
 }
 
-// waitForState returns the account's state under a view after previous, or under previous when a heartbeat is
-// due. It checks the token again, so a feed ends when the token expires or a key rotation revokes it.
-func (e *entryStream) waitForState(ctx context.Context, previous *follower.View) (*follower.AccountState, error) {
+// waitForState returns the account's state when it has new entries or a heartbeat is due. It checks the token
+// again, so a feed ends when the token expires or a key rotation revokes it.
+func (e *entryStream) waitForState(ctx context.Context) (*follower.AccountState, error) {
+	earliestReadAt, itemCount := time.Now().Add(feedInterval), 1
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case <-time.After(feedInterval):
+	case <-e.changed:
+		time.Sleep(time.Until(earliestReadAt))
+		itemCount = pageItemCount
+	case <-time.After(time.Until(e.proofDueAt)):
 	}
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-previous.Replaced():
-	case <-time.After(time.Until(e.sentAt.Add(api.HeartbeatInterval))):
+	if err := chargeMessage(ctx, itemCount); err != nil {
+		return nil, err
 	}
 	now := protocol.NewTimestamp(time.Now())
 	if now >= e.token.ExpiresAt || (e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt) {

@@ -26,6 +26,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/mempool"
@@ -63,10 +64,14 @@ func (f *fixture) Send(to peer.ID, _ peer.Topic, payload []byte) {
 }
 
 // newLaggingFixture returns a gateway that has not caught up.
-func newLaggingFixture(t *testing.T) *fixture {
+func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewMem()
-	network := ledgertest.NewNetwork(ledgertest.Options{Fee: testFee, Time: protocol.NewTimestamp(time.Now())})
+	options := ledgertest.Options{Fee: testFee, Time: protocol.NewTimestamp(time.Now())}
+	for _, change := range changes {
+		change(&options)
+	}
+	network := ledgertest.NewNetwork(options)
 	f := &fixture{
 		t:       t,
 		ctx:     ctx,
@@ -106,11 +111,12 @@ func newLaggingFixture(t *testing.T) *fixture {
 	mux := http.NewServeMux()
 	f.service.RegisterHandlers(mux)
 	limiter := httplimit.New(httplimit.Config{
+		CoreCount:      2,
 		ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 		WriteRefusal:   f.service.WriteRefusal,
 	})
-	server := httptest.NewUnstartedServer(limiter.WrapHandler(mux))
-	server.Config.ConnContext, server.EnableHTTP2 = limiter.AttachClient, true
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.Listener, server.EnableHTTP2 = limiter.NewServer(mux), httpserver.NewListener(server.Listener, 1024), true
 	server.StartTLS()
 	f.url, f.httpClient = server.URL, server.Client()
 	f.GatewayServiceClient = api.NewGatewayServiceClient(f.httpClient, server.URL)
@@ -125,8 +131,8 @@ func newLaggingFixture(t *testing.T) *fixture {
 	return f
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := newLaggingFixture(t)
+func newFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixture {
+	f := newLaggingFixture(t, changes...)
 	f.isCaughtUp.Store(true)
 	f.commitTransactions()
 	return f

@@ -4,9 +4,11 @@ import (
 	"context"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -25,8 +27,12 @@ func (s *Service) WatchHeaders(
 		s.config.Follower.WaitForView(waitCtx, func(view *follower.View) bool { return view.Tip.Header.Height > sentHeight })
 		cancel()
 		views := s.config.Follower.ListViews(sentHeight)
+		views = views[:min(len(views), headersPerMessage)]
+		if err := chargeMessage(ctx, len(views)); err != nil {
+			return err
+		}
 		response := &api.WatchHeadersResponse{}
-		for _, view := range views[:min(len(views), headersPerMessage)] {
+		for _, view := range views {
 			sentHeight = view.Tip.Header.Height
 			response.Headers = append(response.Headers, &api.HeaderArrival{
 				CertifiedHeader:  codec.Encode(view.Tip),
@@ -36,6 +42,9 @@ func (s *Service) WatchHeaders(
 				CreditCount:      uint64(view.CreditCount),
 				Channels:         summarizeChannels(view.Version),
 			})
+		}
+		if err := httplimit.ChargeResponse(ctx, proto.Size(response)); err != nil {
+			return err
 		}
 		if err := stream.Send(response); err != nil {
 			return err

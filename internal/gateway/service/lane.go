@@ -5,39 +5,47 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/nalora/nalora/internal/fairshare"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 )
 
 const (
 	// laneTimeout bounds the queueing delay of a lane. The request budgets bound the length of its queue.
 	laneTimeout = 3 * time.Second
+	// laneBurst is the work for which a source that has been quiet precedes the busy ones.
+	laneBurst = 10 * time.Millisecond
 	// congestedVerifyDelay is the queueing delay of signature checks at which reads are shed.
 	congestedVerifyDelay = 250 * time.Millisecond
 )
 
 var errLaneBusy = errors.New("the gateway has no capacity for this request now")
 
-// lane bounds the concurrency of one kind of work.
+// lane bounds the concurrency of one kind of work, and shares its time equally between the sources that wait.
 type lane struct {
-	slots      *semaphore.Weighted
+	slots      *fairshare.Queue
 	isShedding func() bool // While it holds, work is refused instead of queued.
 }
 
 func newLane(width int, isShedding func() bool) *lane {
-	return &lane{slots: semaphore.NewWeighted(int64(width)), isShedding: isShedding}
+	return &lane{slots: fairshare.NewQueue(width, laneBurst), isShedding: isShedding}
 }
 
-// runWork calls work, which must not wait for a client, when a slot is free.
-func (l *lane) runWork(ctx context.Context, work func() error) error {
-	if !l.slots.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(ctx, laneTimeout)
-		defer cancel()
-		if l.isShedding() || l.slots.Acquire(ctx, 1) != nil {
-			return errLaneBusy
-		}
+// runWork calls work, which must not wait for a client, in the turn of the request of ctx.
+func (l *lane) runWork(ctx context.Context, work func() error) (err error) {
+	timeout := laneTimeout
+	if l.isShedding() {
+		timeout = 0
 	}
-	defer l.slots.Release(1)
-	return work()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).GetSource(), func() time.Duration {
+		startedAt := time.Now()
+		err = work()
+		return time.Since(startedAt)
+	}) != nil {
+		return errLaneBusy
+	}
+	return err
 }
 
 // isCongested reports whether transactions are waiting for CPU time.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/fairshare"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -340,7 +341,7 @@ func TestPublicStatusHeadersAndPeerCommittee(t *testing.T) {
 func TestReadsAreShedWhileTransfersStillSettle(t *testing.T) {
 	f := newFixture(t)
 	f.service.readLane.isShedding = func() bool { return true }
-	require.True(t, f.service.readLane.slots.TryAcquire(1))
+	f.service.readLane.slots = fairshare.NewQueue(0, 0)
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "OVERLOADED", err)
 	transfer := f.signTransfer(1, 1)

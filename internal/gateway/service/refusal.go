@@ -79,7 +79,14 @@ func (s *Service) buildRefusal(err error) *api.Refusal {
 // convertError returns err as a Connect error with a refusal, unless it is nil or concerns the connection.
 func (s *Service) convertError(ctx context.Context, err error) error {
 	_, isConnectErr := errors.AsType[*connect.Error](err)
-	if err == nil || (isConnectErr && !errors.Is(err, api.ErrTooManyFields)) || ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil {
+		// The cause is the client's disconnection or deadline, or the refusal with which the limiter revoked the request.
+		if refusal := api.FindRefusal(context.Cause(ctx)); refusal != nil {
+			s.metrics.countRefusal(refusal.GetCode(), 1)
+		}
+		return context.Cause(ctx)
+	}
+	if err == nil || (isConnectErr && !errors.Is(err, api.ErrTooManyFields)) {
 		return err
 	}
 	refusal := s.buildRefusal(err)

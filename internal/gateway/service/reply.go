@@ -9,6 +9,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 )
 
@@ -113,6 +114,16 @@ func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	r.addResult(indexes, proven, err)
 }
 
+// countDistinctReceipts relies on the outcomes of one receipt being adjacent.
+func countDistinctReceipts(outcomes []subscription.Outcome) (count int) {
+	for index, outcome := range outcomes {
+		if index == 0 || outcome.ReceiptIndex != outcomes[index-1].ReceiptIndex {
+			count++
+		}
+	}
+	return count
+}
+
 // flushAnswers sends the answers since the last call, if there are any.
 func (r *replyStream) flushAnswers() error {
 	if len(r.refusals)+len(r.results) == 0 {
@@ -145,6 +156,7 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 				count++
 			}
 			r.addReceipts(outcomes[:count])
+			httplimit.CreditResults(ctx, countDistinctReceipts(outcomes[:count]))
 		case r.needsExamination(first.Err):
 			examined = append(examined, first)
 		default:

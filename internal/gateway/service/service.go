@@ -19,6 +19,7 @@ import (
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -28,7 +29,9 @@ const (
 	catchUpTimeout = 2 * time.Second
 	// suspectTransactionsPerSecond is shared by all suspect clients. It takes at most a fifth of one core.
 	suspectTransactionsPerSecond = 4096
-	errorLogInterval             = time.Second
+	// streamItemCost estimates the CPU time of sending a message, and of encoding one header or proof in it.
+	streamItemCost   = 30 * time.Microsecond
+	errorLogInterval = time.Second
 	// maxRequestFields leaves room for the fields that a newer client adds to a full list.
 	maxRequestFields = api.MaxRequestElements + 64
 )
@@ -63,11 +66,13 @@ type Service struct {
 	retryLane   *lane // Transactions that the state does not admit, and credits of the past.
 	suspectRate *rate.Limiter
 
-	chains *chainCache
-	status statusCache
+	chains    *chainCache
+	status    statusCache
+	accounts  *accountWatcher
+	startedAt time.Time
 }
 
-// New returns the service of one shard.
+// New returns the service of one shard. It must be called before the event loop runs.
 func New(config Config) *Service {
 	width := max(1, config.CoreCount/2)
 	s := &Service{
@@ -76,7 +81,10 @@ func New(config Config) *Service {
 		retryLane:   newLane(width, func() bool { return false }),
 		suspectRate: rate.NewLimiter(suspectTransactionsPerSecond, api.MaxRequestElements),
 		chains:      newChainCache(config.Chain),
+		accounts:    &accountWatcher{signals: map[protocol.Address]map[chan struct{}]struct{}{}},
+		startedAt:   time.Now(),
 	}
+	config.Chain.OnCommit(s.accounts.handleCommit)
 	s.readLane = newLane(width, s.isCongested)
 	s.historyLane = newLane(width, s.isCongested)
 	return s
@@ -89,8 +97,21 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 		connect.WithCompression("gzip", nil, nil),
 		api.WithProtoFieldLimit(maxRequestFields), api.WithJSONFieldLimit(maxRequestFields),
 		connect.WithInterceptors(refusalInterceptor{s}))
-	mux.Handle(path, s.requireCaughtUp(handler))
+	mux.Handle(path, s.requireCaughtUp(disableProxyBuffering(handler)))
 	s.registerChainHandlers(mux)
+}
+
+// disableProxyBuffering makes nginx forward each message of a stream at once.
+func disableProxyBuffering(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Accel-Buffering", "no")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// chargeMessage waits until the client of ctx may be sent a stream's next message, with itemCount headers or proofs.
+func chargeMessage(ctx context.Context, itemCount int) error {
+	return httplimit.GetClient(ctx).ChargeWork(ctx, time.Duration(1+itemCount)*streamItemCost)
 }
 
 func (s *Service) requireCaughtUp(next http.Handler) http.Handler {

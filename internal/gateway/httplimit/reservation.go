@@ -1,0 +1,154 @@
+package httplimit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/fairshare"
+)
+
+// refusalTimeout bounds the time for which a refused or revoked request holds memory outside of any budget.
+const refusalTimeout = 250 * time.Millisecond
+
+// reservation is the memory that one request is charged for.
+type reservation struct {
+	client     *Client
+	controller *http.ResponseController
+	header     http.Header
+	isHTTP1    bool
+	cancel     context.CancelCauseFunc
+	lease      *fairshare.Lease
+	baseBytes  int64 // The size of lease without a response.
+
+	// mutex keeps revoke from using controller after the handler has returned.
+	mutex                   sync.Mutex
+	isReceiving, isReleased bool
+}
+
+type reservationKey struct{}
+
+// newReservation returns an empty reservation, and a copy of request whose context has it and ends when it is revoked.
+func newReservation(writer http.ResponseWriter, request *http.Request, client *Client) (*reservation, *http.Request) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	r := &reservation{
+		client: client, controller: http.NewResponseController(writer), header: writer.Header(), isHTTP1: request.ProtoMajor == 1,
+		cancel: cancel, isReceiving: request.ContentLength != 0,
+	}
+	return r, request.WithContext(context.WithValue(ctx, reservationKey{}, r))
+}
+
+func getReservation(ctx context.Context) *reservation {
+	return ctx.Value(reservationKey{}).(*reservation)
+}
+
+// GetClient returns the client of a request's context.
+func GetClient(ctx context.Context) *Client { return getReservation(ctx).client }
+
+// ChargeResponse charges the request of ctx for a response message of byteCount bytes, which stays in memory
+// until the client reads it. It replaces the charge for the previous message. Its error is a Connect error.
+func ChargeResponse(ctx context.Context, byteCount int) error {
+	if r := getReservation(ctx); !r.lease.Resize(r.baseBytes + responseExpansion*int64(byteCount)) {
+		return newOverloadRefusal().BuildError()
+	}
+	return nil
+}
+
+// moveToBudget replaces the lease by one of byteCount bytes from budget. If isAging, its age counts as idle time.
+func (r *reservation) moveToBudget(budget *fairshare.Pool, byteCount int64, isAging bool) *api.Refusal {
+	if r.lease != nil && !r.lease.Release() {
+		return newOverloadRefusal()
+	}
+	r.lease, r.baseBytes = budget.NewLease(r.client.source, r.revoke), byteCount
+	if r.lease.SetIdle(isAging); !r.lease.Resize(byteCount) {
+		return newOverloadRefusal()
+	}
+	return nil
+}
+
+// receiveBody replaces the body of request by a copy in memory.
+func (r *reservation) receiveBody(request *http.Request) (byteCount int64, refusal *api.Refusal) {
+	if request.ContentLength == 0 {
+		return 0, nil
+	}
+	var body []byte
+	err := checkBodySize(request.ContentLength)
+	if err == nil {
+		body, err = io.ReadAll(&chargedBody{source: request.Body, reservation: r})
+	}
+	if err != nil {
+		if refusal := api.FindRefusal(errors.Join(context.Cause(request.Context()), err)); refusal != nil {
+			return 0, refusal
+		}
+		return 0, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "the request body did not arrive in time: %s", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isReceiving = false
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	return int64(len(body)), nil
+}
+
+// revoke ends the request with an OVERLOADED refusal as its context's cause.
+func (r *reservation) revoke() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isReleased {
+		return
+	}
+	r.cancel(newOverloadRefusal().BuildError())
+	// The deadlines fail only on a closed connection.
+	if r.isReceiving {
+		_ = r.controller.SetReadDeadline(time.Now())
+	}
+	_ = r.controller.SetWriteDeadline(time.Now().Add(refusalTimeout))
+}
+
+// limitRefusalTime prepares the response for a refusal of the limiter.
+func (r *reservation) limitRefusalTime() {
+	if r.isHTTP1 {
+		// The server would otherwise wait for the rest of the body before it responds.
+		r.header.Set("Connection", "close")
+	}
+	_ = r.controller.SetWriteDeadline(time.Now().Add(refusalTimeout)) // It fails only on a closed connection.
+}
+
+func (r *reservation) release() {
+	r.lease.Release()
+	r.cancel(nil)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isReleased = true
+}
+
+func checkBodySize(byteCount int64) error {
+	if byteCount > maxBodyBytes {
+		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_TOO_LARGE,
+			"request body exceeds the limit of %d bytes", api.MaxRequestBytes).BuildError()
+	}
+	return nil
+}
+
+// chargedBody charges a body as it arrives, whatever length the request declares.
+type chargedBody struct {
+	source      io.Reader
+	reservation *reservation
+	byteCount   int64
+}
+
+func (b *chargedBody) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	b.byteCount += int64(count)
+	if sizeErr := checkBodySize(b.byteCount); sizeErr != nil {
+		return 0, sizeErr
+	}
+	if count > 0 && !b.reservation.lease.Resize(requestOverheadBytes+bufferExpansion*b.byteCount) {
+		return 0, newOverloadRefusal().BuildError()
+	}
+	return count, err
+}

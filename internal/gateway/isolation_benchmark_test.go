@@ -1,0 +1,328 @@
+package gateway_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var executablePath = flag.String("nalora", "", "the `program` that the process benchmarks run (default: build it)")
+
+const (
+	floodAddressCount = 1000
+	measuredDuration  = 6 * time.Second
+	onsetDuration     = 5 * time.Second // The flooding addresses are new at first, as phones are.
+	transferTimeout   = 5 * time.Second
+	firmRate          = 500
+	phoneRate         = 100
+	redialDelay       = 10 * time.Millisecond // A flooding client's round trip.
+)
+
+// The second byte of a client's loopback address.
+const (
+	floodNetwork = 1 + iota
+	firmNetwork
+	phoneNetwork
+)
+
+// processNetwork is four validators and one gateway with four cores, as processes on loopback.
+type processNetwork struct {
+	*devnet.Network
+	url     string
+	gateway procfs.Proc
+	nonce   atomic.Uint64
+}
+
+func startProcessNetwork(b *testing.B) *processNetwork {
+	supervisor := &devnet.Supervisor{Executable: *executablePath}
+	if supervisor.Executable == "" {
+		supervisor.Executable = filepath.Join(b.TempDir(), "nalora")
+		output, err := exec.CommandContext(b.Context(), "go", "build", "-o", supervisor.Executable, "../../cmd/nalora").CombinedOutput()
+		require.NoError(b, err, string(output))
+	}
+	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
+		ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 1, EpochDuration: time.Hour,
+	})
+	require.NoError(b, err)
+	network, err := devnet.New(b.TempDir(), spec)
+	require.NoError(b, err)
+	b.Cleanup(network.Close)
+	b.Cleanup(supervisor.Close)
+	require.NoError(b, network.PlaceLocally())
+	gatewayNode := network.ListNodes(devnet.RoleGateway)[0]
+	gatewayNode.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("::1/128")}
+	require.NoError(b, network.Write(network.Nodes))
+	nodes := append([]*devnet.Node{gatewayNode}, network.ListNodes(devnet.RoleValidator)[:4]...)
+	for _, node := range nodes {
+		_, err := supervisor.Start(node, devnet.StartOptions{Environment: []string{"GOMAXPROCS=4"}})
+		require.NoError(b, err)
+	}
+	require.NoError(b, supervisor.WaitUntilReady(b.Context(), nodes))
+	process, err := procfs.NewProc(supervisor.GetProcess(gatewayNode).PID())
+	require.NoError(b, err)
+	return &processNetwork{Network: network, url: gatewayNode.APIURL(), gateway: process}
+}
+
+// dialFrom connects to the gateway from the address with index in 127.network.0.0/16.
+func (n *processNetwork) dialFrom(ctx context.Context, network byte, index int) (net.Conn, error) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, network, byte(index/250), byte(1+index%250))}}
+	connection, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.url, "http://"))
+	if err != nil {
+		return nil, err
+	}
+	return connection, connection.(*net.TCPConn).SetLinger(0) // TIME_WAIT would exhaust the ports.
+}
+
+func (n *processNetwork) connectFrom(network byte, index int, isHTTP2 bool) (gateway api.GatewayServiceClient, disconnect func()) {
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return n.dialFrom(ctx, network, index)
+	}}
+	transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
+	transport.Protocols.SetHTTP1(!isHTTP2)
+	if isHTTP2 {
+		transport.MaxConnsPerHost = 1
+	}
+	return api.NewGatewayServiceClient(&http.Client{Transport: transport}, n.url), transport.CloseIdleConnections
+}
+
+func (n *processNetwork) signTransfer() *protocol.Transaction {
+	key, sender := n.Spec.DeriveAccount(0)
+	_, recipient := n.Spec.DeriveAccount(2)
+	return protocol.TransactionContent{
+		Network: n.Genesis.ComputeNetworkID(), Sender: sender, Recipient: recipient, Amount: 1, Nonce: n.nonce.Add(1),
+		ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Hour)),
+	}.Sign(key)
+}
+
+func (n *processNetwork) issueToken(accountIndex int) []byte {
+	key, address := n.Spec.DeriveAccount(accountIndex)
+	return codec.Encode(protocol.NewReadToken(protocol.ReadGrant{
+		Network: n.Genesis.ComputeNetworkID(), Address: address, Scope: protocol.ScopeHistory,
+		ExpiresAt: protocol.NewTimestamp(time.Now().Add(time.Hour)),
+	}, key))
+}
+
+func (n *processNetwork) settleTransfer(ctx context.Context, gateway api.GatewayServiceClient) bool {
+	response, err := gateway.SubmitOne(ctx, &api.SubmitOneRequest{Transaction: n.signTransfer().Bytes()})
+	return err == nil && response.GetResult() == "settled"
+}
+
+// measureP99 calls operate open-loop for duration. A failure is not repeated, and counts as transferTimeout.
+func measureP99(rate int, duration time.Duration, operate func(ctx context.Context, index int) bool) time.Duration {
+	latencies, startedAt := make([]time.Duration, rate*int(duration/time.Second)), time.Now()
+	var running sync.WaitGroup
+	for index := range latencies {
+		scheduledAt := startedAt.Add(time.Duration(index) * time.Second / time.Duration(rate))
+		time.Sleep(time.Until(scheduledAt))
+		running.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+			defer cancel()
+			if latencies[index] = transferTimeout; operate(ctx, index) {
+				latencies[index] = time.Since(scheduledAt)
+			}
+		})
+	}
+	running.Wait()
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+// measureHonestClients returns the p99 of a connected firm's transfers, and that of phones that each connect, read and pay.
+func (n *processNetwork) measureHonestClients(firm api.GatewayServiceClient, duration time.Duration) (firmP99, phoneP99 time.Duration) {
+	var running sync.WaitGroup
+	running.Go(func() {
+		firmP99 = measureP99(firmRate, duration, func(ctx context.Context, _ int) bool { return n.settleTransfer(ctx, firm) })
+	})
+	token := n.issueToken(0)
+	phoneP99 = measureP99(phoneRate, duration, func(ctx context.Context, index int) bool {
+		phone, disconnect := n.connectFrom(phoneNetwork, index, false)
+		defer disconnect()
+		_, err := phone.GetAccount(ctx, &api.GetAccountRequest{Token: token})
+		return err == nil && n.settleTransfer(ctx, phone)
+	})
+	running.Wait()
+	return firmP99, phoneP99
+}
+
+// measureGatewayCores returns the gateway's mean number of busy cores during measure.
+func (n *processNetwork) measureGatewayCores(b *testing.B, measure func()) float64 {
+	before, err := n.gateway.Stat()
+	require.NoError(b, err)
+	startedAt := time.Now()
+	measure()
+	after, err := n.gateway.Stat()
+	require.NoError(b, err)
+	return (after.CPUTime() - before.CPUTime()) / time.Since(startedAt).Seconds()
+}
+
+// flood is what each flooding address repeats on concurrency goroutines.
+type flood struct {
+	concurrency int
+	send        func(ctx context.Context, addressIndex int, shared api.GatewayServiceClient)
+}
+
+func (n *processNetwork) listFloods() map[string]flood {
+	sendText := func(text string) func(context.Context, int, api.GatewayServiceClient) {
+		return func(ctx context.Context, addressIndex int, _ api.GatewayServiceClient) {
+			if connection, err := n.dialFrom(ctx, floodNetwork, addressIndex); err == nil {
+				defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+				_, _ = io.WriteString(connection, text)
+				_, _ = io.Copy(io.Discard, connection)
+				_ = connection.Close()
+			}
+		}
+	}
+	forged := &api.SubmitRequest{}
+	for range 64 {
+		signature := *(*protocol.Signature)(n.signTransfer().NewBatchItem().Signature)
+		forged.Transactions = append(forged.Transactions, n.signTransfer().AttachSignature(signature).Bytes())
+	}
+	token := n.issueToken(2)
+	credits := []*api.CreditQuery{{SourceShard: 1, OutboxIndex: 1 << 40, TransactionId: make([]byte, len(protocol.Hash{}))}}
+	return map[string]flood{
+		"silent_connections": {17, sendText("")},
+		"incomplete_requests": {10, sendText(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: gateway\r\nContent-Type: application/proto\r\n"+
+			"Content-Length: %d\r\n\r\n", api.GatewayServiceSubmitOneProcedure, api.MaxRequestBytes))},
+		"new_connections": {2, sendText("GET /v1/shards/0/closing/9 HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n")},
+		"balance_reads": {8, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
+			_, _ = shared.GetAccount(ctx, &api.GetAccountRequest{Token: token})
+		}},
+		"bad_signatures": {2, func(ctx context.Context, _ int, shared api.GatewayServiceClient) { submitAndDrain(ctx, shared, forged) }},
+		"header_streams": {4, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
+			_ = drainStream(shared.WatchHeaders(ctx, &api.WatchHeadersRequest{}))
+		}},
+		"busy_feeds": {4, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
+			_ = drainStream(shared.StreamEntries(ctx, &api.StreamEntriesRequest{Token: token, Follow: true}))
+		}},
+		"long_polls": {20, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
+			_ = drainStream(shared.WatchCredits(ctx, &api.WatchCreditsRequest{Credits: credits}))
+		}},
+	}
+}
+
+// startFloods runs floods from each of floodAddressCount addresses, with their concurrency divided between them.
+func (n *processNetwork) startFloods(floods map[string]flood) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for addressIndex := range floodAddressCount {
+		shared, _ := n.connectFrom(floodNetwork, addressIndex, true)
+		for _, next := range floods {
+			for range max(1, 2*next.concurrency/(len(floods)+1)) {
+				running.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(redialDelay) {
+						next.send(ctx, addressIndex, shared)
+					}
+				})
+			}
+		}
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// BenchmarkFloodIsolation compares honest clients' p99 before and during floods from 1,000 addresses. It needs Linux
+// and 20,000 open files.
+func BenchmarkFloodIsolation(b *testing.B) {
+	for _, name := range []string{
+		"silent_connections", "incomplete_requests", "new_connections", "balance_reads", "bad_signatures",
+		"header_streams", "busy_feeds", "long_polls", "all",
+	} {
+		b.Run(name, func(b *testing.B) {
+			n := startProcessNetwork(b)
+			firm, _ := n.connectFrom(firmNetwork, 0, true)
+			n.measureHonestClients(firm, time.Second)
+			for b.Loop() {
+				quietFirm, quietPhone := n.measureHonestClients(firm, measuredDuration)
+				floods := n.listFloods()
+				maps.DeleteFunc(floods, func(kind string, _ flood) bool { return kind != name && name != "all" })
+				stopFloods := n.startFloods(floods)
+				onsetFirm, onsetPhone := n.measureHonestClients(firm, onsetDuration)
+				var floodedFirm, floodedPhone time.Duration
+				b.ReportMetric(n.measureGatewayCores(b, func() {
+					floodedFirm, floodedPhone = n.measureHonestClients(firm, measuredDuration)
+				}), "cores")
+				stopFloods()
+				for unit, p99 := range map[string]time.Duration{
+					"firm-before-ms": quietFirm, "firm-during-ms": floodedFirm, "firm-onset-ms": onsetFirm,
+					"phone-before-ms": quietPhone, "phone-during-ms": floodedPhone, "phone-onset-ms": onsetPhone,
+				} {
+					b.ReportMetric(float64(p99.Milliseconds()), unit)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkIdleFeeds measures what 10,000 feeds of an idle account, on 200 connections, add to the gateway's CPU use
+// under 500 transfers/s, and the delay of another account's entries.
+func BenchmarkIdleFeeds(b *testing.B) {
+	const feedCount, connectionCount = 10_000, 200
+	n := startProcessNetwork(b)
+	firm, _ := n.connectFrom(firmNetwork, 0, true)
+	measureCores := func() float64 {
+		return n.measureGatewayCores(b, func() {
+			measureP99(firmRate, measuredDuration, func(ctx context.Context, _ int) bool { return n.settleTransfer(ctx, firm) })
+		})
+	}
+	baseCores := measureCores()
+	var openCount atomic.Int64
+	request := &api.StreamEntriesRequest{Token: n.issueToken(4), Follow: true}
+	for index := range connectionCount {
+		reader, _ := n.connectFrom(phoneNetwork, index, true)
+		for range feedCount / connectionCount {
+			if stream, err := reader.StreamEntries(b.Context(), request); err == nil && stream.Receive() {
+				openCount.Add(1)
+				go func() {
+					_ = drainStream(stream, nil)
+					openCount.Add(-1)
+				}()
+			}
+		}
+	}
+	for b.Loop() {
+		b.ReportMetric(measureCores()-baseCores, "feed-cores")
+		b.ReportMetric(float64(openCount.Load()), "feeds")
+		b.ReportMetric(float64(n.measureEntryDelay(b, firm, 100).Milliseconds()), "entry-max-ms")
+	}
+}
+
+// measureEntryDelay returns the longest time from a result to the recipient's entry, over transferCount consecutive transfers.
+func (n *processNetwork) measureEntryDelay(b *testing.B, gateway api.GatewayServiceClient, transferCount int) (longest time.Duration) {
+	account, err := gateway.GetAccount(b.Context(), &api.GetAccountRequest{Token: n.issueToken(2)})
+	require.NoError(b, err)
+	feed, err := gateway.StreamEntries(b.Context(),
+		&api.StreamEntriesRequest{Token: n.issueToken(2), AfterSequence: account.GetEntryCount(), Follow: true})
+	require.NoError(b, err)
+	for range transferCount {
+		require.True(b, n.settleTransfer(b.Context(), gateway))
+		settledAt := time.Now()
+		for feed.Receive() && feed.Msg().GetReceiptProof() == nil {
+		}
+		require.NoError(b, feed.Err())
+		longest = max(longest, time.Since(settledAt))
+	}
+	return longest
+}
