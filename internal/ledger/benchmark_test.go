@@ -18,14 +18,17 @@ import (
 )
 
 const (
-	benchmarkFirmCount     = 75
-	benchmarkTransferCount = 128_000
+	benchmarkFirmCount = 75
+	// warmUpTransferCount fills the recent keys, so that the measured blocks forget as many keys as they add.
+	warmUpTransferCount    = 528_000
+	benchmarkTransferCount = 256_000
 )
 
 // workload is the traffic of one shard: 60% of transfers have a firm, drawn by a Zipf law, on one side,
 // a third leave the shard, and as many credits arrive. Each block's transfers are shuffled, as
 // batches from several gateways are, which puts firms' nonces out of order.
 type workload struct {
+	workloadOptions
 	network *ledgertest.Network
 	keys    []protocol.PublicKey // Execution verifies no signature, so they need no private halves.
 	nonces  [2][]uint64
@@ -33,8 +36,15 @@ type workload struct {
 	bodies  [][]byte
 }
 
-func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
-	w := &workload{network: ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2))}
+type workloadOptions struct {
+	accountCount, blockSize int
+	isKeyed                 bool
+	hasOneSender            bool
+}
+
+func newWorkload(b *testing.B, options workloadOptions) *workload {
+	accountCount, blockSize := options.accountCount, options.blockSize
+	w := &workload{workloadOptions: options, network: ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2))}
 	for index := range accountCount {
 		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
 	}
@@ -50,7 +60,7 @@ func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
 	}
 	w.network.ID = w.network.Genesis.ComputeNetworkID()
 	source := w.network.NewChain(b, 1)
-	for range benchmarkTransferCount / blockSize {
+	for range (warmUpTransferCount + benchmarkTransferCount) / blockSize {
 		result := source.AppendTransactions(w.makeTransfers(1, blockSize/3, 1)...)
 		slice := protocol.Slice{
 			Source:  *source.CertifyTip(),
@@ -66,6 +76,7 @@ func newWorkload(b *testing.B, accountCount, blockSize int) *workload {
 
 func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardShare float64) []*protocol.Transaction {
 	transactions := make([]*protocol.Transaction, count)
+	blockPoints := map[int]uint64{}
 	for _, position := range w.random.Perm(count) {
 		sides := [2]int{w.random.IntN(len(w.keys)), w.random.IntN(len(w.keys))}
 		if w.random.Float64() < 0.6 {
@@ -75,39 +86,58 @@ func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardSh
 		if w.random.Float64() < crossShardShare {
 			destination = 1 - shard
 		}
+		if w.hasOneSender {
+			sides[0] = 0
+		}
+		if _, isKnown := blockPoints[sides[0]]; !isKnown {
+			blockPoints[sides[0]] = w.nonces[shard][sides[0]]
+		}
 		w.nonces[shard][sides[0]]++
-		transactions[position] = protocol.TransactionContent{
+		content := protocol.TransactionContent{
 			Network: w.network.ID, Sender: w.network.Allocations[shard][sides[0]].Address, Key: w.keys[sides[0]],
 			Recipient: w.network.Allocations[destination][sides[1]].Address, Amount: 1 + w.random.Uint64N(100_000),
 			Nonce: w.nonces[shard][sides[0]], ValidUntil: w.network.Genesis.Time.Add(time.Hour),
-		}.AttachSignature(protocol.Signature{})
+		}
+		if w.isKeyed {
+			content.PaymentKey, _ = protocol.HashPaymentKey(content.Sender, fmt.Sprint(content.Nonce))
+			content.Nonce, content.KeyPoint, content.HasMaxFee, content.MaxFee = 0, blockPoints[sides[0]], true, 1
+		}
+		transactions[position] = content.AttachSignature(protocol.Signature{})
 	}
 	return transactions
 }
 
 // BenchmarkExecute reports the time to decode and to execute a transfer, with a third of a credit.
 func BenchmarkExecute(b *testing.B) {
-	for _, size := range []struct{ accountCount, blockSize int }{{187_500, 100}, {187_500, 4000}, {1_875_000, 4000}} {
-		b.Run(fmt.Sprintf("accounts=%d/block=%d", size.accountCount, size.blockSize), func(b *testing.B) {
-			w := newWorkload(b, size.accountCount, size.blockSize)
-			var decodeTime, executeTime time.Duration
-			for b.Loop() {
-				b.StopTimer()
-				state := w.network.NewState(b, 0)
-				b.StartTimer()
-				for _, encoded := range w.bodies {
-					var body protocol.Body
-					start := time.Now()
-					require.NoError(b, codec.Decode(encoded, &body))
-					decoded := time.Now()
-					executeBody(b, state, &body)
-					decodeTime, executeTime = decodeTime+decoded.Sub(start), executeTime+time.Since(decoded)
-				}
-			}
-			b.ReportMetric(float64(decodeTime)/float64(b.N*benchmarkTransferCount), "decode-ns/transfer")
-			b.ReportMetric(float64(executeTime)/float64(b.N*benchmarkTransferCount), "execute-ns/transfer")
-		})
+	for _, options := range []workloadOptions{
+		{accountCount: 187_500, blockSize: 100}, {accountCount: 187_500, blockSize: 4000},
+		{accountCount: 187_500, blockSize: 4000, hasOneSender: true}, {accountCount: 1_875_000, blockSize: 4000},
+	} {
+		for _, options.isKeyed = range []bool{false, true} {
+			name := fmt.Sprintf("accounts=%d/block=%d/one_sender=%t/keyed=%t",
+				options.accountCount, options.blockSize, options.hasOneSender, options.isKeyed)
+			b.Run(name, func(b *testing.B) { measureExecution(b, newWorkload(b, options)) })
+		}
 	}
+}
+
+func measureExecution(b *testing.B, w *workload) {
+	var decodeTime, executeTime time.Duration
+	for b.Loop() {
+		state := w.network.NewState(b, 0)
+		for index, encoded := range w.bodies {
+			var body protocol.Body
+			start := time.Now()
+			require.NoError(b, codec.Decode(encoded, &body))
+			decoded := time.Now()
+			if executeBody(b, state, &body); index >= warmUpTransferCount/w.blockSize {
+				decodeTime, executeTime = decodeTime+decoded.Sub(start), executeTime+time.Since(decoded)
+			}
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(decodeTime)/float64(b.N*benchmarkTransferCount), "decode-ns/transfer")
+	b.ReportMetric(float64(executeTime)/float64(b.N*benchmarkTransferCount), "execute-ns/transfer")
 }
 
 func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
@@ -117,19 +147,28 @@ func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
 	state.Commit()
 }
 
-// BenchmarkState reports the memory of a state, and the time to build it, to encode it and to restore it.
+// BenchmarkState reports the memory of a state, and the time to build it, to migrate it, to encode it and to restore it.
 func BenchmarkState(b *testing.B) {
 	for _, accountCount := range []int{187_500, 1_875_000} {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
-			network := newWorkload(b, accountCount, 4000).network
+			network := newWorkload(b, workloadOptions{accountCount: accountCount, blockSize: 4000}).network
 			baseBytes := measureLiveHeap()
 			state := network.NewState(b, 0)
+			executeBody(b, state, &protocol.Body{})
 			stateBytes := measureLiveHeap() - baseBytes
 			b.Run("genesis", func(b *testing.B) {
 				for b.Loop() {
 					network.NewState(b, 0)
 				}
 				b.ReportMetric(float64(stateBytes)/float64(accountCount), "live-B/account")
+			})
+			b.Run("migrate", func(b *testing.B) {
+				for b.Loop() {
+					b.StopTimer()
+					unmigrated := network.NewState(b, 0)
+					b.StartTimer()
+					unmigrated.PrepareMigration()
+				}
 			})
 			b.Run("encode", func(b *testing.B) {
 				for b.Loop() {

@@ -38,13 +38,20 @@ func (p *prefetcher) loadAccounts() {
 	p.accounts.prefetchRecords(indexes[:p.count])
 }
 
-func (t *accountTable) prefetchTransactions(transactions []*protocol.Transaction) {
-	p := prefetcher{accounts: t}
+func (e *execution) prefetchTransactions(transactions []*protocol.Transaction) {
+	p := prefetcher{accounts: e.accounts}
 	for _, transaction := range transactions {
 		p.addAddress(&transaction.Sender)
 		p.addAddress(&transaction.Recipient)
 	}
 	p.loadAccounts()
+	keys, index := make([]recentKey, 0, prefetchCount), &e.accounts.index
+	for _, transaction := range transactions {
+		if !transaction.PaymentKey.IsZero() {
+			keys = append(keys, recentKey{transaction.PaymentKey, index.guessRecord(index.hashKey(&transaction.Sender.KeyHash))})
+		}
+	}
+	e.recentKeys.prefetchKeys(keys)
 }
 
 func (t *accountTable) prefetchCredits(entries []protocol.OutboxEntry) {

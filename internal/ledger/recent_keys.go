@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"runtime"
 	"slices"
 
 	"github.com/nalora/nalora/protocol"
@@ -19,12 +20,6 @@ var (
 	tagKeySegment = codec.Tag{Domain: "LR", Version: 1}
 	tagKeyQueue   = codec.Tag{Domain: "LQ", Version: 1}
 )
-
-// recentKey is a payment key with the index of its account's record.
-type recentKey struct {
-	key          protocol.PaymentKey
-	accountIndex uint32
-}
 
 // keySegment is consecutive recent keys. It is immutable.
 type keySegment struct {
@@ -64,8 +59,7 @@ type keyChange struct {
 // recentKeys answers queries about the keyQueue of Head, and about the keys that the executing block has added.
 type recentKeys struct {
 	segmentLength, segmentCount int
-	// keys is a Go map because its hash function has a random seed: payers choose their keys.
-	keys map[recentKey]struct{}
+	keys                        keySet
 	// counts holds the number of keys by account index. Missing elements are 0.
 	counts []uint32
 	added  []recentKey
@@ -74,16 +68,11 @@ type recentKeys struct {
 func newRecentKeys(genesis *protocol.Genesis, queue keyQueue) *recentKeys {
 	capacity := int(cmp.Or(genesis.RecentKeys, protocol.MaxRecentKeys))
 	segmentLength := (capacity + maxKeySegments - 1) / maxKeySegments
-	r := &recentKeys{segmentLength: segmentLength, segmentCount: capacity / segmentLength, keys: map[recentKey]struct{}{}}
+	r := &recentKeys{segmentLength: segmentLength, segmentCount: capacity / segmentLength, keys: newKeySet()}
 	for _, segment := range queue {
-		r.insertKeys(segment.keys...)
+		r.insertKeys(segment.keys)
 	}
 	return r
-}
-
-func (r *recentKeys) contains(recent recentKey) bool {
-	_, isFound := r.keys[recent]
-	return isFound
 }
 
 func (r *recentKeys) countKeys(accountIndex uint32) uint64 {
@@ -93,26 +82,43 @@ func (r *recentKeys) countKeys(accountIndex uint32) uint64 {
 	return uint64(r.counts[accountIndex])
 }
 
-func (r *recentKeys) insertKeys(keys ...recentKey) {
-	for _, recent := range keys {
-		if missingCount := int(recent.accountIndex) + 1 - len(r.counts); missingCount > 0 {
-			r.counts = append(r.counts, make([]uint32, missingCount)...)
-		}
-		r.counts[recent.accountIndex]++
-		r.keys[recent] = struct{}{}
+// prefetchKeys loads what the other methods read for at most prefetchCount keys.
+func (r *recentKeys) prefetchKeys(keys []recentKey) {
+	r.keys.prefetchKeys(keys)
+	var sum uint64
+	for index := range keys {
+		sum += r.countKeys(keys[index].accountIndex)
+	}
+	runtime.KeepAlive(byte(sum))
+}
+
+func (r *recentKeys) insertKey(recent *recentKey) {
+	if missingCount := int(recent.accountIndex) + 1 - len(r.counts); missingCount > 0 {
+		r.counts = append(r.counts, make([]uint32, missingCount)...)
+	}
+	r.counts[recent.accountIndex]++
+	r.keys.insertKey(recent)
+}
+
+func (r *recentKeys) insertKeys(keys []recentKey) {
+	for index := range keys {
+		r.insertKey(&keys[index])
 	}
 }
 
 func (r *recentKeys) deleteKeys(keys []recentKey) {
-	for _, recent := range keys {
-		r.counts[recent.accountIndex]--
-		delete(r.keys, recent)
+	for batch := range slices.Chunk(keys, prefetchCount) {
+		r.prefetchKeys(batch)
+		for index := range batch {
+			r.counts[batch[index].accountIndex]--
+			r.keys.deleteKey(&batch[index])
+		}
 	}
 }
 
 // addKey records a key that the executing block uses.
 func (r *recentKeys) addKey(recent recentKey) {
-	r.insertKeys(recent)
+	r.insertKey(&recent)
 	r.added = append(r.added, recent)
 }
 
@@ -143,7 +149,7 @@ func (r *recentKeys) finishBlock(parent keyQueue) (keyQueue, keyChange) {
 // revertBlock undoes the newest block.
 func (r *recentKeys) revertBlock(change *keyChange) {
 	for _, segment := range change.forgotten {
-		r.insertKeys(segment.keys...)
+		r.insertKeys(segment.keys)
 	}
 	r.deleteKeys(change.added)
 }

@@ -19,7 +19,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	}
 	for position, transaction := range candidates {
 		if position%prefetchCount == 0 {
-			e.accounts.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
+			e.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
 		}
 		senderIndex, err := checker.authorizeTransaction(transaction)
 		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
