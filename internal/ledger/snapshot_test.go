@@ -17,12 +17,14 @@ import (
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
-var shouldUpdateSamples = flag.Bool("update-samples", false, "rewrite the files in testdata")
+var shouldUpdateSamples = flag.Bool("update-samples", false, "rewrite the files in testdata/version2")
+
+var sampleOptions = ledgertest.Options{AccountCount: 3, Fee: 1, EpochDuration: time.Hour}
 
 // buildSampleChains returns two chains. The second has rejections, nonce gaps, rotated keys, payment keys, a
 // partly credited channel and a changed committee.
 func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
-	source, chain = newChains(t, ledgertest.Options{AccountCount: 3, Fee: 1, EpochDuration: time.Hour})
+	source, chain = newChains(t, sampleOptions)
 	sendTransfers(source, chain, 3)
 	source.CloseEpoch()
 	sendTransfers(source, chain, 2)

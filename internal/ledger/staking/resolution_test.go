@@ -94,3 +94,25 @@ func TestProtocolVersionWaitsForAQuorumThatSupportsIt(t *testing.T) {
 	_, err := f.State.Execute(f.State.Head().Header.Time+1, &protocol.Body{})
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
 }
+
+func TestTariffIsProvedAndChangesAtTheBoundary(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10)
+	requireTariff := func(expected protocol.Tariff) {
+		proof, isAvailable := f.State.Head().ProveTariff(f.CertifyTip())
+		require.True(t, isAvailable)
+		require.Equal(t, expected, proof.Tariff)
+		require.NoError(t, proof.VerifyInclusion(len(f.Network.Genesis.Shards)))
+		proof.Tariff.Fee++
+		require.ErrorIs(t, proof.VerifyInclusion(len(f.Network.Genesis.Shards)), protocol.ErrInvalidProof)
+	}
+	parameters, currency := f.Network.Genesis.Parameters, protocol.Currency{Code: "EUR", Decimals: 2}
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Currency: currency}))
+	requireTariff(protocol.Tariff{Fee: parameters.Fee})
+	f.CloseEpoch()
+	requireTariff(protocol.Tariff{Fee: parameters.Fee, Currency: currency})
+
+	parameters.Fee += 5
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Parameters: &parameters}))
+	f.CloseEpoch()
+	requireTariff(protocol.Tariff{Fee: parameters.Fee, Currency: currency})
+}
