@@ -16,8 +16,8 @@ const (
 // Currency says how people read an amount. The ledger itself counts minor units. The zero value means that
 // the network has named no currency.
 type Currency struct {
-	Code     string `json:"code"`     // Such as "EUR".
-	Decimals uint8  `json:"decimals"` // One major unit is 10^Decimals minor units.
+	Code     string `json:"code" toml:"code"`         // Such as "EUR".
+	Decimals uint8  `json:"decimals" toml:"decimals"` // One major unit is 10^Decimals minor units.
 }
 
 // IsZero reports whether u names no currency.

@@ -47,7 +47,7 @@ func newDevnetCommand() *cobra.Command {
 	options.shapeFlags.Uint64Var(&options.shape.Fee, "fee", 0, "the fee per transaction, in minor units")
 	options.shapeFlags.DurationVar(&options.shape.EpochDuration, "epoch-duration", 24*time.Hour, "the duration of an epoch")
 	options.shapeFlags.BoolVar(&options.shape.InjectLatency, "latency", false, "delay peer links as if each shard were in its own region")
-	command.Flags().AddFlagSet(options.shapeFlags)
+	addCurrencyFlags(command, options.shapeFlags, &options.shape.Currency)
 	command.Flags().StringVar(&options.directory, "dir", "",
 		"keep the network in this directory, and reopen it from there (default: a temporary directory)")
 	command.Flags().BoolVar(&options.exitsEarly, "exit", false, "stop after the first transfers and balance are verified")
@@ -66,6 +66,7 @@ func (o *devnetOptions) getSpec(command *cobra.Command, directory string) (devne
 	storedValues := map[string]any{
 		"shards": stored.ShardCount, "validators": len(stored.Stakes), "gateways": stored.GatewaysPerShard,
 		"fee": stored.Fee, "epoch-duration": stored.EpochDuration, "latency": stored.InjectLatency,
+		"currency": stored.Currency.Code, "currency-decimals": stored.Currency.Decimals,
 	}
 	o.shapeFlags.VisitAll(func(flag *pflag.Flag) {
 		if value := fmt.Sprint(storedValues[flag.Name]); command.Flags().Changed(flag.Name) && value != flag.Value.String() {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -34,15 +35,23 @@ shard and an address instead, this command generates the keys.`,
 				}
 			}
 			network := created.ComputeNetworkID()
+			var supply uint64
+			for _, shard := range created.Shards {
+				supply += shard.Supply
+			}
 			result := map[string]any{
+				"supply":   strconv.FormatUint(supply, 10),
+				"fee":      strconv.FormatUint(created.Parameters.Fee, 10),
 				"network":  network,
 				"shards":   len(created.Shards),
 				"output":   outputDirectory,
 				"warnings": created.Warnings,
 			}
 			return printResult(command, result,
-				"Wrote network %s with %s to %s.\nCopy each node's directory to its host, and run 'nalora genesis verify' there.",
-				network, formatCount(len(created.Shards), "shard"), outputDirectory)
+				"Wrote network %s with %s to %s.\nThe supply is %s, and the fee is %s.\n"+
+					"Copy each node's directory to its host, and run 'nalora genesis verify' there.",
+				network, formatCount(len(created.Shards), "shard"), outputDirectory,
+				created.Currency.FormatAmount(supply), created.Currency.FormatAmount(created.Parameters.Fee))
 		},
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "network", "the directory to create")
@@ -60,9 +69,11 @@ func newGenesisVerifyCommand() *cobra.Command {
 		}
 		role := "a gateway"
 		if validator := result.Validator; validator != nil {
-			role = fmt.Sprintf("a validator with stake %d of %d, owned by %s,", validator.Stake, result.TotalStake, validator.Owner)
+			role = fmt.Sprintf("a validator with stake %s of %s, owned by %s,",
+				result.Currency.FormatAmount(validator.Stake), result.Currency.FormatAmount(result.TotalStake), validator.Owner)
 		}
-		return printResult(command, result, "Network %s: compare this id with the other operators.\nThis node is %s on shard %d.",
-			result.Network, role, result.Shard)
+		return printResult(command, result,
+			"Network %s: compare this id with the other operators.\nThis node is %s on shard %d. The fee is %s.",
+			result.Network, role, result.Shard, result.Currency.FormatAmount(result.Fee))
 	})
 }

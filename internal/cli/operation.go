@@ -35,7 +35,12 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 	output := jsonview.NewResult(result)
 	switch {
 	case result.Status == client.StatusSettled:
-		return printResult(run.command, output, "Transaction %s is final. %s", result.ID, nextStep)
+		currency := run.readCurrency(ctx)
+		cost := "a fee of " + currency.FormatAmount(result.Receipt.Fee)
+		if operation.Amount > 0 {
+			cost = fmt.Sprintf("an amount of %s and %s", currency.FormatAmount(operation.Amount), cost)
+		}
+		return printResult(run.command, output, "Transaction %s is final, with %s. %s", result.ID, cost, nextStep)
 	case result.ID == protocol.Hash{}:
 		return err // Nothing was signed.
 	case result.Status == client.StatusRejected:

@@ -51,7 +51,8 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	owner, apiAddress := user.createWallet("owner.key", "0"), reserveAddress(t)
 	user.writeFile("accounts.csv", fmt.Sprintf("address,balance\n%s,1000\n", owner))
 	inventory := fmt.Sprintf(
-		"name = 'test'\ntime = %s\nallocations = 'accounts.csv'\n[union]\nthreshold = 1\nkeys = [%q]\naccounts = [%q]\n",
+		"name = 'test'\ntime = %s\nallocations = 'accounts.csv'\ncurrency = { code = 'EUR', decimals = 2 }\n"+
+			"[union]\nthreshold = 1\nkeys = [%q]\naccounts = [%q]\n",
 		time.Now().UTC().Format(time.RFC3339), user.runJSON("union", "new-key", "union.key")["public_key"], owner,
 	)
 	commandNames := map[string]string{"first": "node", "second": "node", "public": "gateway"}
@@ -68,7 +69,7 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	user.writeFile("inventory.toml", inventory)
 	created := user.runJSON("genesis", "inventory.toml")
 	require.Equal(t, []any{
-		"a validator of shard 0 holds 10 of its stake of 20, so its failure stalls the shard",
+		"a validator of shard 0 holds 0.10 EUR of its stake of 0.20 EUR, so its failure stalls the shard",
 		"a shard has fewer than 3 gateway operators, so network.toml sets witnesses = 0",
 	}, created["warnings"])
 	for name, commandName := range commandNames {
@@ -86,6 +87,9 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	})
 	user.runCommand("wallet", "send", user.createWallet("payee.key", "0"), "7", "--wallet", "owner.key")
 	require.Equal(t, "7", user.readBalance("payee.key"))
+	require.Equal(t, "1", created["fee"], "the default")
+	require.Contains(t, user.runCommand("genesis", "verify", "--config", "network/first/config.toml"), "stake 0.10 EUR of 0.20 EUR")
+	require.Contains(t, user.runCommand("validator", "status", "--config", "network/first/config.toml"), "0.10 EUR of 0.20 EUR")
 	user.requireFailure("would stall its shard", "validator", "status", "--can-pause", "--config", "network/first/config.toml")
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -46,15 +48,35 @@ func loadResolution(path string) (*protocol.Resolution, error) {
 	return &file.Resolution, nil
 }
 
-func saveResolution(command *cobra.Command, path string, resolution *protocol.Resolution) error {
+func saveResolution(command *cobra.Command, path string, resolution *protocol.Resolution, currency protocol.Currency) error {
 	if err := config.EncodeJSONFile(path, resolutionFile{resolutionFileVersion, *resolution}); err != nil {
 		return err
 	}
-	return printResolution(command, resolution)
+	return printResolution(command, resolution, currency)
 }
 
-// printResolution prints everything that an approval signs.
-func printResolution(command *cobra.Command, resolution *protocol.Resolution) error {
+// addResolutionLoader adds --genesis, and returns a function that loads a resolution and the currency of that genesis.
+func addResolutionLoader(command *cobra.Command) func(path string) (*protocol.Resolution, protocol.Currency, error) {
+	genesisPath := command.Flags().String("genesis", "", "check the network against this genesis `file`, and show the fee in its currency")
+	return func(path string) (*protocol.Resolution, protocol.Currency, error) {
+		resolution, err := loadResolution(path)
+		if err != nil || *genesisPath == "" {
+			return resolution, protocol.Currency{}, err
+		}
+		loaded, err := genesis.Load(*genesisPath)
+		if err != nil {
+			return nil, protocol.Currency{}, err
+		}
+		if network := loaded.ComputeNetworkID(); network != resolution.Network {
+			err = fmt.Errorf("%w: %s is for %s, and %s for %s", protocol.ErrWrongNetwork, path, resolution.Network, *genesisPath, network)
+		}
+		return resolution, loaded.Currency, err
+	}
+}
+
+// printResolution prints everything that an approval signs. It gives the fee in minor units too, because an earlier
+// resolution may have replaced genesisCurrency.
+func printResolution(command *cobra.Command, resolution *protocol.Resolution, genesisCurrency protocol.Currency) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Resolution %d for shard %d of network %s, valid until %s",
 		resolution.Nonce, resolution.Shard, resolution.Network, resolution.ValidUntil.Time().Format(time.RFC3339))
@@ -65,8 +87,14 @@ func printResolution(command *cobra.Command, resolution *protocol.Resolution) er
 		fmt.Fprintf(&text, "\n  remove validator %s", nodeKey)
 	}
 	if parameters := resolution.Parameters; parameters != nil {
-		fmt.Fprintf(&text, "\n  set the fee to %d and the epoch duration to %s",
-			parameters.Fee, time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
+		fmt.Fprintf(&text, "\n  set the fee to %s", protocol.Currency{}.FormatAmount(parameters.Fee))
+		if currency := cmp.Or(resolution.Currency, genesisCurrency); !currency.IsZero() {
+			fmt.Fprintf(&text, " (%s)", currency.FormatAmount(parameters.Fee))
+		}
+		fmt.Fprintf(&text, " and the epoch duration to %s", time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
+	}
+	if currency := resolution.Currency; !currency.IsZero() {
+		fmt.Fprintf(&text, "\n  set the currency to %s, so that 1 minor unit is %s", currency.Code, currency.FormatAmount(1))
 	}
 	if union := resolution.Union; union != nil {
 		fmt.Fprintf(&text, "\n  set the union to %d of the keys %v", union.Threshold, union.Keys)
@@ -94,16 +122,16 @@ func newUnionKeyCommand() *cobra.Command {
 }
 
 func newUnionShowCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "show FILE", Short: "Print a resolution and its verified approvals", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			resolution, err := loadResolution(arguments[0])
-			if err != nil {
-				return err
-			}
-			return printResolution(command, resolution)
-		},
+	command := &cobra.Command{Use: "show FILE", Short: "Print a resolution and its verified approvals", Args: cobra.ExactArgs(1)}
+	loadWithCurrency := addResolutionLoader(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		resolution, currency, err := loadWithCurrency(arguments[0])
+		if err != nil {
+			return err
+		}
+		return printResolution(command, resolution, currency)
 	}
+	return command
 }
 
 func newUnionApproveCommand() *cobra.Command {
@@ -114,8 +142,9 @@ func newUnionApproveCommand() *cobra.Command {
 	}
 	keyPath := command.Flags().String("key", "", "the union key `file`")
 	requireFlags(command, "key")
+	loadWithCurrency := addResolutionLoader(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		resolution, err := loadResolution(arguments[0])
+		resolution, currency, err := loadWithCurrency(arguments[0])
 		if err != nil {
 			return err
 		}
@@ -124,7 +153,7 @@ func newUnionApproveCommand() *cobra.Command {
 			return err
 		}
 		resolution.Approve(key)
-		return saveResolution(command, arguments[0], resolution)
+		return saveResolution(command, arguments[0], resolution, currency)
 	}
 	return command
 }

@@ -33,15 +33,16 @@ func newUnionProposeCommand() *cobra.Command {
 	addDurationFlag(command, &validity, "valid-for", defaultResolutionValidity, "time after which it can no longer be submitted")
 	identityPaths := flags.StringArray("admit", nil, "admit the validator of this identity `file` (repeatable)")
 	flags.Func("remove", "remove the validator with this node `key` (repeatable)", appendKey(&resolution.Removals))
-	fee := flags.Uint64("fee", 0, "the new fee per transaction, with --epoch-duration")
+	fee := flags.Uint64("fee", 0, "the new fee per transaction in minor units, with --epoch-duration")
 	epochDuration := flags.Duration("epoch-duration", 0, "the new epoch duration, with --fee")
 	flags.Func("union-key", "a public `key` of the new union (repeatable)", appendKey(&union.Keys))
 	flags.Uint64Var(&union.Threshold, "union-threshold", 0, "the number of approvals that the new union needs")
 	flags.Uint64Var(&resolution.ProtocolVersion, "protocol-version", 0, "the protocol version to move to")
+	addCurrencyFlags(command, flags, &resolution.Currency)
 	requireFlags(command, "shard", "nonce")
 	command.MarkFlagsRequiredTogether("fee", "epoch-duration")
 	command.MarkFlagsRequiredTogether("union-key", "union-threshold")
-	command.MarkFlagsOneRequired("admit", "remove", "fee", "union-key", "protocol-version")
+	command.MarkFlagsOneRequired("admit", "remove", "fee", "currency", "union-key", "protocol-version")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if _, err := os.Lstat(arguments[0]); err == nil {
@@ -66,7 +67,7 @@ func newUnionProposeCommand() *cobra.Command {
 		if err := errors.Join(err, resolution.Validate()); err != nil {
 			return err
 		}
-		return saveResolution(command, arguments[0], &resolution)
+		return saveResolution(command, arguments[0], &resolution, loaded.Currency)
 	}
 	return command
 }

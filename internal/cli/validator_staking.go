@@ -126,6 +126,7 @@ func newStakingCommand(action stakingAction) *cobra.Command {
 	}
 	if action.takesAmount {
 		command.Use, command.Args = action.name+" AMOUNT", cobra.ExactArgs(1)
+		command.Long += " AMOUNT is in minor units."
 	}
 	request, wallet := &stakingRequest{}, &walletFlags{}
 	wallet.addFlags(command)

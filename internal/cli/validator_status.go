@@ -64,22 +64,24 @@ func formatStatus(status *replica.Status) string {
 	addLine := func(label, format string, arguments ...any) {
 		lines = append(lines, fmt.Sprintf("%-18s ", label+":")+fmt.Sprintf(format, arguments...))
 	}
+	formatStake := status.Currency.FormatAmount
 	addLine("Node key", "%s", status.NodeKey)
 	addLine("Role", "%s of shard %d, %s", status.Role, status.Shard, status.Phase)
 	addLine("Epoch", "%d, ends at %s", status.Epoch, status.EpochEndsAt.Format(time.RFC3339))
 	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
-		addLine("Stake", "%d of %d, and %d from the next epoch; %d is locked",
-			record.Stake, status.TotalStake, record.ComputeTargetStake(), record.SumLocked())
+		addLine("Stake", "%s of %s, and %s from the next epoch; %s locked",
+			formatStake(record.Stake), formatStake(status.TotalStake), formatStake(record.ComputeTargetStake()), formatStake(record.SumLocked()))
 	} else {
 		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}
 	if status.Role == replica.RoleMember {
 		quorumStake := status.TotalStake - (status.TotalStake-1)/3
-		addLine("Committee", "stake %d online, %d voting; a quorum is %d", status.OnlineStake, status.ActiveStake, quorumStake)
+		addLine("Committee", "stake %s online, %s voting; a quorum is %s",
+			formatStake(status.OnlineStake), formatStake(status.ActiveStake), formatStake(quorumStake))
 	}
 	for _, member := range status.OfflineMembers {
-		addLine("Offline", "%s, stake %d", member.NodeKey, member.Stake)
+		addLine("Offline", "%s, stake %s", member.NodeKey, formatStake(member.Stake))
 	}
 	if status.Error != "" {
 		addLine("Error", "%s", status.Error)

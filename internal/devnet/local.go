@@ -20,6 +20,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/web"
+	"github.com/nalora/nalora/protocol"
 )
 
 const (
@@ -38,6 +39,7 @@ const (
 type LocalOptions struct {
 	ShardCount, ValidatorsPerShard, GatewaysPerShard int
 	Fee                                              uint64
+	Currency                                         protocol.Currency
 	EpochDuration                                    time.Duration
 	InjectLatency                                    bool
 }
@@ -56,7 +58,7 @@ func NewLocalSpec(options LocalOptions) (Spec, error) {
 		Seed: uint64(rand.Int64()), GenesisTime: time.Now().UTC().Truncate(time.Second),
 		ShardCount: shards, Stakes: slices.Repeat([]uint64{localStake}, validators), GatewaysPerShard: gateways,
 		AccountCount: localAccountsPerShard * shards, FirmCount: shards, FirmBalance: localFaucetBalance, WalletBalance: localWalletBalance,
-		Fee: options.Fee, EpochDuration: options.EpochDuration, InjectLatency: options.InjectLatency,
+		Fee: options.Fee, Currency: options.Currency, EpochDuration: options.EpochDuration, InjectLatency: options.InjectLatency,
 	}
 	_, _, err := spec.BuildGenesis()
 	return spec, err

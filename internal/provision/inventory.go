@@ -13,19 +13,24 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const inventoryVersion = 1
+const (
+	inventoryVersion = 1
+	// defaultFee is not 0, at which one account could create accounts and store rejections without limit.
+	defaultFee = 1
+)
 
 // nodeNamePattern admits only names that are safe as directory names.
 var nodeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
 
 // Inventory is the TOML input of a genesis: parameters, accounts and the hosts of the first nodes.
 type Inventory struct {
-	Version       int       `toml:"version"`
-	Name          string    `toml:"name"`
-	Time          time.Time `toml:"time"`
-	Fee           uint64    `toml:"fee"`
-	EpochDuration string    `toml:"epoch_duration"`
-	Allocations   string    `toml:"allocations"` // Path of a CSV file with the columns address and balance.
+	Version       int               `toml:"version"`
+	Name          string            `toml:"name"`
+	Time          time.Time         `toml:"time"`
+	Fee           uint64            `toml:"fee"`
+	Currency      protocol.Currency `toml:"currency"`
+	EpochDuration string            `toml:"epoch_duration"`
+	Allocations   string            `toml:"allocations"` // Path of a CSV file with the columns address and balance.
 	Union         struct {
 		Threshold uint64               `toml:"threshold"`
 		Keys      []protocol.PublicKey `toml:"keys"`
@@ -62,7 +67,7 @@ type InventoryGateway struct {
 
 // LoadInventory reads an inventory. Paths in it are relative to its file.
 func LoadInventory(path string) (*Inventory, error) {
-	inventory := &Inventory{EpochDuration: "24h"}
+	inventory := &Inventory{Fee: defaultFee, EpochDuration: "24h"}
 	if err := config.DecodeVersionedFile(path, inventoryVersion, inventory); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ type Verification struct {
 	Network    protocol.NetworkID         `json:"network"`
 	Shard      protocol.ShardID           `json:"shard"`
 	TotalStake uint64                     `json:"total_stake,string"`
+	Fee        uint64                     `json:"fee,string"`
+	Currency   protocol.Currency          `json:"currency,omitzero"`
 	Validator  *protocol.GenesisValidator `json:"validator,omitempty"` // Nil for a gateway.
 }
 
@@ -44,7 +46,10 @@ func VerifyNode(settings *config.Node) (*Verification, error) {
 		return nil, err
 	}
 	document := &loaded.BuildCommittee(settings.Shard).Document
-	result := &Verification{Network: loaded.ComputeNetworkID(), Shard: settings.Shard, TotalStake: document.SumStake()}
+	result := &Verification{
+		Network: loaded.ComputeNetworkID(), Shard: settings.Shard, TotalStake: document.SumStake(),
+		Fee: loaded.Parameters.Fee, Currency: loaded.Currency,
+	}
 	if key := signer.StoredConsensusKey(); key != nil {
 		index := document.FindMember(key.PublicKey())
 		if index < 0 || shard.Validators[index].NodeKey != signer.NodeKey().PublicKey() {

@@ -52,6 +52,8 @@ type Status struct {
 	ActiveStake    uint64          `json:"active_stake,string"`
 	TotalStake     uint64          `json:"total_stake,string"`
 	OfflineMembers []OfflineMember `json:"offline_members,omitempty"`
+	// Currency is that of the stakes, which count minor units.
+	Currency protocol.Currency `json:"currency,omitzero"`
 	// Registration is this validator's record in the ledger, or nil.
 	Registration *protocol.Validator `json:"registration,omitempty"`
 	// CanPause means that the other active members are a quorum, or that this validator is no member.
@@ -88,6 +90,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		OnlineStake:        engine.OnlineStake,
 		ActiveStake:        engine.ActiveStake,
 		TotalStake:         engine.TotalStake,
+		Currency:           committed.Registry.Currency,
 		Registration:       committed.Registry.FindValidator(r.self),
 		IsRetired:          r.isRetired(now),
 		PoolTransactions:   r.pool.CountTransactions(),
