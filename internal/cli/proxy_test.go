@@ -102,10 +102,10 @@ func TestProxy(t *testing.T) {
 	require.Equal(t, "not_executed", proxy.sendRequest(t, "/v1/nonces/1/cancel", "", "{}")["status"])
 
 	for _, test := range []struct{ path, key, body, expectedCode string }{
-		{"/v1/payments", "first", strings.Replace(payment, "25", "26", 1), "idempotency_conflict"},
+		{"/v1/payments", "first", strings.Replace(payment, `"25"`, `"26"`, 1), "idempotency_conflict"},
 		{"/v1/payments", "", payment, "invalid_request"},
-		{"/v1/payments", "second", strings.Replace(payment, "25", "2.5", 1), "invalid_request"},
-		{"/v1/payments", "second", strings.Replace(payment, "25", "0", 1), "invalid_request"},
+		{"/v1/payments", "second", strings.Replace(payment, `"25"`, `"2.5"`, 1), "invalid_request"},
+		{"/v1/payments", "second", strings.Replace(payment, `"25"`, `"0"`, 1), "invalid_request"},
 		{"/v1/payments", "second", strings.Replace(payment, "reference", "memo", 1), "invalid_request"},
 		{"/v1/payments", "second", strings.Repeat(" ", 20000) + payment, "invalid_request"},
 		{"/v1/transactions", "", `{"transaction":"AAAA"}`, "invalid_request"},
