@@ -5,7 +5,7 @@ BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 FUZZ_TIME ?= 10s
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
-.PHONY: build docs web test test-tools race mutations fuzz lint format cross-compile release check-install clean
+.PHONY: build docs web test test-tools race mutations fuzz lint format cross-compile release check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -68,6 +68,9 @@ release:
 
 check-install:
 	scripts/check-install
+
+check-upgrade:
+	scripts/check-upgrade
 
 clean:
 	rm -rf bin dist

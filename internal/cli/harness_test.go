@@ -34,12 +34,12 @@ func TestMain(m *testing.M) {
 
 // terminal runs nalora commands as a user would: each in its own process, in one working directory.
 type terminal struct {
-	t           *testing.T
+	t           testing.TB
 	directory   string
 	environment []string
 }
 
-func newTerminal(t *testing.T) *terminal { return &terminal{t: t, directory: t.TempDir()} }
+func newTerminal(t testing.TB) *terminal { return &terminal{t: t, directory: t.TempDir()} }
 
 func (s *terminal) joinPath(elements ...string) string {
 	return filepath.Join(append([]string{s.directory}, elements...)...)

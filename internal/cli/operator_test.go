@@ -18,7 +18,7 @@ import (
 	"github.com/nalora/nalora/internal/replica"
 )
 
-func reserveAddress(t *testing.T) string {
+func reserveAddress(t testing.TB) string {
 	var reservations devnet.Network
 	t.Cleanup(reservations.Close)
 	port, err := reservations.ReservePorts(1)

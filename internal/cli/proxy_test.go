@@ -27,9 +27,9 @@ type runningProxy struct {
 	command   *exec.Cmd
 }
 
-func (s *terminal) startProxy() *runningProxy {
+func (s *terminal) startProxy(flags ...string) *runningProxy {
 	proxy := &runningProxy{}
-	proxy.command = s.startCommand(proxy, "proxy", "--listen", "127.0.0.1:0")
+	proxy.command = s.startCommand(proxy, append([]string{"proxy", "--listen", "127.0.0.1:0"}, flags...)...)
 	token, err := os.ReadFile(proxy.TokenFile)
 	require.NoError(s.t, err)
 	proxy.token = strings.TrimSpace(string(token))
