@@ -1,8 +1,8 @@
 // Package eventloop runs a peer.Component on one goroutine.
 //
 // Each iteration first runs the posted callbacks and the messages that a vote may be waiting for, and
-// then the other topics in round-robin order until more urgent input arrives. Every topic has its own
-// bounded queue, so a flood on one topic blocks only the connections that carry it.
+// then the other topics until more urgent input arrives. Each peer has its own bounded queue for each topic, and the
+// queues take turns of equal handler time. So a flood blocks only the connection that carries it.
 package eventloop
 
 import (
@@ -13,29 +13,15 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/peer"
 )
 
 const (
-	// messageOverheadBytes is charged per message, so that maxQueuedBytes also bounds the message count.
-	messageOverheadBytes = 4 << 10
-	maxQueuedBytes       = peer.MaxPayloadBytes + messageOverheadBytes // Per topic.
-	// maxGroupDuration ends a group of non-urgent messages, so that timers fire on time.
-	maxGroupDuration = time.Millisecond
 	maxTickInterval  = time.Second
 	errorLogInterval = time.Second // Per topic.
 )
-
-type message struct {
-	from    peer.ID
-	topic   peer.Topic
-	payload []byte
-}
-
-func (m *message) computeCost() int64 { return int64(len(m.payload)) + messageOverheadBytes }
 
 func isUrgent(topic peer.Topic) bool { return topic == peer.TopicConsensus || topic == peer.TopicFetch }
 
@@ -43,7 +29,6 @@ func isUrgent(topic peer.Topic) bool { return topic == peer.TopicConsensus || to
 type Loop struct {
 	logger   *slog.Logger
 	metrics  *metrics
-	capacity [peer.TopicCount]*semaphore.Weighted
 	errorLog [peer.TopicCount]rate.Sometimes
 	wakeup   chan struct{}
 	stopped  chan struct{}
@@ -53,37 +38,21 @@ type Loop struct {
 
 	mutex     sync.Mutex
 	callbacks []func(now time.Time) // Each poster bounds its own outstanding callbacks.
-	urgent    []message
-	queues    [peer.TopicCount][]message
-	nextTopic int
+	queues    map[queueKey]*queue
+	// The queues that have messages, in the order of their next turns.
+	urgentTurns, normalTurns []*queue
 }
 
 // New returns a loop that accepts input at once and processes it during Run.
 func New(logger *slog.Logger, registerer prometheus.Registerer) *Loop {
-	loop := &Loop{logger: logger, metrics: newMetrics(registerer), wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+	loop := &Loop{
+		logger: logger, metrics: newMetrics(registerer), wakeup: make(chan struct{}, 1), stopped: make(chan struct{}),
+		queues: map[queueKey]*queue{},
+	}
 	for topic := range peer.TopicCount {
-		loop.capacity[topic] = semaphore.NewWeighted(maxQueuedBytes)
 		loop.errorLog[topic].Interval = errorLogInterval
 	}
 	return loop
-}
-
-// Deliver queues a message for the component. It blocks while the queue of topic is full, until ctx ends.
-func (l *Loop) Deliver(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error {
-	delivered := message{from: from, topic: topic, payload: payload}
-	if err := l.capacity[topic].Acquire(ctx, delivered.computeCost()); err != nil {
-		return err
-	}
-	l.mutex.Lock()
-	if isUrgent(topic) {
-		l.urgent = append(l.urgent, delivered)
-		l.hasUrgentInput.Store(true)
-	} else {
-		l.queues[topic] = append(l.queues[topic], delivered)
-	}
-	l.mutex.Unlock()
-	l.signalInput()
-	return nil
 }
 
 // Post runs callback on the loop, unless the loop stops first. It never blocks and is safe for concurrent use.
@@ -122,71 +91,64 @@ func (l *Loop) Run(ctx context.Context, component peer.Component) {
 		case <-timer.C:
 		}
 		startedAt := time.Now()
-		hadUrgentInput := l.processUrgentInput(component)
+		hadUrgentInput, urgentDuration := l.processUrgentInput(component)
 		if hadUrgentInput {
 			deadline = component.Tick(time.Now())
 		}
-		if l.processQueuedMessages(component) || !hadUrgentInput {
+		if l.processNormalInput(component, urgentDuration) || !hadUrgentInput {
 			deadline = component.Tick(time.Now())
 		}
 		l.metrics.iterationSeconds.Observe(time.Since(startedAt).Seconds())
 	}
 }
 
-func (l *Loop) processUrgentInput(component peer.Component) (hadInput bool) {
+// processUrgentInput runs the callbacks, and gives each urgent queue one turn. It returns the duration of those turns.
+func (l *Loop) processUrgentInput(component peer.Component) (hadInput bool, duration time.Duration) {
 	l.mutex.Lock()
-	callbacks, messages := l.callbacks, l.urgent
-	l.callbacks, l.urgent = nil, nil
+	callbacks, turns := l.callbacks, l.urgentTurns
+	l.callbacks, l.urgentTurns = nil, nil
 	l.hasUrgentInput.Store(false)
 	l.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback(time.Now())
 	}
-	for index := range messages {
-		l.handleMessage(component, &messages[index])
+	startedAt := time.Now()
+	for _, next := range turns {
+		l.runTurn(component, next, func() bool { return false })
 	}
-	return len(callbacks)+len(messages) > 0
+	return len(callbacks)+len(turns) > 0, time.Since(startedAt)
 }
 
-// processQueuedMessages handles at least one queued message if there is any, so urgent input starves no topic.
-func (l *Loop) processQueuedMessages(component peer.Component) (hadInput bool) {
-	for startedAt := time.Now(); ; {
-		next, isPresent := l.popMessage()
-		if !isPresent {
-			return hadInput
-		}
-		l.handleMessage(component, &next)
+// processNormalInput lets urgent input interrupt it only after one turn and minDuration, so that a flood of urgent
+// messages takes at most half of the time. It also ends after turnDuration, so that timers fire on time.
+func (l *Loop) processNormalInput(component peer.Component, minDuration time.Duration) (hadInput bool) {
+	startedAt := time.Now()
+	shouldYield := func() bool {
+		elapsed := time.Since(startedAt)
+		return elapsed >= minDuration && (l.hasUrgentInput.Load() || elapsed >= turnDuration)
+	}
+	for next := l.popNormalTurn(); next != nil; next = l.popNormalTurn() {
+		l.runTurn(component, next, shouldYield)
 		hadInput = true
-		if l.hasUrgentInput.Load() || time.Since(startedAt) >= maxGroupDuration {
+		if shouldYield() {
 			l.signalInput()
-			return true
+			break
 		}
 	}
+	return hadInput
 }
 
-func (l *Loop) popMessage() (next message, isPresent bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for range peer.TopicCount {
-		l.nextTopic = (l.nextTopic + 1) % peer.TopicCount
-		if queue := l.queues[l.nextTopic]; len(queue) > 0 {
-			next, queue[0] = queue[0], message{}
-			l.queues[l.nextTopic] = queue[1:]
-			return next, true
-		}
-	}
-	return message{}, false
-}
-
-func (l *Loop) handleMessage(component peer.Component, received *message) {
+// handleMessage returns the time that component took.
+func (l *Loop) handleMessage(component peer.Component, key queueKey, payload []byte) time.Duration {
 	now := time.Now()
-	err := component.Handle(now, received.from, received.topic, received.payload)
-	l.capacity[received.topic].Release(received.computeCost())
-	l.metrics.handlerSeconds[received.topic].Add(time.Since(now).Seconds())
+	err := component.Handle(now, key.from, key.topic, payload)
+	duration := time.Since(now)
+	l.metrics.handlerSeconds[key.topic].Add(duration.Seconds())
 	if err != nil {
-		l.metrics.invalidMessages[received.topic].Inc()
-		l.errorLog[received.topic].Do(func() {
-			l.logger.Warn("message rejected", "peer", received.from, "topic", received.topic.String(), "error", err)
+		l.metrics.invalidMessages[key.topic].Inc()
+		l.errorLog[key.topic].Do(func() {
+			l.logger.Warn("message rejected", "peer", key.from, "topic", key.topic.String(), "error", err)
 		})
 	}
+	return duration
 }

@@ -69,7 +69,7 @@ func TestUrgentInputOvertakesQueuedMessages(t *testing.T) {
 	})
 }
 
-func TestFullQueueBlocksOnlyItsTopic(t *testing.T) {
+func TestFullQueueBlocksOnlyItsPeerAndTopic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := newTestLoop()
 		require.NoError(t, loop.Deliver(t.Context(), peer.ID{}, peer.TopicSync, make([]byte, peer.MaxPayloadBytes)))
@@ -77,9 +77,36 @@ func TestFullQueueBlocksOnlyItsTopic(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, loop.Deliver(ctx, peer.ID{}, peer.TopicSync, nil), context.DeadlineExceeded)
 		deliverText(t, loop, peer.TopicConsensus, "vote")
+		require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, peer.TopicSync, nil))
 		runFor(t, loop, &recordingComponent{}, time.Second)
+		require.Empty(t, loop.queues)
 		deliverText(t, loop, peer.TopicSync, "chunk")
 	})
+}
+
+// Each handler takes the time that its payload names, on the bubble's clock.
+func TestFloodOfExpensiveMessagesTakesOnlyItsShare(t *testing.T) {
+	for _, floodTopic := range []peer.Topic{peer.TopicConsensus, peer.TopicRelay} {
+		synctest.Test(t, func(t *testing.T) {
+			loop, component, startedAt := newTestLoop(), &recordingComponent{}, time.Now()
+			lastHandledAfter := map[string]time.Duration{}
+			component.onHandle = func(payload string) error {
+				duration, err := time.ParseDuration(payload)
+				time.Sleep(duration)
+				lastHandledAfter[payload] = time.Since(startedAt)
+				return err
+			}
+			for range 1000 {
+				require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, floodTopic, []byte("4ms")))
+				deliverText(t, loop, peer.TopicBatch, "100us")
+			}
+			deliverText(t, loop, peer.TopicConsensus, "1us")
+			runFor(t, loop, component, time.Minute)
+			require.Less(t, lastHandledAfter["1us"], 5*time.Millisecond)
+			require.Less(t, lastHandledAfter["100us"], 210*time.Millisecond, "twice the time that the batches take alone")
+			require.Len(t, component.events, 2001)
+		})
+	}
 }
 
 func TestTickRunsAtTheReturnedDeadline(t *testing.T) {

@@ -3,13 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/failover"
 	"github.com/nalora/nalora/internal/latency"
@@ -56,39 +53,18 @@ func (t *Transport) dialPeer(key channelKey, address string) error {
 	if err != nil {
 		return err
 	}
-	buffered := newSocket(connection)
-	return t.openLink(buffered, tls.Client(buffered, newTLSConfig(t.certificate, t.protocols[key.class:][:1])), &key.id)
-}
-
-func (t *Transport) acceptConnections() {
-	config := newTLSConfig(t.certificate, t.protocols)
-	limiter := rate.NewLimiter(inboundHandshakesPerSecond, maxInboundHandshakes)
-	var handshakes errgroup.Group
-	handshakes.SetLimit(maxInboundHandshakes)
-	for limiter.Wait(t.ctx) == nil {
-		connection, err := t.listener.Accept()
-		if err != nil {
-			t.reportFailure(errors.New("accept: " + err.Error())) // Not wrapped, so that it is logged as a warning.
-			continue
-		}
-		handshakes.Go(func() error {
-			buffered := newSocket(connection)
-			if err := t.openLink(buffered, tls.Server(buffered, config), nil); err != nil {
-				t.reportFailure(err, "address", connection.RemoteAddr().String())
-			}
-			return nil
-		})
-	}
-	_ = handshakes.Wait()
+	buffered, config := newSocket(connection), newTLSConfig(t.certificate, []string{t.protocols[key.class], t.createTicket(key.id)})
+	return t.openLink(t.ctx, buffered, tls.Client(buffered, config), &key.id)
 }
 
 // openLink completes the handshake and starts the link's goroutines. dialedID is nil for an inbound connection.
-func (t *Transport) openLink(buffered *socket, secured *tls.Conn, dialedID *peer.ID) error {
-	remote, linkClass, err := t.performHandshake(buffered, secured, dialedID)
+func (t *Transport) openLink(ctx context.Context, buffered *socket, secured *tls.Conn, dialedID *peer.ID) error {
+	remote, linkClass, err := t.performHandshake(ctx, buffered, secured, dialedID)
 	if err != nil {
 		_ = buffered.Close()
 		return err
 	}
+	buffered.startReadBuffering()
 	now := time.Now()
 	opened := &link{
 		transport: t, key: channelKey{remote.id, linkClass}, remote: remote, isInbound: dialedID == nil,
@@ -105,10 +81,13 @@ func (t *Transport) openLink(buffered *socket, secured *tls.Conn, dialedID *peer
 	return nil
 }
 
-func (t *Transport) performHandshake(buffered *socket, secured *tls.Conn, dialedID *peer.ID) (identity, class, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+func (t *Transport) performHandshake(ctx context.Context, buffered *socket, secured *tls.Conn, dialedID *peer.ID) (identity, class, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := secured.HandshakeContext(ctx); err != nil {
+		if strings.Contains(err.Error(), "application protocol") { // crypto/tls has no type for either side's error.
+			err = fmt.Errorf("%w, which speaks version %d: %w", ErrIncompatiblePeer, wireVersion, err)
+		}
 		return identity{}, 0, fmt.Errorf("TLS handshake for network %s: %w", t.config.Network, err)
 	}
 	state := secured.ConnectionState()

@@ -16,11 +16,15 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// wireVersion is the version of the frame format. It is part of the ALPN protocol name.
-const wireVersion = 1
+// wireVersion is the version of the frames and of all peer messages. It is part of the ALPN protocol name.
+const wireVersion = 2
 
-// ErrWrongPeer means that an address is served by another node key than the one dialed.
-var ErrWrongPeer = errors.New("wrong node key")
+var (
+	// ErrWrongPeer means that an address is served by another node key than the one dialed.
+	ErrWrongPeer = errors.New("wrong node key")
+	// ErrIncompatiblePeer means that two nodes share no ALPN protocol.
+	ErrIncompatiblePeer = errors.New("the peer has another network ID or peer protocol version than this node")
+)
 
 // identity is what a certificate says about its holder. TLS proves only the key; shard and region are
 // claims that affect nothing but injected faults and delays.

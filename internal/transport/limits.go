@@ -10,13 +10,19 @@ const (
 	maxQueueFrames       = 8192
 	maxLinksPerChannel   = 4 // Two instances, each with a connection in both directions.
 	maxUnknownLinks      = 1024
-	maxInboundHandshakes = 256
+	// maxPendingHandshakes is the number of later connections after which an unfinished handshake is closed.
+	maxPendingHandshakes = 4096
+	maxAddressHandshakes = 16 // Of unknown peers, after their ClientHello.
 
-	unknownFramesPerSecond     = 50 // Per connection.
-	unknownFrameBurst          = 100
-	allUnknownFramesPerSecond  = 500
-	allUnknownFrameBurst       = 1000
-	inboundHandshakesPerSecond = 500
+	knownHandshakesPerSecond   = 50 // Per node key, which is also the burst.
+	unknownHandshakesPerSecond = 500
+
+	// A frame on a link that an unknown peer opened costs one more frame per unknownFrameUnitBytes.
+	unknownFrameUnitBytes     = 1 << 10
+	unknownFramesPerSecond    = 50 // Per connection.
+	unknownFrameBurst         = 100
+	allUnknownFramesPerSecond = 500
+	allUnknownFrameBurst      = 1000
 )
 
 // Timeouts. After a partition ends, a control connection is usable within connectTimeout and two round

@@ -140,7 +140,11 @@ func (l *link) admitFrame(topic peer.Topic, length int, limiter *rate.Limiter) e
 		return nil
 	}
 	if l.key.class == classControl && length <= peer.MaxDirectoryPayloadBytes {
-		return errors.Join(limiter.Wait(l.ctx), t.unknownLimiter.Wait(l.ctx))
+		if !l.isInbound { // This node has chosen the peer, so other unknown peers must not delay it.
+			return limiter.Wait(l.ctx)
+		}
+		cost := 1 + length/unknownFrameUnitBytes
+		return errors.Join(limiter.WaitN(l.ctx, cost), t.unknownLimiter.WaitN(l.ctx, cost))
 	}
 	// A new member's first slice can arrive just before the epoch change that names it.
 	for deadline := time.Now().Add(admissionTimeout); time.Now().Before(deadline) && failover.Sleep(l.ctx, minRedialInterval); {

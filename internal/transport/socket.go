@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"io"
 	"net"
 	"sync"
 )
@@ -15,7 +16,7 @@ const (
 // socket buffers below TLS, which would otherwise make one system call per record.
 type socket struct {
 	net.Conn
-	reader *bufio.Reader
+	reader io.Reader
 
 	mutex  sync.Mutex    // TLS also writes alerts from the reading goroutine.
 	writer *bufio.Writer // Nil unless frames are being written.
@@ -31,8 +32,11 @@ var writeBufferPool = sync.Pool{New: func() any {
 }}
 
 func newSocket(connection net.Conn) *socket {
-	return &socket{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+	return &socket{Conn: connection, reader: connection}
 }
+
+// startReadBuffering follows the handshake, so that a silent connection holds no buffer.
+func (s *socket) startReadBuffering() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
 
 func (s *socket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 

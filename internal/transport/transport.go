@@ -44,6 +44,7 @@ type Transport struct {
 	certificate    tls.Certificate
 	metrics        *metrics
 	unknownLimiter *rate.Limiter
+	admission      admission
 	errorLog       rate.Sometimes
 	routes         atomic.Pointer[peer.Routes]
 	faultRules     atomic.Pointer[[]FaultRule]
@@ -73,6 +74,7 @@ func Listen(config Config) (*Transport, error) {
 		config: config, self: config.Key.PublicKey(), listener: listener, protocols: listProtocols(config.Network),
 		certificate: certificate, metrics: newMetrics(config.Registerer),
 		unknownLimiter: rate.NewLimiter(allUnknownFramesPerSecond, allUnknownFrameBurst),
+		admission:      newAdmission(),
 		errorLog:       rate.Sometimes{Interval: errorLogInterval},
 		routesChanged:  make(chan struct{}, 1), channels: map[channelKey]*channel{},
 	}
@@ -148,7 +150,8 @@ func (t *Transport) reportFailure(err error, attributes ...any) {
 	}
 	t.metrics.connectionFailures.Inc()
 	attributes = append(attributes, "error", err)
-	if networkErr, isNetworkErr := errors.AsType[*net.OpError](err); isNetworkErr && networkErr.Op != "remote error" {
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+	if (isNetworkErr && networkErr.Op != "remote error") || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errHandshakeLimit) {
 		t.config.Logger.Debug("peer connection failed", attributes...)
 		return
 	}

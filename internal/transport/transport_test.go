@@ -184,6 +184,7 @@ func TestNodeOfAnotherNetworkIsRefused(t *testing.T) {
 	dialer.sendText(acceptor, peer.TopicDirectory, "request")
 	acceptor.waitForLog(t, "unsupported application protocols")
 	dialer.waitForLog(t, "TLS handshake for network")
+	dialer.waitForLog(t, ErrIncompatiblePeer.Error())
 	require.Zero(t, acceptor.countLinks())
 }
 
