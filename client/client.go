@@ -45,6 +45,7 @@ type Options struct {
 type Client struct {
 	network     *Network
 	verifier    *lightclient.Client
+	store       lightclient.Store
 	connections [][]*connection // By shard.
 	capacity    *semaphore.Weighted
 	workers     sync.WaitGroup
@@ -62,6 +63,7 @@ type Client struct {
 func New(network *Network, options Options) (*Client, error) {
 	shardCount := len(network.Genesis.Shards)
 	c := &Client{
+		store:   options.Checkpoints,
 		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
 		tariffs:  make([]atomic.Pointer[epochTariff], shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),

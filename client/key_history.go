@@ -3,17 +3,22 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/internal/keyindex"
 	"github.com/nalora/nalora/protocol"
 )
 
 // keyRefreshInterval is the least time between two refreshes of an account's index. A point stays usable for
 // protocol.MaxRecentKeys payments of its shard, which take several seconds at any rate.
 const keyRefreshInterval = 250 * time.Millisecond
+
+// maxIndexRepairs exceeds the number of an index's files, so only a disk that keeps failing reaches it.
+const maxIndexRepairs = 10
 
 // keyRefresh is one update of the index.
 type keyRefresh struct {
@@ -161,12 +166,25 @@ func (a *Account) awaitKeys(ctx context.Context, needsCurrent bool) (err error) 
 // call only spares the first one the wait.
 func (a *Account) SyncKeys(ctx context.Context) error { return a.awaitKeys(ctx, true) }
 
+// findIndexedKey looks key up in the loaded index. It waits for the repair of each damaged file that it meets.
+func (a *Account) findIndexedKey(ctx context.Context, key protocol.PaymentKey) (point uint64, isUsed bool, err error) {
+	for repairCount := 0; ; repairCount++ {
+		point, isUsed, err = a.keys.index.findPoint(key)
+		if !errors.Is(err, keyindex.ErrDamaged) || repairCount == maxIndexRepairs {
+			return point, isUsed, err
+		}
+		if err := a.SyncKeys(ctx); err != nil {
+			return 0, false, err
+		}
+	}
+}
+
 // findPoint returns the highest count of the account's first keys that is verified not to include key.
 func (a *Account) findPoint(ctx context.Context, key protocol.PaymentKey) (point uint64, isUsed bool, err error) {
 	if err := a.awaitKeys(ctx, false); err != nil {
 		return 0, false, err
 	}
-	if point, isUsed, err = a.keys.index.findPoint(key); isUsed {
+	if point, isUsed, err = a.findIndexedKey(ctx, key); isUsed {
 		point = 0
 	}
 	return point, isUsed, err
@@ -181,7 +199,7 @@ func (a *Account) ListUsedKeys(ctx context.Context, keys []string) ([]bool, erro
 	for index, key := range keys {
 		paymentKey, err := protocol.HashPaymentKey(a.config.Address, key)
 		if err == nil {
-			_, areUsed[index], err = a.keys.index.findPoint(paymentKey)
+			_, areUsed[index], err = a.findIndexedKey(ctx, paymentKey)
 		}
 		if err != nil {
 			return nil, err

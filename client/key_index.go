@@ -4,78 +4,68 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"path/filepath"
 
-	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/keyindex"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
-
-const keyBytes = len(protocol.PaymentKey{})
 
 // ErrKeyHistory means that no gateway supplied the payment keys that an account's certified state commits to.
 var ErrKeyHistory = errors.New("the history of the account's payment keys is unavailable")
 
+// keyStore is a lightclient.Store that also has a directory for each account's key index.
+type keyStore interface {
+	buildKeyDirectory(protocol.NetworkID, protocol.Address) string
+}
+
+func (s *FileStore) buildKeyDirectory(network protocol.NetworkID, address protocol.Address) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%s-%s.keys", network, address))
+}
+
 // keyIndex is the set of the payment keys that one account has used, up to a certified state.
 type keyIndex struct {
-	client  *Client
-	address protocol.Address
-
-	mutex sync.RWMutex
-	chain protocol.KeyChain
-	keys  map[protocol.PaymentKey]struct{}
+	client *Client
+	keys   *keyindex.Index
 }
 
-// openKeyIndex returns the index of address. It performs no I/O.
+// openKeyIndex returns the index of address, which is durable if Options.Checkpoints is a FileStore. It performs no I/O.
 func (c *Client) openKeyIndex(address protocol.Address) *keyIndex {
-	return &keyIndex{client: c, address: address, keys: map[protocol.PaymentKey]struct{}{}}
+	config := keyindex.Config{Network: c.network.ID, Account: address}
+	if store, isDurable := c.store.(keyStore); isDurable {
+		config.Directory = store.buildKeyDirectory(config.Network, address)
+	}
+	return &keyIndex{client: c, keys: keyindex.New(config)}
 }
 
-// refresh adds every key up to a certified state of any age. token needs protocol.ScopeHistory. Calls must not overlap.
+// refresh adds every key up to a certified state of any age. token needs protocol.ScopeHistory.
 func (i *keyIndex) refresh(ctx context.Context, token *protocol.ReadToken) error {
-	balance, err := acceptStale(i.client.GetBalance(ctx, token))
-	if err != nil || balance.Account.PaymentKeys.Count <= i.chain.Count {
-		return err
-	}
-	start, target := i.chain, balance.Account.PaymentKeys
-	keys, err := lightclient.Query(ctx, i.client.verifier, i.address.Shard,
-		func(ctx context.Context, source *lightclient.Gateway) (keys []protocol.PaymentKey, err error) {
-			for afterCount := start.Count; afterCount < target.Count; afterCount += api.MaxPageKeys {
-				response, err := getService(source).ListPaymentKeys(ctx, &api.ListPaymentKeysRequest{
-					Token: codec.Encode(token), AfterCount: afterCount, Count: uint32(min(api.MaxPageKeys, target.Count-afterCount)),
-				})
-				if err != nil {
-					return nil, convertError(err)
-				}
-				for data := response.GetPaymentKeys(); len(data) >= keyBytes; data = data[keyBytes:] {
-					keys = append(keys, protocol.PaymentKey(data))
-				}
+	var balance *lightclient.Balance
+	return i.keys.Update(keyindex.Source{
+		ReadChain: func() (_ protocol.KeyChain, err error) {
+			if balance, err = acceptStale(i.client.GetBalance(ctx, token)); err != nil {
+				return protocol.KeyChain{}, err
 			}
-			if start.Extend(keys...) != target {
-				return nil, fmt.Errorf("%w: the payment keys do not match the account's hash chain", protocol.ErrInvalidProof)
+			return balance.Account.PaymentKeys, nil
+		},
+		FetchKeys: func(start, target protocol.KeyChain) (*keyindex.Builder, error) {
+			download := &keyDownload{keys: i.keys, token: token, minHeight: balance.Header.Height, start: start, target: target}
+			builder, err := download.fetchFromAny(ctx, i.client.connections[token.Address.Shard])
+			if err != nil && ctx.Err() == nil && !errors.Is(err, keyindex.ErrStorage) {
+				return nil, fmt.Errorf("%w: no gateway supplied keys %d to %d: %w", ErrKeyHistory, start.Count+1, target.Count, err)
 			}
-			return keys, nil
-		})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrKeyHistory, err)
-	}
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	for _, key := range keys {
-		i.keys[key] = struct{}{}
-	}
-	i.chain = target
-	return nil
+			return builder, err
+		},
+	})
 }
 
-// findPoint reports whether key is among the account's first point keys. It may run concurrently with refresh.
+// findPoint reports whether key is among the account's first point keys. It may run concurrently with refresh. After an
+// error that wraps keyindex.ErrDamaged, the next refresh repairs the index.
 func (i *keyIndex) findPoint(key protocol.PaymentKey) (point uint64, isUsed bool, err error) {
-	i.mutex.RLock()
-	defer i.mutex.RUnlock()
-	_, isUsed = i.keys[key]
-	return i.chain.Count, isUsed, nil
+	return i.keys.FindKey(key)
 }
 
-// close releases the index.
-func (i *keyIndex) close() {}
+// close stores the newest keys and releases the index.
+func (i *keyIndex) close() {
+	_ = i.keys.Close() // Keys that are not stored are fetched again.
+}

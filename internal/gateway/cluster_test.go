@@ -41,9 +41,13 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 
 // startCluster starts the validators of shard 0, after configure has edited the nodes' settings.
 func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster)) *cluster {
+	return startSizedCluster(t, timeout, 4, configure)
+}
+
+func startSizedCluster(t testing.TB, timeout time.Duration, validatorsPerShard int, configure func(*cluster)) *cluster {
 	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
 		ShardCount:         2,
-		ValidatorsPerShard: 4,
+		ValidatorsPerShard: validatorsPerShard,
 		GatewaysPerShard:   3,
 		EpochDuration:      time.Hour,
 	})
@@ -66,7 +70,7 @@ func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster))
 	}
 	configure(c)
 	require.NoError(t, network.Write(network.Nodes))
-	c.startNodes(network.ListNodes(devnet.RoleValidator)[:4]...)
+	c.startNodes(network.ListNodes(devnet.RoleValidator)[:validatorsPerShard]...)
 	return c
 }
 
