@@ -55,7 +55,7 @@ func readCSV(t *testing.T, path string) [][]string {
 // requireConsistentOutput checks the output files as an outside reader would, for accounts that start
 // with 1,000,000 and a fee of 3.
 func requireConsistentOutput(t *testing.T, directory string) *report.Report {
-	const initialBalance, fee = 1_000_000, 3
+	const fundedCount, initialBalance, fee = 200, 1_000_000, 3
 	changes, isCounted := map[string]int{}, map[string]bool{}
 	for _, row := range readCSV(t, filepath.Join(directory, report.HistoryFile)) {
 		sender, recipient, id, result := row[1], row[2], row[6], row[10]
@@ -75,7 +75,12 @@ func requireConsistentOutput(t *testing.T, directory string) *report.Report {
 	balances := readCSV(t, filepath.Join(directory, report.BalancesFile))
 	require.Len(t, balances, len(changes))
 	for _, row := range balances {
-		require.Equal(t, strconv.Itoa(initialBalance+changes[row[0]]), row[1], "account %s", row[0])
+		account, err := strconv.Atoi(row[0])
+		require.NoError(t, err)
+		if account < fundedCount {
+			changes[row[0]] += initialBalance
+		}
+		require.Equal(t, strconv.Itoa(changes[row[0]]), row[1], "account %s", row[0])
 	}
 	result := readReport(t, directory)
 	for _, tag := range check.Tags {

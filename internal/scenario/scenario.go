@@ -56,6 +56,8 @@ type Network struct {
 	ValidatorCores          int    `toml:"validator_cores" json:"validator_cores"`
 	GatewayCores            int    `toml:"gateway_cores" json:"gateway_cores"`
 	ClientTLS               bool   `toml:"client_tls" json:"client_tls"`
+	// RecentKeys is protocol.Genesis.RecentKeys.
+	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
 }
 
 // GetShard returns the shard of the account with the given index.
@@ -63,10 +65,13 @@ func (n *Network) GetShard(account uint32) int { return int(account % uint32(n.S
 
 // GetInitialBalance returns the genesis balance of the account with the given index.
 func (n *Network) GetInitialBalance(account uint32) uint64 {
-	if int(account) < n.Firms {
+	switch {
+	case int(account) < n.Firms:
 		return n.FirmBalance
+	case int(account) < n.Accounts:
+		return n.WalletBalance
 	}
-	return n.WalletBalance
+	return 0
 }
 
 // Load describes the transfers and balance reads.
@@ -78,6 +83,10 @@ type Load struct {
 	FirmSenderShare float64 `toml:"firm_sender_share" json:"firm_sender_share"`
 	ZipfExponent    float64 `toml:"zipf_exponent" json:"zipf_exponent"`
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
+	KeyedShare      float64 `toml:"keyed_share" json:"keyed_share,omitempty"`
+	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
+	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
+	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
 	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
 	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`

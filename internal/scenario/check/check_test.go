@@ -79,7 +79,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			h.Outcomes[ideal.RowDuringStall] = h.Outcomes[ideal.RowBadSignature]
 		}},
 		{
-			"nonce used twice", check.ExactlyOnce, "under nonce 2", func(h *history.History) {
+			"nonce used twice", check.ExactlyOnce, "2 transfers of account 0 executed", func(h *history.History) {
 				h.Outcomes[ideal.RowConflict] = h.Outcomes[ideal.RowCrossShard]
 			},
 		},

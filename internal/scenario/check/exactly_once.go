@@ -1,13 +1,16 @@
 package check
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/nalora/nalora/internal/scenario/history"
 	"github.com/nalora/nalora/internal/scenario/record"
 	"github.com/nalora/nalora/protocol"
 )
 
-// checkExactlyOnce requires each debit to have its credit, each nonce to pay at most once, and the final
-// balances and channel sizes to be what the verified results add up to.
+// checkExactlyOnce requires each debit to have its credit, each nonce and payment key to pay at most once, and
+// the final balances and channel sizes to be what the verified results add up to.
 func checkExactlyOnce(h *history.History, ledger *ledger, verdict *Verdict) {
 	for index := range h.Rows {
 		checkRow(h, ledger, index, verdict)
@@ -20,9 +23,11 @@ func checkExactlyOnce(h *history.History, ledger *ledger, verdict *Verdict) {
 			}
 		}
 		if row := h.Rows[group[0]]; verdict.fails(executedCount <= 1) {
-			verdict.addViolation("%d transfers of account %d executed under nonce %d", executedCount, row.Sender, row.Nonce)
+			verdict.addViolation("%d transfers of account %d executed under the nonce or payment key of row %d",
+				executedCount, row.Sender, group[0])
 		}
 	}
+	checkKeyNumbers(h, verdict)
 	checkFinalBalances(h, ledger, verdict)
 	checkChannels(h, verdict)
 }
@@ -56,8 +61,30 @@ func checkRow(h *history.History, ledger *ledger, index int, verdict *Verdict) {
 	}
 }
 
+// checkKeyNumbers requires the receipts of each account's payment keys to number them from 1, with no repeat and no more
+// gaps than it has unknown results. A key that was paid twice leaves a gap.
+func checkKeyNumbers(h *history.History, verdict *Verdict) {
+	type keyUse struct{ sender, number uint32 }
+	var uses []keyUse
+	maxNumbers := make([]uint32, h.Scenario.Network.Accounts)
+	for index := range h.KeyUses {
+		if row := &h.Rows[index]; row.IsKeyed && h.IsDistinct(index) && (h.IsExecuted(index) || !h.Outcomes[index].Result.IsVerified()) {
+			if maxNumbers[row.Sender]++; h.IsExecuted(index) {
+				uses = append(uses, keyUse{row.Sender, uint32(h.KeyUses[index].Number)})
+			}
+		}
+	}
+	slices.SortFunc(uses, func(a, b keyUse) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.number, b.number)) })
+	for position, use := range uses {
+		if verdict.fails(use.number >= 1 && use.number <= maxNumbers[use.sender] && (position == 0 || use != uses[position-1])) {
+			verdict.addViolation("account %d has a receipt for its key number %d, which is repeated or not among its %d payment keys",
+				use.sender, use.number, maxNumbers[use.sender])
+		}
+	}
+}
+
 func checkFinalBalances(h *history.History, ledger *ledger, verdict *Verdict) {
-	isRead := make([]bool, h.Scenario.Network.Accounts)
+	isRead := make([]bool, ledger.countAccounts())
 	for _, read := range h.FinalBalances {
 		account := uint32(read.Account)
 		isRead[account] = read.VerifiedMicros != record.Never

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/scenario/history"
 	"github.com/nalora/nalora/internal/scenario/record"
+	"github.com/nalora/nalora/internal/scenario/workload"
 )
 
 // entry is one verified change of an account's balance.
@@ -28,14 +29,15 @@ type ledger struct {
 }
 
 func newLedger(h *history.History) *ledger {
+	accountCount := workload.CountAccounts(&h.Scenario.Network, slices.Values(h.Rows))
 	l := &ledger{
 		history:          h,
-		offsets:          make([]int, h.Scenario.Network.Accounts+1),
+		offsets:          make([]int, accountCount+1),
 		uncertainDebits:  map[uint32]float64{},
 		uncertainCredits: map[uint32]float64{},
 	}
 	l.visitEntries(func(account uint32, _ entry) { l.offsets[account+1]++ })
-	for account := range h.Scenario.Network.Accounts {
+	for account := range accountCount {
 		l.offsets[account+1] += l.offsets[account]
 	}
 	l.entries = make([]entry, l.offsets[len(l.offsets)-1])
@@ -52,7 +54,7 @@ func newLedger(h *history.History) *ledger {
 			l.uncertainCredits[row.Recipient] += float64(row.Amount)
 		}
 	}
-	for account := range uint32(h.Scenario.Network.Accounts) {
+	for account := range uint32(accountCount) {
 		entries := l.getEntries(account)
 		slices.SortFunc(entries, func(a, b entry) int {
 			return cmp.Or(cmp.Compare(a.blockMicros, b.blockMicros), cmp.Compare(a.change, b.change))
@@ -81,6 +83,8 @@ func (l *ledger) visitEntries(visit func(account uint32, change entry)) {
 		}
 	}
 }
+
+func (l *ledger) countAccounts() int { return len(l.offsets) - 1 }
 
 func (l *ledger) getEntries(account uint32) []entry {
 	return l.entries[l.offsets[account]:l.offsets[account+1]]

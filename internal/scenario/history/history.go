@@ -22,6 +22,7 @@ type History struct {
 	Rows     []workload.Row
 	Outcomes []record.Outcome
 	IDs      []protocol.Hash
+	KeyUses  []record.KeyUse // Likewise, but empty in a run without payment keys.
 
 	Rechecks        []record.Recheck // With indexes into Rows.
 	Reads           []record.BalanceRead
@@ -112,6 +113,9 @@ func (h *History) mergeLoads(schedule *workload.Schedule, host *record.Host) err
 		h.IDs = workload.SignRows(h.Rows, accounts, host.Network, host.SetupTime).IDs
 	}
 	h.Outcomes = make([]record.Outcome, len(h.Rows))
+	if h.Scenario.Load.KeyedShare > 0 {
+		h.KeyUses = make([]record.KeyUse, len(h.Rows))
+	}
 	for _, load := range h.Loads {
 		indexes := rowIndexes[load.Index]
 		ids := make([]protocol.Hash, len(indexes))
@@ -124,13 +128,19 @@ func (h *History) mergeLoads(schedule *workload.Schedule, host *record.Host) err
 		for position, index := range indexes {
 			h.Outcomes[index] = load.Outcomes[position]
 		}
+		for position, use := range load.KeyUses {
+			h.KeyUses[indexes[position]] = use
+		}
+		for position, id := range load.LaterIDs {
+			h.IDs[indexes[position]] = id
+		}
 		for _, recheck := range load.Rechecks {
 			h.Rechecks = append(h.Rechecks, record.Recheck{RowIndex: int(indexes[recheck.RowIndex]), Outcome: recheck.Outcome})
 		}
 		h.Reads = append(h.Reads, load.Reads...)
 		h.FinalBalances = append(h.FinalBalances, load.FinalBalances...)
 		h.EndMicros = max(h.EndMicros, load.DrainedMicros)
-		load.Outcomes, load.Reads, load.FinalBalances = nil, nil, nil
+		load.Outcomes, load.KeyUses, load.Reads, load.FinalBalances = nil, nil, nil, nil
 	}
 	slices.SortFunc(h.FinalBalances, func(a, b record.BalanceRead) int { return int(a.Account - b.Account) })
 	return nil

@@ -17,10 +17,16 @@ const (
 
 // groupNonces lets the first row of each signed transfer represent it, unless only a retry has its result.
 func (h *History) groupNonces() {
-	getKey := func(row *workload.Row) [2]uint32 { return [2]uint32{row.Sender, row.Nonce} }
-	groupIndexes := map[[2]uint32]int{}
+	type groupKey struct {
+		sender, nonce uint32
+		isKeyed       bool
+	}
+	getKey := func(row *workload.Row) groupKey {
+		return groupKey{sender: row.Sender, nonce: row.Nonce, isKeyed: row.IsKeyed}
+	}
+	groupIndexes := map[groupKey]int{}
 	for index := range h.Rows {
-		if row := &h.Rows[index]; row.Kind == workload.KindRetry || row.Kind == workload.KindConflict {
+		if row := &h.Rows[index]; row.IsRepeat() {
 			if _, isKnown := groupIndexes[getKey(row)]; !isKnown {
 				groupIndexes[getKey(row)] = len(groupIndexes)
 			}
@@ -57,14 +63,23 @@ func (h *History) IsExecuted(index int) bool {
 	return outcome.Result == record.ResultSettled || outcome.Result == record.ResultRejected || outcome.DebitedMicros != record.Never
 }
 
+// GetNonce returns the nonce of the row at index. That of a row with a payment key is the one that the ledger gave the
+// key, or 0 if the client verified none.
+func (h *History) GetNonce(index int) uint64 {
+	switch row := &h.Rows[index]; {
+	case !row.IsKeyed:
+		return uint64(row.Nonce)
+	case h.KeyUses[index].Number == 0:
+		return 0
+	}
+	return protocol.KeyedNonceBase + uint64(h.KeyUses[index].Number)
+}
+
 // IsDistinct reports whether the row at index represents its signed transfer. Exactly one row of each does.
 func (h *History) IsDistinct(index int) bool { return h.roles[index] != roleDuplicate }
 
 // IsWellFormed reports whether the row at index has a valid signature and amount.
-func (h *History) IsWellFormed(index int) bool {
-	row := &h.Rows[index]
-	return row.Kind != workload.KindBadSignature && row.Amount >= 1 && row.Amount <= protocol.MaxAmount
-}
+func (h *History) IsWellFormed(index int) bool { return h.Rows[index].IsWellFormed() }
 
 // IsValid reports whether the row at index represents a transfer that must settle: it is well formed,
 // and neither lacks funds nor lost its nonce to a conflict.

@@ -27,7 +27,7 @@ func NewSpec(s *scenario.Scenario, setupTime time.Time) devnet.Spec {
 	spec := devnet.Spec{
 		Seed: uint64(s.Seed), GenesisTime: setupTime, ShardCount: network.Shards, Stakes: network.Stakes,
 		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
-		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee,
+		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee, RecentKeys: network.RecentKeys,
 		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == scenario.LatencyRegions,
 		History: historygen.Schedule{
 			Epochs:           network.HistoryEpochs,

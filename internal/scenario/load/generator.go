@@ -27,15 +27,17 @@ const (
 // Generator is one load process.
 type Generator struct {
 	Environment
-	share    *workload.Share
-	accounts *workload.Accounts
-	signed   *workload.SignedRows
-	clients  regionClients
-	clock    record.Clock
-	record   *record.Load
+	share        *workload.Share
+	accounts     *workload.Accounts
+	signed       *workload.SignedRows
+	clients      regionClients
+	clock        record.Clock
+	record       *record.Load
+	keyHistories []keyHistory // By account index; nil in a run without payment keys.
 
 	submittedCount, finishedCount atomic.Int64
-	causesMutex                   sync.Mutex
+	isClosed                      atomic.Bool
+	mapsMutex                     sync.Mutex // Guards the maps of record.
 }
 
 // regionClients holds one client per home shard, or nil for a shard that a share does not touch.
@@ -58,6 +60,10 @@ func NewGenerator(environment Environment, index int, share *workload.Share, set
 		Outcomes: make([]record.Outcome, len(share.Rows)), Reads: make([]record.BalanceRead, len(share.Reads)),
 	}
 	g.record.KeepIDs(g.signed.IDs)
+	if environment.Scenario.Load.KeyedShare > 0 {
+		g.record.KeyUses, g.record.LaterIDs = make([]record.KeyUse, len(share.Rows)), map[int]protocol.Hash{}
+		g.keyHistories = make([]keyHistory, environment.Scenario.Network.Accounts)
+	}
 	for position := range share.Rows {
 		g.record.Outcomes[position] = record.NewOutcome()
 	}
@@ -124,7 +130,10 @@ func (g *Generator) Connect(ctx context.Context) (err error) {
 }
 
 // Close closes the clients, which ends every pending submission with its last known result.
-func (g *Generator) Close() { g.clients.close() }
+func (g *Generator) Close() {
+	g.isClosed.Store(true)
+	g.clients.close()
+}
 
 // GetProgress returns the number of rows that were submitted, and the number that have a result.
 func (g *Generator) GetProgress() (submittedCount, finishedCount int64) {
@@ -175,21 +184,32 @@ func (g *Generator) countFinished() { g.finishedCount.Add(1) }
 
 // submitRow submits the row at index. The SDK's callbacks fill outcome, and then call onFinished.
 func (g *Generator) submitRow(ctx context.Context, clients regionClients, index int, outcome *record.Outcome, onFinished func()) error {
-	recordResult := func(result client.Result) {
-		if result.Err != nil {
+	row := &g.share.Rows[index]
+	sdk := clients[g.Scenario.Network.GetShard(row.Sender)]
+	submission := client.Submission{Transaction: g.buildTransaction(index)}
+	submission.OnResult = func(result client.Result) {
+		if hasStalePoint(&result) && !g.isClosed.Load() {
+			go func() {
+				submission.Transaction = g.signAgain(ctx, index, submission.Transaction.KeyPoint)
+				if submission.Transaction == nil || sdk.Submit(ctx, submission) != nil {
+					onFinished()
+				}
+			}()
+			return
+		}
+		if result.Err != nil && result.Status != client.StatusConflict {
 			g.countCause(&result)
+		}
+		if row.IsKeyed && result.Receipt != nil {
+			g.recordKeyUse(index, &result)
 		}
 		g.recordResult(outcome, &result)
 		if result.Status != client.StatusDebited || result.Err != nil {
 			onFinished()
 		}
 	}
-	sdk := clients[g.Scenario.Network.GetShard(g.share.Rows[index].Sender)]
-	return sdk.Submit(ctx, client.Submission{
-		Transaction: g.signed.BuildTransaction(index),
-		OnResult:    recordResult,
-		OnDebited:   recordResult,
-	})
+	submission.OnDebited = submission.OnResult
+	return sdk.Submit(ctx, submission)
 }
 
 func (g *Generator) countCause(result *client.Result) {
@@ -198,8 +218,8 @@ func (g *Generator) countCause(result *client.Result) {
 		cause = refusal.GetCodeName()
 	}
 	cause = string(result.Status) + ": " + cause
-	g.causesMutex.Lock()
-	defer g.causesMutex.Unlock()
+	g.mapsMutex.Lock()
+	defer g.mapsMutex.Unlock()
 	if g.record.Causes[cause] > 0 || len(g.record.Causes) < maxCauses {
 		g.record.Causes[cause]++
 	}
@@ -221,7 +241,7 @@ func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result)
 		outcome.Result = record.ResultRejected
 		outcome.Reason = int64(result.Receipt.Reason)
 		outcome.SourceBlockMicros = g.clock.Convert(result.Receipt.Time)
-	case client.StatusNotExecuted:
+	case client.StatusNotExecuted, client.StatusConflict: // Either receipt proves that the row's content never executes.
 		outcome.Result = record.ResultNotExecuted
 	case client.StatusRefused:
 		outcome.Result = record.ResultRefused
@@ -229,7 +249,7 @@ func (g *Generator) recordResult(outcome *record.Outcome, result *client.Result)
 		if isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
 			outcome.Reason = int64(protocol.ReasonInsufficientFunds)
 		}
-	case client.StatusDebited, client.StatusUnknown:
+	case client.StatusDebited, client.StatusUnknown, client.StatusImported:
 	}
 	if outcome.Result.IsVerified() {
 		outcome.FinalMicros = nowMicros

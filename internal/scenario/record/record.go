@@ -65,6 +65,11 @@ func NewOutcome() Outcome {
 	return Outcome{SourceBlockMicros: Never, CreditBlockMicros: Never, DebitedMicros: Never, FinalMicros: Never}
 }
 
+// KeyUse is the receipt that used the payment key of one submission.
+type KeyUse struct {
+	Number int64 // Of the key among those of its account, or 0 if the client verified no receipt.
+}
+
 // BalanceRead is one read through the light client. If it failed, VerifiedMicros is Never.
 type BalanceRead struct {
 	Account         int64 `base:"previous"`
@@ -83,9 +88,12 @@ type Recheck struct {
 
 // Load is the output of one load process.
 type Load struct {
-	Index         int
-	Outcomes      Table[Outcome] // In the order of the rows of its share.
-	IDsHash       protocol.Hash  // Of the concatenated transaction IDs, which the merge derives again.
+	Index    int
+	Outcomes Table[Outcome] // In the order of the rows of its share.
+	IDsHash  protocol.Hash  // Of the concatenated transaction IDs, which the merge derives again.
+	KeyUses  Table[KeyUse]  // In the same order; empty in a run without payment keys.
+	// LaterIDs holds, by row, the ID of the signing that executed if that is not the first.
+	LaterIDs      map[int]protocol.Hash
 	Reads         Table[BalanceRead]
 	FinalBalances Table[BalanceRead]
 	Rechecks      []Recheck

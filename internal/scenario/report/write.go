@@ -88,7 +88,7 @@ func writeHistory(output *bufio.Writer, h *history.History) error {
 			line = append(strconv.AppendUint(line, value, 10), ',')
 		}
 		line = append(append(line, row.Kind.String()...), ',')
-		line = append(strconv.AppendUint(line, uint64(row.Nonce), 10), ',')
+		line = append(strconv.AppendUint(line, h.GetNonce(index), 10), ',')
 		line = append(hex.AppendEncode(line, h.IDs[index][:]), ',')
 		for _, micros := range [...]int64{row.OffsetMicros, outcome.DebitedMicros, outcome.FinalMicros} {
 			if micros != record.Never {

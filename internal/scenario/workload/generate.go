@@ -22,6 +22,8 @@ const (
 	streamRows = iota
 	streamReads
 	streamFirstWake
+	streamKeys        = math.MaxUint64
+	streamNewAccounts = math.MaxUint64 - 1
 )
 
 // population draws accounts.
@@ -49,12 +51,16 @@ func (p *population) drawAccount(firmShare float64) uint32 {
 	return p.drawWallet(p.IntN(p.network.Shards), math.MaxUint32)
 }
 
+// countAccountsBelow returns the number of account indexes of shard that are less than limit.
+func countAccountsBelow(network *scenario.Network, shard, limit int) int {
+	return (limit - shard + network.Shards - 1) / network.Shards
+}
+
 // drawWallet returns a uniformly drawn wallet of shard other than excluded. A shard with fewer than two
 // wallets yields any of its accounts.
 func (p *population) drawWallet(shard int, excluded uint32) uint32 {
 	shardCount := p.network.Shards
-	countBelow := func(limit int) int { return (limit - shard + shardCount - 1) / shardCount }
-	first, end := countBelow(p.network.Firms), countBelow(p.network.Accounts)
+	first, end := countAccountsBelow(p.network, shard, p.network.Firms), countAccountsBelow(p.network, shard, p.network.Accounts)
 	if end-first < 2 {
 		first = 0
 	}
@@ -81,6 +87,7 @@ func generateRows(s *scenario.Scenario) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		network, load, random := &s.Network, &s.Load, newPopulation(s, streamRows)
 		nonces := make([]uint32, network.Accounts)
+		newAccountRandom, newAccountCounts := newPopulation(s, streamNewAccounts), make([]int, network.Shards)
 		maxAmount := min(maxGeneratedAmount, max(1, network.WalletBalance/balanceToAmountRatio))
 		for offset := range random.listArrivals(load.Rate, s.Duration.Duration) {
 			sender := random.drawAccount(load.FirmShare)
@@ -94,6 +101,11 @@ func generateRows(s *scenario.Scenario) iter.Seq[Row] {
 			}
 			if len(load.SenderShards) > 0 && !slices.Contains(load.SenderShards, network.GetShard(sender)) {
 				continue
+			}
+			if newAccountRandom.Float64() < load.NewAccountShare {
+				shard = network.GetShard(recipient)
+				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
+				newAccountCounts[shard]++
 			}
 			nonces[sender]++
 			if !yield(Row{

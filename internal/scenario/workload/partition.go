@@ -18,8 +18,9 @@ type Partition struct {
 // of rows, from as few shards as possible, so that its batches are large and it verifies few certificates.
 func (s *Schedule) NewPartition(processCount int) *Partition {
 	network := &s.scenario.Network
-	partition := &Partition{schedule: s, owners: make([]uint16, network.Accounts), isNamed: make([]bool, network.Accounts)}
-	rowCounts := make([]uint32, network.Accounts)
+	accountCount := CountAccounts(network, s.ListRows())
+	partition := &Partition{schedule: s, owners: make([]uint16, accountCount), isNamed: make([]bool, accountCount)}
+	rowCounts := make([]uint32, accountCount)
 	var totalCount, cumulativeCount uint64
 	for row := range s.ListRows() {
 		rowCounts[row.Sender]++
@@ -27,7 +28,7 @@ func (s *Schedule) NewPartition(processCount int) *Partition {
 		partition.isNamed[row.Sender], partition.isNamed[row.Recipient] = true, true
 	}
 	for shard := range network.Shards {
-		for account := shard; account < network.Accounts; account += network.Shards {
+		for account := shard; account < accountCount; account += network.Shards {
 			midpoint := cumulativeCount + uint64(rowCounts[account])/2
 			partition.owners[account] = uint16(midpoint * uint64(processCount) / (totalCount + 1))
 			cumulativeCount += uint64(rowCounts[account])

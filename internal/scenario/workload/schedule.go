@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/scenario"
+	"github.com/nalora/nalora/protocol"
 )
 
 // Kind is the kind of a submission.
@@ -31,11 +32,31 @@ type Row struct {
 	OffsetMicros      int64
 	Amount            uint64
 	Sender, Recipient uint32
-	Nonce             uint32
+	// Nonce counts the sender's transfers with a payment key, or those without one. In the first case it names the key.
+	Nonce    uint32
+	KeyPoint uint32 // Of the first signing.
 	// Variant distinguishes transfers that share a nonce: 0 for the first, and then one per conflict.
-	// Two rows are the same signed transfer exactly if Sender, Nonce and Variant are equal.
+	// Two rows are the same signed transfer exactly if Sender, IsKeyed, Nonce and Variant are equal.
 	Variant uint16
 	Kind    Kind
+	IsKeyed bool
+}
+
+// IsWellFormed reports whether the row has a valid signature and amount.
+func (r *Row) IsWellFormed() bool {
+	return r.Kind != KindBadSignature && r.Amount >= 1 && r.Amount <= protocol.MaxAmount
+}
+
+// IsRepeat reports whether the row has the nonce or payment key of an earlier one.
+func (r *Row) IsRepeat() bool { return r.Kind == KindRetry || r.Kind == KindConflict }
+
+// CountAccounts returns the number of account indexes that network and rows use, which includes new accounts.
+func CountAccounts(network *scenario.Network, rows iter.Seq[Row]) int {
+	count := network.Accounts
+	for row := range rows {
+		count = max(count, int(row.Recipient)+1)
+	}
+	return count
 }
 
 // Read is one balance read during the load period.
@@ -63,10 +84,14 @@ func NewSchedule(s *scenario.Scenario) (*Schedule, error) {
 
 // ListRows yields the submissions in order of time. Generated rows are not kept in memory.
 func (s *Schedule) ListRows() iter.Seq[Row] {
-	if s.scenario.Load.Trace != "" {
-		return slices.Values(s.trace)
+	rows := slices.Values(s.trace)
+	if s.scenario.Load.Trace == "" {
+		rows = generateRows(s.scenario)
 	}
-	return generateRows(s.scenario)
+	if s.scenario.Load.KeyedShare > 0 {
+		return assignKeys(s.scenario, rows)
+	}
+	return rows
 }
 
 // GetTraceEnd returns the offset of the trace's last row, which can lie after the load period, or 0.

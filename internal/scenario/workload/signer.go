@@ -2,7 +2,9 @@ package workload
 
 import (
 	"crypto/sha256"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,16 +24,19 @@ const (
 
 // Accounts holds the keys and addresses of the accounts that a process acts for or pays.
 type Accounts struct {
+	scenario  *scenario.Scenario
 	keys      []*protocol.PrivateKey // By account index; nil if it was not requested.
 	addresses []protocol.Address
 }
 
 // DeriveAccounts derives, on all cores, the accounts that the share names.
 func DeriveAccounts(s *scenario.Scenario, share *Share) *Accounts {
-	accounts := &Accounts{
-		keys: make([]*protocol.PrivateKey, s.Network.Accounts), addresses: make([]protocol.Address, s.Network.Accounts),
+	accountCount := CountAccounts(&s.Network, slices.Values(share.Rows))
+	if len(share.Accounts) > 0 {
+		accountCount = max(accountCount, int(slices.Max(share.Accounts))+1)
 	}
-	isNamed := make([]bool, s.Network.Accounts)
+	accounts := &Accounts{scenario: s, keys: make([]*protocol.PrivateKey, accountCount), addresses: make([]protocol.Address, accountCount)}
+	isNamed := make([]bool, accountCount)
 	for _, row := range share.Rows {
 		isNamed[row.Sender], isNamed[row.Recipient] = true, true
 	}
@@ -98,10 +103,36 @@ func (s *SignedRows) buildContent(index int) protocol.TransactionContent {
 		Network: s.network, Sender: sender, Key: key.PublicKey(), Recipient: s.accounts.addresses[row.Recipient],
 		Amount: row.Amount, Nonce: uint64(row.Nonce), ValidUntil: s.validUntil,
 	}
+	if row.IsKeyed {
+		content.PaymentKey, _ = protocol.HashPaymentKey(sender, strconv.Itoa(int(row.Nonce))) // The name has a valid length.
+		content.Nonce, content.KeyPoint = 0, uint64(row.KeyPoint)
+		content.HasMaxFee, content.MaxFee = true, s.accounts.scenario.Network.Fee
+	}
 	if row.Variant > 0 { // A conflict differs from its predecessor even with the same recipient and amount.
 		content.Payload = []byte("conflict " + strconv.Itoa(int(row.Variant)))
+	} else {
+		content.Payload = generateReference(s.accounts.scenario, row)
 	}
 	return content
+}
+
+// generateReference returns random letters and digits, the same for every row of one transfer.
+func generateReference(s *scenario.Scenario, row *Row) []byte {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+	var random rand.PCG
+	random.Seed(uint64(s.Seed)^row.Amount<<32, uint64(row.Sender)<<32|uint64(row.Nonce))
+	reference := make([]byte, s.Load.ReferenceBytes)
+	for position := range reference {
+		reference[position] = alphabet[random.Uint64()%uint64(len(alphabet))]
+	}
+	return reference
+}
+
+// SignAgain returns the keyed transfer of the row at index with another keyPoint.
+func (s *SignedRows) SignAgain(index int, keyPoint uint64) *protocol.Transaction {
+	content := s.buildContent(index)
+	content.KeyPoint = keyPoint
+	return content.Sign(s.accounts.keys[s.rows[index].Sender])
 }
 
 // BuildTransaction returns the signed transaction of the row at index.

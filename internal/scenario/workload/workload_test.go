@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -133,4 +134,36 @@ func FuzzReadTrace(f *testing.F) {
 			assert.True(t, row.Nonce > 0 && row.Sender < 10 && row.Recipient < 10, "%+v", row)
 		}
 	})
+}
+
+func TestRealisticTrafficHasKeysReferencesAndNewAccounts(t *testing.T) {
+	const pointLag = 100
+	s, schedule := newSchedule(t, "duration=5s", "load.keyed_share=0.5", "load.reference_bytes=16", "load.new_account_share=0.1",
+		fmt.Sprint("network.recent_keys=", 4*pointLag))
+	share := schedule.NewPartition(1).BuildShare(0)
+	signed := workload.SignRows(share.Rows, workload.DeriveAccounts(s, share), protocol.NetworkID{1}, 0)
+	references, newAccounts := map[string]bool{}, map[uint32]int{}
+	nonces, keyedSenders := map[uint32]uint64{}, make([][]uint32, s.Network.Shards)
+	for index, row := range share.Rows {
+		transaction := signed.BuildTransaction(index)
+		require.NoError(t, transaction.Validate(protocol.NetworkID{1}, s.Network.Shards))
+		require.Len(t, transaction.Payload, 16)
+		references[string(transaction.Payload)] = true
+		if int(row.Recipient) >= s.Network.Accounts {
+			newAccounts[row.Recipient]++
+			require.Equal(t, 1, newAccounts[row.Recipient])
+		}
+		if transaction.PaymentKey.IsZero() {
+			nonces[row.Sender]++
+			require.Equal(t, nonces[row.Sender], transaction.Nonce, "keys leave no gap in the nonces")
+			continue
+		}
+		senders := &keyedSenders[s.Network.GetShard(row.Sender)]
+		olderSenders := slices.Clone((*senders)[:max(0, len(*senders)-pointLag)])
+		require.Len(t, slices.DeleteFunc(olderSenders, func(sender uint32) bool { return sender != row.Sender }), int(transaction.KeyPoint))
+		*senders = append(*senders, row.Sender)
+	}
+	require.Len(t, references, len(share.Rows))
+	assert.InEpsilon(t, len(share.Rows)/2, len(slices.Concat(keyedSenders...)), 0.05)
+	assert.InEpsilon(t, len(share.Rows)/10, len(newAccounts), 0.1)
 }
