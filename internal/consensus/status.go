@@ -26,6 +26,8 @@ type Status struct {
 	FinalizedView uint64
 	// ViewDuration is the time from entering View to its timeout, without an idle leader's wait.
 	ViewDuration time.Duration
+	// GracePeriod is the time after which waiting work makes a block due.
+	GracePeriod time.Duration
 	// WriteLatency is the moving average of the time that a vote takes to become durable. It includes waiting
 	// for the disk and for a core.
 	WriteLatency  time.Duration
@@ -46,7 +48,7 @@ func (e *Engine) GetStatus(now time.Time) Status {
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
 		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
-		ViewDuration: e.getViewDuration(), WriteLatency: e.log.writeLatency,
+		ViewDuration: e.getViewDuration(), GracePeriod: e.timing.getGracePeriod(), WriteLatency: e.log.writeLatency,
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
 	}
 	if epoch.isMember() {

@@ -40,7 +40,7 @@ func computePacingExtension(writeLatency time.Duration) time.Duration {
 
 // GetWaitingSince implements consensus.Application. It grants the leader the extension that this validator would take.
 func (a *application) GetWaitingSince(now time.Time) time.Time {
-	since := a.pool.GetWaitingSince(now)
+	since := peer.PickEarliest(a.pool.GetWaitingSince(now), a.creditWait.since)
 	if since.IsZero() {
 		return since
 	}

@@ -65,6 +65,7 @@ type Replica struct {
 	fetcher     fetcher
 	notices     noticePool
 	blockLimit  blockLimit
+	creditWait  creditWait
 
 	appliedRegistry    *protocol.Registry
 	readyAttemptAt     time.Time
@@ -152,6 +153,9 @@ func (r *Replica) Chain() *chain.Chain { return r.chain }
 func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 	for _, result := range results {
 		r.pool.Consume(now, result.Block.Body.BatchIDs)
+		if ledger.CountCredits(&result.Block.Body) > 0 {
+			r.creditWait = creditWait{}
+		}
 	}
 	r.applyMembership(r.chain.State().Committed())
 	r.eraseRetiredKeys(now)
@@ -211,7 +215,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
 		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
-		r.announceReady(now, &status), r.notices.tick(now, leaders.Online),
+		r.announceReady(now, &status), r.notices.tick(now, leaders.Online), r.spreadWaitingCredits(now, &status, leaders.Online),
 	)
 }
 
