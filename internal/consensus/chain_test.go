@@ -23,6 +23,7 @@ type testChain struct {
 	headers        map[protocol.Hash]*protocol.Header
 	tip            Tip
 	executedAt     time.Time
+	catchUpSources []peer.ID
 	executionCount int
 	servedAt       time.Time     // When the last block with work was committed.
 	undeliveredAt  time.Time     // Unless zero, work that no leader has is waiting since then.
@@ -176,7 +177,10 @@ func (h *testChain) feedFollowers() {
 	}
 }
 
-func (h *testChain) CatchUp(_ time.Time, source peer.ID) { h.fetchBlocks(source, true) }
+func (h *testChain) CatchUp(_ time.Time, source peer.ID) {
+	h.catchUpSources = append(h.catchUpSources, source)
+	h.fetchBlocks(source, true)
+}
 
 func (h *testChain) ReportEvidence(_ time.Time, evidence *protocol.Evidence) {
 	h.node.cluster.evidence = append(h.node.cluster.evidence, evidence)

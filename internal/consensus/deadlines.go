@@ -40,7 +40,6 @@ func (e *Engine) getViewDuration() time.Duration {
 func (e *Engine) recordOverdueView(now time.Time) {
 	epoch := e.epoch
 	if !e.isOverdue(now) {
-		epoch.overdueViewCount = 0
 		return
 	}
 	epoch.overdueViewCount++

@@ -34,7 +34,7 @@ type epochState struct {
 	waitingSince time.Time // The last result of Application.GetWaitingSince.
 	// unfinalizedSince is the time since which a notarized block has been waiting without any finalization.
 	unfinalizedSince time.Time
-	overdueViewCount int // The consecutive views that have ended while a block was overdue.
+	overdueViewCount int // The views that have ended since the next block became overdue.
 
 	proberFenceView uint64          // The newest prober recovers once a block above this view is finalized.
 	probers         fetch.Penalties // Have set proberFenceView recently.
@@ -106,6 +106,9 @@ func (e *Engine) followTip(now time.Time) {
 	}
 	epoch.isLagging = now.Sub(epoch.committedAt) > e.timing.getSilenceTimeout(leaderHeartbeatInterval)
 	epoch.waitingSince = e.config.Application.GetWaitingSince(now)
+	if !e.isOverdue(now) {
+		epoch.overdueViewCount = 0
+	}
 }
 
 func (e *Engine) startEpoch(now time.Time, tip Tip) {

@@ -65,7 +65,7 @@ func (t timing) getRotationTime(leaderCount int) time.Duration {
 // getOverdueDelay returns the time from when a block is due until demotions are suspended. It is at least one view
 // timeout, and otherwise as long as livenessBound permits, because a short pause should not give faulty leaders their turns.
 func (t timing) getOverdueDelay(leaderCount int) time.Duration {
-	spare := livenessBound*5/6 - t.getGracePeriod() - t.getRotationTime(leaderCount)
+	spare := livenessBound*9/10 - t.getGracePeriod() - t.getRotationTime(leaderCount)
 	return max(t.getViewTimeout(), min(spare, livenessBound/4))
 }
 

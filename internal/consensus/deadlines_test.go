@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestWaitingWorkEndsTheIdleWaitOfAFaultyLeader(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasWork = false
+	c.requireBlocks(3, 4*time.Second)
+	c.waitForTurn(c.nodes[0])
+	c.RunFor(100 * time.Millisecond)
+	c.nodes[0].isStuck, c.hasWork = true, true
+	c.requireBlocks(1, BaseGracePeriod+minViewTimeout+20*time.Millisecond)
+}
+
+func TestIdleLeaderExtendsABlockThatCannotBeFinalized(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasWork = false
+	c.requireBlocks(3, 4*time.Second)
+	view := c.nodes[0].getStatus().View
+	c.dropMessages(func(_, _ *testNode, message *Message) bool {
+		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize && message.Votes[0].Vote.View == view
+	})
+	c.requireBlocks(1, IdleInterval+BaseGracePeriod+20*time.Millisecond)
+}
+
+func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.getDelay = fixDelay(200 * time.Millisecond)
+	c.RunFor(pingInterval / 2)
+	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), 1200*time.Millisecond)
+	c.getDelay = fixDelay(time.Millisecond)
+	c.RunFor(pingInterval + time.Second)
+	assert.Equal(t, minViewTimeout, c.nodes[24].engine.timing.getViewTimeout())
+}
+
+func TestTimeoutsFollowSlowDisks(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.syncDelay = 400 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	nullifiedViewCount := c.nodes[0].getStatus().NullifiedViewCount
+	c.requireBlocks(3, 5*time.Second)
+	assert.LessOrEqual(t, c.nodes[0].getStatus().NullifiedViewCount, nullifiedViewCount+1)
+}
+
+// Pings do not show a delay that only proposals have, as on a link with little bandwidth.
+func TestBackoffCoversSlowProposalsAndEndsWithThem(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
+		if message.Proposal != nil {
+			return 800 * time.Millisecond
+		}
+		return 0
+	})
+	c.requireBlocks(5, 15*time.Second)
+	c.getDelay = fixDelay(time.Millisecond)
+	c.requireBlocks(2*maxBackoffLevel, 3*time.Second)
+	assert.Equal(t, minViewTimeout, c.nodes[6].engine.timing.getViewTimeout())
+}
+
+func TestWorkThatNoLeaderHasIsDismissed(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[6]
+	node.undeliveredAt = c.getTime()
+	assert.True(t, c.RunUntil(2*time.Second, func() bool { return node.undeliveredAt.IsZero() }))
+}
+
+func TestWorkIsNotDismissedWhileNothingIsFinalized(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[6]
+	node.undeliveredAt = c.getTime()
+	c.dropMessages(func(_, _ *testNode, message *Message) bool { return message.Proposal != nil })
+	c.requireStall(15 * time.Second)
+	require.NotZero(t, node.undeliveredAt)
+}
