@@ -7,9 +7,21 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-type nonceKey struct {
+// identity is what at most one transaction may use: a nonce or a payment key of a sender.
+type identity struct {
 	sender protocol.Address
 	nonce  uint64
+	key    protocol.PaymentKey
+}
+
+func newIdentity(content *protocol.TransactionContent) identity {
+	return identity{sender: content.Sender, nonce: content.Nonce, key: content.PaymentKey}
+}
+
+// consumption is the transaction that used an identity, with its sender's receipt.
+type consumption struct {
+	submitted *submission
+	receipt   *protocol.Receipt
 }
 
 // submission is a correctly signed transaction as its client sees it.
@@ -22,17 +34,22 @@ type submission struct {
 
 // ledgerModel recomputes all balances from the submitted transactions and the kinds of their receipts.
 type ledgerModel struct {
-	balances    map[protocol.Address]uint64
-	submissions map[protocol.Hash]*submission
-	unsettled   []*submission
-	usedNonces  map[nonceKey]bool
+	balances     map[protocol.Address]uint64
+	submissions  map[protocol.Hash]*submission
+	unsettled    []*submission
+	consumptions map[identity]*consumption
+	// keysByAccount holds the payment keys in the order of execution. Its slices only grow, so payers share their prefixes.
+	keysByAccount   map[protocol.Address][]protocol.PaymentKey
+	forgottenCounts map[protocol.Address]uint64
 }
 
 func newLedgerModel() ledgerModel {
 	return ledgerModel{
-		balances:    map[protocol.Address]uint64{},
-		submissions: map[protocol.Hash]*submission{},
-		usedNonces:  map[nonceKey]bool{},
+		balances:        map[protocol.Address]uint64{},
+		submissions:     map[protocol.Hash]*submission{},
+		consumptions:    map[identity]*consumption{},
+		keysByAccount:   map[protocol.Address][]protocol.PaymentKey{},
+		forgottenCounts: map[protocol.Address]uint64{},
 	}
 }
 
@@ -44,19 +61,20 @@ func (m *ledgerModel) recordSubmission(now time.Duration, transaction *protocol.
 	}
 }
 
-// isFinal reports whether the transaction has settled, was rejected, or has lost its nonce to another.
+// isFinal reports whether the transaction has settled, was rejected, has lost its nonce or key to another, or has a stale point.
 func (m *ledgerModel) isFinal(submitted *submission) bool {
 	if submitted.isDebited && submitted.Kind == protocol.KindTransfer {
 		return submitted.isCredited
 	}
-	return m.usedNonces[nonceKey{submitted.Sender, submitted.Nonce}]
+	return m.consumptions[newIdentity(&submitted.TransactionContent)] != nil ||
+		(!submitted.PaymentKey.IsZero() && submitted.KeyPoint < m.forgottenCounts[submitted.Sender])
 }
 
 func (s *shard) applyReceipts(result *ledger.Result) {
 	balances := s.ledger.balances
 	for index := range result.Receipts {
 		switch receipt := &result.Receipts[index]; receipt.Kind {
-		case protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptCredit:
+		case protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptCancelled, protocol.ReceiptCredit:
 			submitted := s.ledger.submissions[receipt.TransactionID]
 			s.checkFact(TagExactlyOnce, submitted != nil,
 				"shard %d has a %s receipt for a transaction that nobody signed", s.id, receipt.Kind)
@@ -66,7 +84,7 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 			if receipt.Kind == protocol.ReceiptCredit {
 				s.applyCredit(submitted)
 			} else {
-				s.applyDebit(submitted, receipt.Kind == protocol.ReceiptRejected, result.Version.Header.Epoch)
+				s.applyDebit(submitted, receipt, result.Version.Header.Epoch)
 			}
 		case protocol.ReceiptForfeit, protocol.ReceiptRelease:
 			balances[receipt.Account] += receipt.Amount
@@ -75,13 +93,18 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 	}
 	s.wallet.balances = append(s.wallet.balances, balances[s.accounts[0].address])
 	s.checkAcknowledgements(result.Version)
+	s.forgetKeys()
+	s.advancePayers()
 }
 
-func (s *shard) applyDebit(submitted *submission, isRejected bool, epoch uint64) {
-	model, key := &s.ledger, nonceKey{submitted.Sender, submitted.Nonce}
-	s.checkFact(TagExactlyOnce, !model.usedNonces[key] && submitted.Sender.Shard == s.id,
-		"shard %d uses nonce %d of %s again", s.id, key.nonce, key.sender)
-	model.usedNonces[key] = true
+func (s *shard) applyDebit(submitted *submission, receipt *protocol.Receipt, epoch uint64) {
+	model, used, isRejected := &s.ledger, newIdentity(&submitted.TransactionContent), receipt.Kind == protocol.ReceiptRejected
+	s.checkFact(TagExactlyOnce, model.consumptions[used] == nil && submitted.Sender.Shard == s.id,
+		"shard %d uses nonce %d or payment key %s of %s again", s.id, used.nonce, used.key, used.sender)
+	model.consumptions[used] = &consumption{submitted, receipt}
+	if !used.key.IsZero() {
+		s.recordKey(submitted, receipt)
+	}
 	model.balances[submitted.Sender] -= s.plan.fee
 	isCovered := model.balances[submitted.Sender] >= submitted.Amount
 	s.checkFact(TagExactlyOnce, isRejected != isCovered, "shard %d: transaction %s of kind %s has rejected=%t and covered=%t",

@@ -27,6 +27,7 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 	s.checkHeader(h, &tip.Header)
 	s.checkThreshold(h, &tip.Certificate)
 	s.checkClosingKeyIsKept(h, &tip.Header)
+	s.checkRecentKeys(h, p.replica.Chain().State())
 	supply := p.replica.Chain().State().SumHoldings()
 	s.checkFact(TagExactlyOnce, supply == s.genesis.Shards[s.id].Supply,
 		"%s accounts for %d of the supply %d", h, supply, s.genesis.Shards[s.id].Supply)

@@ -36,6 +36,7 @@ func (s *shard) getExpiry() protocol.Timestamp {
 }
 
 func (s *shard) startLoad() {
+	s.startPayers()
 	s.repeatAtRandom(s.plan.meanBatchGap, func() {
 		var transactions []*protocol.Transaction
 		for range 1 + s.random.IntN(maxBatchSize) {

@@ -64,6 +64,26 @@ var mutations = []mutation{
 		"nonce not recorded", TagExactlyOnce, "internal/ledger/transactions.go",
 		"e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)",
 	},
+	{
+		"stale point unchecked", TagExactlyOnce, "internal/ledger/authorization.go",
+		"transaction.KeyPoint < keyCount-a.recentKeys.countKeys(senderIndex)", "keyCount < 0",
+	},
+	{
+		"stale point off by one", TagExactlyOnce, "internal/ledger/authorization.go",
+		"transaction.KeyPoint < keyCount-", "transaction.KeyPoint+1 < keyCount-",
+	},
+	{
+		"recent keys lost in a rollback", TagExactlyOnce, "internal/ledger/recent_keys.go",
+		"r.insertKeys(segment.keys)\n\t}\n\tr.deleteKeys(change.added)", "_ = segment\n}\nr.deleteKeys(change.added)",
+	},
+	{
+		"recent keys lost in a snapshot", TagExactlyOnce, "internal/ledger/restore.go",
+		"newRecentKeys(r.genesis, r.manifest.keyQueue)", "newRecentKeys(r.genesis, nil)",
+	},
+	{
+		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
+		"case transaction.PaymentKey.IsZero():", "case true:",
+	},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
 	{
 		"account proof for any address", TagLightClient, "protocol/account.go",

@@ -61,6 +61,7 @@ type shard struct {
 	progress   progressState
 	wallet     wallet
 	turnover   turnoverState
+	payerState
 }
 
 func newWorld(plan *plan, trace io.Writer) *world {
@@ -75,6 +76,7 @@ func newWorld(plan *plan, trace io.Writer) *world {
 		Name: "simulation", Time: protocol.NewTimestamp(startTime),
 		Parameters: protocol.Parameters{Fee: plan.fee, EpochDurationMicros: plan.epochDuration.Microseconds()},
 		Union:      protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{w.unionKey.PublicKey()}},
+		RecentKeys: selectRecentKeys(plan.seed),
 	}
 	for index := range plan.shards {
 		w.shards = append(w.shards, w.createShard(protocol.ShardID(index)))
