@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/payout"
+	"github.com/nalora/nalora/protocol"
 )
 
 type payOptions struct {
@@ -24,14 +26,17 @@ type payOptions struct {
 	file                  payout.FileOptions
 	run                   payout.Options
 	outputPath, batchName string
-	isDryRun              bool
 }
 
 // payoutOutput is the JSON result of pay.
 type payoutOutput struct {
 	BatchName string `json:"batch"`
 	payout.Summary
-	ResultsPath string `json:"results,omitzero"`
+	Currency    protocol.Currency `json:"currency,omitzero"`
+	ResultsPath string            `json:"results,omitzero"`
+	// A dry run has either what a real run would pay, or why it could check only the file.
+	Unpaid       *payout.Cost `json:"unpaid,omitzero"`
+	NetworkError string       `json:"network_error,omitzero"`
 }
 
 func newPayCommand() *cobra.Command {
@@ -42,8 +47,9 @@ func newPayCommand() *cobra.Command {
 		Long: `Pay every row of a CSV or .xlsx file exactly once.
 
 The file has the columns recipient, amount and optionally reference. It is validated completely before
-anything is paid. After a crash, a timeout or a correction, run the same command again: no row is paid twice.
-A file that repeats recent payments is refused. The exit code is 0 only if every row is settled.`,
+anything is paid. After a crash, a timeout or a correction, run the same command again, on any host: the ledger
+pays no row of a batch twice. A file that repeats recent payments is refused, and so is a finished one without --batch.
+The exit code is 0 only if every row is settled.`,
 		Example: `  nalora pay may.csv --decimals 2 --dry-run
   nalora pay may.csv --decimals 2
   nalora pay payroll.csv --batch june --allow-duplicates   # the same rows as last month`,
@@ -60,8 +66,8 @@ A file that repeats recent payments is refused. The exit code is 0 only if every
 	flags.StringVar(&options.file.Encoding, "encoding", "", "the `name` of a CSV file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.StringVar(&options.file.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
 	flags.StringVar(&options.batchName, "batch", "",
-		"the `name` of this payout; a batch pays each of its rows once (default: the absolute path of FILE)")
-	flags.BoolVar(&options.isDryRun, "dry-run", false, "validate the file and print its totals, without using the network")
+		"the `name` of this payout; a batch pays each of its rows once (default: the name of FILE)")
+	flags.BoolVar(&options.run.IsDryRun, "dry-run", false, "make every check and print the totals and fees, but pay nothing")
 	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false,
 		"pay this batch's unpaid rows even if they resemble recent payments")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
@@ -72,6 +78,7 @@ A file that repeats recent payments is refused. The exit code is 0 only if every
 // applyDefaults names the batch and its results file after the input file at path.
 func (o *payOptions) applyDefaults(path string) error {
 	absolutePath, err := filepath.Abs(path)
+	o.run.IsBatchExplicit = o.batchName != ""
 	o.batchName = cmp.Or(o.batchName, absolutePath)
 	stem := o.batchName
 	if filepath.IsAbs(stem) {
@@ -88,12 +95,21 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if err := o.applyDefaults(path); err != nil {
 		return err
 	}
+	if err := o.checkOutputPath(path); err != nil {
+		return err
+	}
 	wallet, err := o.wallet.openWallet()
 	if err != nil {
 		return err
 	}
 	defer wallet.client.Close()
-	o.file.ShardCount = len(wallet.client.GetNetwork().Genesis.Shards)
+	ctx, cancel := context.WithTimeout(command.Context(), o.run.ProgressTimeout)
+	defer cancel()
+	var networkErr error
+	if o.run.Tariff, networkErr = wallet.client.GetTariff(ctx, wallet.account.GetAddress().Shard); networkErr != nil && !o.run.IsDryRun {
+		return networkErr
+	}
+	o.file.Currency, o.file.ShardCount = o.run.Tariff.Currency, len(wallet.client.GetNetwork().Genesis.Shards)
 	file, err := payout.ReadFile(path, o.file)
 	if err != nil {
 		return err
@@ -109,45 +125,50 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, journal.Close()) }()
-	if err := o.checkOutputPath(journal, wallet.stateDirectory); err != nil {
-		return err
+	switch {
+	case networkErr != nil:
+		return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), NetworkError: networkErr.Error()},
+			"The currency, the fee, the balance and earlier payments are not checked: "+networkErr.Error())
+	case o.run.IsDryRun:
+		o.run.OnStart = func(cost payout.Cost) error {
+			return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), Unpaid: &cost}, "It would pay "+o.formatCost(cost))
+		}
+		return payout.Run(command.Context(), journal, wallet.account, o.run)
 	}
-	if o.isDryRun {
-		return o.printDryRun(command, journal)
-	}
-	return o.runPayout(command, journal, payout.NewPayer(wallet.client, wallet.account))
+	return o.runPayout(command, journal, wallet.account)
 }
 
-// checkOutputPath protects the input, unrelated files, and the results of a batch that journal does not record.
-func (o *payOptions) checkOutputPath(journal *payout.Journal, stateDirectory string) error {
+// checkOutputPath protects the input file at path, and unrelated files.
+func (o *payOptions) checkOutputPath(path string) error {
 	if err := checkReplaceable(o.outputPath, payout.ResultsHeader); err != nil {
 		return err
 	}
-	outputInfo, err := os.Stat(o.outputPath)
-	if err != nil || outputInfo.Size() == 0 {
-		return nil // Writing reports any problem with the path.
-	}
-	if inputInfo, err := os.Stat(journal.File.Path); err == nil && os.SameFile(inputInfo, outputInfo) {
+	inputInfo, inputErr := os.Stat(path)
+	if outputInfo, err := os.Stat(o.outputPath); err == nil && inputErr == nil && os.SameFile(inputInfo, outputInfo) {
 		return errors.New("--output names the input file")
-	}
-	if !journal.IsStarted() {
-		return fmt.Errorf("%s exists, but %s has no record of batch %q; pass the --batch and --state of the run that wrote it, "+
-			"or for a new payout another --output", o.outputPath, stateDirectory, o.batchName)
 	}
 	return nil
 }
 
-func (o *payOptions) printDryRun(command *cobra.Command, journal *payout.Journal) error {
-	if !o.run.AllowDuplicates {
-		if err := journal.CheckDuplicates(o.run.RetryRejected); err != nil {
-			return err
-		}
-	}
-	summary := journal.Summarize()
-	o.printNotices(command, summary)
-	return printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary},
-		"The file is valid: %s for %d minor units (%s). This run paid nothing.",
-		formatCount(summary.RowCount, "row"), summary.Total, formatStatusCounts(summary))
+func (o *payOptions) formatAmount(amount uint64) string {
+	return o.run.Tariff.Currency.FormatAmount(amount)
+}
+
+func (o *payOptions) formatCost(cost payout.Cost) string {
+	return fmt.Sprintf("%s in %s, and %s in fees (%s per row)",
+		o.formatAmount(cost.Amount), formatCount(cost.RowCount, "row"), o.formatAmount(cost.Fees), o.formatAmount(o.run.Tariff.Fee))
+}
+
+// printOutput completes output, and prints it or text.
+func (o *payOptions) printOutput(command *cobra.Command, output payoutOutput, text string) error {
+	output.BatchName, output.Currency = o.batchName, o.run.Tariff.Currency
+	return printResult(command, output, "%s", text)
+}
+
+func (o *payOptions) printDryRun(command *cobra.Command, output payoutOutput, detail string) error {
+	o.printNotices(command, output.Summary)
+	return o.printOutput(command, output, fmt.Sprintf("The file is valid: %s for %s (%s). This run paid nothing.\n%s.",
+		formatCount(output.RowCount, "row"), o.formatAmount(output.Total), formatStatusCounts(output.Summary), detail))
 }
 
 // printOmissions tells a person what the file contains besides its payments.
@@ -172,6 +193,10 @@ func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary
 	if isJSON(command) {
 		return
 	}
+	if currency := o.run.Tariff.Currency; int(currency.Decimals) != o.file.Decimals && !currency.IsZero() {
+		command.PrintErrf("Amounts are read as minor units: 2500 is %s. For major units pass --decimals %d.\n",
+			o.formatAmount(2500), currency.Decimals)
+	}
 	if summary.IdenticalRowCount > 0 {
 		command.PrintErrf("The file has %s identical to an earlier row. Each is a separate payment.\n",
 			formatCount(summary.IdenticalRowCount, "row"))
@@ -184,7 +209,7 @@ func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary
 
 func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, payer payout.Payer) error {
 	var bar *progressbar.ProgressBar
-	o.run.OnStart = func() error {
+	o.run.OnStart = func(cost payout.Cost) error {
 		initial := journal.Summarize()
 		o.printNotices(command, initial)
 		if _, err := os.Stat(o.outputPath); err != nil {
@@ -192,6 +217,9 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 			if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
 				return err
 			}
+		}
+		if cost.RowCount > 0 && !isJSON(command) {
+			command.PrintErrf("Paying %s.\n", o.formatCost(cost))
 		}
 		bar = newProgressBar(command, initial.RowCount-initial.StatusCounts[client.StatusSettled], "Paying")
 		return nil
@@ -205,14 +233,18 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
 		return errors.Join(runErr, err)
 	}
-	return errors.Join(runErr, o.reportSummary(command, journal.Summarize()))
+	if err := errors.Join(runErr, o.reportSummary(command, journal.Summarize())); err != nil {
+		return err
+	}
+	return journal.RecordFinish()
 }
 
 // reportSummary prints summary, and returns an error unless every row is settled.
 func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summary) error {
-	err := printResult(command, payoutOutput{BatchName: o.batchName, Summary: summary, ResultsPath: o.outputPath},
-		"%s: %s. Settled %d of %d minor units, with %d in fees.\nResults: %s",
-		formatCount(summary.RowCount, "row"), formatStatusCounts(summary), summary.SettledAmount, summary.Total, summary.Fees, o.outputPath)
+	err := o.printOutput(command, payoutOutput{Summary: summary, ResultsPath: o.outputPath},
+		fmt.Sprintf("%s: %s. Settled %s of %s, with %s in fees.\nResults: %s", formatCount(summary.RowCount, "row"),
+			formatStatusCounts(summary), o.formatAmount(summary.SettledAmount), o.formatAmount(summary.Total), o.formatAmount(summary.Fees),
+			o.outputPath))
 	rejectedCount := summary.StatusCounts[client.StatusRejected]
 	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount
 	switch {

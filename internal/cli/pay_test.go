@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/xuri/excelize/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 func parseCSV(t *testing.T, text string) (rows []map[string]string) {
@@ -48,11 +51,12 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 	require.Error(t, firstRun.Wait())
 	user.signalNodes(network, syscall.SIGCONT, "validator-1-0", "validator-1-1")
 
-	for range 2 {
-		summary := user.runJSON("pay", "payout.csv", "--decimals", "2")
+	for _, flags := range [][]string{nil, {"--batch", "payout.csv", "--state", "empty", "--output", "payout.results.csv"}} {
+		summary := user.runJSON(append([]string{"pay", "payout.csv", "--decimals", "2"}, flags...)...)
 		require.Equal(t, map[string]any{"settled": float64(rowCount)}, summary["statuses"])
 		require.Equal(t, strconv.Itoa(3*rowCount), summary["fees"])
 	}
+	user.requireFailure("had paid 3000 of these 3000 rows", "pay", "payout.csv", "--decimals", "2", "--json")
 	results, err := os.ReadFile(user.joinPath("payout.results.csv"))
 	require.NoError(t, err)
 	references := map[string]string{}
@@ -101,15 +105,16 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 	writePayout("copy.csv", "1,7", "10,rent", "100,late")
 	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--dry-run")
 	user.requireFailure("lacks or changes 1 of the rows", "pay", "copy.csv", "--batch", batchName)
-	user.requireFailure("has no record of batch", "pay", "may.csv", "--state", "empty")
+	user.requireFailure("lacks or changes 1 of the rows", "pay", "copy.csv", "--batch", "may.csv", "--state", "empty")
+	user.requireFailure("had paid 3 of these 3 rows", "pay", "may.csv", "--state", "empty")
 	user.requireFailure("on the ledger", "pay", "copy.csv", "--state", "empty")
 
-	// The journal belongs to the account, not to its key file.
+	// The payment keys belong to the account, not to its key file.
 	address := user.runJSON("wallet", "address")["address"].(string)
 	nextWallet := filepath.Join(filepath.Dir(network.Wallet), "next.key")
 	user.runCommand("wallet", "new", "--address", address, "--wallet", nextWallet)
 	user.runCommand("wallet", "rotate-key", nextWallet)
-	user.runCommand("pay", "may.csv", "--wallet", nextWallet)
+	user.runCommand("pay", "may.csv", "--wallet", nextWallet, "--batch", batchName, "--state", "rotated")
 	require.Equal(t, "111", user.readBalance("payee.key"))
 
 	user.requireFailure("--allow-duplicates", "pay", "may.csv", "--wallet", nextWallet, "--batch", "june")
@@ -125,4 +130,75 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 		}
 	}
 	require.Equal(t, "222", user.readBalance("payee.key"))
+}
+
+func TestHostsThatShareOnlyKeyPayEachRowOnce(t *testing.T) {
+	t.Parallel()
+	const rowCount = 500
+	user := newTerminal(t)
+	user.startDevnet("--shards=2", "--validators=1", "--gateways=2", "--fee=3")
+	payee := user.createWallet("payee.key", "1")
+	rows := slices.Repeat([]string{payee + ",7,\n"}, 2) // Identical rows are separate payments.
+	for index := range rowCount - 2 {
+		rows = append(rows, fmt.Sprintf("%s,7,row %d\n", payee, index))
+	}
+	var hosts errgroup.Group
+	for _, host := range []string{"a", "b", "c"} {
+		slices.Reverse(rows)
+		user.writeFile(host+".csv", "recipient,amount,reference\n"+strings.Join(rows, ""))
+		hosts.Go(func() error {
+			if _, stderr, err := user.tryCommand("pay", host+".csv", "--batch", "2027-06", "--state", host); err != nil {
+				return fmt.Errorf("host %s: %w: %s", host, err, stderr)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, hosts.Wait())
+	require.Len(t, user.runJSON("statement")["entries"], rowCount)
+	require.Equal(t, strconv.Itoa(7*rowCount), user.readBalance("payee.key"))
+}
+
+func TestDryRunWithoutNetworkChecksFile(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=3")
+	user.writeFile("may.csv", "name,recipient,amount\nAnna,"+user.createWallet("payee.key", "0")+",2500\n")
+	require.Subset(t, user.runJSON("pay", "may.csv", "--dry-run"), map[string]any{
+		"unpaid": map[string]any{"rows": 1.0, "amount": "2500", "fees": "3"}, "ignored_columns": []any{"name"},
+	})
+	require.NoError(t, network.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, network.command.Wait())
+	summary := user.runJSON("pay", "may.csv", "--dry-run", "--timeout", "2s")
+	require.Equal(t, "2500", summary["total"])
+	require.Contains(t, summary, "network_error")
+}
+
+func TestStatementFilesKeepText(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	user.startDevnet("--shards=1", "--validators=1", "--gateways=1")
+	payee, references := user.createWallet("payee.key", "0"), []string{"Gehalt März", "Mai 2027", "007", "=1+1"}
+	for _, reference := range references {
+		user.runCommand("wallet", "send", payee, "1", "--reference", reference)
+	}
+	before := time.Now().Add(time.Second).UTC().Format(time.RFC3339Nano)
+	for _, path := range []string{"may.csv", "may.xlsx", "may.csv", "may.xlsx"} { // Each replaces an earlier statement.
+		require.Equal(t, float64(len(references)), user.runJSON("statement", "--before", before, "--output", path)["entry_count"])
+	}
+	text, err := os.ReadFile(user.joinPath("may.csv"))
+	require.NoError(t, err)
+	require.True(t, strings.HasPrefix(string(text), "\ufeffsequence,"))
+	workbook, err := excelize.OpenFile(user.joinPath("may.xlsx"))
+	require.NoError(t, err)
+	rows, err := workbook.GetRows("Sheet1")
+	require.NoError(t, err)
+	for index, escaped := range []string{"Gehalt März", "'Mai 2027", "'007", "'=1+1"} {
+		require.Equal(t, escaped, parseCSV(t, string(text))[index]["reference"])
+		require.Equal(t, references[index], rows[index+1][slices.Index(rows[0], "reference")])
+	}
+
+	require.NoError(t, excelize.NewFile().SaveAs(user.joinPath("other.xlsx")))
+	user.requireFailure("is not an output of this command", "statement", "--output", "other.xlsx")
+	user.requireFailure("the period has not ended", "statement", "--before", "2099-01-01", "--output", "future.csv")
+	require.NoFileExists(t, user.joinPath("future.csv"))
 }

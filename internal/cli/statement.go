@@ -15,6 +15,7 @@ import (
 	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/internal/statement"
+	"github.com/nalora/nalora/protocol"
 )
 
 type statementOptions struct {
@@ -81,19 +82,23 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 		return err
 	}
 	defer wallet.client.Close()
-	switch {
-	case o.isFollowing:
+	if o.isFollowing {
 		err := statement.Follow(command.Context(), command.OutOrStdout(), o.request.Format, wallet.account, o.afterSequence)
 		if command.Context().Err() != nil {
 			return nil // A signal is the normal end of a feed.
 		}
 		return err
-	case o.outputPath != "":
+	}
+	tariff, err := wallet.client.GetTariff(command.Context(), wallet.account.GetAddress().Shard)
+	if err != nil {
+		return err
+	}
+	if o.request.Currency = tariff.Currency; o.outputPath != "" {
 		return o.writeStatementFile(command, wallet.account)
 	}
 	summary, err := statement.Write(command.Context(), command.OutOrStdout(), wallet.account, o.request)
 	if err == nil && o.request.Format != statement.FormatJSON {
-		command.PrintErrln(formatStatementSummary(summary))
+		command.PrintErrln(formatStatementSummary(summary, o.request.Currency))
 	}
 	return err
 }
@@ -115,14 +120,18 @@ func (o *statementOptions) writeStatementFile(command *cobra.Command, account *c
 	if err != nil {
 		return err
 	}
-	return printResult(command, summary, "%s", formatStatementSummary(summary))
+	return printResult(command, summary, "%s", formatStatementSummary(summary, o.request.Currency))
 }
 
-func formatStatementSummary(summary *jsonview.Statement) string {
-	text := fmt.Sprintf("Entries: %d, proved complete until %s. The balance changed by %+d",
-		summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), summary.BalanceChange)
+func formatStatementSummary(summary *jsonview.Statement, currency protocol.Currency) string {
+	change := "+" + currency.FormatAmount(uint64(summary.BalanceChange))
+	if summary.BalanceChange < 0 {
+		change = "-" + currency.FormatAmount(uint64(-summary.BalanceChange))
+	}
+	text := fmt.Sprintf("Entries: %d, proved complete until %s. The balance changed by %s",
+		summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), change)
 	if summary.ClosingBalance != nil {
-		text += fmt.Sprintf(", from %d to %d", *summary.OpeningBalance, *summary.ClosingBalance)
+		text += fmt.Sprintf(", from %s to %s", currency.FormatAmount(*summary.OpeningBalance), currency.FormatAmount(*summary.ClosingBalance))
 	}
 	return text + "."
 }

@@ -1,9 +1,10 @@
-// Package payout pays the rows of a CSV file, each at most once across crashes, repeated runs and edits.
+// Package payout pays the rows of a file, each at most once across crashes, hosts and repeated runs.
 //
-// The ledger executes at most one transaction per nonce. A row's nonce and expiry are synced to the journal
-// of its batch before the row is signed, so a later run sends the same transaction again and learns its first
-// result. A row is assigned again only after a verified proof that its transaction paid nothing.
+// The ledger executes at most one transaction per payment key. A row's key is derived from the name of its batch and
+// from its content, so every run on every host derives the same keys, and the ledger alone decides what is paid.
+// A row moves to its next key only after a verified receipt shows that the previous one paid nothing.
 //
-// A batch identifies its rows by content, so their order and the file's format are irrelevant. A row that
-// resembles a recent payment of another batch, or a recent debit on the ledger, is a duplicate and stops the run.
+// Keys cannot tell that an edited row, or a row of another batch, is meant as the same payment. So a run stops if its
+// file lacks a row that the batch has sent, or if an unpaid row resembles a recent payment. Those checks read the
+// account's newest entries and the local journals, which alone know the rows in flight. A journal also caches results.
 package payout

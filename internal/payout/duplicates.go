@@ -1,9 +1,8 @@
 package payout
 
 import (
-	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,19 +13,15 @@ import (
 const (
 	// duplicateWindow is the age up to which a payment has duplicates. It exceeds the interval of a monthly payout.
 	duplicateWindow = 45 * 24 * time.Hour
-	// maxSearchedEntries bounds the account's newest entries that are read from the ledger.
-	maxSearchedEntries = 100_000
 	// maxReportedDuplicates bounds the rows that one error lists.
 	maxReportedDuplicates = 5
 )
 
-var errSearchComplete = errors.New("every entry was searched")
-
 // earlierPayment is a payment that has executed or can still execute.
 type earlierPayment struct {
 	Payment
-	batchName string // Empty if only the ledger records it.
-	nonce     uint64
+	batchName string             // Empty if only the ledger records it.
+	time      protocol.Timestamp // Set only then.
 }
 
 // duplicateFinder matches the unpaid rows of a journal with earlier payments.
@@ -35,59 +30,57 @@ type duplicateFinder struct {
 	indexes []int // Of the unpaid rows.
 	start   protocol.Timestamp
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
-	matches             map[Payment]*earlierPayment
-	isUnpaidFingerprint map[uint64]bool // Of the keys of matches.
+	matches map[Payment]*earlierPayment
+	// isOwnKey has the open keys of those rows, which another host may have just used. It is built on first use.
+	isOwnKey map[protocol.PaymentKey]bool
 	// ownMatches has the paying rows of this batch by match key, if the file has gained rows.
 	ownMatches map[Payment]*RowState
 }
 
-// CheckDuplicates refuses unpaid rows that resemble recent payments in the local journals. Run also searches the ledger.
-func (j *Journal) CheckDuplicates(retriesRejected bool) error {
-	finder, err := j.searchJournals(j.selectUnpaidRows(retriesRejected))
-	if err != nil {
-		return err
+func newDuplicateFinder(journal *Journal, unpaidIndexes []int) *duplicateFinder {
+	finder := &duplicateFinder{
+		journal: journal, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)), matches: map[Payment]*earlierPayment{},
 	}
-	return finder.describeDuplicates()
+	for _, index := range unpaidIndexes {
+		if journal.states[index].Status != client.StatusDebited {
+			finder.indexes = append(finder.indexes, index)
+			for _, key := range listMatchKeys(journal.states[index].Payment) {
+				finder.matches[key] = nil
+			}
+		}
+	}
+	return finder
 }
 
-func (j *Journal) searchJournals(unpaidIndexes []int) (*duplicateFinder, error) {
-	finder := &duplicateFinder{
-		journal: j, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)),
-		matches: map[Payment]*earlierPayment{}, isUnpaidFingerprint: map[uint64]bool{},
+// searchJournals finds the payments of this host, those in flight included.
+func (f *duplicateFinder) searchJournals() error {
+	journal := f.journal
+	if journal.isStarted() && slices.Contains(journal.isRecorded, false) {
+		f.indexOwnPayments()
 	}
-	hasNewRows := false
-	for _, index := range unpaidIndexes {
-		if j.States[index].Status == client.StatusDebited {
+	isUnpaidFingerprint := make(map[uint64]bool, len(f.matches))
+	for key := range f.matches {
+		isUnpaidFingerprint[computeFingerprint(key)] = true
+	}
+	for _, batchName := range journal.catalog.listBatchesSince(f.start) {
+		if batchName == journal.batchName {
 			continue
 		}
-		finder.indexes = append(finder.indexes, index)
-		hasNewRows = hasNewRows || !j.isRecorded[index]
-		for _, key := range listMatchKeys(j.States[index].Payment) {
-			finder.matches[key] = nil
-			finder.isUnpaidFingerprint[computeFingerprint(key)] = true
+		mayMatch, err := journal.catalog.hasAnyFingerprint(batchName, isUnpaidFingerprint)
+		if mayMatch && err == nil {
+			err = f.searchBatch(batchName)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if len(finder.indexes) == 0 {
-		return finder, nil
-	}
-	if hasNewRows {
-		finder.indexOwnPayments()
-	}
-	for _, batchName := range j.catalog.listBatchesSince(finder.start) {
-		if batchName == j.batchName {
-			continue
-		}
-		if err := finder.searchBatch(batchName); err != nil {
-			return nil, err
-		}
-	}
-	return finder, nil
+	return nil
 }
 
 func (f *duplicateFinder) indexOwnPayments() {
 	f.ownMatches = map[Payment]*RowState{}
-	for index := range f.journal.States {
-		if state := &f.journal.States[index]; !state.needsAssignment() {
+	for index, isRecorded := range f.journal.isRecorded {
+		if state := &f.journal.states[index]; isRecorded && state.mayHavePaid() {
 			for _, key := range listMatchKeys(state.Payment) {
 				f.ownMatches[key] = state
 			}
@@ -113,62 +106,47 @@ func (f *duplicateFinder) addEarlierPayment(earlier earlierPayment) {
 }
 
 func (f *duplicateFinder) searchBatch(batchName string) error {
-	if mayMatch, err := f.journal.catalog.hasAnyFingerprint(batchName, f.isUnpaidFingerprint); !mayMatch || err != nil {
-		return err
-	}
-	states := map[rowKey]RowState{}
+	sharesKeys := getKeyScope(batchName) == f.journal.keyScope
+	mayHavePaid := map[rowID]bool{}
 	log, err := f.journal.catalog.openJournalLog(batchName, func(state *RowState) {
-		if state.Status != StatusPending && f.resemblesUnpaidRow(state.Payment) {
-			updatePayingStates(states, state)
+		if f.resemblesUnpaidRow(state.Payment) && (!sharesKeys || !f.journal.isInFile(state.rowID)) {
+			mayHavePaid[state.rowID] = state.mayHavePaid()
 		}
 	})
 	if err != nil {
 		return err
 	}
-	for _, state := range states {
-		f.addEarlierPayment(earlierPayment{Payment: state.Payment, batchName: batchName, nonce: state.Nonce})
+	for id, isEarlierPayment := range mayHavePaid {
+		if isEarlierPayment {
+			f.addEarlierPayment(earlierPayment{Payment: id.Payment, batchName: batchName})
+		}
 	}
 	return log.Close()
 }
 
-// searchLedger finds the payments that no local journal records: those of another machine or program, or of a lost
-// state directory. entryCount is the account's.
-func (f *duplicateFinder) searchLedger(ctx context.Context, payer Payer, entryCount uint64, onEntry func()) error {
-	if entryCount == 0 || len(f.indexes) == 0 {
-		return nil
+// addDebit considers an entry of the ledger, which also has the payments of other hosts and programs.
+func (f *duplicateFinder) addDebit(debit *protocol.Receipt, payment Payment) {
+	if debit.Time < f.start || !f.resemblesUnpaidRow(payment) {
+		return
 	}
-	isOwnNonce := map[uint64]bool{}
-	for index := range f.journal.States {
-		if state := &f.journal.States[index]; !state.needsAssignment() {
-			isOwnNonce[state.Nonce] = true
+	if f.isOwnKey == nil {
+		f.isOwnKey = map[protocol.PaymentKey]bool{}
+		for _, index := range f.indexes {
+			key, _ := protocol.HashPaymentKey(debit.Account, f.journal.deriveOpenKey(index))
+			f.isOwnKey[key] = true
 		}
 	}
-	err := payer.FollowEntries(ctx, entryCount-min(entryCount, maxSearchedEntries), func(entry *protocol.Receipt) error {
-		onEntry()
-		isPayment := entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer
-		if isPayment && entry.Time >= f.start && !isOwnNonce[entry.Nonce] {
-			f.addEarlierPayment(earlierPayment{
-				Payment: Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)},
-				nonce:   entry.Nonce,
-			})
-		}
-		if entry.Sequence >= entryCount {
-			return errSearchComplete
-		}
-		return nil
-	})
-	if errors.Is(err, errSearchComplete) {
-		return nil
+	if !f.isOwnKey[debit.PaymentKey] {
+		f.addEarlierPayment(earlierPayment{Payment: payment, time: debit.Time})
 	}
-	return err
 }
 
 // findEarlierPayment returns nil unless the row at index is a duplicate. Rows that a batch had from its start
 // are never duplicates of each other.
 func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
-	for _, key := range listMatchKeys(f.journal.States[index].Payment) {
+	for _, key := range listMatchKeys(f.journal.states[index].Payment) {
 		if own := f.ownMatches[key]; own != nil && !f.journal.isRecorded[index] {
-			return &earlierPayment{Payment: own.Payment, batchName: f.journal.batchName, nonce: own.Nonce}
+			return &earlierPayment{Payment: own.Payment, batchName: f.journal.batchName}
 		}
 		if match := f.matches[key]; match != nil {
 			return match
@@ -178,7 +156,7 @@ func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
 }
 
 // describeDuplicates returns nil if there are none.
-func (f *duplicateFinder) describeDuplicates() error {
+func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
 	var examples strings.Builder
 	var otherBatchName string
 	duplicateCount := 0
@@ -191,14 +169,14 @@ func (f *duplicateFinder) describeDuplicates() error {
 		if duplicateCount > maxReportedDuplicates {
 			continue
 		}
-		source := "on the ledger"
+		source := "on the ledger at " + earlier.time.Time().Format(time.RFC3339)
 		if earlier.batchName != "" {
 			source = fmt.Sprintf("in batch %q", earlier.batchName)
 		}
 		if otherBatchName == "" && earlier.batchName != f.journal.batchName {
 			otherBatchName = earlier.batchName
 		}
-		fmt.Fprintf(&examples, "line %d: nonce %d %s is %s\n", f.journal.File.Rows[index].Line, earlier.nonce, source, earlier.Payment)
+		fmt.Fprintf(&examples, "line %d: a payment %s is %s\n", f.journal.File.Rows[index].Line, source, earlier.format(currency))
 	}
 	if duplicateCount == 0 {
 		return nil

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/payout"
-	"github.com/nalora/nalora/protocol"
 )
 
 func TestSecondFileAfterSettledPayout(t *testing.T) {
@@ -46,7 +45,7 @@ func TestSecondFileAfterSettledPayout(t *testing.T) {
 		{name: "deliberate repeat", file: buildFile("june", original...), allowsDuplicates: true, expectedPayments: 4},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			fileSystem, ledger := vfs.NewMem(), newFakeLedger()
+			fileSystem, ledger := vfs.NewMem(), newMockLedger()
 			_, err := runPayout(t, fileSystem, buildFile("may", original...), ledger, payout.Options{})
 			require.NoError(t, err)
 			for range 2 {
@@ -62,14 +61,14 @@ func TestSecondFileAfterSettledPayout(t *testing.T) {
 	}
 }
 
-func TestLedgerDetectsDuplicatesOfLostJournalWithinWindow(t *testing.T) {
+func TestLedgerDetectsDuplicatesOfOtherHostWithinWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fileSystem, ledger := vfs.NewMem(), newFakeLedger()
+		fileSystem, ledger := vfs.NewMem(), newMockLedger()
 		_, err := runPayout(t, fileSystem, newFile("may", 3), ledger, payout.Options{})
 		require.NoError(t, err)
 		time.Sleep(44 * 24 * time.Hour)
-		_, err = runPayout(t, vfs.NewMem(), newFile("may", 3), ledger, payout.Options{})
-		require.ErrorContains(t, err, "line 2: nonce 1 on the ledger")
+		_, err = runPayout(t, vfs.NewMem(), newFile("copy", 3), ledger, payout.Options{})
+		require.ErrorContains(t, err, "line 2: a payment on the ledger")
 		time.Sleep(2 * 24 * time.Hour)
 		_, err = runPayout(t, fileSystem, newFile("july", 3), ledger, payout.Options{})
 		require.NoError(t, err)
@@ -77,23 +76,22 @@ func TestLedgerDetectsDuplicatesOfLostJournalWithinWindow(t *testing.T) {
 }
 
 func TestRowInFlightIsDuplicate(t *testing.T) {
-	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
-	ledger.decide = func() client.Result { return client.Result{Status: client.StatusUnknown} }
+	fileSystem, ledger := vfs.NewMem(), newMockLedger()
+	ledger.setStatus(client.StatusUnknown)
 	_, err := runPayout(t, fileSystem, buildFile("may", "10 rent"), ledger, payout.Options{})
 	require.NoError(t, err)
 	_, err = runPayout(t, fileSystem, buildFile("copy", "10 rent"), ledger, payout.Options{})
-	require.ErrorContains(t, err, `nonce 1 in batch "may"`)
+	require.ErrorContains(t, err, `in batch "may" is 0.10 EUR`)
 	_, err = runPayout(t, fileSystem, buildFile("may", "10 other"), ledger, payout.Options{})
 	require.ErrorContains(t, err, "lacks or changes")
 }
 
 func TestRejectedRowIsPaidByOnlyOneBatch(t *testing.T) {
-	fileSystem, ledger := vfs.NewMem(), newFakeLedger()
-	settle := ledger.decide
-	ledger.decide = func() client.Result { return newResult(client.StatusRejected, protocol.ReceiptRejected) }
+	fileSystem, ledger := vfs.NewMem(), newMockLedger()
+	ledger.setStatus(client.StatusRejected)
 	_, err := runPayout(t, fileSystem, buildFile("may", "10 rent", "99 water"), ledger, payout.Options{})
 	require.NoError(t, err)
-	ledger.decide = settle
+	ledger.setStatus(client.StatusSettled)
 	_, err = runPayout(t, fileSystem, buildFile("may", "10 rent", "9 water"), ledger, payout.Options{})
 	require.NoError(t, err, "a rejected row can be corrected")
 	_, err = runPayout(t, fileSystem, buildFile("retry", "10 rent"), ledger, payout.Options{})

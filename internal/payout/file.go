@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nalora/nalora/internal/spreadsheet"
 	"github.com/nalora/nalora/protocol"
@@ -31,8 +32,8 @@ type Payment struct {
 	Reference string
 }
 
-func (p Payment) String() string {
-	return fmt.Sprintf("%d to %s with reference %q", p.Amount, p.Recipient, p.Reference)
+func (p Payment) format(currency protocol.Currency) string {
+	return fmt.Sprintf("%s to %s with reference %q", currency.FormatAmount(p.Amount), p.Recipient, p.Reference)
 }
 
 // Row is one payment of a file.
@@ -43,9 +44,10 @@ type Row struct {
 
 // File is a validated payout file.
 type File struct {
-	Path  string
-	Rows  []Row
-	Total uint64
+	Path             string
+	ModificationTime time.Time
+	Rows             []Row
+	Total            uint64
 	Omissions
 }
 
@@ -91,7 +93,11 @@ func ReadFile(path string, options FileOptions) (*File, error) {
 		return nil, err
 	}
 	defer input.Close()
-	reader := &fileReader{File: &File{Path: path}, shardCount: options.ShardCount}
+	info, err := input.Stat()
+	if err != nil {
+		return nil, err
+	}
+	reader := &fileReader{File: &File{Path: path, ModificationTime: info.ModTime()}, shardCount: options.ShardCount}
 	if err := reader.readTable(input, options); err != nil {
 		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
 	}

@@ -6,26 +6,27 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/store"
 )
 
-// Journal is the durable state of one batch. The caller must exclude other processes from its directory.
+// Journal is what one host knows about a batch. No payment depends on it: any copy is safe, and so is none.
+// The caller must exclude other processes from its directory.
 type Journal struct {
-	File   *File
-	States []RowState // By row of File.
+	File *File
+	// states has the rows of File in order, and after them the rows that the batch has sent and File lacks.
+	states     []RowState
+	rowIndexes map[rowID]int // Into states.
+	// repeatCounts has the number of occurrences after the first, for the payments that File repeats.
+	repeatCounts map[Payment]uint64
 
-	batchName  string
-	catalog    *catalog
-	log        *store.Segments
-	changes    stateRecord // Not yet appended to log.
-	isRecorded []bool      // By row of File: whether an earlier run had that row.
-	isStarted  bool
+	batchName, keyScope string
+	catalog             *catalog
+	log                 *store.Segments
+	changes             stateRecord // Not yet appended to log.
+	isRecorded          []bool      // By row of File: whether an earlier run had that row.
 }
 
-// OpenJournal returns the journal of the batch batchName in directory, with the states of the rows of
-// file. It writes nothing. It refuses a file that lacks a row which the batch has paid or may still pay,
-// because an edited copy of that row would be paid as well.
+// OpenJournal returns the journal of the batch batchName in directory, with the states of the rows of file. It writes nothing.
 func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName string) (*Journal, error) {
 	if batchName == "" || len(batchName) > maxBatchNameBytes {
 		return nil, fmt.Errorf("the batch name has %d bytes, expected 1 to %d", len(batchName), maxBatchNameBytes)
@@ -34,119 +35,102 @@ func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName stri
 	if err != nil {
 		return nil, err
 	}
-	journal := &Journal{File: file, batchName: batchName, catalog: catalog, isRecorded: make([]bool, len(file.Rows))}
-	rowIndexes := journal.initializeStates()
-	removedStates := map[rowKey]RowState{}
-	journal.log, err = catalog.openJournalLog(batchName, func(state *RowState) {
-		journal.isStarted = true
-		if index, isInFile := rowIndexes[state.rowKey]; isInFile {
-			journal.States[index], journal.isRecorded[index] = *state, true
-		} else {
-			updatePayingStates(removedStates, state)
+	j := &Journal{
+		File: file, batchName: batchName, keyScope: getKeyScope(batchName), catalog: catalog,
+		changes: stateRecord{hasKeys: true}, isRecorded: make([]bool, len(file.Rows)),
+	}
+	j.initializeStates()
+	j.log, err = catalog.openJournalLog(batchName, func(state *RowState) {
+		if index, isListed := j.rowIndexes[state.rowID]; isListed {
+			j.states[index] = *state
+			if index < len(file.Rows) {
+				j.isRecorded[index] = true
+			}
+		} else if state.Status != StatusPending {
+			j.rowIndexes[state.rowID], j.states = len(j.states), append(j.states, *state)
 		}
 	})
 	if err != nil {
 		return nil, errors.Join(err, catalog.log.Close())
 	}
-	if len(removedStates) > 0 {
-		return nil, errors.Join(journal.describeRemovedRows(removedStates), journal.Close())
-	}
-	return journal, nil
+	return j, nil
 }
 
-// initializeStates makes every row pending, and returns the index of each.
-func (j *Journal) initializeStates() map[rowKey]int {
-	j.States = make([]RowState, len(j.File.Rows))
-	rowIndexes := make(map[rowKey]int, len(j.States))
-	repeatCounts := map[Payment]uint64{}
+// initializeStates makes every row of the file pending.
+func (j *Journal) initializeStates() {
+	j.states = make([]RowState, len(j.File.Rows))
+	j.rowIndexes, j.repeatCounts = make(map[rowID]int, len(j.states)), map[Payment]uint64{}
 	for index, row := range j.File.Rows {
-		key := rowKey{Payment: row.Payment}
-		if _, isRepeat := rowIndexes[key]; isRepeat {
-			repeatCounts[row.Payment]++
-			key.occurrence = repeatCounts[row.Payment]
+		id := rowID{Payment: row.Payment}
+		if _, isRepeat := j.rowIndexes[id]; isRepeat {
+			j.repeatCounts[row.Payment]++
+			id.occurrence = j.repeatCounts[row.Payment]
 		}
-		j.States[index], rowIndexes[key] = RowState{rowKey: key, Status: StatusPending}, index
-	}
-	return rowIndexes
-}
-
-// updatePayingStates keeps in states only the rows whose newest state has paid or can still pay.
-func updatePayingStates(states map[rowKey]RowState, newest *RowState) {
-	if newest.needsAssignment() {
-		delete(states, newest.rowKey)
-	} else {
-		states[newest.rowKey] = *newest
+		j.states[index], j.rowIndexes[id] = RowState{rowID: id, Status: StatusPending}, index
 	}
 }
 
-func (j *Journal) describeRemovedRows(states map[rowKey]RowState) error {
-	var first RowState
-	for _, state := range states {
-		if first.Nonce == 0 || state.Nonce < first.Nonce {
-			first = state
-		}
-	}
-	return fmt.Errorf("%s lacks or changes %d of the rows that batch %q has sent, such as %s (%s), and this run paid nothing.\n"+
-		"To continue that batch, restore those rows. To start another payout, pass a new --batch name",
-		j.File.Path, len(states), j.batchName, first.Payment, first.Status)
+// getFileStates returns the states of the rows of File.
+func (j *Journal) getFileStates() []RowState { return j.states[:len(j.File.Rows)] }
+
+// isInFile reports whether File has the row id.
+func (j *Journal) isInFile(id rowID) bool {
+	index, isListed := j.rowIndexes[id]
+	return isListed && index < len(j.File.Rows)
 }
 
-// IsStarted reports whether an earlier run began this batch.
-func (j *Journal) IsStarted() bool { return j.isStarted }
+// deriveOpenKey returns the key under which the row at index is paid next.
+func (j *Journal) deriveOpenKey(index int) string {
+	return j.states[index].deriveKey(j.keyScope, j.states[index].getOpenAttempt())
+}
 
-func (j *Journal) selectRows(isSelected func(client.Status) bool) (indexes []int) {
-	for index := range j.States {
-		if isSelected(j.States[index].Status) {
+func selectRows(states []RowState, isSelected func(*RowState) bool) (indexes []int) {
+	for index := range states {
+		if isSelected(&states[index]) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-// selectUnpaidRows returns the indexes of the rows that a run sends.
-func (j *Journal) selectUnpaidRows(retriesRejected bool) []int {
-	return j.selectRows(func(status client.Status) bool {
-		return status != client.StatusSettled && (status != client.StatusRejected || retriesRejected)
-	})
-}
-
-// recordRun durably lists the batch in the catalog, and adds the file's new rows to the index and then to the journal.
-func (j *Journal) recordRun() error {
-	var newIndexes []int
+// recordStart durably lists the run in the catalog, and adds the file's new rows to the index and then to the journal.
+// It also saves the states at changedIndexes.
+func (j *Journal) recordStart(changedIndexes map[int]bool) error {
 	var fingerprints fingerprintRecord
 	for index, isRecorded := range j.isRecorded {
 		if !isRecorded {
-			newIndexes = append(newIndexes, index)
-			for _, key := range listMatchKeys(j.States[index].Payment) {
+			for _, key := range listMatchKeys(j.states[index].Payment) {
 				fingerprints = append(fingerprints, computeFingerprint(key))
 			}
 		}
 	}
-	if err := errors.Join(j.catalog.appendRun(j.batchName), j.catalog.appendFingerprints(j.batchName, fingerprints)); err != nil {
-		return err
-	}
-	for _, index := range newIndexes {
-		if err := j.setState(index, j.States[index]); err != nil {
-			return err
+	err := errors.Join(j.catalog.appendEvent(j.batchName, eventStart), j.catalog.appendFingerprints(j.batchName, fingerprints))
+	for index := 0; index < len(j.states) && err == nil; index++ {
+		if changedIndexes[index] || (index < len(j.isRecorded) && !j.isRecorded[index]) {
+			err = j.saveState(index)
 		}
 	}
-	return j.syncRecords()
+	return errors.Join(err, j.syncRecords())
 }
 
-// setState is durable after the next syncRecords.
-func (j *Journal) setState(index int, state RowState) error {
-	j.States[index] = state
-	j.changes = append(j.changes, state)
-	if len(j.changes) < maxRecordStates {
+// RecordFinish notes that a run has reported every row as settled, so that no later run continues it.
+func (j *Journal) RecordFinish() error {
+	return errors.Join(j.syncRecords(), j.catalog.appendEvent(j.batchName, eventFinish))
+}
+
+// saveState is durable after the next syncRecords.
+func (j *Journal) saveState(index int) error {
+	j.changes.states = append(j.changes.states, journaledState{RowState: j.states[index]})
+	if len(j.changes.states) < maxRecordStates {
 		return nil
 	}
 	return j.appendChanges()
 }
 
 func (j *Journal) appendChanges() (err error) {
-	if len(j.changes) > 0 {
+	if len(j.changes.states) > 0 {
 		_, err = j.log.Append(&j.changes)
-		j.changes = j.changes[:0]
+		j.changes.states = j.changes.states[:0]
 	}
 	return err
 }

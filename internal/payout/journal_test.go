@@ -12,12 +12,11 @@ import (
 )
 
 func FuzzStateRecord(f *testing.F) {
-	codectest.Fuzz(f, &stateRecord{
-		{rowKey: rowKey{Payment{Amount: 1, Reference: "a"}, 1}, Nonce: 2, validUntil: 3, Status: StatusPending, Reason: "reason"},
-	})
+	state := RowState{rowID: rowID{Payment{Amount: 1, Reference: "a"}, 1}, Nonce: 2, Status: StatusPending, Reason: "reason"}
+	codectest.Fuzz(f, &stateRecord{hasKeys: true, states: []journaledState{{RowState: state}}})
 }
 
-func FuzzRunRecord(f *testing.F) { codectest.Fuzz(f, &runRecord{"may", 1}) }
+func FuzzRunRecord(f *testing.F) { codectest.Fuzz(f, &runRecord{"may", 1, eventStart}) }
 
 func FuzzFingerprintRecord(f *testing.F) { codectest.Fuzz(f, &fingerprintRecord{1, 2}) }
 

@@ -30,20 +30,18 @@ type Summary struct {
 
 // Summarize returns the current summary.
 func (j *Journal) Summarize() Summary {
-	summary := Summary{RowCount: len(j.States), Total: j.File.Total, StatusCounts: map[client.Status]int{}, Omissions: j.File.Omissions}
-	var lastSettledTime protocol.Timestamp
-	for _, state := range j.States {
+	summary := Summary{RowCount: len(j.File.Rows), Total: j.File.Total, StatusCounts: map[client.Status]int{}, Omissions: j.File.Omissions}
+	for _, state := range j.getFileStates() {
 		summary.StatusCounts[state.Status]++
 		summary.Fees += state.Fee
 		if state.Status == client.StatusSettled {
 			summary.SettledAmount += state.Amount
-			lastSettledTime = max(lastSettledTime, state.Time)
 		}
 		if state.occurrence > 0 {
 			summary.IdenticalRowCount++
 		}
 	}
-	if lastSettledTime != 0 {
+	if _, lastSettledTime := j.getSettlementPeriod(); lastSettledTime != 0 {
 		summary.LastSettledTime = lastSettledTime.Time()
 	}
 	return summary
@@ -54,7 +52,7 @@ func (j *Journal) WriteResults(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	// The writer keeps its first error for Error.
 	_ = writer.Write(strings.Split(spreadsheet.ByteOrderMark+ResultsHeader, ","))
-	for index, state := range j.States {
+	for index, state := range j.getFileStates() {
 		var id, nonce, blockTime string
 		if state.ID != (protocol.Hash{}) {
 			id = state.ID.String()

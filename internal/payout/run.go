@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/big"
 	"runtime"
 	"slices"
 	"time"
@@ -11,39 +12,46 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
-	// chunkRows is the number of rows that share one nonce reservation and one journal sync.
+	// chunkRows is the number of rows that share one journal sync.
 	chunkRows = 2048
-	// maxUndebitedRows bounds the rows that are signed and have no receipt, far within protocol.NonceWindow.
-	maxUndebitedRows = 8 * chunkRows
-	// maxPasses bounds how often one run assigns a row whose transaction was proved not executed.
+	// maxPasses bounds how often one run moves a row to its next key because the previous one was not executed.
 	maxPasses = 3
 )
 
-// Payer is the account from which a payout is paid. It must be safe for concurrent use.
+// Payer is the part of client.Account that a payout uses.
 type Payer interface {
 	GetBalance(ctx context.Context) (*client.Balance, error)
 	FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error
-	ReserveNonces(ctx context.Context, count uint64) (first uint64, err error)
-	// SendPayment signs and queues payment. Unless it fails, it calls onResult at most once with
-	// isLast unset, for the debit, and exactly once with isLast set. StatusNotExecuted must mean
-	// that no signing of this payment has executed under its nonce.
-	SendPayment(ctx context.Context, payment client.Payment, onResult func(result client.Result, isLast bool)) error
+	ListUsedKeys(ctx context.Context, keys []string) ([]bool, error)
+	LookUpKey(ctx context.Context, key string) (client.Result, error)
+	ImportKey(ctx context.Context, payment client.Payment) error
+	SubmitPayment(ctx context.Context, payment client.Payment, callbacks client.Callbacks) error
 }
 
 // Options adjust a run.
 type Options struct {
-	RetryRejected   bool          // Pays the rows that earlier runs had rejected.
+	Tariff protocol.Tariff // Its fee is each row's fee limit.
+	// IsBatchExplicit states that the user has named the batch. Otherwise it has the name of its file, which may be a coincidence.
+	IsBatchExplicit bool
+	RetryRejected   bool          // Pays the rows that the ledger has rejected.
 	AllowDuplicates bool          // Pays rows that resemble recent payments.
+	IsDryRun        bool          // Ends the run after its checks. It then signs and writes nothing.
 	ProgressTimeout time.Duration // The run ends after this long without a result.
-	// OnStart is called once the payout is bound to the journal, before anything is signed.
-	OnStart func() error
+	// OnStart is called after the checks, before any row is signed.
+	OnStart func(Cost) error
 	// OnProgress is called for each row that this run settles, or that the ledger rejects.
 	OnProgress func()
+}
+
+// Cost is what a run takes from the balance if every row that it sends is paid.
+type Cost struct {
+	RowCount int    `json:"rows"`
+	Amount   uint64 `json:"amount,string"`
+	Fees     uint64 `json:"fees,string"`
 }
 
 type event struct {
@@ -54,94 +62,90 @@ type event struct {
 
 type runner struct {
 	Options
-	journal  *Journal
-	payer    Payer
-	watchdog *time.Timer
-	events   chan *event // Has room for every callback, so none blocks.
-	// awaitedCount is the number of sent rows without a last result, and undebitedCount those without any.
-	awaitedCount, undebitedCount int
+	journal      *Journal
+	payer        Payer
+	watchdog     *watchdog
+	events       chan *event // Has room for every callback, so none blocks.
+	awaitedCount int         // The number of sent rows without a last result.
 }
 
 // Run pays every row of journal that is not yet paid or rejected. A nil error means that it has a last
-// result for each, which need not be settled: see journal.States.
+// result for each, which need not be settled: see Journal.Summarize.
 func Run(ctx context.Context, journal *Journal, payer Payer, options Options) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	r := &runner{Options: options, journal: journal, payer: payer}
-	r.watchdog = time.AfterFunc(options.ProgressTimeout, func() { cancel(fmt.Errorf("no result for %s", options.ProgressTimeout)) })
-	defer r.watchdog.Stop()
-	indexes := journal.selectUnpaidRows(options.RetryRejected)
-	if err := r.startRun(ctx, indexes); err != nil {
-		return err
+	ctx, watchdog := startWatchdog(ctx, options.ProgressTimeout)
+	defer watchdog.close()
+	r := &runner{Options: options, journal: journal, payer: payer, watchdog: watchdog}
+	indexes, err := r.startRun(ctx)
+	for pass := 0; pass < maxPasses && err == nil && !options.IsDryRun; pass++ {
+		watchdog.reset()
+		err = r.payRows(ctx, indexes)
+		indexes = selectRows(journal.getFileStates(), func(state *RowState) bool { return state.Status == client.StatusNotExecuted })
 	}
-	for range maxPasses {
-		r.resetWatchdog()
-		if err := r.payRows(ctx, indexes); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-		indexes = journal.selectRows(func(status client.Status) bool { return status == client.StatusNotExecuted })
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
 }
 
-func (r *runner) resetWatchdog() { r.watchdog.Reset(r.ProgressTimeout) }
-
-// startRun leaves the watchdog stopped: its timeout applies to the network, not to writing a large journal.
-func (r *runner) startRun(ctx context.Context, indexes []int) error {
-	if len(indexes) == 0 {
-		r.watchdog.Stop()
-		return r.OnStart()
+// startRun learns from the ledger what is paid, and returns the rows to send unless a check refuses the run.
+func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
+	if !r.IsDryRun {
+		if _, err := importBatches(ctx, r.journal.catalog, r.payer, r.watchdog); err != nil {
+			return nil, err
+		}
 	}
-	if err := r.checkRows(ctx, indexes); err != nil {
-		return err
-	}
-	r.watchdog.Stop()
-	if err := r.journal.recordRun(); err != nil {
-		return err
-	}
-	return r.OnStart()
-}
-
-// checkRows refuses a run that would pay a duplicate, or certainly end in rejections.
-func (r *runner) checkRows(ctx context.Context, indexes []int) error {
+	// The balance is read before the keys, so that a row which another host pays meanwhile is not counted twice.
+	r.watchdog.reset()
 	balance, err := r.payer.GetBalance(ctx)
 	if err != nil {
-		return fmt.Errorf("read the payer's balance: %w", err)
+		return nil, fmt.Errorf("read the payer's balance: %w", err)
 	}
-	if !r.AllowDuplicates {
-		r.watchdog.Stop() // Reading the journals is not a wait for the network.
-		finder, err := r.journal.searchJournals(indexes)
-		if err != nil {
-			return err
-		}
-		r.resetWatchdog()
-		if err := finder.searchLedger(ctx, r.payer, balance.Account.EntryCount, r.resetWatchdog); err != nil {
-			return fmt.Errorf("search the account's entries for duplicates: %w", err)
-		}
-		if err := finder.describeDuplicates(); err != nil {
-			return err
-		}
+	isInterrupted := r.journal.isInterrupted()
+	changedIndexes, err := r.refreshStates(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read which rows are paid: %w", err)
 	}
-	var unpaidAmount uint64
+	indexes = selectRows(r.journal.getFileStates(), func(state *RowState) bool {
+		return state.Status != client.StatusSettled && (state.Status != client.StatusRejected || r.RetryRejected)
+	})
+	if err := r.checkBatch(ctx, indexes, isInterrupted, balance.Account.EntryCount); err != nil {
+		return nil, err
+	}
+	r.watchdog.pause()
+	cost, err := r.computeCost(indexes, balance.Account.Balance)
+	if err == nil && !r.IsDryRun {
+		err = r.journal.recordStart(changedIndexes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return indexes, r.OnStart(cost)
+}
+
+// computeCost fails unless balance covers the rows at indexes and their fees.
+func (r *runner) computeCost(indexes []int, balance uint64) (cost Cost, err error) {
 	for _, index := range indexes {
-		if state := &r.journal.States[index]; state.needsAssignment() {
-			unpaidAmount += state.Amount
+		if state := &r.journal.states[index]; state.Status != client.StatusDebited {
+			cost.RowCount++
+			cost.Amount += state.Amount
 		}
 	}
-	if balance.Account.Balance < unpaidAmount {
-		return fmt.Errorf("the unpaid rows need %d before fees, and the balance is %d", unpaidAmount, balance.Account.Balance)
+	fees := new(big.Int).Mul(big.NewInt(int64(cost.RowCount)), new(big.Int).SetUint64(r.Tariff.Fee))
+	if cost.Fees = fees.Uint64(); !fees.IsUint64() || cost.Amount > balance || cost.Fees > balance-cost.Amount {
+		formatAmount := r.Tariff.Currency.FormatAmount
+		return cost, fmt.Errorf("the unpaid rows need %s and %d fees of %s, but the balance is %s, and this run paid nothing",
+			formatAmount(cost.Amount), cost.RowCount, formatAmount(r.Tariff.Fee), formatAmount(balance))
 	}
-	return nil
+	return cost, nil
 }
 
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
 	r.events = make(chan *event, 2*len(indexes))
 	for chunk := range slices.Chunk(indexes, chunkRows) {
-		canSendChunk := func() bool { return len(r.events) == 0 && r.undebitedCount+len(chunk) <= maxUndebitedRows }
-		if err := r.receiveUntil(ctx, canSendChunk); err != nil {
+		if err := r.receiveUntil(ctx, func() bool { return len(r.events) == 0 }); err != nil {
 			return err
 		}
-		if err := r.assignRows(ctx, chunk); err != nil {
+		if err := r.recordAttempts(chunk); err != nil {
 			return err
 		}
 		if err := r.sendRows(ctx, chunk); err != nil {
@@ -151,40 +155,11 @@ func (r *runner) payRows(ctx context.Context, indexes []int) error {
 	return r.receiveUntil(ctx, func() bool { return r.awaitedCount == 0 })
 }
 
-// assignRows durably gives a nonce and an expiry to each of the rows that needs one. An expired row
-// keeps its nonce, because every abandoned nonce uses up part of the account's window.
-func (r *runner) assignRows(ctx context.Context, indexes []int) error {
-	needsNonce := func(state *RowState) bool { return state.needsAssignment() && state.Reason != jsonview.ReasonExpired }
-	var nonceCount, nextNonce uint64
+// recordAttempts durably marks the rows as sent, so that a later run notices if one is edited while it is in flight.
+func (r *runner) recordAttempts(indexes []int) error {
 	for _, index := range indexes {
-		if needsNonce(&r.journal.States[index]) {
-			nonceCount++
-		}
-	}
-	if nonceCount > 0 {
-		var err error
-		if nextNonce, err = r.payer.ReserveNonces(ctx, nonceCount); err != nil {
-			return err
-		}
-	}
-	validUntil := protocol.NewTimestamp(time.Now().Add(client.DefaultValidity))
-	for _, index := range indexes {
-		previous := &r.journal.States[index]
-		if !previous.needsAssignment() {
-			continue
-		}
-		assigned := RowState{
-			rowKey:     previous.rowKey,
-			Nonce:      previous.Nonce,
-			validUntil: validUntil,
-			Status:     client.StatusUnknown,
-			Fee:        previous.Fee,
-		}
-		if needsNonce(previous) {
-			assigned.Nonce = nextNonce
-			nextNonce++
-		}
-		if err := r.journal.setState(index, assigned); err != nil {
+		r.journal.states[index].startAttempt()
+		if err := r.journal.saveState(index); err != nil {
 			return err
 		}
 	}
@@ -197,41 +172,36 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 	for part := range slices.Chunk(indexes, 1+len(indexes)/runtime.GOMAXPROCS(0)) {
 		signers.Go(func() error {
 			for _, index := range part {
-				state := &r.journal.States[index]
-				payment := client.Payment{
-					Recipient:  state.Recipient,
-					Amount:     state.Amount,
-					Reference:  []byte(state.Reference),
-					Nonce:      state.Nonce,
-					ValidUntil: state.validUntil.Time(),
-				}
+				payment := r.journal.states[index].toClientPayment(r.journal.deriveOpenKey(index))
+				payment.MaxFee = &r.Tariff.Fee
 				queueEvent := func(result client.Result, isLast bool) {
+					r.watchdog.reset()
 					events <- &event{index: index, result: result, isLast: isLast}
 				}
-				if err := r.payer.SendPayment(ctx, payment, queueEvent); err != nil {
+				err := r.payer.SubmitPayment(ctx, payment, client.Callbacks{
+					OnDebited: func(result client.Result) { queueEvent(result, false) },
+					OnResult:  func(result client.Result) { queueEvent(result, true) },
+				})
+				if err != nil {
 					return fmt.Errorf("line %d: %w", r.journal.File.Rows[index].Line, err)
 				}
 			}
 			return nil
 		})
 	}
-	err := signers.Wait()
-	for _, index := range indexes {
-		r.awaitedCount++
-		if r.journal.States[index].Status != client.StatusDebited {
-			r.undebitedCount++
-		}
-	}
-	return err
+	r.awaitedCount += len(indexes)
+	return signers.Wait()
 }
 
+// receiveUntil records results until isDone. If ctx ends first, it still records those that have arrived.
 func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 	for !isDone() {
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			if len(r.events) == 0 {
+				return context.Cause(ctx)
+			}
 		case received := <-r.events:
-			r.resetWatchdog()
 			if err := r.recordEvent(received); err != nil {
 				return err
 			}
@@ -241,21 +211,13 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 }
 
 func (r *runner) recordEvent(received *event) error {
-	state := r.journal.States[received.index]
-	view := jsonview.NewResult(received.result)
+	state := &r.journal.states[received.index]
+	state.applyResult(received.result)
 	if received.isLast {
 		r.awaitedCount--
 	}
-	if state.Status != client.StatusDebited {
-		r.undebitedCount--
-		state.Fee += view.Fee
-	} else if view.Status != client.StatusSettled {
-		return nil // A proved debit is followed only by its credit.
-	}
-	state.Status, state.Reason, state.ID = view.Status, view.Reason, view.ID
 	if state.Status == client.StatusSettled || state.Status == client.StatusRejected {
-		state.Time = protocol.NewTimestamp(view.Time)
 		r.OnProgress()
 	}
-	return r.journal.setState(received.index, state)
+	return r.journal.saveState(received.index)
 }

@@ -1,7 +1,12 @@
 package payout
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"path/filepath"
+
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -14,47 +19,128 @@ const (
 	maxRecordStates = 4096
 )
 
-var tagRowStates = codec.Tag{Domain: "PJ", Version: 1}
+var (
+	tagRowStates = codec.Tag{Domain: "PJ", Version: 1}
+	tagRowKey    = codec.Tag{Domain: "PR", Version: 1}
+)
 
-// rowKey identifies a row within its batch, on whichever line it is.
-type rowKey struct {
+// rowID identifies a row within its batch, on whichever line it is.
+type rowID struct {
 	Payment
 	occurrence uint64 // The number of identical rows above it.
 }
 
+// getKeyScope returns the part of batchName from which keys are derived. A path counts without its directory, which
+// differs between hosts.
+func getKeyScope(batchName string) string {
+	if filepath.IsAbs(batchName) {
+		return filepath.Base(batchName)
+	}
+	return batchName
+}
+
+// deriveKey returns the payment key of one attempt to pay the row. Changing this function would pay old batches again.
+func (r rowID) deriveKey(keyScope string, attempt uint64) string {
+	var encoder codec.Codec
+	encoder.Reset(make([]byte, 0, 256))
+	encoder.Tag(tagRowKey)
+	encoder.String(&keyScope, maxBatchNameBytes)
+	r.codePayment(&encoder)
+	encoder.Varint(&r.occurrence)
+	encoder.Varint(&attempt)
+	digest := sha256.Sum256(encoder.Buffer())
+	return "payout-" + hex.EncodeToString(digest[:16])
+}
+
+func (p Payment) toClientPayment(key string) client.Payment {
+	return client.Payment{Key: key, Recipient: p.Recipient, Amount: p.Amount, Reference: []byte(p.Reference)}
+}
+
 // RowState is what is known about one row. In a journal it replaces the previous state of its row.
 type RowState struct {
-	rowKey
-	Nonce      uint64 // 0 until the row is assigned.
+	rowID
+	attempt uint64 // The number of the row's earlier keys, none of which paid.
+	Nonce   uint64 // In its receipt, or in a version 1 journal the one that it was signed under.
+	Status  client.Status
+	Reason  string
+	ID      protocol.Hash
+	Fee     uint64             // Of all its attempts.
+	Time    protocol.Timestamp // Of the block that settled or rejected it.
+}
+
+// hasFailed reports whether a receipt proves that the current attempt paid nothing.
+func (s *RowState) hasFailed() bool {
+	return s.Status == client.StatusRejected || s.Status == client.StatusNotExecuted
+}
+
+// mayHavePaid reports whether the current attempt has paid or can still pay.
+func (s *RowState) mayHavePaid() bool { return s.Status != StatusPending && !s.hasFailed() }
+
+// getOpenAttempt returns the first attempt that is not known to have failed.
+func (s *RowState) getOpenAttempt() uint64 {
+	if s.hasFailed() {
+		return s.attempt + 1
+	}
+	return s.attempt
+}
+
+// startAttempt records that the open attempt may have been signed.
+func (s *RowState) startAttempt() {
+	if !s.mayHavePaid() {
+		*s = RowState{rowID: s.rowID, attempt: s.getOpenAttempt(), Status: client.StatusUnknown, Fee: s.Fee}
+	}
+}
+
+// applyResult records a result of the current attempt.
+func (s *RowState) applyResult(result client.Result) {
+	view := jsonview.NewResult(result)
+	if s.Status != client.StatusDebited {
+		s.Fee += view.Fee
+	} else if view.Status != client.StatusSettled {
+		return // A proved debit is followed only by its credit.
+	}
+	s.Status, s.Reason, s.ID, s.Nonce = view.Status, view.Reason, view.ID, view.Nonce
+	if s.Status == client.StatusSettled || s.Status == client.StatusRejected {
+		s.Time = protocol.NewTimestamp(view.Time)
+	}
+}
+
+// journaledState is a RowState with the field that only version 1 has.
+type journaledState struct {
+	RowState
 	validUntil protocol.Timestamp
-	Status     client.Status
-	Reason     string
-	ID         protocol.Hash
-	Fee        uint64             // Of all its transactions, the rejected ones included.
-	Time       protocol.Timestamp // Of the block that settled or rejected it.
 }
 
-// needsAssignment reports whether no transaction of the row has paid or can still pay.
-func (s *RowState) needsAssignment() bool {
-	return s.Status == StatusPending || s.Status == client.StatusRejected || s.Status == client.StatusNotExecuted
+// stateRecord is one record of a journal. Version 1 paid under nonces, and had no keys.
+type stateRecord struct {
+	hasKeys bool
+	states  []journaledState
 }
-
-func (s *RowState) codeState(c *codec.Codec) {
-	s.codePayment(c)
-	c.Varint(&s.occurrence)
-	c.Varint(&s.Nonce)
-	s.validUntil.Code(c)
-	c.String((*string)(&s.Status), maxStatusBytes)
-	c.String(&s.Reason, maxStatusBytes)
-	s.ID.Code(c)
-	c.Varint(&s.Fee)
-	s.Time.Code(c)
-}
-
-// stateRecord is one record of a journal.
-type stateRecord []RowState
 
 func (r *stateRecord) Code(c *codec.Codec) {
-	c.Tag(tagRowStates)
-	codec.List(c, (*[]RowState)(r), maxRecordStates, (*RowState).codeState)
+	r.hasKeys = c.ExtensibleTag(tagRowStates, r.hasKeys)
+	codec.List(c, &r.states, maxRecordStates, func(state *journaledState, c *codec.Codec) {
+		state.codePayment(c)
+		c.Varint(&state.occurrence)
+		c.Varint(&state.Nonce)
+		if r.hasKeys {
+			c.Varint(&state.attempt)
+		} else {
+			state.validUntil.Code(c)
+		}
+		c.String((*string)(&state.Status), maxStatusBytes)
+		c.String(&state.Reason, maxStatusBytes)
+		state.ID.Code(c)
+		c.Varint(&state.Fee)
+		state.Time.Code(c)
+	})
+}
+
+// getState returns the state at index. In version 1 a row that was not executed has not used its first key, so it is pending.
+func (r *stateRecord) getState(index int) *RowState {
+	state := &r.states[index].RowState
+	if !r.hasKeys && state.Status == client.StatusNotExecuted {
+		return &RowState{rowID: state.rowID, Status: StatusPending, Fee: state.Fee}
+	}
+	return state
 }

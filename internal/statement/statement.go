@@ -34,6 +34,8 @@ const (
 type Request struct {
 	Period client.Period
 	Format Format
+	// Currency makes a workbook show its amounts in major units. CSV and JSON always have minor units.
+	Currency protocol.Currency
 	// NeedsBalances reads all entries after Period too. Without it, the opening and closing balances are
 	// known only if there are none.
 	NeedsBalances bool
@@ -60,7 +62,7 @@ func ParsePeriod(from, before string) (period client.Period, err error) {
 // Write writes the entries of request.Period, and returns their summary if they are proved complete. JSON is
 // the object {"entries", "summary"}, and stays unterminated after an error.
 func Write(ctx context.Context, output io.Writer, account *client.Account, request Request) (*jsonview.Statement, error) {
-	writer, err := newStatementWriter(output, request.Format)
+	writer, err := newStatementWriter(output, request)
 	if err != nil {
 		return nil, err
 	}

@@ -8,10 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"time"
-
-	"github.com/xuri/excelize/v2"
 
 	"github.com/nalora/nalora/internal/jsonview"
 	"github.com/nalora/nalora/internal/spreadsheet"
@@ -27,16 +24,16 @@ type statementWriter interface {
 	io.Closer
 }
 
-func newStatementWriter(output io.Writer, format Format) (statementWriter, error) {
-	switch format {
+func newStatementWriter(output io.Writer, request Request) (statementWriter, error) {
+	switch request.Format {
 	case FormatCSV:
 		return newCSVWriter(output), nil
 	case FormatJSON:
 		return newJSONWriter(output), nil
 	case FormatXLSX:
-		return newWorkbookWriter(output)
+		return newWorkbookWriter(output, request.Currency)
 	}
-	return nil, fmt.Errorf("format is %q, expected %q, %q or %q", format, FormatCSV, FormatJSON, FormatXLSX)
+	return nil, fmt.Errorf("format is %q, expected %q, %q or %q", request.Format, FormatCSV, FormatJSON, FormatXLSX)
 }
 
 // The indexes of columns in CSVHeader.
@@ -110,49 +107,4 @@ func (w *jsonWriter) finishStatement(summary *jsonview.Statement) error {
 	encoded, err := json.Marshal(summary)
 	_, _ = w.buffer.WriteString(`],"summary":` + string(encoded) + "}\n")
 	return errors.Join(err, w.buffer.Flush())
-}
-
-// workbookWriter writes typed cells, which a spreadsheet opens unchanged in every locale.
-type workbookWriter struct {
-	*excelize.File
-	output   io.Writer
-	sheet    *excelize.StreamWriter
-	rowCount int
-}
-
-// maxExactDigits is the length of the longest integer that a spreadsheet keeps unchanged.
-const maxExactDigits = 15
-
-func newWorkbookWriter(output io.Writer) (_ *workbookWriter, err error) {
-	w := &workbookWriter{File: excelize.NewFile(), output: output}
-	if w.sheet, err = w.NewStreamWriter(w.GetSheetName(0)); err != nil {
-		return nil, err
-	}
-	return w, errors.Join(w.sheet.SetColWidth(2, columnReference+1, 28), w.writeRow(strings.Split(CSVHeader, ",")))
-}
-
-func (w *workbookWriter) writeRow(cells []string) error {
-	if w.rowCount++; w.rowCount > excelize.TotalRows {
-		return fmt.Errorf("a workbook holds at most %d entries; shorten the period, or write CSV", excelize.TotalRows-1)
-	}
-	values := make([]any, len(cells))
-	for index, cell := range cells {
-		values[index] = cell
-		isNumberColumn := index == columnSequence || index == columnAmount || index == columnFee || index == columnBalanceChange
-		if number, err := strconv.ParseInt(cell, 10, 64); isNumberColumn && err == nil && len(cell) <= maxExactDigits {
-			values[index] = number
-		}
-	}
-	return w.sheet.SetRow("A"+strconv.Itoa(w.rowCount), values)
-}
-
-func (w *workbookWriter) writeEntry(receipt *protocol.Receipt) error {
-	return w.writeRow(formatCells(receipt))
-}
-
-func (w *workbookWriter) finishStatement(*jsonview.Statement) error {
-	if err := w.sheet.Flush(); err != nil {
-		return err
-	}
-	return w.Write(w.output)
 }
