@@ -19,7 +19,6 @@ type AccountConfig struct {
 	Signer  Signer
 	// Delegation, if not nil, makes the Account a reader whose Signer holds Delegation.Delegate.
 	Delegation *protocol.Delegation
-	Nonces     NonceAllocator
 }
 
 // Account pays from one address and reads its data. It is safe for concurrent use. Open an address once per

@@ -62,7 +62,7 @@ func TestInvalidCommandLines(t *testing.T) {
 		`{"error":"open absent.toml: no such file`:       "gateway --config absent.toml --json",
 		`{"error":"unknown flag: --other`:                "version --other --json",
 		"did you mean 'nalora wallet'?":                  "walet",
-		"got 0 arguments, expected 'nalora pay FILE.csv": "pay",
+		"got 0 arguments, expected 'nalora pay FILE":     "pay",
 		"expected a positive duration":                   "wallet balance --timeout 0",
 		`unknown command "jion"`:                         "validator jion",
 		"invalid address":                                "validator init new --address host:1 --owner nal1mistyped",

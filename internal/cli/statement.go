@@ -131,7 +131,8 @@ func formatStatementSummary(summary *jsonview.Statement, currency protocol.Curre
 	text := fmt.Sprintf("Entries: %d, proved complete until %s. The balance changed by %s",
 		summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), change)
 	if summary.ClosingBalance != nil {
-		text += fmt.Sprintf(", from %s to %s", currency.FormatAmount(*summary.OpeningBalance), currency.FormatAmount(*summary.ClosingBalance))
+		text += fmt.Sprintf(", from %s to %s",
+			currency.FormatAmount(*summary.OpeningBalance), currency.FormatAmount(*summary.ClosingBalance))
 	}
 	return text + "."
 }

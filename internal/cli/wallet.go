@@ -75,7 +75,6 @@ func (f *walletFlags) openWallet() (*openedWallet, error) {
 	config := client.AccountConfig{
 		Address: key.Address,
 		Signer:  client.NewKeySigner(key.Key),
-		Nonces:  client.NewFileAllocator(wallet.stateDirectory, network.ID, key.Address),
 	}
 	if f.delegation != "" {
 		config.Delegation = &protocol.Delegation{}

@@ -3,8 +3,10 @@ package cli
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/payout"
 	"github.com/nalora/nalora/internal/proxy"
 )
 
@@ -16,6 +18,22 @@ func importProxyKeys(command *cobra.Command, wallet *openedWallet) (proxy.Import
 			"The key %q already names another payment on the ledger. Check in the statement whether it was paid twice.\n", key)
 	}
 	return summary, err
+}
+
+// importPayoutRows moves the keys of the rows that version 1 paid from the state directory to the ledger.
+func importPayoutRows(command *cobra.Command, wallet *openedWallet) (rowCount int, err error) {
+	directory, lock, err := wallet.lockCommandDirectory("pay")
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return payout.ImportJournals(command.Context(), vfs.Default, directory, wallet.account, defaultWalletTimeout)
+}
+
+// upgradeOutput is the JSON result of wallet upgrade.
+type upgradeOutput struct {
+	proxy.ImportSummary
+	PayoutRowCount int `json:"payout_rows"`
 }
 
 func newWalletUpgradeCommand(flags *walletFlags) *cobra.Command {
@@ -31,12 +49,15 @@ func newWalletUpgradeCommand(flags *walletFlags) *cobra.Command {
 				return err
 			}
 			defer wallet.client.Close()
-			summary, err := importProxyKeys(command, wallet)
-			if err != nil {
+			var output upgradeOutput
+			if output.ImportSummary, err = importProxyKeys(command, wallet); err != nil {
 				return err
 			}
-			return printResult(command, summary, "Imported %s from %s.",
-				formatCount(summary.KeyCount, "idempotency key"), wallet.stateDirectory)
+			if output.PayoutRowCount, err = importPayoutRows(command, wallet); err != nil {
+				return err
+			}
+			return printResult(command, output, "Imported %s and %s from %s.",
+				formatCount(output.KeyCount, "idempotency key"), formatCount(output.PayoutRowCount, "payout row"), wallet.stateDirectory)
 		},
 	}
 }

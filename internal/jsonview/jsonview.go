@@ -13,9 +13,6 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// ReasonExpired is the Reason of a transaction that expired with its nonce unused.
-const ReasonExpired = "expired"
-
 // Reference is a payment reference. Exactly one field is set unless it is empty.
 type Reference struct {
 	Text string `json:"reference,omitzero"`
@@ -58,8 +55,6 @@ func NewResult(result client.Result) Result {
 		ISO20022: result.Status.GetISO20022Code(),
 	}
 	switch receipt := cmp.Or(result.Receipt, result.Credit); {
-	case result.Status == client.StatusNotExecuted && receipt == nil:
-		output.Reason = ReasonExpired
 	case result.Status == client.StatusConflict:
 		output.Reason = "key_used_by_" + receipt.TransactionID.String()
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptCancelled:

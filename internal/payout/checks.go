@@ -29,7 +29,8 @@ var errSearchComplete = errors.New("every entry was searched")
 func (r *runner) checkBatch(ctx context.Context, unpaidIndexes []int, isInterrupted bool, entryCount uint64) error {
 	journal := r.journal
 	r.watchdog.pause()
-	removed := slices.DeleteFunc(slices.Clone(journal.states[len(journal.File.Rows):]), func(state RowState) bool { return !state.mayHavePaid() })
+	removed := slices.Clone(journal.states[len(journal.File.Rows):])
+	removed = slices.DeleteFunc(removed, func(state RowState) bool { return !state.mayHavePaid() })
 	if len(removed) > 0 {
 		return r.describeRemovedRows(removed)
 	}

@@ -78,7 +78,8 @@ func TestEditedRowIsRefusedWithoutJournal(t *testing.T) {
 			for _, rows := range [][]string{
 				{"10 rent", "21 water", "5", "5"}, {"10 rent", "20 gas", "5", "5"}, {"10 rent", "20 water", "5", "6"},
 			} {
-				requireRun(t, vfs.NewMem(), buildFile(batchName, rows...), ledger, payout.Options{AllowDuplicates: true}, 0, "lacks or changes 1")
+				edited := buildFile(batchName, rows...)
+				requireRun(t, vfs.NewMem(), edited, ledger, payout.Options{AllowDuplicates: true}, 0, "lacks or changes 1")
 			}
 			requireRun(t, vfs.NewMem(), buildFile(batchName, "5", "20 water", "30 gas", "5", "10 rent"), ledger, payout.Options{}, 1, "")
 		})

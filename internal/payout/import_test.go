@@ -23,9 +23,9 @@ func copySample(t *testing.T, name string) vfs.FS {
 	return disk
 }
 
-func (l *mockLedger) executeUnderNonce(nonce, amount uint64, reference string, status client.Status) {
+func (l *mockLedger) executeUnderNonce(nonce uint64, reference string, status client.Status) {
 	l.setStatus(status)
-	l.executePayment(client.Payment{Recipient: recipient, Amount: amount, Reference: []byte(reference), Nonce: nonce})
+	l.executePayment(client.Payment{Recipient: recipient, Amount: 1, Reference: []byte(reference), Nonce: nonce})
 	l.setStatus(client.StatusSettled)
 }
 
@@ -40,8 +40,8 @@ func TestVersion1JournalOpens(t *testing.T) {
 
 func TestImportedBatchPaysNothingFromEmptyDisk(t *testing.T) {
 	disk, ledger := copySample(t, "journal-v1"), newMockLedger()
-	ledger.executeUnderNonce(1, 1, "0", client.StatusSettled)
-	ledger.executeUnderNonce(2, 1, "1", client.StatusSettled)
+	ledger.executeUnderNonce(1, "0", client.StatusSettled)
+	ledger.executeUnderNonce(2, "1", client.StatusSettled)
 	for _, expectedCount := range []int{2, 0} {
 		importedCount, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
 		require.NoError(t, err)
@@ -56,9 +56,9 @@ func TestInterruptedVersion1BatchContinues(t *testing.T) {
 	for _, keepsJournal := range []bool{true, false} {
 		disk, ledger := copySample(t, "interrupted-v1"), newMockLedger()
 		for nonce, reference := range map[uint64]string{1: "0", 2: "4", 3: "0", 5: "2"} {
-			ledger.executeUnderNonce(nonce, 1, reference, client.StatusSettled)
+			ledger.executeUnderNonce(nonce, reference, client.StatusSettled)
 		}
-		ledger.executeUnderNonce(4, 1, "1", client.StatusRejected)
+		ledger.executeUnderNonce(4, "1", client.StatusRejected)
 		if !keepsJournal {
 			ledger.beforeReply = func() error { return errCrash }
 			_, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
