@@ -44,8 +44,6 @@ func buildHaltedSample() *lightclient.Checkpoint {
 	return &halted
 }
 
-const sampleReservedCount = 10
-
 func copySamples(t *testing.T) (directory string) {
 	directory = t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata")))

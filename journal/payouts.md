@@ -1,5 +1,7 @@
 # Paying a file at most once
 
+This entry is about version 1, which paid under nonces. [Payout keys](payout-keys.md) replaced the nonces and kept the checks.
+
 ## Problem
 
 `nalora pay` must survive a kill at any instant and a second run, without paying a row twice. The ledger offers one tool: a nonce

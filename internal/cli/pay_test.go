@@ -202,3 +202,24 @@ func TestStatementFilesKeepText(t *testing.T) {
 	user.requireFailure("the period has not ended", "statement", "--before", "2099-01-01", "--output", "future.csv")
 	require.NoFileExists(t, user.joinPath("future.csv"))
 }
+
+func TestAmountsAreShownInCurrency(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=5", "--currency=EUR", "--currency-decimals=2")
+	payee := user.createWallet("payee.key", "0")
+	user.writeFile("dollars.csv", "recipient,amount,currency\n"+payee+",2500,USD\n")
+	user.requireFailure("the network's is EUR", "pay", "dollars.csv")
+	user.writeFile("may.csv", "recipient,amount\n"+payee+",2500\n")
+	stdout, stderr, err := user.tryCommand("pay", "may.csv")
+	require.NoError(t, err, stderr)
+	require.Contains(t, stderr, "2500 is 25.00 EUR")
+	require.Contains(t, stderr, "Paying 25.00 EUR in 1 row, and 0.05 EUR in fees")
+	require.Contains(t, stdout, "Settled 25.00 EUR of 25.00 EUR, with 0.05 EUR in fees")
+	require.Contains(t, user.runCommand("statement", "--output", "may.xlsx"), "The balance changed by -25.05 EUR")
+	workbook, err := excelize.OpenFile(user.joinPath("may.xlsx"))
+	require.NoError(t, err)
+	rows, err := workbook.GetRows("Sheet1")
+	require.NoError(t, err)
+	require.Subset(t, rows[1], []string{"25.00 EUR", "0.05 EUR", "-25.05 EUR"})
+}
