@@ -32,7 +32,7 @@ func buildMemoryRun(header *runHeader, entries iter.Seq2[entry, error]) (*run, e
 	if err := writeRun(content, header, entries); err != nil {
 		return nil, err
 	}
-	return newRun(header, bytes.NewReader(content.Bytes()), func() {}), nil
+	return newRun(header, bytes.NewReader(content.Bytes()), func() {}).addFilters(), nil
 }
 
 // createTemporaryFile returns a file that closeFile deletes. On Unix it does not outlive the process either.
@@ -71,7 +71,7 @@ func (x *Index) openRun(name string) *run {
 		_ = file.Close()
 		return nil
 	}
-	opened := newRun(&header, file, func() { _ = file.Close() })
+	opened := newRun(&header, file, func() { _ = file.Close() }).addFilters()
 	opened.path = file.Name()
 	return opened
 }

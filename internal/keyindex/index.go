@@ -76,9 +76,9 @@ func (x *Index) FindKey(key protocol.PaymentKey) (keyCount uint64, isUsed bool, 
 	if x.isClosed {
 		return 0, false, ErrClosed
 	}
-	target, buffer := newEntry(&key), new(page)
+	target := newEntry(&key)
 	for index := len(x.runs) - 1; index >= 0 && !isUsed; index-- {
-		if isUsed, err = x.runs[index].containsEntry(target, buffer); err != nil {
+		if isUsed, err = x.runs[index].containsEntry(target); err != nil {
 			return 0, false, err
 		}
 	}

@@ -71,8 +71,9 @@ func (x *testIndex) updateTo(keys history) error { return x.Update(x.newSource(k
 
 // requireKeys checks that the index holds exactly the first keyCount of keys.
 func (x *testIndex) requireKeys(t require.TestingT, keys history, keyCount int) {
-	for position, key := range keys {
-		point, isUsed, err := x.FindKey(key)
+	for step := range 2 * len(keys) { // In the second pass, all pages have filters.
+		position := step % len(keys)
+		point, isUsed, err := x.FindKey(keys[position])
 		if err != nil || point != uint64(keyCount) || isUsed != (position < keyCount) {
 			require.Failf(t, "wrong lookup", "key %d of %d: point %d, isUsed %t, error %v", position, keyCount, point, isUsed, err)
 		}

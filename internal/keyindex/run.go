@@ -145,13 +145,22 @@ type run struct {
 	runHeader
 	content   io.ReaderAt
 	seed      uint32
-	path      string // Empty unless the run is a file of the cache.
+	filters   []pageFilter // By page number. Later pages have none.
+	path      string       // Empty unless the run is a file of the cache.
 	close     func()
 	isDamaged atomic.Bool
 }
 
 func newRun(header *runHeader, content io.ReaderAt, closeContent func()) *run {
 	return &run{runHeader: *header, content: content, seed: header.computeSeed(), close: closeContent}
+}
+
+// addFilters returns r, which must not be shared yet. Temporary runs get none, because their number is not bounded.
+func (r *run) addFilters() *run {
+	if r.countKeys() < maxFilteredKeys {
+		r.filters = make([]pageFilter, 1+r.findHomePage(entry{high: math.MaxUint64}))
+	}
+	return r
 }
 
 func closeRuns(runs []*run) {
@@ -169,13 +178,24 @@ func (r *run) checkPage(loaded *page, pageNumber uint64, readErr error) error {
 	return fmt.Errorf("%w: page %d of %s is unreadable or fails its checksum", ErrDamaged, pageNumber, cmp.Or(r.path, "a temporary run"))
 }
 
-// containsEntry reports whether the run holds target. It overwrites buffer.
-func (r *run) containsEntry(target entry, buffer *page) (bool, error) {
+// containsEntry reports whether the run holds target.
+func (r *run) containsEntry(target entry) (bool, error) {
 	for pageNumber := r.findHomePage(target); ; pageNumber++ {
+		var filter *pageFilter
+		if pageNumber < uint64(len(r.filters)) {
+			filter = &r.filters[pageNumber]
+		}
+		if isExcluded, isFull := filter.excludesEntry(target); isExcluded && isFull {
+			continue
+		} else if isExcluded {
+			return false, nil
+		}
+		buffer := new(page)
 		_, readErr := r.content.ReadAt(buffer[:], int64(pageNumber*pageBytes))
 		if err := r.checkPage(buffer, pageNumber, readErr); err != nil {
 			return false, err
 		}
+		filter.fillFrom(buffer)
 		for slot := range buffer.countEntries() {
 			if order := compareEntries(buffer.getEntry(slot), target); order >= 0 {
 				return order == 0, nil

@@ -246,8 +246,9 @@ func generateBlock(random *rand.ChaCha8, firstTransfer uint64, transferCount int
 	return receipts
 }
 
-// fillArchive adds blocks of blockTransfers transfers, and syncs and compacts as Maintain would.
-func fillArchive(b *testing.B, blockCount int) (target *Archive, ids []protocol.Hash) {
+// fillArchive adds blocks of blockTransfers transfers, and syncs and compacts as Maintain would. Unless alterDebit is
+// nil, it changes each sender's receipt first.
+func fillArchive(b *testing.B, blockCount int, alterDebit func(*protocol.Receipt)) (target *Archive, ids []protocol.Hash) {
 	const blockTransfers = 4000
 	target, err := Open(Config{FS: vfs.Default, Directory: b.TempDir()})
 	require.NoError(b, err)
@@ -257,23 +258,27 @@ func fillArchive(b *testing.B, blockCount int) (target *Archive, ids []protocol.
 	for height := range uint64(blockCount) {
 		b.StopTimer()
 		receipts := generateBlock(random, height*blockTransfers, blockTransfers)
+		for index := 0; alterDebit != nil && index < len(receipts); index += 2 {
+			alterDebit(&receipts[index])
+		}
 		ids = append(ids, receipts[0].TransactionID)
 		b.StartTimer()
 		require.NoError(b, target.Add(height+1, receipts, tree.ReadNode))
 		if height%5 == 4 {
 			require.NoError(b, target.Sync())
 			require.NoError(b, target.index.Compact(b.Context()))
+			require.NoError(b, target.keys.index.Compact(b.Context()))
 		}
 	}
 	return target, slices.Clip(ids)
 }
 
 // BenchmarkAdd reports the time per block of 4,000 transfers.
-func BenchmarkAdd(b *testing.B) { fillArchive(b, b.N) }
+func BenchmarkAdd(b *testing.B) { fillArchive(b, b.N, nil) }
 
 func BenchmarkLookups(b *testing.B) {
 	const blockCount, pageEntries = 1000, 1000
-	target, ids := fillArchive(b, blockCount)
+	target, ids := fillArchive(b, blockCount, nil)
 	b.Run("ID", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
 			_, err := target.NewReader(blockCount).FindByID(ids[index%len(ids)])

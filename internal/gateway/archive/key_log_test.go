@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/merkle"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
@@ -214,3 +216,39 @@ func FuzzKeyRecord(f *testing.F) {
 }
 
 func FuzzKeyLogSummary(f *testing.F) { codectest.Fuzz(f, &keyLogSummary{end: 9}) }
+
+// newKeyAssigner returns a change that gives a debit a payment key. One debit in firmInterval becomes the zero address's.
+func newKeyAssigner(firmInterval uint64) func(*protocol.Receipt) {
+	keyCounts := map[protocol.Address]uint64{}
+	return func(debit *protocol.Receipt) {
+		if debit.Sequence%firmInterval == 0 {
+			debit.Account = protocol.Address{}
+		}
+		keyCounts[debit.Account]++
+		debit.Nonce, debit.PaymentKey = protocol.KeyedNonceBase+keyCounts[debit.Account], protocol.PaymentKey(debit.TransactionID[16:])
+	}
+}
+
+// BenchmarkKeyedAdd is BenchmarkAdd with payment keys, of one firm or of 65,536 wallets.
+func BenchmarkKeyedAdd(b *testing.B) {
+	b.Run("Firm", func(b *testing.B) { fillArchive(b, b.N, newKeyAssigner(1)) })
+	b.Run("Wallets", func(b *testing.B) { fillArchive(b, b.N, newKeyAssigner(math.MaxUint64)) })
+}
+
+// BenchmarkListKeys reads all keys of a firm that makes one in 1, 100 or 10,000 of a shard's 2 million transfers.
+func BenchmarkListKeys(b *testing.B) {
+	const blockCount, transferCount = 500, 2_000_000
+	for _, firmInterval := range []uint64{1, 100, 10_000} {
+		b.Run(fmt.Sprint(firmInterval), func(b *testing.B) {
+			target, _ := fillArchive(b, blockCount, newKeyAssigner(firmInterval))
+			keyCount := transferCount / firmInterval
+			for b.Loop() {
+				for afterCount := uint64(0); afterCount < keyCount; afterCount += api.MaxPageKeys {
+					_, err := target.NewReader(blockCount).ListKeys(protocol.Address{}, afterCount, int(min(api.MaxPageKeys, keyCount-afterCount)))
+					require.NoError(b, err)
+				}
+			}
+			b.ReportMetric(float64(keyCount)*float64(b.N)/b.Elapsed().Seconds(), "keys/s")
+		})
+	}
+}
