@@ -96,7 +96,9 @@ func (d *keyDownload) fetchPage(
 ) ([]protocol.PaymentKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, lightclient.DefaultQueryTimeout)
 	defer cancel()
-	request := &api.ListPaymentKeysRequest{Token: codec.Encode(d.token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight}
+	request := &api.ListPaymentKeysRequest{
+		Token: codec.Encode(d.token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight,
+	}
 	return failover.RetryTransient(ctx, func() ([]protocol.PaymentKey, error) {
 		response, err := getService(source).ListPaymentKeys(ctx, request)
 		if err != nil {

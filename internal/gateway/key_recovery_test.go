@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"flag"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -24,7 +25,8 @@ var recoveredKeyCount = flag.Int("recovered-keys", 10_000_000, "the number of pa
 func (c *cluster) startHost(node *devnet.Node, stateDirectory string) (account *client.Account, stop func()) {
 	network, err := client.NewNetwork(c.Genesis, []client.Gateway{{URL: node.APIURL(), Operator: node.Name}})
 	require.NoError(c.t, err)
-	connected, err := client.New(network, client.Options{Witnesses: lightclient.NoWitnesses, Checkpoints: client.NewFileStore(stateDirectory)})
+	options := client.Options{Witnesses: lightclient.NoWitnesses, Checkpoints: client.NewFileStore(stateDirectory)}
+	connected, err := client.New(network, options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(connected.Close)
 	key, address := c.Spec.DeriveAccount(0)
@@ -89,7 +91,9 @@ func TestKeysAreServedAfterARestartAndAfterASnapshot(t *testing.T) {
 func BenchmarkKeyRecovery(b *testing.B) {
 	keyCount := *recoveredKeyCount
 	oldCount := keyCount - keyCount/100
-	c := startSizedCluster(b, time.Hour, 1, func(*cluster) {})
+	c := startSizedCluster(b, time.Hour, 1, func(c *cluster) {
+		c.gateways[0].Config.Gateway.UnlimitedNetworks = []netip.Prefix{} // The hosts have the limits of a remote client.
+	})
 	node, oldDirectory, currentDirectory := c.gateways[0], b.TempDir(), b.TempDir()
 	c.startNodes(node)
 	c.waitForStatus(node, (*api.GetStatusResponse).GetHistoryComplete)

@@ -244,7 +244,8 @@ func BenchmarkListKeys(b *testing.B) {
 			keyCount := transferCount / firmInterval
 			for b.Loop() {
 				for afterCount := uint64(0); afterCount < keyCount; afterCount += api.MaxPageKeys {
-					_, err := target.NewReader(blockCount).ListKeys(protocol.Address{}, afterCount, int(min(api.MaxPageKeys, keyCount-afterCount)))
+					count := int(min(api.MaxPageKeys, keyCount-afterCount))
+					_, err := target.NewReader(blockCount).ListKeys(protocol.Address{}, afterCount, count)
 					require.NoError(b, err)
 				}
 			}
