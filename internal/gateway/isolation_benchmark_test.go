@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -244,13 +245,17 @@ func (n *processNetwork) startFloods(floods map[string]flood) (stop func()) {
 }
 
 // BenchmarkFloodIsolation compares honest clients' p99 before and during floods from 1,000 addresses. It needs Linux
-// and 20,000 open files.
+// with 20,000 open files and 16 GiB of memory.
 func BenchmarkFloodIsolation(b *testing.B) {
 	for _, name := range []string{
 		"silent_connections", "incomplete_requests", "new_connections", "balance_reads", "bad_signatures",
 		"header_streams", "busy_feeds", "long_polls", "all",
 	} {
 		b.Run(name, func(b *testing.B) {
+			// The honest clients share this process with the floods, so its collections would count as latency.
+			defer debug.SetMemoryLimit(debug.SetMemoryLimit(12 << 30))
+			defer debug.SetGCPercent(debug.SetGCPercent(-1))
+			defer debug.FreeOSMemory()
 			n := startProcessNetwork(b)
 			firm, _ := n.connectFrom(firmNetwork, 0, true)
 			n.measureHonestClients(firm, time.Second)

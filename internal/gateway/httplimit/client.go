@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/fairshare"
@@ -30,9 +31,9 @@ const (
 const (
 	readCost    = 10 * time.Microsecond
 	byteCost    = 30 * time.Nanosecond
-	requestCost = 60 * time.Microsecond
+	requestCost = 120 * time.Microsecond
 	// resultCredit covers a request with one transaction twice, so a client that settles transfers takes no turns.
-	resultCredit = 250 * time.Microsecond
+	resultCredit = 500 * time.Microsecond
 	maxCredit    = 250 * time.Millisecond // It also bounds a client's debt.
 )
 
@@ -41,7 +42,9 @@ type Client struct {
 	source      fairshare.Source
 	requestRate *rate.Limiter
 	workPacer   *pacer
-	penalty     atomic.Int64
+	// payer lets one goroutine wait for turns. With several, the surplus of their turns would add up to a burst.
+	payer   *semaphore.Weighted
+	penalty atomic.Int64
 
 	mutex  sync.Mutex
 	credit time.Duration // The work that the client may cause without a turn. It is negative after unpaid work.
@@ -61,7 +64,14 @@ func (l *Limiter) findConnectionClient(remote netip.AddrPort) *Client {
 		return l.findClient(remote.Addr())
 	}
 	source := fairshare.Source{Network: netip.PrefixFrom(remote.Addr(), remote.Addr().BitLen()), Port: remote.Port()}
-	return &Client{source: source, requestRate: rate.NewLimiter(rate.Inf, 0), workPacer: l.workPacer}
+	return l.newClient(source, rate.Inf)
+}
+
+func (l *Limiter) newClient(source fairshare.Source, requestRate rate.Limit) *Client {
+	return &Client{
+		source: source, requestRate: rate.NewLimiter(requestRate, burstSeconds*l.config.RequestsPerSecond),
+		workPacer: l.workPacer, payer: semaphore.NewWeighted(1),
+	}
 }
 
 // findRequestClient believes X-Forwarded-For from its end, as far as exempt addresses have appended to it.
@@ -86,10 +96,7 @@ func (l *Limiter) findClient(address netip.Addr) *Client {
 	network, _ := address.Prefix(min(address.BitLen(), ipv6ClientBits))
 	client, isKnown := l.clients.Get(network)
 	if !isKnown {
-		client = &Client{
-			source: fairshare.NewSource(address), workPacer: l.workPacer,
-			requestRate: rate.NewLimiter(rate.Limit(l.config.RequestsPerSecond), burstSeconds*l.config.RequestsPerSecond),
-		}
+		client = l.newClient(fairshare.NewSource(address), rate.Limit(l.config.RequestsPerSecond))
 		if previous, wasAdded, _ := l.clients.PeekOrAdd(network, client); wasAdded {
 			return previous
 		}
@@ -103,9 +110,16 @@ func (c *Client) GetSource() fairshare.Source { return c.source }
 // ChargeWork pays for the estimated CPU time cost, from the client's credit and then by waiting for turns. If ctx
 // ends first, the rest becomes a debt.
 func (c *Client) ChargeWork(ctx context.Context, cost time.Duration) error {
+	if cost -= c.takeCredit(cost); cost == 0 {
+		return nil
+	}
+	defer func() { c.addCredit(-cost) }()
+	if err := c.payer.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.payer.Release(1)
 	for cost -= c.takeCredit(cost); cost > 0; cost -= c.takeCredit(cost) {
 		if err := c.workPacer.waitForTurn(ctx, c.source); err != nil {
-			c.addCredit(-cost)
 			return err
 		}
 		c.addCredit(workRates.turnCost)

@@ -8,11 +8,13 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
@@ -134,7 +136,7 @@ func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 				request.ContentLength = api.MaxRequestBytes
 				go serveRequest(limiter, request, respondAtOnce)
 			}
-			time.Sleep(time.Duration(clientCount*requestsPerClient) * time.Second / time.Duration(workRates.minRate))
+			time.Sleep(time.Duration(2*clientCount*requestsPerClient) * time.Second / time.Duration(workRates.minRate))
 			synctest.Wait()
 		}
 		openRequests(1)
@@ -188,7 +190,7 @@ func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) 
 			return time.Since(startedAt)
 		}
 		for range 10 {
-			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 2*time.Second/time.Duration(workRates.minRate))
+			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 4*time.Second/time.Duration(workRates.minRate))
 		}
 		payer := connectClient(limiter, "192.0.2.2")
 		measureRequest(payer, 1)
@@ -250,4 +252,16 @@ func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
 		require.EqualValues(t, requestOverheadBytes, limiter.budgets[classRead].GetUsage())
 	}))
 	require.Zero(t, limiter.budgets[classRead].GetUsage())
+}
+
+func TestConcurrentSmallChargesLeaveNoCreditForABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := connectClient(newLimiter(1), "192.0.2.1")
+		var running sync.WaitGroup
+		for range 10_000 {
+			running.Go(func() { assert.NoError(t, client.ChargeWork(t.Context(), readCost)) })
+		}
+		running.Wait()
+		require.Less(t, client.credit, workRates.turnCost)
+	})
 }

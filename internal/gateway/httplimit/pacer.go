@@ -65,9 +65,6 @@ func newPacer(now time.Time, rates pacerRates, coreCount int, measureUtilization
 }
 
 func (p *pacer) waitForTurn(ctx context.Context, source fairshare.Source) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
 	return p.queue.RunInTurn(ctx, source, func() time.Duration {
 		time.Sleep(p.reserveTurn(time.Now()))
 		return p.rates.turnCost

@@ -29,8 +29,9 @@ const (
 	catchUpTimeout = 2 * time.Second
 	// suspectTransactionsPerSecond is shared by all suspect clients. It takes at most a fifth of one core.
 	suspectTransactionsPerSecond = 4096
-	// streamItemCost estimates the CPU time of sending a message, and of encoding one header or proof in it.
-	streamItemCost   = 30 * time.Microsecond
+	// messageCost and messageItemCost estimate the CPU time of sending a message, and of each header or proof in it.
+	messageCost      = 100 * time.Microsecond
+	messageItemCost  = 30 * time.Microsecond
 	errorLogInterval = time.Second
 	// maxRequestFields leaves room for the fields that a newer client adds to a full list.
 	maxRequestFields = api.MaxRequestElements + 64
@@ -111,7 +112,7 @@ func disableProxyBuffering(next http.Handler) http.Handler {
 
 // chargeMessage waits until the client of ctx may be sent a stream's next message, with itemCount headers or proofs.
 func chargeMessage(ctx context.Context, itemCount int) error {
-	return httplimit.GetClient(ctx).ChargeWork(ctx, time.Duration(1+itemCount)*streamItemCost)
+	return httplimit.GetClient(ctx).ChargeWork(ctx, messageCost+time.Duration(itemCount)*messageItemCost)
 }
 
 func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
