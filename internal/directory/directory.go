@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
@@ -53,7 +54,7 @@ type Directory struct {
 	self          peer.ID
 	shards        []shardState
 	memberShards  map[peer.ID]protocol.ShardID // Of the newest and previous committees.
-	records       map[peer.ID]*Record          // Of members, candidates, referrals and this node.
+	records       map[peer.ID]*Record          // The records of members, candidates, referrals, followers and this node.
 	candidates    []peer.ID
 	formerMembers []peer.ID
 	relayPeers    []peer.ID
@@ -62,7 +63,8 @@ type Directory struct {
 	hasReplacedRecord  bool
 	shouldAnnounce     bool
 	areRoutesStale     bool
-	archiveReadCount   int
+	archiveReaders     map[peer.ID]bool // The peers for which a read is in progress.
+	unknownReadLimiter *rate.Limiter
 	nextPushAt         time.Time
 	hasUnpushedUpdates bool
 	poller             poller
@@ -81,6 +83,8 @@ func Open(config Config) (*Directory, error) {
 	d := &Directory{
 		config: config, network: config.Genesis.ComputeNetworkID(), self: config.Key.PublicKey(),
 		shards: make([]shardState, len(config.Genesis.Shards)), records: map[peer.ID]*Record{},
+		poller: poller{nextReverseAt: map[peer.ID]time.Time{}}, archiveReaders: map[peer.ID]bool{},
+		unknownReadLimiter: rate.NewLimiter(unknownReadsPerSecond, unknownReadsPerSecond),
 	}
 	for index := range d.shards {
 		d.shards[index].committee = config.Genesis.BuildCommittee(protocol.ShardID(index))
@@ -174,16 +178,17 @@ func (d *Directory) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []
 		return err
 	}
 	d.signFirstRecord(now)
-	updates, err := d.verifyMessage(from, &received)
+	updates, err := d.verifyMessage(now, from, &received)
 	if err != nil {
 		return err
 	}
+	d.poller.warnAt = time.Time{}
 	hasUpdates := false
 	for index := range updates {
-		hasUpdates = d.applyUpdate(&updates[index], received.Shard != d.config.Shard) || hasUpdates
+		hasUpdates = d.applyUpdate(now, &updates[index], received.Shard != d.config.Shard) || hasUpdates
 	}
 	if len(received.Summaries) > 0 {
-		d.serveRequest(from, &received)
+		d.serveRequest(now, from, &received)
 	}
 	d.followUpMessage(now, from, &received, hasUpdates)
 	return nil

@@ -13,7 +13,7 @@ const (
 	maxSectionRecords = 2 * protocol.MaxCommitteeSize
 )
 
-var tagMessage = codec.Tag{Domain: "DM", Version: 1}
+var tagMessage = codec.Tag{Domain: "DM", Version: 2}
 
 // ErrInvalidMessage means that a message does not fit this network's shards.
 var ErrInvalidMessage = errors.New("invalid directory message")

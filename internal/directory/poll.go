@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,10 @@ const (
 	referralInterval = 500 * time.Millisecond
 	// reversePollInterval limits requests to peers whose message brought no update but showed that they are ahead.
 	reversePollInterval = time.Second
+	// silenceWarningInterval spaces the warnings of a node that lacks something and has heard from no peer since its start.
+	silenceWarningInterval = 10 * time.Second
+	// followerPollPeriod is the number of polls per poll of a follower, which may have lost its cache and all its seeds.
+	followerPollPeriod = 3
 	// remotePollPeriod is the number of polls per poll that leaves the shard while nothing is missing.
 	remotePollPeriod        = 12
 	maxRecentTargets        = 64
@@ -31,7 +36,8 @@ type poller struct {
 	pollCount      int
 	nextOverdueAt  time.Time // When another shard becomes overdue. Zero if it must be computed again.
 	nextReferralAt time.Time
-	nextReverseAt  time.Time
+	nextReverseAt  map[peer.ID]time.Time // By source.
+	warnAt         time.Time             // When to report that no peer has responded. Zero once one has.
 	hasReferrals   bool
 	recentTargets  []peer.ID // Only these may send referrals.
 }
@@ -48,6 +54,7 @@ func (d *Directory) pollPeers(now time.Time) time.Time {
 		incompleteShards, maxInterval := d.listIncompleteShards(now), maxPollInterval
 		if len(incompleteShards) > 0 {
 			maxInterval = maxIncompletePollInterval
+			d.warnOfSilence(now)
 		}
 		d.sendRequest(d.choosePollTargets(incompleteShards)...)
 		p.lastPollAt = now
@@ -63,6 +70,14 @@ func (d *Directory) pollPeers(now time.Time) time.Time {
 		return peer.PickEarliest(next, p.nextReferralAt)
 	}
 	return next
+}
+
+func (d *Directory) warnOfSilence(now time.Time) {
+	if p := &d.poller; !p.warnAt.IsZero() && !now.Before(p.warnAt) {
+		p.warnAt = now.Add(silenceWarningInterval)
+		d.config.Logger.Warn("no seed or known peer has responded; replace seeds by GET /seeds of a running node's admin endpoint",
+			"seed_count", len(d.config.Seeds), "upstream_count", len(d.config.Upstreams))
+	}
 }
 
 // scheduleOverdueCheck resets the back-off if a shard has just become overdue, and finds the next that will.
@@ -98,7 +113,13 @@ func (d *Directory) choosePollTargets(incompleteShards []protocol.ShardID) []pee
 	if len(neighbors) == 0 {
 		neighbors = d.listShardPeers()
 	}
-	targets := d.appendRandomPeer(nil, neighbors)
+	var targets []peer.ID
+	if len(incompleteShards) == 0 && d.poller.pollCount%followerPollPeriod == 1 {
+		targets = d.appendRandomPeer(nil, d.config.Followers)
+	}
+	if len(targets) == 0 {
+		targets = d.appendRandomPeer(nil, neighbors)
+	}
 	shards, turn := incompleteShards, d.poller.pollCount
 	if len(shards) == 0 {
 		if turn%remotePollPeriod != 0 {
@@ -127,20 +148,6 @@ func (d *Directory) appendRandomPeer(targets, choices []peer.ID) []peer.ID {
 	return targets
 }
 
-// pollReferrals asks one referral of each shard, and removes it from the list.
-func (d *Directory) pollReferrals() {
-	var targets []peer.ID
-	d.poller.hasReferrals = false
-	for index := range d.shards {
-		if state := &d.shards[index]; len(state.referrals) > 0 {
-			targets = d.appendRandomPeer(targets, state.referrals[:1])
-			state.referrals = state.referrals[1:]
-			d.poller.hasReferrals = d.poller.hasReferrals || len(state.referrals) > 0
-		}
-	}
-	d.sendRequest(targets...)
-}
-
 // followUpMessage asks the sender of received again if it is likely to have more.
 func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *Message, hasUpdates bool) {
 	isAhead := func(shard protocol.ShardID, epoch uint64) bool {
@@ -153,11 +160,13 @@ func (d *Directory) followUpMessage(now time.Time, from peer.ID, received *Messa
 	for _, offered := range received.Sections {
 		hasMore = hasMore || (len(offered.Changes) > 0 && isAhead(offered.Shard, offered.Epoch))
 	}
+	source := d.identifySource(from)
 	switch {
 	case hasMore && hasUpdates:
 		d.sendRequest(from)
-	case (hasMore || isSenderAhead) && !now.Before(d.poller.nextReverseAt):
-		d.poller.nextReverseAt = now.Add(reversePollInterval)
+	case (hasMore || isSenderAhead) && !now.Before(d.poller.nextReverseAt[source]):
+		maps.DeleteFunc(d.poller.nextReverseAt, func(_ peer.ID, at time.Time) bool { return at.Before(now) })
+		d.poller.nextReverseAt[source] = now.Add(reversePollInterval)
 		d.sendRequest(from)
 	}
 	if hasUpdates && len(d.listIncompleteShards(now)) > 0 {

@@ -11,7 +11,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const maxAddressBytes = 128
+const (
+	maxAddressBytes = 128
+	// minRecordInterval limits how often one node key's address is replaced, since the whole network forwards each change.
+	minRecordInterval = time.Second
+)
 
 var tagRecord = codec.Tag{Domain: "DA", Version: 1}
 
@@ -24,6 +28,8 @@ type Record struct {
 	Sequence  uint64 // Positive. The record with the highest one is current.
 	Address   string
 	Signature protocol.Signature
+
+	replaceableAt time.Time // Local: see minRecordInterval.
 }
 
 func (r *Record) codeStatement(c *codec.Codec) {
@@ -41,6 +47,7 @@ func (r *Record) Code(c *codec.Codec) {
 	}
 }
 
+// EncodeStatement returns the bytes that Signature signs.
 func (r *Record) EncodeStatement(network protocol.NetworkID) []byte {
 	var c codec.Codec
 	c.Tag(tagRecord)
@@ -72,6 +79,7 @@ func (d *Directory) signFirstRecord(now time.Time) {
 		return
 	}
 	d.isStarted, d.shouldAnnounce = true, len(d.config.Upstreams) == 0
+	d.poller.warnAt = now.Add(silenceWarningInterval)
 	if own := d.records[d.self]; own == nil || own.Address != d.config.Address {
 		d.signRecord(max(d.getSequence(d.self)+1, uint64(max(0, now.UnixMicro()))))
 	}

@@ -49,7 +49,9 @@ func (d *Directory) publishRoutes() {
 		updateRoutes(slices.Concat(state.listMembers(), state.previousMembers), func(route *peer.Route) {
 			route.IsKnown, route.IsRelayOnly = true, true
 		})
-		updateRoutes(state.referrals, keepAddresses)
+		for _, list := range state.referrals {
+			updateRoutes(list.ids, keepAddresses)
+		}
 	}
 	own := &d.shards[d.config.Shard]
 	configuredPeers := slices.Concat(d.config.Followers, listContactKeys(d.config.Seeds), listContactKeys(d.config.Upstreams))

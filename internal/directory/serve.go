@@ -9,22 +9,24 @@ import (
 )
 
 const (
-	maxArchiveReads = 16 // In progress at once. Further requests get no history, and are repeated.
+	// unknownReadsPerSecond limits the archive reads for all unknown peers. Further requests get no history, and are repeated.
+	unknownReadsPerSecond = 100
 	// maxSectionsBytes leaves room for the fields of a message other than its sections.
 	maxSectionsBytes = peer.MaxDirectoryPayloadBytes - 64
 )
 
 // serveRequest replies with what the requester's summaries lack, if anything.
-func (d *Directory) serveRequest(from peer.ID, request *Message) {
+func (d *Directory) serveRequest(now time.Time, from peer.ID, request *Message) {
 	known := request.Summaries[d.config.Shard]
 	own := d.shards[d.config.Shard].buildSection(known)
-	if known.Epoch >= own.Epoch || len(own.Changes) > 0 || d.archiveReadCount == maxArchiveReads {
+	if known.Epoch >= own.Epoch || len(own.Changes) > 0 || d.archiveReaders[from] ||
+		(d.identifySource(from) != from && !d.unknownReadLimiter.AllowN(now, 1)) {
 		d.sendReply(from, request, own)
 		return
 	}
-	d.archiveReadCount++
+	d.archiveReaders[from] = true
 	d.config.Executor.Go(func() { readHistory(d.config.Archive, known, &own) }, func(time.Time) {
-		d.archiveReadCount--
+		delete(d.archiveReaders, from)
 		d.sendReply(from, request, own)
 	})
 }

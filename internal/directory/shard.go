@@ -23,9 +23,7 @@ type shardState struct {
 	anchor       *protocol.StakeDocument
 	baseDocument *protocol.StakeDocument // The predecessor of the last anchor, kept for peers with the same anchor.
 
-	// referrals are unverified members of epoch referralEpoch, to be asked for the changes that lead to it.
-	referrals     []peer.ID
-	referralEpoch uint64
+	referrals []referralList // At most one per source, in the order of their turns.
 
 	hasUnpushedChange bool
 	unpushedRecords   []peer.ID
@@ -82,9 +80,7 @@ func (s *shardState) adoptChange(change *protocol.EpochChange) (isNew bool) {
 	if s.anchor != nil && s.anchor.Epoch <= epoch+1 {
 		s.anchor = nil
 	}
-	if s.referralEpoch <= epoch {
-		s.referrals = nil
-	}
+	s.referrals = slices.DeleteFunc(s.referrals, func(list referralList) bool { return list.epoch <= epoch })
 	s.recentChanges = append(s.recentChanges[max(0, len(s.recentChanges)+1-maxRecentChanges):], change)
 	return true
 }

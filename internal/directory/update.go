@@ -4,42 +4,39 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/signature"
 )
-
-const maxReferrals = 8 // Per shard.
 
 // update is the part of a section that is new to this node.
 type update struct {
-	shard         protocol.ShardID
-	baseDocument  *protocol.StakeDocument
-	changes       []*protocol.EpochChange
-	records       []Record
-	referrals     []peer.ID
-	referralEpoch uint64
+	shard        protocol.ShardID
+	baseDocument *protocol.StakeDocument
+	changes      []*protocol.EpochChange
+	records      []Record
+	referrals    referralList
 }
 
 // verifyMessage returns the verified updates in received, and changes nothing.
-func (d *Directory) verifyMessage(from peer.ID, received *Message) ([]update, error) {
+func (d *Directory) verifyMessage(now time.Time, from peer.ID, received *Message) ([]update, error) {
 	updates := make([]update, len(received.Sections))
 	acceptsReferrals := !received.IsTruncated && slices.Contains(d.poller.recentTargets, from)
-	var items []signature.Item
+	source := d.identifySource(from)
 	for index := range received.Sections {
 		next, offered := &updates[index], &received.Sections[index]
 		if err := d.verifyChanges(next, offered); err != nil {
 			return nil, fmt.Errorf("shard %d: %w", offered.Shard, err)
 		}
-		d.selectRecords(next, offered, acceptsReferrals)
-		for recordIndex := range next.records {
-			signed := &next.records[recordIndex]
-			items = append(items, signed.NodeKey.NewBatchItem(signed.EncodeStatement(d.network), &signed.Signature))
+		next.referrals.source = source
+		d.selectRecords(now, next, offered, acceptsReferrals)
+		// One at a time, so that a message of forged records costs one verification.
+		for _, signed := range next.records {
+			if !signed.NodeKey.Verify(signed.EncodeStatement(d.network), &signed.Signature) {
+				return nil, fmt.Errorf("%w on the address record of %s", protocol.ErrInvalidSignature, signed.NodeKey)
+			}
 		}
-	}
-	if invalidIndexes := signature.FindInvalid(items); len(invalidIndexes) > 0 {
-		return nil, fmt.Errorf("%w on the address record of %x", protocol.ErrInvalidSignature, *items[invalidIndexes[0]].PublicKey)
 	}
 	return updates, nil
 }
@@ -68,28 +65,31 @@ func (d *Directory) verifyChanges(next *update, offered *Section) error {
 }
 
 // selectRecords picks the referrals, and the new records whose owners this node will know after next.
-func (d *Directory) selectRecords(next *update, offered *Section, acceptsReferrals bool) {
+func (d *Directory) selectRecords(now time.Time, next *update, offered *Section, acceptsReferrals bool) {
 	state := &d.shards[offered.Shard]
 	var newMembers []peer.ID
 	if len(next.changes) > 0 {
 		newMembers = next.changes[len(next.changes)-1].Next.Directory.NodeKeys
-	} else if acceptsReferrals && len(state.referrals) == 0 && offered.Epoch > state.getNextClosedEpoch() {
-		next.referralEpoch = offered.Epoch
+	} else if acceptsReferrals && !state.hasReferralsFrom(next.referrals.source) && offered.Epoch > state.getNextClosedEpoch() {
+		next.referrals.epoch = offered.Epoch
 		for _, index := range d.config.Random.Perm(len(offered.Records))[:min(maxReferrals, len(offered.Records))] {
-			next.referrals = append(next.referrals, offered.Records[index].NodeKey)
+			next.referrals.ids = append(next.referrals.ids, offered.Records[index].NodeKey)
 		}
 	}
 	for _, received := range offered.Records {
 		id := received.NodeKey
-		isKnownOwner := d.isValidator(id) || slices.Contains(newMembers, id) || slices.Contains(next.referrals, id)
-		if isKnownOwner && received.Sequence > d.getSequence(id) {
+		isKnownOwner := d.isValidator(id) || slices.Contains(newMembers, id) || slices.Contains(next.referrals.ids, id) ||
+			slices.Contains(d.config.Followers, id)
+		stored := cmp.Or(d.records[id], new(Record))
+		isRepeated := slices.ContainsFunc(next.records, func(selected Record) bool { return selected.NodeKey == id })
+		if isKnownOwner && received.Sequence > stored.Sequence && !now.Before(stored.replaceableAt) && !isRepeated {
 			next.records = append(next.records, received)
 		}
 	}
 }
 
 // applyUpdate adopts next, and queues the pushes that it calls for.
-func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates bool) {
+func (d *Directory) applyUpdate(now time.Time, next *update, isFromOtherShard bool) (hasUpdates bool) {
 	state := &d.shards[next.shard]
 	state.baseDocument = cmp.Or(next.baseDocument, state.baseDocument)
 	for _, change := range next.changes {
@@ -100,6 +100,9 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates
 		d.handleCommitteeChange(next.shard, isFromOtherShard)
 	}
 	for _, received := range next.records {
+		if d.records[received.NodeKey] != nil {
+			received.replaceableAt = now.Add(minRecordInterval)
+		}
 		if d.storeRecord(received) && d.isValidator(received.NodeKey) {
 			hasUpdates = true
 			if next.shard == d.config.Shard || (isFromOtherShard && d.isContactFor(next.shard)) {
@@ -107,9 +110,8 @@ func (d *Directory) applyUpdate(next *update, isFromOtherShard bool) (hasUpdates
 			}
 		}
 	}
-	if len(next.referrals) > 0 {
-		state.referrals = next.referrals
-		state.referralEpoch = next.referralEpoch
+	if len(next.referrals.ids) > 0 {
+		state.referrals = append(state.referrals, next.referrals)
 		d.areRoutesStale = true
 		d.poller.hasReferrals = true
 	}

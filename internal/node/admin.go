@@ -41,6 +41,7 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	}
 	n.adminAddress = listener.Addr().String()
 	n.Admin.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	n.Admin.HandleFunc("GET /seeds", n.serveSeeds)
 	n.Admin.HandleFunc("GET /healthz", n.serveHealth)
 	n.Admin.HandleFunc("GET /readyz",
 		n.serveFromLoop(func(now time.Time) ([]byte, error) { return []byte(`"ready"`), n.checkReadiness(now) }))

@@ -108,7 +108,10 @@ func (t *Transport) SetRoutes(routes peer.Routes) {
 	sendSignal(t.routesChanged)
 }
 
-func (t *Transport) getRoute(id peer.ID) peer.Route { return (*t.routes.Load())[id] }
+// GetRoutes returns the table of peers, which the caller must not modify. It is safe for concurrent use.
+func (t *Transport) GetRoutes() peer.Routes { return *t.routes.Load() }
+
+func (t *Transport) getRoute(id peer.ID) peer.Route { return t.GetRoutes()[id] }
 
 // IsConnected reports whether a control connection to id is open. It is safe for concurrent use.
 func (t *Transport) IsConnected(id peer.ID) bool {
