@@ -33,7 +33,8 @@ type servedSnapshot struct {
 	requests map[peer.ID]PartRequest
 }
 
-// EstimateSnapshotBytes returns the approximate size of a snapshot of the committed state. It is safe off the loop.
+// EstimateSnapshotBytes returns the approximate size of a snapshot of the committed state. It omits the recent
+// payment keys, which are a small fraction of the blocks that added them. It is safe off the loop.
 func (c *Chain) EstimateSnapshotBytes() uint64 {
 	committed := c.GetCommitted()
 	byteCount := committed.Header.Accounts.Size * accountBytes
@@ -89,7 +90,9 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 			return newest
 		}
 	}
-	taken := &servedSnapshot{view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{}}
+	taken := &servedSnapshot{
+		view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
+	}
 	c.served = append(c.served, taken)
 	return taken
 }

@@ -107,7 +107,7 @@ func explainCanStop(status *replica.Status) string {
 	case status.CanStop:
 		return "yes"
 	case status.IsRetired:
-		return "no: fewer than two members have reported that they store its blocks"
+		return "no: members with a third of the stake have not yet reported that they store its blocks"
 	case status.Role == replica.RoleFollower:
 		return "no: it has not seen a recent block of the current committee"
 	case status.Registration != nil && status.Registration.ComputeTargetStake() == 0:

@@ -84,11 +84,12 @@ func (f *Fetcher) SelectSources(now time.Time, request *Request, preferred peer.
 	if preferred != (peer.ID{}) {
 		candidates = append(candidates, preferred)
 	}
-	if slices.ContainsFunc(candidates, func(source peer.ID) bool { return !isAsked(source) }) {
+	switch {
+	case slices.ContainsFunc(candidates, func(source peer.ID) bool { return !isAsked(source) }):
 		candidates = slices.DeleteFunc(candidates, isAsked)
-	} else if now.Before(request.repeatAt) {
+	case now.Before(request.repeatAt):
 		return nil
-	} else {
+	default:
 		request.asked = nil
 	}
 	if len(candidates) == 0 {

@@ -8,7 +8,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var tagFetch = codec.Tag{Domain: "FE", Version: 1}
+var tagFetch = codec.Tag{Domain: "FE", Version: 2}
 
 // FetchKind is the type of a FetchMessage.
 type FetchKind uint8

@@ -15,7 +15,8 @@ import (
 
 func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
 	mailbox := new(peertest.Mailbox)
-	return newFetcher(&Replica{config: Config{Random: rand.New(rand.NewPCG(1, 0)), Network: mailbox.NewNetwork(peer.ID{9})}}), mailbox, time.Unix(1e9, 0)
+	config := Config{Random: rand.New(rand.NewPCG(1, 0)), Network: mailbox.NewNetwork(peer.ID{9})}
+	return newFetcher(&Replica{config: config}), mailbox, time.Unix(1e9, 0)
 }
 
 func TestRequestsABatchOncePerLeader(t *testing.T) {

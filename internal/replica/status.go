@@ -60,7 +60,7 @@ type Status struct {
 	CanPause bool `json:"can_pause"`
 	// IsRetired means that it is neither a member nor a candidate, and that the committee has finalized a block.
 	IsRetired bool `json:"is_retired"`
-	// CanStop means that it has retired, and that two members have reported that they store all its blocks.
+	// CanStop means that it has retired, and that over a third of the stake has reported that it stores all its blocks.
 	CanStop bool `json:"can_stop"`
 
 	PoolTransactions   int             `json:"pool_transactions"`

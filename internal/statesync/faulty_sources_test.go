@@ -72,7 +72,8 @@ func (f *faultySources) runUntil(timeout time.Duration, isDone func() bool) {
 		}
 		for _, source := range f.sources[:f.count] {
 			for _, kind := range []Kind{KindStatus, KindOfferBackfill} {
-				f.mailbox.NewNetwork(source.id).Send(f.target.id, kind.GetTopic(), Envelope{Kind: kind, Height: falseHeight}.EncodeMessage(nil))
+				payload := Envelope{Kind: kind, Height: falseHeight}.EncodeMessage(nil)
+				f.mailbox.NewNetwork(source.id).Send(f.target.id, kind.GetTopic(), payload)
 			}
 		}
 		return isDone()

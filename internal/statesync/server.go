@@ -86,11 +86,12 @@ func (s *Syncer) enqueueJob(now time.Time, added *job) {
 }
 
 func (s *Syncer) startJobs(now time.Time) {
-	for index := 0; index < min(maxRunningJobs, len(s.server.jobs)); index++ {
-		started := s.server.jobs[index]
-		if started.isRunning {
-			continue
+	for {
+		index := slices.IndexFunc(s.server.jobs, func(queued *job) bool { return !queued.isRunning })
+		if index < 0 || index >= maxRunningJobs {
+			return
 		}
+		started := s.server.jobs[index]
 		started.isRunning = true
 		started.run(now, func(now time.Time, response []byte, err error) {
 			s.server.jobs = slices.DeleteFunc(s.server.jobs, func(queued *job) bool { return queued == started })

@@ -70,7 +70,9 @@ func (a *admission) admitKnownPeer(id peer.ID) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.knownLimiters[id] == nil {
-		maps.DeleteFunc(a.knownLimiters, func(_ peer.ID, limiter *rate.Limiter) bool { return limiter.Tokens() >= knownHandshakesPerSecond })
+		maps.DeleteFunc(a.knownLimiters, func(_ peer.ID, limiter *rate.Limiter) bool {
+			return limiter.Tokens() >= knownHandshakesPerSecond
+		})
 		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, knownHandshakesPerSecond)
 	}
 	if !a.knownLimiters[id].Allow() {
