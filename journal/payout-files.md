@@ -21,12 +21,15 @@ quoted cell, shifted cells, and which of `Payee` and `Address` is the recipient.
 A workbook cell has a value and a displayed text, and each alone misleads. The value of a reference `00042` is 42. The text of an amount is rounded, and a German
 spreadsheet turns `12.5` into a date whose value is about 46,000. So the reader takes amounts from values and references from text, and refuses an amount whose text is another number.
 
+Flipping one bit in each byte of a workbook showed that the library ignores a failed checksum and reads what it could unpack: the reference `2027-05-31` became `46538`.
+The reader now verifies the archive first, and all 5,117 damaged copies are refused or read unchanged.
+
 ## Statements
 
 An apostrophe keeps a CSV cell from being converted, but stays visible, and `="007"` would break every importer. Only typed cells keep text intact, so there is an `.xlsx` format.
 LibreOffice returned 14 of 15 awkward references from it unchanged; the other held a control character. In its German and French CSV imports none was converted.
 
-A statement ended at the newest block even if the period ended later. Of 10 statements requested at their cutoff, 4 lacked entries; with the wait, 0 of 20 did.
+A statement ended at the newest block even if the period ended later. Of 20 statements requested at their cutoff, 7 lacked entries; with the wait, none did.
 
 ## Measurements
 

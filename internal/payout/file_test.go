@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,6 +54,7 @@ func TestReadFileAcceptsOrdinaryFiles(t *testing.T) {
 		"names in the payee column":   {majorUnits, "Payee,Address,Amount\nAnna,@,10.00\n", "1000"},
 		"dates in the to column":      {majorUnits, "Recipient,From,To,Amount\n@,2027-05-01,2027-05-31,10\n", "1000"},
 		"payer's address":             {majorUnits, "Payer,@\nFrom account,To account,Tax amount,Amount\n@x,@,1.90,10\n", "1000"},
+		"payer's account":             {minorUnits, "Account,Recipient,Amount\n" + payerAddress.String() + ",@,10\n", "10"},
 		"payment ref":                 {majorUnits, "Recipient,Amount,Payment Ref\n@,10,Invoice 7\n", "1000 Invoice 7"},
 		"reference number":            {majorUnits, "Recipient,Amount,Reference No.\n@,10,Invoice 7\n", "1000 Invoice 7"},
 		"German":                      {majorUnits, "Empfänger;Betrag\n@;2.450,50\u00a0€\n@;3,- EUR\n", "245050; 300"},
@@ -119,7 +121,7 @@ func TestReadFileRefusesAmbiguousFiles(t *testing.T) {
 		"other decimals":              {threeDecimals, "Recipient,Amount\n@,1\n", "the network's currency EUR has 2"},
 		"scaled heading":              {majorUnits, "Recipient,Amount (k)\n@,1\n", `no amount column among ["Recipient" "Amount (k)"]`},
 		"scaled amount":               {noCurrency, "Recipient,Amount\n@,5K\n", "expected a number"},
-		"two address columns":         {minorUnits, "Recipient,Wallet,Amount\n@,@,1\n", "two recipient columns"},
+		"two address columns":         {minorUnits, "Recipient,Payee,Amount\n@,@,1\n", "two recipient columns"},
 		"wrong total":                 {majorUnits, "Recipient,Amount\n@,10\nTotal,30\n", "30.00 EUR, and the rows add up to 10.00 EUR"},
 		"missing recipient":           {minorUnits, "Name,Recipient,Amount\nAnna,@,1\nLi,@,2\nOmar,,3\n", "line 4: the recipient is empty"},
 		"second recipient missing":    {minorUnits, "Recipient,Amount\n@,1\n,1\n", "line 3: the recipient is empty"},
@@ -198,6 +200,37 @@ func TestReadFileRefusesAmbiguousWorkbooks(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+func TestDamagedWorkbookIsNeverMisread(t *testing.T) {
+	const path = "testdata/payroll.xlsx"
+	original, err := payout.ReadFile(path, majorUnits)
+	require.NoError(t, err)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	damagedPath := filepath.Join(t.TempDir(), "damaged.xlsx")
+	for offset := 0; offset < len(data); offset += 7 {
+		damaged := slices.Clone(data)
+		damaged[offset] ^= 1 << (offset % 8)
+		require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
+		if file, err := payout.ReadFile(damagedPath, majorUnits); err == nil {
+			require.Equal(t, original.Rows, file.Rows, "offset %d", offset)
+		}
+	}
+}
+
+// FuzzReadFile requires that every line with an address is paid or listed as skipped, unless the file is refused.
+func FuzzReadFile(f *testing.F) {
+	f.Add("@,\"1,200.50\",rent\n@,0,\nTotal,1200.5\n")
+	f.Add("@,1,\"\n@,2,\"\n")
+	f.Fuzz(func(t *testing.T, rows string) {
+		file, err := readText(t, "Recipient,Amount,Note\n"+rows, majorUnits)
+		if err != nil || strings.Contains(rows, "\r") {
+			return
+		}
+		addressLines := slices.DeleteFunc(strings.Split(rows, "\n"), func(line string) bool { return !strings.HasPrefix(line, "@,") })
+		require.GreaterOrEqual(t, len(file.Rows)+len(file.ZeroLines), len(addressLines))
+	})
 }
 
 func BenchmarkReadFile(b *testing.B) {

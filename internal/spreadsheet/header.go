@@ -43,7 +43,7 @@ func (c Column) findFields(header record, below []record) (bestIndexes []int) {
 		}
 		hasValue := func(row record) bool { return c.IsValue(getCell(row.cells, index)) }
 		if rank > 0 && c.IsValue != nil && slices.ContainsFunc(below, hasValue) {
-			rank = rankHasValues
+			rank += rankHasValues
 		}
 		if rank > bestRank {
 			bestRank, bestIndexes = rank, nil

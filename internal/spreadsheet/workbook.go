@@ -1,12 +1,14 @@
 package spreadsheet
 
 import (
+	"archive/zip"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"slices"
 	"strings"
@@ -20,13 +22,41 @@ const workbookSignature = "PK\x03\x04"
 // valueQueueLength is the number of rows by which the reader of a sheet's values can lead the reader of its displayed cells.
 const valueQueueLength = 64
 
+const stylesPart = "xl/styles.xml"
+
 var errHiddenRow = errors.New("the row is hidden or filtered out; unhide it or delete it")
+
+// verifyArchive reads every part of a ZIP archive. The workbook library ignores a part's errors, and uses what it could unpack.
+func verifyArchive(data []byte) error {
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	if err != nil {
+		return err
+	}
+	for _, part := range archive.File {
+		content, err := part.Open()
+		if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return fmt.Errorf("its part %.80q is damaged: %w", part.Name, err)
+		}
+	}
+	// No checksum covers the name of a part, and without its styles a workbook displays other text.
+	contentTypes, _ := fs.ReadFile(archive, "[Content_Types].xml")
+	if _, err := fs.Stat(archive, stylesPart); err != nil && bytes.Contains(contentTypes, []byte(stylesPart)) {
+		return fmt.Errorf("its part %q is missing", stylesPart)
+	}
+	return nil
+}
 
 func openWorkbook(data []byte) (*excelize.File, error) {
 	// With equal limits no part is unpacked to a temporary file, so the workbook needs no Close.
 	workbook, err := excelize.OpenReader(bytes.NewReader(data), excelize.Options{
 		UnzipSizeLimit: MaxFileBytes, UnzipXMLSizeLimit: MaxFileBytes, ShortDatePattern: "yyyy-mm-dd",
 	})
+	if err == nil {
+		err = verifyArchive(data) // Its sizes are now known to be within the limit.
+	}
 	if errors.Is(err, io.EOF) || (err == nil && workbook.SheetCount == 0) {
 		err = errors.New("it has another format, such as .ods or .numbers")
 	}
