@@ -28,8 +28,8 @@ const (
 // each gateway that is asked supplies all of them.
 type keyDownload struct {
 	keys          *keyindex.Index
-	token         *protocol.ReadToken
-	minHeight     uint64 // The account has all the keys at this height.
+	account       *Account // It issues a token for each page, because a download can outlast one.
+	minHeight     uint64   // The account has all the keys at this height.
 	start, target protocol.KeyChain
 
 	receivedCount atomic.Uint64 // From all gateways, since the last check of the rate.
@@ -96,8 +96,12 @@ func (d *keyDownload) fetchPage(
 ) ([]protocol.PaymentKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, lightclient.DefaultQueryTimeout)
 	defer cancel()
+	token, err := d.account.IssueToken(ctx, protocol.ScopeHistory)
+	if err != nil {
+		return nil, err
+	}
 	request := &api.ListPaymentKeysRequest{
-		Token: codec.Encode(d.token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight,
+		Token: codec.Encode(token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight,
 	}
 	return failover.RetryTransient(ctx, func() ([]protocol.PaymentKey, error) {
 		response, err := getService(source).ListPaymentKeys(ctx, request)

@@ -112,10 +112,7 @@ func (a *Account) runRefreshes() {
 			h.mutex.Lock()
 			h.nextRefresh = nil
 			h.mutex.Unlock()
-			token, err := a.IssueToken(ctx, protocol.ScopeHistory)
-			if err == nil {
-				err = h.index.refresh(ctx, token)
-			}
+			err := h.index.refresh(ctx, a)
 			if err == nil && !isLoaded {
 				isLoaded = true
 				close(h.loaded)

@@ -38,8 +38,12 @@ func (c *Client) openKeyIndex(address protocol.Address) *keyIndex {
 	return &keyIndex{client: c, keys: keyindex.New(config)}
 }
 
-// refresh adds every key up to a certified state of any age. token needs protocol.ScopeHistory.
-func (i *keyIndex) refresh(ctx context.Context, token *protocol.ReadToken) error {
+// refresh adds every key up to a certified state of any age.
+func (i *keyIndex) refresh(ctx context.Context, account *Account) error {
+	token, err := account.IssueToken(ctx, protocol.ScopeHistory)
+	if err != nil {
+		return err
+	}
 	var balance *lightclient.Balance
 	return i.keys.Update(keyindex.Source{
 		ReadChain: func() (_ protocol.KeyChain, err error) {
@@ -49,7 +53,7 @@ func (i *keyIndex) refresh(ctx context.Context, token *protocol.ReadToken) error
 			return balance.Account.PaymentKeys, nil
 		},
 		FetchKeys: func(start, target protocol.KeyChain) (*keyindex.Builder, error) {
-			download := &keyDownload{keys: i.keys, token: token, minHeight: balance.Header.Height, start: start, target: target}
+			download := &keyDownload{keys: i.keys, account: account, minHeight: balance.Header.Height, start: start, target: target}
 			builder, err := download.fetchFromAny(ctx, i.client.connections[token.Address.Shard])
 			if err != nil && ctx.Err() == nil && !errors.Is(err, keyindex.ErrStorage) {
 				return nil, fmt.Errorf("%w: no gateway supplied keys %d to %d: %w", ErrKeyHistory, start.Count+1, target.Count, err)
