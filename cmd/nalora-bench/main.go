@@ -2,11 +2,13 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/cli"
 	"github.com/nalora/nalora/internal/scenario"
 	"github.com/nalora/nalora/internal/scenario/adversary"
@@ -19,6 +21,7 @@ func main() { os.Exit(cli.Execute(newRootCommand())) }
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "nalora-bench", Short: "Load, faults and promise checks for a Nalora network"}
 	root.AddCommand(newRunCommand(), newSimulateCommand(), newInventoryCommand(), newHistoryCommand(), newHostCommand(), newMergeCommand())
+	root.AddCommand(newBehaviorsCommand())
 	// A run starts its processes by executing this program again.
 	root.AddCommand(&cobra.Command{Use: host.WalletsCommand, Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
 		return host.ServeWallets(command.Context(), command.InOrStdin(), command.OutOrStdout())
@@ -29,6 +32,17 @@ func newRootCommand() *cobra.Command {
 		root.AddCommand(command)
 	}
 	return root
+}
+
+func newBehaviorsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "behaviors", Args: cobra.NoArgs, Short: "List the behaviors of the byzantine fault, one per line",
+		Run: func(command *cobra.Command, _ []string) {
+			for _, name := range byzantine.ListNames(byzantine.RoleValidator | byzantine.RoleGateway) {
+				fmt.Fprintln(command.OutOrStdout(), name)
+			}
+		},
+	}
 }
 
 // scenarioFlags are the flags of every command whose first argument is a scenario file.

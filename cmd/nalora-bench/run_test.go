@@ -5,8 +5,10 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/scenario/check"
 	"github.com/nalora/nalora/internal/scenario/report"
@@ -154,6 +157,18 @@ func TestReplacementByStaking(t *testing.T) {
 	assert.Equal(t, []int{2, 2}, []int{result.Turnover.ReplacementsCompleted, result.Turnover.RetiredStopped})
 }
 
+func TestByzantineProcessesActOnlyWithinTheirRoles(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=4s", `fault=[
+		{at="0s", duration="2s", type="byzantine", behavior="withhold_votes", shards=[0], validators=[0], gateways=[0]},
+		{at="2s", duration="1s", type="byzantine", behavior="empty_batches", shards=[0], validators=[0], gateways=[0]},
+		{at="3s", duration="1s", type="byzantine", behavior="silent_connections", shards=[1], gateways=[1]}]`)
+	assert.ElementsMatch(t, []byzantine.Name{"withhold_votes", "empty_batches", "silent_connections"},
+		slices.Collect(maps.Keys(result.ByzantineMessages)))
+	assert.Len(t, result.ByzantineTurns, 3)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+}
+
 // runWakeWithLies lets the named gateways of shard 1 lie to wallets that slept through 70 epochs.
 func runWakeWithLies(t *testing.T, gateways, modes string) (*report.Report, error) {
 	directory, err := tryScenario(t, "network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
@@ -213,6 +228,7 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 		common := []string{
 			command, "testdata/small.toml", "--inventory", inventoryPath, "--output", directory,
 			"--set", "duration=2s", "--set", "drain_timeout=4s", "--set", "network.history_epochs=3",
+			"--set", `fault=[{at="0s", type="byzantine", behavior="probe_flood", shards=[1], validators=[1]}]`,
 		}
 		return executeCommand(t, append(common, arguments...)...)
 	}
@@ -232,6 +248,7 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 	assert.Equal(t, []string{"lost"}, result.MissingHosts)
 	assert.Positive(t, result.Nodes[0].DiskBytes)
+	assert.Positive(t, result.ByzantineMessages["probe_flood"])
 
 	assert.ErrorContains(t, execute("merge", directory, "--set", "seed=2"), "another scenario")
 	assert.ErrorContains(t, execute("merge", filepath.Join(directory, "host0.record")), "load-1")

@@ -39,6 +39,8 @@ func TestSimulateRefusesInvalidFlags(t *testing.T) {
 	}
 	_, err := runSimulateCommand(t, "--seeds", "1..2", "--trace")
 	require.ErrorContains(t, err, "single seed")
+	_, err = runSimulateCommand(t, "--seeds", "1", "--behavior", "unknown")
+	require.ErrorContains(t, err, "--behavior is")
 	_, err = runSimulateCommand(t, "--seeds", "1", "--workers", "0")
 	require.ErrorContains(t, err, "at least 1 worker")
 }

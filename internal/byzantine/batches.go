@@ -104,7 +104,7 @@ type oversizedBlocks struct {
 }
 
 func (b *oversizedBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) {
+	editProposal(message, func(proposal *replica.Proposal) {
 		if b.view != message.Sender.View {
 			b.view, b.ids, b.replies = message.Sender.View, nil, map[protocol.Hash][]byte{}
 			for range oversizedBlockBatches {

@@ -105,13 +105,17 @@ func ListNames(roles Role) (names []Name) {
 	return names
 }
 
-// SelectTurn resolves All for a node of role, at elapsed of a fault that lasts duration. Other names stay as they are.
+// SelectTurn returns what name means for a node of role, at elapsed of a fault that lasts duration. The node stays
+// honest under a behavior of another role.
 func SelectTurn(name Name, role Role, elapsed, duration time.Duration) Name {
-	if name != All {
+	if name == All {
+		names := ListNames(role)
+		return names[min(len(names)-1, int(elapsed*time.Duration(len(names))/duration))]
+	}
+	if slices.ContainsFunc(definitions, func(defined definition) bool { return defined.name == name && defined.roles&role != 0 }) {
 		return name
 	}
-	names := ListNames(role)
-	return names[min(len(names)-1, int(elapsed*time.Duration(len(names))/duration))]
+	return ""
 }
 
 // createBehavior returns nil for an unknown or empty name.

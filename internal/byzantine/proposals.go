@@ -8,26 +8,14 @@ import (
 
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/replica"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// proposalPayload is the layout of a replica's proposal.
-type proposalPayload struct {
-	tag  [4]byte
-	Time protocol.Timestamp
-	Body protocol.Body
-}
-
-func (p *proposalPayload) Code(c *codec.Codec) {
-	c.Fixed(p.tag[:])
-	p.Time.Code(c)
-	p.Body.Code(c)
-}
-
 // editProposal does nothing unless message proposes a new block.
-func editProposal(message *consensus.Message, edit func(*proposalPayload)) {
-	var proposal proposalPayload
+func editProposal(message *consensus.Message, edit func(*replica.Proposal)) {
+	var proposal replica.Proposal
 	if message.Proposal != nil && codec.Decode(message.Proposal.Payload, &proposal) == nil {
 		edit(&proposal)
 		message.Proposal.Payload = codec.Encode(&proposal)
@@ -38,7 +26,7 @@ func editProposal(message *consensus.Message, edit func(*proposalPayload)) {
 type emptyBlocks struct{}
 
 func (emptyBlocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) { proposal.Body = protocol.Body{} })
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Body = protocol.Body{} })
 	return 0
 }
 
@@ -46,7 +34,7 @@ func (emptyBlocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Messa
 type invalidBlocks struct{}
 
 func (invalidBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) { proposal.Time = 1 })
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Time = 1 })
 	if message.Proposal != nil && n.config.Random.IntN(2) == 0 {
 		message.Proposal.Payload = []byte("invalid")
 	}
@@ -57,7 +45,7 @@ func (invalidBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Mes
 type futureBlocks struct{}
 
 func (futureBlocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) { proposal.Time = proposal.Time.Add(time.Minute) })
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Time = proposal.Time.Add(time.Minute) })
 	return 0
 }
 
@@ -65,7 +53,7 @@ func (futureBlocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Mess
 type equivocate struct{}
 
 func (equivocate) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) { proposal.Time += protocol.Timestamp(n.config.Random.IntN(2)) })
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Time += protocol.Timestamp(n.config.Random.IntN(2)) })
 	return 0
 }
 
@@ -73,7 +61,7 @@ func (equivocate) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Messag
 type missingBatches struct{}
 
 func (missingBatches) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) {
+	editProposal(message, func(proposal *replica.Proposal) {
 		for index := len(proposal.Body.BatchIDs); index < protocol.MaxBlockBatches; index++ {
 			proposal.Body.BatchIDs = append(proposal.Body.BatchIDs, sha256.Sum256(fmt.Append(nil, message.Sender.View, index)))
 		}
@@ -94,7 +82,7 @@ func (b *siblingBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.
 			Sender:   message.Sender,
 			Proposal: &consensus.Proposal{ParentView: message.Votes[0].Vote.ParentView, Payload: b.lastPayload},
 		}
-		editProposal(sibling, func(proposal *proposalPayload) { proposal.Time = protocol.NewTimestamp(n.now) })
+		editProposal(sibling, func(proposal *replica.Proposal) { proposal.Time = protocol.NewTimestamp(n.now) })
 		n.sendToHonestMembers(peer.TopicConsensus, codec.Encode(sibling), 1)
 	}
 	return 0
@@ -107,7 +95,7 @@ type forgedSlices struct {
 }
 
 func (b *forgedSlices) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *proposalPayload) {
+	editProposal(message, func(proposal *replica.Proposal) {
 		if b.view != message.Sender.View {
 			b.view, b.slice = message.Sender.View, &protocol.Slice{Entries: []protocol.OutboxEntry{{Amount: 1}}}
 			if n.config.ForgeSlice != nil {

@@ -51,6 +51,10 @@ func Parse(text []byte, overrides []string) (*Scenario, error) {
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
+	s.addCrashTrials()
+	if err := s.validate(); err != nil { // The trials can exceed the limits on the duration and the rows.
+		return nil, err
+	}
 	return s, nil
 }
 

@@ -35,6 +35,8 @@ type Scenario struct {
 	Load         Load     `toml:"load" json:"load"`
 	Faults       []Fault  `toml:"fault" json:"faults"`
 	Wakes        []Wake   `toml:"wake" json:"wakes"`
+	// CrashTrials is the number of trials whose faults Parse adds to Faults.
+	CrashTrials int `toml:"crash_trials" json:"crash_trials,omitempty"`
 }
 
 // Network describes the shards and their initial accounts.

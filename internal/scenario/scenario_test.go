@@ -154,3 +154,40 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestByzantineFaultNeedsABehaviorOfItsNodesAndAnHonestGateway(t *testing.T) {
+	parseFault := func(keys string) (*scenario.Scenario, error) {
+		return scenario.Parse([]byte(validText), []string{`fault=[{type="byzantine", shards=[0], ` + keys + `}]`})
+	}
+	for keys, expectedText := range map[string]string{
+		`validators=[0]`: "fault.0.behavior: expected one of",
+		`validators=[0], behavior="bad_signatures"`: "fault.0.behavior: expected one of",
+		`gateways=[0, 1, 2], behavior="all"`:        "no honest gateway on shard 0",
+	} {
+		_, err := parseFault(keys)
+		assert.ErrorContains(t, err, expectedText, keys)
+	}
+	s, err := parseFault(`validators=[0], gateways=[1], behavior="censor"`)
+	require.NoError(t, err)
+	assert.Equal(t, [][]int{{0, 2}, {0, 1, 2}}, [][]int{s.ListLoadGateways(0), s.ListLoadGateways(1)})
+}
+
+func TestCrashTrialsStopJustUnderAThirdAndNeverOverlap(t *testing.T) {
+	s, err := scenario.ReadFile("../../scenarios/crash-trials.toml", nil)
+	require.NoError(t, err)
+	require.Len(t, s.ListCrashTrials(), 200)
+	for _, trial := range s.ListCrashTrials() {
+		countStopped := func(offset time.Duration) (count int) {
+			for _, fault := range s.Faults {
+				if fault.Shards[0] == trial.Shard && fault.IsActive(offset) {
+					count++
+				}
+			}
+			return count
+		}
+		require.Zero(t, countStopped(trial.At.Duration-time.Second))
+		require.Equal(t, 8, countStopped(trial.At.Duration+7*trial.Spacing.Duration+3*time.Second))
+		require.LessOrEqual(t, trial.Spacing.Duration, time.Second)
+		require.LessOrEqual(t, trial.End.Duration, s.Duration.Duration)
+	}
+}

@@ -53,6 +53,7 @@ func (s *Scenario) validate() error {
 	checker := &keyChecker{}
 	requireRange(checker, "duration", s.Duration.Duration, time.Millisecond, MaxDuration)
 	requireRange(checker, "drain_timeout", s.DrainTimeout.Duration, time.Second, time.Hour)
+	requireRange(checker, "crash_trials", s.CrashTrials, 0, maxCrashTrials)
 	s.Network.validate(checker)
 	if len(checker.errors) > 0 {
 		return errors.Join(checker.errors...) // The remaining ranges depend on these keys.
@@ -152,13 +153,14 @@ func (f *Fault) validateBehavior(checker *keyChecker, prefix string, s *Scenario
 		checker.require(f.Behavior == "", prefix+"behavior", "only type %q takes it", FaultByzantine)
 		return
 	}
-	requireRole := func(key string, indexes []int, role byzantine.Role) {
-		names := append(byzantine.ListNames(role), byzantine.All)
-		checker.require(len(indexes) == 0 || slices.Contains(names, f.Behavior), prefix+"behavior",
-			"expected for %s one of %v, got %q", key, names, f.Behavior)
+	var roles byzantine.Role
+	if len(f.Validators) > 0 {
+		roles |= byzantine.RoleValidator
 	}
-	requireRole("validators", f.Validators, byzantine.RoleValidator)
-	requireRole("gateways", f.Gateways, byzantine.RoleGateway)
+	if len(f.Gateways) > 0 {
+		roles |= byzantine.RoleGateway
+	}
+	requireOneOf(checker, prefix+"behavior", f.Behavior, append(byzantine.ListNames(roles), byzantine.All)...)
 	for _, shard := range f.Shards {
 		checker.require(len(s.ListLoadGateways(shard)) > 0, prefix+"gateways", "the load has no honest gateway on shard %d", shard)
 	}

@@ -75,13 +75,9 @@ func (s *shard) checkTransferWaits() {
 // computeBound returns the promised bound for a wait that lasts until now.
 func (s *shard) computeBound() time.Duration {
 	if until := s.progress.delayedUntil; until > 0 && s.Now()-certificationLimit < until+shardDelay {
-		return computeLivenessBound(s.plan.roundTrip + 2*shardDelay)
+		return consensus.ComputeLivenessBound(s.plan.roundTrip + 2*shardDelay)
 	}
-	return computeLivenessBound(s.plan.roundTrip)
-}
-
-func computeLivenessBound(roundTrip time.Duration) time.Duration {
-	return max(certificationLimit, certificationLimit+10*(roundTrip-50*time.Millisecond))
+	return certificationLimit
 }
 
 // isOverdue reports whether one quorum has been healthy for the whole bound, all of it after waitingSince.

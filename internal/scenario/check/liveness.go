@@ -7,11 +7,14 @@ import (
 	"sort"
 	"time"
 
+	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/scenario/history"
 	"github.com/nalora/nalora/internal/scenario/record"
 )
 
 const (
+	// maxConnectedRoundTrip is the longest for which the promise is maxCertificationGap, and not a formula.
+	maxConnectedRoundTrip = 50 * time.Millisecond
 	// failoverTimeout is the longest that the SDK leaves a transfer with a faulty gateway. A history does not say which
 	// gateway a transfer went to, and the promise covers only the wait at an honest one.
 	failoverTimeout = 6 * time.Second
@@ -55,11 +58,10 @@ func checkCertificationGaps(shard *history.Shard, verdict *Verdict) {
 // computeBound returns the promised bound for the longest round trip within interval.
 func computeBound(shard *history.Shard, interval history.Interval) time.Duration {
 	roundTrip := findMaximum(shard, interval, func(condition *history.Condition) time.Duration { return condition.RoundTrip })
-	return computeLivenessBound(roundTrip)
-}
-
-func computeLivenessBound(roundTrip time.Duration) time.Duration {
-	return max(maxCertificationGap, maxCertificationGap+10*(roundTrip-50*time.Millisecond))
+	if roundTrip <= maxConnectedRoundTrip {
+		return maxCertificationGap
+	}
+	return consensus.ComputeLivenessBound(roundTrip)
 }
 
 func findMaximum[T cmp.Ordered](shard *history.Shard, interval history.Interval, getValue func(*history.Condition) T) (maximum T) {

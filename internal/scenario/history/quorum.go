@@ -33,8 +33,10 @@ func (h *History) listChanges(shard *Shard, extraChanges ...int64) []int64 {
 			changes = append(changes, event.Micros)
 		}
 	}
-	for index := range h.Scenario.Faults {
-		changes = append(changes, h.Scenario.Faults[index].At.Microseconds(), h.Scenario.Faults[index].ComputeEnd().Microseconds())
+	for _, fault := range h.Scenario.Faults {
+		if slices.Contains(fault.Shards, shard.Index) {
+			changes = append(changes, fault.At.Microseconds(), fault.ComputeEnd().Microseconds())
+		}
 	}
 	for _, committee := range shard.Committees {
 		if closing := shard.FindClosingBlock(committee.Epoch - 1); closing != nil {

@@ -20,7 +20,7 @@ type Fault struct {
 func buildFaults(h *history.History) []Fault {
 	faults := []Fault{}
 	for _, fault := range h.Scenario.Faults {
-		interval := history.Interval{BeginMicros: fault.At.Microseconds(), EndMicros: fault.ComputeEnd().Microseconds()}
+		interval := newInterval(fault.At.Duration, fault.ComputeEnd())
 		if fault.Type == scenario.FaultReplace {
 			interval.EndMicros = getLoadPeriod(h).EndMicros
 		}
@@ -28,15 +28,8 @@ func buildFaults(h *history.History) []Fault {
 			return slices.Contains(fault.Shards, source) || slices.Contains(fault.Shards, destination)
 		}
 		result := Fault{
-			Fault: fault, OwnShards: compareLatencies(h, interval, isOwn),
+			Fault: fault, MaxCertificationGap: findLongestGap(h, fault.Shards, interval), OwnShards: compareLatencies(h, interval, isOwn),
 			OtherShards: compareLatencies(h, interval, func(source, destination int) bool { return !isOwn(source, destination) }),
-		}
-		for _, shard := range fault.Shards {
-			for _, gap := range h.Shards[shard].ListCertificationGaps() {
-				if gap.Overlaps(interval) {
-					result.MaxCertificationGap = max(result.MaxCertificationGap, toMillis(gap.ComputeLength()))
-				}
-			}
 		}
 		faults = append(faults, result)
 	}

@@ -38,6 +38,8 @@ type Report struct {
 	Turnover          Turnover                   `json:"turnover"`
 	Lies              map[scenario.LieMode]int64 `json:"lies"`
 	ByzantineMessages map[byzantine.Name]int64   `json:"byzantine_messages"`
+	ByzantineTurns    []ByzantineTurn            `json:"byzantine_turns"`
+	CrashTrials       []CrashTrial               `json:"crash_trials"`
 	Nodes             []Node                     `json:"nodes"`
 	Timeline          []TimelinePoint            `json:"timeline"`
 	Scenario          *scenario.Scenario         `json:"scenario"`
@@ -70,7 +72,7 @@ func Build(h *history.History) *Report {
 		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
 		MissingHosts: append([]string{}, h.MissingHosts...),
 		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
-		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts,
+		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts, ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
 		Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {

@@ -34,6 +34,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 		w.printWake(&r.Wakes[index])
 	}
 	w.printAgreement(r)
+	w.printPeriods(r)
 	w.printResources(&r.Resources)
 	w.printVerdicts(r)
 }
@@ -66,6 +67,18 @@ func (w summaryWriter) printAgreement(r *Report) {
 		w.printLine("turnover", "%d of %d replaced, %d stopped; %d handoffs credited under a replaced committee",
 			turnover.ReplacementsCompleted, turnover.ReplacementsRequested, turnover.RetiredStopped, turnover.ReplacedCommitteeHandoffs)
 	}
+}
+
+func (w summaryWriter) printPeriods(r *Report) {
+	for _, turn := range r.ByzantineTurns {
+		w.printLine("byzantine", "%-21s %s per second, p99 %s ms, max %s ms, longest gap %s ms",
+			turn.Behavior, turn.SettledPerSecond, turn.SameShard.P99, turn.SameShard.Max, turn.MaxCertificationGap)
+	}
+	var gaps []Number
+	for _, trial := range r.CrashTrials {
+		gaps = append(gaps, trial.MaxCertificationGap)
+	}
+	w.printLatency("trials' gaps", newDistribution(gaps))
 }
 
 func (w summaryWriter) printResources(r *Resources) {
