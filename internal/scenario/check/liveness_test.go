@@ -43,18 +43,18 @@ func TestLivenessBoundsTheWaitOfEachTransfer(t *testing.T) {
 		edit   func(h *history.History)
 		isHeld bool
 	}{
-		"debit within the bound":   {delayDebit(3 * time.Second), true},
-		"late debit":               {delayDebit(late), false},
-		"Byzantine minority":       {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Validators: []int{2}}), false},
-		"no honest quorum":         {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Validators: []int{0}}), true},
-		"Byzantine gateway":        {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Gateways: []int{0}}), false},
-		"failover from a gateway":  {delayDebit(late, scenario.Fault{Type: scenario.FaultLie, Gateways: []int{0}}), true},
-		"round trips of 50 ms":     {delayDebit(late, newDelay(25*time.Millisecond, 0, 1, 2)), false},
-		"round trips of 400 ms":    {delayDebit(late, newDelay(200*time.Millisecond, 0, 1, 2)), true},
-		"delayed minority":         {delayDebit(late, newDelay(time.Second, 2)), false},
-		"debit soon after a stall": {func(h *history.History) { setDebitTime(h, ideal.RowFromStall, ideal.StallEnd+3*ideal.Second) }, true},
-		"late debit after a stall": {func(h *history.History) { setDebitTime(h, ideal.RowFromStall, ideal.StallEnd+4*ideal.Second) }, false},
-		"late credit":              {func(h *history.History) { h.Outcomes[ideal.RowCrossShard].FinalMicros += 4 * ideal.Second }, false},
+		"debit within the bound":  {delayDebit(3 * time.Second), true},
+		"late debit":              {delayDebit(late), false},
+		"Byzantine minority":      {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Validators: []int{2}}), false},
+		"no honest quorum":        {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Validators: []int{0}}), true},
+		"Byzantine gateway":       {delayDebit(late, scenario.Fault{Type: scenario.FaultByzantine, Gateways: []int{0}}), false},
+		"failover from a gateway": {delayDebit(late, scenario.Fault{Type: scenario.FaultLie, Gateways: []int{0}}), true},
+		"round trips of 50 ms":    {delayDebit(late, newDelay(25*time.Millisecond, 0, 1, 2)), false},
+		"round trips of 400 ms":   {delayDebit(late, newDelay(200*time.Millisecond, 0, 1, 2)), true},
+		"delayed minority":        {delayDebit(late, newDelay(time.Second, 2)), false},
+		"soon after a stall":      {func(h *history.History) { setDebitTime(h, ideal.RowFromStall, ideal.StallEnd+3*ideal.Second) }, true},
+		"late after a stall":      {func(h *history.History) { setDebitTime(h, ideal.RowFromStall, ideal.StallEnd+4*ideal.Second) }, false},
+		"late credit":             {func(h *history.History) { h.Outcomes[ideal.RowCrossShard].FinalMicros += 4 * ideal.Second }, false},
 		"credit from an isolated shard": {func(h *history.History) {
 			h.Outcomes[ideal.RowCrossShard].FinalMicros += 7 * ideal.Second
 			addFault(h, scenario.Fault{Type: scenario.FaultIsolate})

@@ -87,7 +87,8 @@ func buildByzantineTurns(h *history.History) []ByzantineTurn {
 		length := fault.Duration.Duration / time.Duration(len(names))
 		for index, name := range names {
 			begin := fault.At.Duration + time.Duration(index)*length
-			turns = append(turns, ByzantineTurn{name, Number(begin.Seconds()), measurePeriod(h, fault.Shards, newInterval(begin, begin+length))})
+			period := measurePeriod(h, fault.Shards, newInterval(begin, begin+length))
+			turns = append(turns, ByzantineTurn{name, Number(begin.Seconds()), period})
 		}
 	}
 	return turns
