@@ -27,7 +27,7 @@ import (
 const sleepEpochs = 548
 
 func runScript(t *testing.T, name string, pageURLs ...string) []byte {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, "node", append([]string{filepath.Join("test", name)}, pageURLs...)...).CombinedOutput()
 	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test` installs:\n%s", output)
@@ -50,6 +50,14 @@ func (g historyGateway) GetAccount(ctx context.Context, request *api.GetAccountR
 	view, err := g.shard.FetchAccount(ctx, &token, request.GetCheckpointHeight(), 0)
 	g.alterView(view)
 	return &api.GetAccountResponse{AccountView: codec.Encode(view)}, err
+}
+
+func (g historyGateway) GetTariff(context.Context, *api.GetTariffRequest) (response *api.GetTariffResponse, _ error) {
+	g.shard.Update(func(chain *ledgertest.Chain) {
+		proof, _ := chain.State.Head().ProveTariff(chain.CertifyTip())
+		response = &api.GetTariffResponse{TariffProof: codec.Encode(proof)}
+	})
+	return response, nil
 }
 
 func (g historyGateway) servePage(t *testing.T) (pageURL string) {
@@ -104,11 +112,20 @@ func TestEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 	runScript(t, "fork.js", serveHistory(), serveHistory())
 }
 
-func TestPageAndPackagePayEachOtherOnTheDevnet(t *testing.T) {
+func TestPageAndPackageOnTheDevnet(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "nalora")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	devnet := exec.CommandContext(t.Context(), program, "devnet", "--json", "--shards=2", "--validators=1", "--epoch-duration=2s")
+	pageURL := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
+	t.Run("page", func(t *testing.T) { runScript(t, "page.js", pageURL) })
+	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL) })
+	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
+}
+
+// startDevnet returns the URL of its wallet page.
+func startDevnet(t *testing.T, program string, flags ...string) string {
+	devnet := exec.CommandContext(t.Context(), program,
+		append([]string{"devnet", "--json", "--shards=2", "--validators=1", "--epoch-duration=2s", "--fee=10"}, flags...)...)
 	devnet.Stderr = os.Stderr
 	devnet.Cancel = func() error { return devnet.Process.Signal(os.Interrupt) }
 	stdout, err := devnet.StdoutPipe()
@@ -117,5 +134,5 @@ func TestPageAndPackagePayEachOtherOnTheDevnet(t *testing.T) {
 	t.Cleanup(func() { _ = devnet.Wait() })
 	var started struct{ Faucet string }
 	require.NoError(t, json.NewDecoder(stdout).Decode(&started))
-	runScript(t, "devnet.js", strings.TrimSuffix(started.Faucet, "/faucet")+web.WalletPath)
+	return strings.TrimSuffix(started.Faucet, "/faucet") + web.WalletPath
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// RegisterChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath on mux, also without the network.
+// RegisterChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath on mux.
 func (s *Shard) RegisterChainHandlers(mux *http.ServeMux) {
 	handleGet := func(pattern string, fetch func(*http.Request, func(string) uint64) (codec.Value, error)) {
-		serve := func(writer http.ResponseWriter, request *http.Request) {
+		mux.HandleFunc("/v1/networks/{network}"+pattern, func(writer http.ResponseWriter, request *http.Request) {
 			parseNumber := func(name string) uint64 {
 				number, _ := strconv.ParseUint(request.PathValue(name), 10, 64)
 				return number
@@ -29,9 +29,7 @@ func (s *Shard) RegisterChainHandlers(mux *http.ServeMux) {
 			default:
 				_, _ = writer.Write(codec.Encode(value))
 			}
-		}
-		mux.HandleFunc("/v1/networks/{network}"+pattern, serve)
-		mux.HandleFunc("/v1"+pattern, serve)
+		})
 	}
 	handleGet("/shards/{shard}/chain/{mode}/{first}/{last}",
 		func(request *http.Request, parseNumber func(string) uint64) (codec.Value, error) {

@@ -1,4 +1,4 @@
-import { type Balance, type Payment, type PaymentResult, type SignedPayment, type Signer, type WalletOptions } from "./types.js";
+import type { Balance, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
 export * from "./types.js";
 /** Returns the Signer of a Web Crypto Ed25519 key pair, whose private key need not be extractable. */
 export declare function createSigner(keys: CryptoKeyPair): Promise<Signer>;
@@ -11,8 +11,20 @@ export declare class Wallet {
     static open({ signer, storage, ...config }: WalletOptions): Promise<Wallet>;
     /** Catches up with the account's shard and proves the balance. Check `isStale`. */
     getBalance(): Promise<Balance>;
-    /** Signs a payment that expires after 9 to 10 minutes. It sends nothing. */
-    signPayment({ recipient, amount, reference }: Payment): Promise<SignedPayment>;
-    /** Waits up to 30 seconds on each of the payment's shards for its verified result. */
+    /** Proves the fee and the currency. It contacts a gateway once per epoch. */
+    getTariff(): Promise<Tariff>;
+    /** Returns a random key for a payment that has no name of its own. Store it before paying. */
+    generateKey(): Promise<string>;
+    /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
+    pay(payment: Payment): Promise<KeyResult>;
+    /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
+    lookUpKey(key: string): Promise<KeyResult>;
+    /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
+    cancelKey(key: string): Promise<KeyResult>;
+    /** Signs a payment that expires after 10 minutes. It sends nothing. */
+    signPayment(payment: Payment): Promise<SignedPayment>;
+    /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
     submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult>;
+    /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
+    close(): Promise<void>;
 }

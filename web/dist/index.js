@@ -1,21 +1,10 @@
 import { loadModule } from "./module.js";
 import { NaloraError } from "./types.js";
 export * from "./types.js";
-/** Bounds what an untrusted gateway can make the wallet buffer. */
-const maxResponseBytes = 8 << 20;
-async function sendRequest(url, body, signal) {
-    const request = body === null ? {} : { method: "POST", body, headers: { "Content-Type": "application/json" } };
-    const response = await fetch(url, { ...request, signal, redirect: "error", credentials: "omit" });
-    let byteCount = 0;
-    const limiter = new TransformStream({
-        transform(chunk, controller) {
-            if ((byteCount += chunk.length) > maxResponseBytes) {
-                throw new Error(`response exceeds ${maxResponseBytes} bytes`);
-            }
-            controller.enqueue(chunk);
-        },
-    });
-    return { status: response.status, body: new Uint8Array(await new Response(response.body?.pipeThrough(limiter)).arrayBuffer()) };
+/** The period of a timer that exists only to keep Node.js running. */
+const keepAliveIntervalMs = 60_000;
+function encodePayment({ key, recipient, amount, reference, maxFee }) {
+    return { key, recipient: String(recipient), amount: String(amount), reference, maxFee: maxFee?.toString() };
 }
 function convertError({ code, message }) {
     throw new NaloraError(code, message);
@@ -30,36 +19,76 @@ export async function createSigner(keys) {
 /** One account, whose every balance and result is verified by the light client. Methods reject with NaloraError. */
 export class Wallet {
     address;
+    #module;
     #handle;
-    constructor(handle) {
+    constructor(module, handle) {
+        this.#module = module;
         this.#handle = handle;
         this.address = handle.address;
     }
     /** Loads the WebAssembly module and the checkpoint. It contacts no gateway. */
     static async open({ signer, storage, ...config }) {
         const host = {
-            sendRequest,
             sign: async (message) => new Uint8Array(await signer.sign(message)),
             loadItem: async (key) => (await storage?.getItem(key)) ?? null,
             saveItem: async (key, value) => storage?.setItem(key, value),
         };
         const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
-        const openWallet = await loadModule();
-        return new Wallet(await openWallet(JSON.stringify({ ...config, publicKey }), host).catch(convertError));
+        const module = await loadModule();
+        return new Wallet(module, await module.openWallet(JSON.stringify({ ...config, publicKey }), host).catch(convertError));
+    }
+    async #callMethod(name, request = {}, callback) {
+        const keepAlive = setInterval(() => { }, keepAliveIntervalMs);
+        const notify = () => queueMicrotask(() => callback?.()); // An exception must not unwind the module.
+        try {
+            return JSON.parse(await this.#handle[name](JSON.stringify(request), notify).catch(convertError));
+        }
+        finally {
+            clearInterval(keepAlive);
+        }
     }
     /** Catches up with the account's shard and proves the balance. Check `isStale`. */
     async getBalance() {
-        const balance = JSON.parse(await this.#handle.getBalance().catch(convertError));
+        const balance = await this.#callMethod("getBalance");
         return { ...balance, amount: BigInt(balance.amount), time: new Date(balance.time) };
     }
-    /** Signs a payment that expires after 9 to 10 minutes. It sends nothing. */
-    async signPayment({ recipient, amount, reference }) {
-        const payment = JSON.stringify({ recipient: String(recipient), amount: String(amount), reference });
-        return JSON.parse(await this.#handle.signPayment(payment).catch(convertError));
+    /** Proves the fee and the currency. It contacts a gateway once per epoch. */
+    async getTariff() {
+        const tariff = await this.#callMethod("getTariff");
+        const formatAmount = (minorUnits) => {
+            if (BigInt.asUintN(64, minorUnits) !== minorUnits) {
+                throw new NaloraError("invalid_input", `minorUnits is ${minorUnits}, expected 0 to 2 ** 64 - 1`);
+            }
+            return this.#module.formatAmount(String(minorUnits), tariff.currency?.code ?? "", tariff.currency?.decimals ?? 0);
+        };
+        return { ...tariff, fee: BigInt(tariff.fee), formatAmount };
     }
-    /** Waits up to 30 seconds on each of the payment's shards for its verified result. */
-    async submitPayment(payment, onDebited) {
-        const notifyDebited = () => queueMicrotask(() => onDebited?.()); // An exception must not unwind the module.
-        return JSON.parse(await this.#handle.submitPayment(payment.transaction, notifyDebited).catch(convertError));
+    /** Returns a random key for a payment that has no name of its own. Store it before paying. */
+    generateKey() {
+        return this.#callMethod("generateKey");
+    }
+    /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
+    pay(payment) {
+        return this.#callMethod("pay", encodePayment(payment));
+    }
+    /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
+    lookUpKey(key) {
+        return this.#callMethod("lookUpKey", key);
+    }
+    /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
+    cancelKey(key) {
+        return this.#callMethod("cancelKey", key);
+    }
+    /** Signs a payment that expires after 10 minutes. It sends nothing. */
+    signPayment(payment) {
+        return this.#callMethod("signPayment", encodePayment(payment));
+    }
+    /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
+    submitPayment(payment, onDebited) {
+        return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited);
+    }
+    /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
+    async close() {
+        await this.#callMethod("close");
     }
 }

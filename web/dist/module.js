@@ -17,6 +17,12 @@ async function readCompressedModule() {
 async function startModule() {
     const stream = (await readCompressedModule()).stream().pipeThrough(new DecompressionStream("gzip"));
     const go = new Go();
+    // The client follows epochs in the background. Its timers must not keep a Node.js process from exiting.
+    const scheduleTimeout = go.importObject.gojs["runtime.scheduleTimeoutEvent"];
+    go.importObject.gojs["runtime.scheduleTimeoutEvent"] = (stackPointer) => {
+        scheduleTimeout(stackPointer);
+        go._scheduledTimeouts.forEach((timer) => timer.unref?.());
+    };
     const { instance } = await WebAssembly.instantiate(await new Response(stream).arrayBuffer(), go.importObject);
     return new Promise((resolve, reject) => {
         Object.assign(globalThis, { [callbackName]: resolve });

@@ -4,25 +4,34 @@ import "./wasm_exec.js";
 
 /** What the module needs from JavaScript. No function throws; each rejects instead. */
 export interface Host {
-  sendRequest(url: string, body: string | null, signal: AbortSignal): Promise<{ status: number; body: Uint8Array }>;
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
   loadItem(key: string): Promise<string | null>;
   saveItem(key: string, value: string): Promise<void>;
 }
 
-export interface WalletHandle {
-  address: string;
-  getBalance(): Promise<string>;
-  signPayment(payment: string): Promise<string>;
-  submitPayment(transaction: string, onDebited: () => void): Promise<string>;
-}
+export type MethodName =
+  | "getBalance"
+  | "getTariff"
+  | "generateKey"
+  | "pay"
+  | "lookUpKey"
+  | "cancelKey"
+  | "signPayment"
+  | "submitPayment"
+  | "close";
 
-type OpenWallet = (config: string, host: Host) => Promise<WalletHandle>;
+export type WalletHandle = { address: string } & Record<MethodName, (request: string, notify: () => void) => Promise<string>>;
+
+export interface Module {
+  openWallet(config: string, host: Host): Promise<WalletHandle>;
+  formatAmount(minorUnits: string, currencyCode: string, decimals: number): string;
+}
 
 /** The runtime that wasm_exec.js defines. */
 declare const Go: new () => {
   argv: string[];
-  importObject: WebAssembly.Imports;
+  importObject: { gojs: Record<string, (stackPointer: number) => void> };
+  _scheduledTimeouts: Map<number, { unref?(): void }>;
   run(instance: WebAssembly.Instance): Promise<void>;
 };
 
@@ -42,9 +51,15 @@ async function readCompressedModule(): Promise<Blob> {
   return response.blob();
 }
 
-async function startModule(): Promise<OpenWallet> {
+async function startModule(): Promise<Module> {
   const stream = (await readCompressedModule()).stream().pipeThrough(new DecompressionStream("gzip"));
   const go = new Go();
+  // The client follows epochs in the background. Its timers must not keep a Node.js process from exiting.
+  const scheduleTimeout = go.importObject.gojs["runtime.scheduleTimeoutEvent"];
+  go.importObject.gojs["runtime.scheduleTimeoutEvent"] = (stackPointer) => {
+    scheduleTimeout(stackPointer);
+    go._scheduledTimeouts.forEach((timer) => timer.unref?.());
+  };
   const { instance } = await WebAssembly.instantiate(await new Response(stream).arrayBuffer(), go.importObject);
   return new Promise((resolve, reject) => {
     Object.assign(globalThis, { [callbackName]: resolve });
@@ -53,10 +68,10 @@ async function startModule(): Promise<OpenWallet> {
   });
 }
 
-let started: Promise<OpenWallet> | undefined;
+let started: Promise<Module> | undefined;
 
 /** Starts the module once. After a failure the next call tries again. */
-export function loadModule(): Promise<OpenWallet> {
+export function loadModule(): Promise<Module> {
   started ??= startModule().catch((error) => {
     started = undefined;
     throw error;

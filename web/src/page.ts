@@ -1,9 +1,13 @@
 // The wallet page of the devnet. It is not part of the npm package.
 
-import { type Network, type SignedPayment, Wallet, createSigner } from "./index.js";
+import { type Network, type Tariff, Wallet, createSigner } from "./index.js";
+import { type PendingPayment, PendingPayments } from "./page_pending.js";
 
 const refreshIntervalMs = 2000;
 const faucetAmount = "1000000";
+
+/** The tariff that the page shows, and so the one that a payment is signed under. */
+let shownTariff: Tariff | undefined;
 
 function findElement<T extends HTMLElement = HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
@@ -13,6 +17,39 @@ function showText(id: string, text: string, state = ""): void {
   const element = findElement(id);
   element.textContent = text;
   element.dataset["state"] = state;
+}
+
+function readInput(id: string): string {
+  return findElement<HTMLInputElement>(id).value;
+}
+
+function formatAmount(tariff: Tariff, minorUnits: bigint): string {
+  return tariff.formatAmount(minorUnits).replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
+}
+
+/** Returns the amount of the form in minor units. It is typed in the currency, if the network names one. */
+function parseAmount({ currency }: Tariff): bigint {
+  const decimals = currency?.decimals ?? 0;
+  // With three or more decimals, a comma could also separate thousands.
+  const [, whole, fraction = ""] = (decimals < 3 ? /^(\d+)(?:[.,](\d+))?$/ : /^(\d+)(?:\.(\d+))?$/).exec(readInput("amount").trim()) ?? [];
+  if (whole === undefined || fraction.length > decimals) {
+    throw new Error(`The amount must be ${decimals === 0 ? "a whole number" : `a number with at most ${decimals} decimals`}, without separators for thousands`);
+  }
+  return BigInt(whole + fraction.padEnd(decimals, "0"));
+}
+
+/** Shows what Send would cost. */
+function showCost(): void {
+  if (shownTariff === undefined) {
+    return;
+  }
+  const fee = formatAmount(shownTariff, shownTariff.fee);
+  try {
+    const amount = parseAmount(shownTariff);
+    showText("cost", `${formatAmount(shownTariff, amount)} plus a fee of ${fee}: ${formatAmount(shownTariff, amount + shownTariff.fee)}`);
+  } catch {
+    showText("cost", `Fee: ${fee}`); // Send reports an invalid amount.
+  }
 }
 
 function formatError(error: unknown): string {
@@ -39,10 +76,13 @@ async function refreshBalance(wallet: Wallet): Promise<void> {
   try {
     const balance = await wallet.getBalance();
     performance.measure("balance", { start: startedAt });
-    showText("balance", balance.amount.toLocaleString("en-US"));
+    shownTariff = await wallet.getTariff();
+    showText("balance", formatAmount(shownTariff, balance.amount));
+    showText("unit", shownTariff.currency?.code ?? "minor units");
+    showCost();
     const block = `epoch ${balance.epoch}, height ${balance.height}, ${balance.time.toLocaleTimeString()}`;
     if (balance.isStale) {
-      showText("proof", `Stale: the shard has certified nothing since ${block}`, "failed");
+      showText("proof", `Stale: ${balance.clockWarning ?? `the shard has certified nothing since ${block}`}`, "failed");
     } else {
       showText("proof", `Verified ${balance.exists ? "" : "to have no account yet "}at ${block}`, "verified");
     }
@@ -61,25 +101,30 @@ async function runAction(wallet: Wallet, action: () => Promise<void>): Promise<v
   controls.disabled = false;
 }
 
-/** Submits the payment stored under storageKey until its result is final, so that a reload never pays twice. */
-async function finishPayment(wallet: Wallet, storageKey: string): Promise<void> {
-  for (let stored; (stored = localStorage.getItem(storageKey)) !== null; ) {
-    const payment: SignedPayment = JSON.parse(stored);
-    showText("result", `Sending ${payment.id}`);
-    const result = await wallet.submitPayment(payment, () => showText("result", `Debited, waiting for the recipient's shard: ${payment.id}`));
-    const status = result.reason === undefined ? result.status : `${result.status} (${result.reason})`;
-    showText("result", `Payment ${status}: ${result.id}`, result.status === "settled" ? "verified" : "failed");
+/** Submits payment until its result is final. */
+async function finishPayment(wallet: Wallet, payment: PendingPayment): Promise<void> {
+  const subject = payment.description === undefined ? "" : ` (${payment.description})`;
+  for (;;) {
+    showText("result", `Sending${subject}: ${payment.id}`);
+    const result = await wallet.submitPayment(payment, () => showText("result", `Debited, waiting for the recipient's shard${subject}: ${payment.id}`));
+    const reason = result.reason === undefined ? "" : `. Reason: ${result.reason}`;
+    showText("result", `Payment ${result.status}${subject}: ${result.id}${reason}`, result.status === "settled" ? "verified" : "failed");
     if (result.isFinal) {
-      localStorage.removeItem(storageKey);
-    } else {
-      await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+      return;
     }
+    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
   }
 }
 
-async function signFormPayment(wallet: Wallet): Promise<SignedPayment> {
-  const readInput = (id: string) => findElement<HTMLInputElement>(id).value;
-  return wallet.signPayment({ recipient: readInput("recipient").trim(), amount: BigInt(readInput("amount")), reference: readInput("reference") });
+/** Signs the payment of the form under a new key and the fee that is shown. */
+async function signFormPayment(wallet: Wallet): Promise<PendingPayment> {
+  const tariff = shownTariff;
+  if (tariff === undefined) {
+    throw new Error("The fee is not verified yet");
+  }
+  const [recipient, amount] = [readInput("recipient").trim(), parseAmount(tariff)];
+  const signed = await wallet.signPayment({ recipient, amount, reference: readInput("reference"), maxFee: tariff.fee });
+  return { ...signed, description: `${formatAmount(tariff, amount)} to ${recipient}` };
 }
 
 async function requestFunds(wallet: Wallet, faucetUrl: string): Promise<void> {
@@ -97,19 +142,26 @@ async function startPage(): Promise<void> {
   const shard = Number(parameters.get("shard") ?? 0);
   const mode = parameters.has("strict") ? "strict" : "hops";
   const wallet = await Wallet.open({ network, shard, mode, signer: await createSigner(await loadKeys()), storage: localStorage });
-  const storageKey = `nalora/${network.id}/pending/v1/${wallet.address}`;
+  const pending = new PendingPayments(network.id, wallet.address, (payment) => finishPayment(wallet, payment));
   showText("network", `${network.genesis.name}, shard ${shard} of ${network.genesis.shards.length}`);
   showText("address", wallet.address);
   findElement("fund").hidden = network.faucet === "";
   findElement("fund").onclick = () => runAction(wallet, () => requestFunds(wallet, new URL(network.faucet).pathname));
-  findElement("payment").onsubmit = (event) => {
+  const form = findElement<HTMLFormElement>("payment");
+  form.oninput = showCost;
+  form.onsubmit = (event) => {
     event.preventDefault();
+    if (findElement<HTMLFieldSetElement>("controls").disabled) {
+      return;
+    }
     void runAction(wallet, async () => {
-      localStorage.setItem(storageKey, JSON.stringify(await signFormPayment(wallet)));
-      await finishPayment(wallet, storageKey);
+      const payment = await signFormPayment(wallet);
+      form.reset(); // A payment can settle between the taps of a double tap. The second one then finds no payment to send.
+      showCost();
+      await pending.addPayment(payment);
     });
   };
-  void runAction(wallet, () => finishPayment(wallet, storageKey));
+  void runAction(wallet, () => pending.resumePayments());
   for (;;) {
     await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
     await refreshBalance(wallet);

@@ -52,31 +52,68 @@ export interface Balance {
   epoch: number;
   height: number;
   time: Date;
+  /** Present if the gateways say that the local clock is wrong, which can make a current balance look stale. */
+  clockWarning?: string;
+}
+
+/** How people read amounts. One major unit is 10 ** decimals minor units. */
+export interface Currency {
+  code: string;
+  decimals: number;
+}
+
+/** The verified fee and currency of the account's shard. Both change only between epochs. */
+export interface Tariff {
+  /** What each payment costs, in minor units. */
+  fee: bigint;
+  /** Absent if the network names none. */
+  currency?: Currency;
+  /** Returns "25.00 EUR" for 2500n, or "2500 minor units" without a currency. */
+  formatAmount(minorUnits: bigint): string;
 }
 
 export interface Payment {
+  /**
+   * Names the payment within its account, in 1 to 255 bytes of UTF-8: use the ID of your own record. One key pays once, from
+   * any device. The default is a new random key, so equal payments without a key are separate payments.
+   */
+  key?: string;
   recipient: string;
   /** In minor units. */
   amount: bigint;
   /** At most 64 bytes of UTF-8, which reach the payee. */
   reference?: string;
+  /** The highest fee that the payment may cost, in minor units. The default is the fee in force. */
+  maxFee?: bigint;
 }
 
 /** Store it as JSON until its result is final. Submitting it again can never pay twice. */
 export interface SignedPayment {
   id: string;
   transaction: string;
+  /** Absent in a payment that version 0.1 signed. */
+  key?: string;
 }
 
-/** All but "unknown" are proved. After "unknown" or "debited", submit the same SignedPayment again. */
-export type Status = "settled" | "rejected" | "not_executed" | "debited" | "unknown";
+/**
+ * - settled, rejected, not_executed: final and proved.
+ * - debited: proved. The recipient's shard will credit it.
+ * - conflict: the key names a payment with another recipient, amount or reference.
+ * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute. Repeat the call with the same key or SignedPayment.
+ */
+export type Status = "settled" | "rejected" | "not_executed" | "debited" | "conflict" | "refused" | "unknown";
 
 export interface PaymentResult {
+  /** The transaction that executed, or else the newest one that was signed. Empty if there is none. */
   id: string;
   status: Status;
   isFinal: boolean;
   /** Why it was rejected, or why the result is not final. */
   reason?: string;
+}
+
+export interface KeyResult extends PaymentResult {
+  key: string;
 }
 
 /**

@@ -1,15 +1,13 @@
 // Usage: node fork.js PAGE_URL PAGE_URL. The gateways of the two pages serve different histories of one shard.
 
 import assert from "node:assert/strict";
-import { Wallet, createSigner } from "@nalora/light-client";
+import { Wallet } from "@nalora/light-client";
+import { generateOptions } from "./browser.js";
 
 const [firstUrl, secondUrl] = process.argv.slice(2);
-const network = await (await fetch(new URL("network.json", firstUrl))).json();
-const keys = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
 const items = new Map();
 const options = {
-  network,
-  signer: await createSigner(keys),
+  ...(await generateOptions(firstUrl, 0)),
   storage: /** @type {import("@nalora/light-client").CheckpointStorage} */ ({
     getItem: (key) => items.get(key) ?? null,
     setItem: (key, value) => void items.set(key, value),

@@ -1,49 +1,70 @@
 //go:build js && wasm
 
-// Command wasm is the light client for JavaScript. web/src/index.ts is its only caller.
-//
-// It speaks the gateways' JSON API through a function of the host instead of importing package client,
-// whose HTTP/2 and protobuf stacks would multiply the module's size.
+// Command wasm exposes package client to JavaScript. web/src/index.ts is its only caller.
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"syscall/js"
+	"time"
 
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
-// main passes openWallet to the global function that its argument names, and then serves calls.
+// callTimeout bounds each method. It leaves client.Options.QueryTimeout for each shard of a payment.
+const callTimeout = 2 * lightclient.DefaultQueryTimeout
+
+// main passes the Module of web/src/module.ts to the global function that its argument names, and then serves calls.
 func main() {
-	js.Global().Call(os.Args[1], exportFunction(func(arguments []js.Value) (any, error) {
-		opened, err := openWallet(arguments[0].String(), arguments[1])
-		if err != nil {
-			return nil, err
-		}
-		return map[string]any{
-			"address":    opened.address.String(),
-			"getBalance": exportFunction(func([]js.Value) (any, error) { return encodeJSON(opened.getBalance()) }),
-			"signPayment": exportFunction(func(arguments []js.Value) (any, error) {
-				return encodeJSON(opened.signPayment(arguments[0].String()))
-			}),
-			"submitPayment": exportFunction(func(arguments []js.Value) (any, error) {
-				return encodeJSON(opened.submitPayment(arguments[0].String(), arguments[1]))
-			}),
-		}, nil
-	}))
+	js.Global().Call(os.Args[1], map[string]any{
+		"openWallet": exportFunction(func(arguments []js.Value) (any, error) {
+			opened, err := openWallet(arguments[0].String(), arguments[1])
+			if err != nil {
+				return nil, err
+			}
+			return map[string]any{
+				"address":       opened.account.GetAddress().String(),
+				"getBalance":    exportMethod(opened.getBalance),
+				"getTariff":     exportMethod(opened.getTariff),
+				"generateKey":   exportMethod(opened.generateKey),
+				"pay":           exportMethod(opened.pay),
+				"lookUpKey":     exportMethod(opened.lookUpKey),
+				"cancelKey":     exportMethod(opened.cancelKey),
+				"signPayment":   exportMethod(opened.signPayment),
+				"submitPayment": exportMethod(opened.submitPayment),
+				"close":         exportMethod(opened.close),
+			}, nil
+		}),
+		"formatAmount": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+			amount, _ := strconv.ParseUint(arguments[0].String(), 10, 64) // The caller has checked the range.
+			return protocol.Currency{Code: arguments[1].String(), Decimals: uint8(arguments[2].Int())}.FormatAmount(amount)
+		}),
+	})
 	select {}
 }
 
-func encodeJSON(value any, err error) (string, error) {
-	if err != nil {
-		return "", err
-	}
-	encoded, err := json.Marshal(value)
-	return string(encoded), err
+// exportMethod returns a JavaScript function from a request to a response, both in JSON. Its second parameter is a callback.
+func exportMethod[Request any](method func(ctx context.Context, request Request, notify func()) (any, error)) js.Func {
+	return exportFunction(func(arguments []js.Value) (any, error) {
+		var request Request
+		if err := json.Unmarshal([]byte(arguments[0].String()), &request); err != nil {
+			return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+		}
+		ctx, cancel := context.WithTimeoutCause(context.Background(), callTimeout, errTimeout)
+		defer cancel()
+		response, err := method(ctx, request, func() { arguments[1].Invoke() })
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := json.Marshal(response)
+		return string(encoded), err
+	})
 }
 
 // exportFunction returns a JavaScript function whose promise rejects with an object {code, message}.
@@ -64,54 +85,20 @@ func exportFunction(function func(arguments []js.Value) (any, error)) js.Func {
 	})
 }
 
-var errInvalidInput = errors.New("invalid input")
+var (
+	errInvalidInput = errors.New("invalid input")
+	errTimeout      = fmt.Errorf("no final answer within %d s", callTimeout/time.Second)
+)
 
 // classifyError returns an ErrorCode of web/src/types.ts.
 func classifyError(err error) string {
 	switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
 	case isHalted:
 		return "conflict"
-	case errors.Is(err, errInvalidInput), errors.Is(err, protocol.ErrInvalidGenesis):
+	case errors.Is(err, errInvalidInput), errors.Is(err, protocol.ErrInvalidPaymentKey):
 		return "invalid_input"
 	case errors.Is(err, lightclient.ErrUnconfirmed):
 		return "unconfirmed"
 	}
 	return "unavailable"
-}
-
-// awaitPromise blocks the calling goroutine until promise settles.
-func awaitPromise(promise js.Value) (value js.Value, err error) {
-	done := make(chan struct{})
-	onValue := js.FuncOf(func(_ js.Value, arguments []js.Value) any { value = arguments[0]; close(done); return nil })
-	defer onValue.Release()
-	onError := js.FuncOf(func(_ js.Value, arguments []js.Value) any {
-		err = fmt.Errorf("%s", js.Global().Call("String", arguments[0]).String())
-		close(done)
-		return nil
-	})
-	defer onError.Release()
-	promise.Call("then", onValue, onError)
-	<-done
-	return value, err
-}
-
-// awaitBytes is awaitPromise for a promise of a Uint8Array.
-func awaitBytes(promise js.Value) ([]byte, error) {
-	array, err := awaitPromise(promise)
-	if err != nil {
-		return nil, err
-	}
-	return copyFromArray(array), nil
-}
-
-func copyFromArray(array js.Value) []byte {
-	data := make([]byte, array.Length())
-	js.CopyBytesToGo(data, array)
-	return data
-}
-
-func copyToArray(data []byte) js.Value {
-	array := js.Global().Get("Uint8Array").New(len(data))
-	js.CopyBytesToJS(array, data)
-	return array
 }

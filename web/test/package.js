@@ -1,0 +1,87 @@
+// Usage: node package.js PAGE_URL. The network is that of page.js. The process must exit without closing its wallets.
+
+import assert from "node:assert/strict";
+import { mock, test } from "node:test";
+import { Wallet } from "@nalora/light-client";
+import { generateOptions, requestFunds } from "./browser.js";
+
+const pageUrl = process.argv[2];
+const fee = 10n;
+const initialBalance = 10_000n;
+
+/** Returns two wallets of one funded account that share nothing but the key, and an address on another shard. */
+async function openDevices() {
+  const options = await generateOptions(pageUrl, 0);
+  const devices = [await Wallet.open(options), await Wallet.open(options)];
+  await requestFunds(pageUrl, devices[0].address, initialBalance);
+  return { devices, recipient: (await Wallet.open(await generateOptions(pageUrl, 1))).address };
+}
+
+void test("invalid input is refused before anything is sent", async () => {
+  await assert.rejects(Wallet.open(await generateOptions(pageUrl, 99)), { name: "NaloraError", code: "invalid_input" });
+  const { devices: [wallet], recipient } = await openDevices();
+  for (const invalid of [{ key: "" }, { key: "k".repeat(256) }, { amount: 0n }, { amount: -1n }, { amount: initialBalance }, { maxFee: fee - 1n }]) {
+    await assert.rejects(wallet.pay({ recipient, amount: 1n, ...invalid }), { code: "invalid_input" });
+  }
+  await assert.rejects(wallet.cancelKey(""), { code: "invalid_input" });
+  assert.equal((await wallet.getBalance()).amount, initialBalance);
+});
+
+void test("the tariff names the fee and the currency", async () => {
+  const tariff = await (await Wallet.open(await generateOptions(pageUrl, 0))).getTariff();
+  assert.deepEqual([tariff.fee, tariff.currency, tariff.formatAmount(2500n)], [fee, { code: "EUR", decimals: 2 }, "25.00 EUR"]);
+  assert.throws(() => tariff.formatAmount(-1n), { code: "invalid_input" });
+});
+
+void test("one key pays once from any device", async () => {
+  const { devices, recipient } = await openDevices();
+  const payment = { key: "invoice-1", recipient, amount: initialBalance - fee };
+  assert.equal((await devices[0].lookUpKey(payment.key)).status, "unknown");
+  const [first, second] = await Promise.all(devices.map((device) => device.pay(payment)));
+  assert.deepEqual(first, { key: payment.key, id: first.id, status: "settled", isFinal: true });
+  for (const repeated of [second, await devices[1].pay(payment), await devices[1].lookUpKey(payment.key), await devices[0].cancelKey(payment.key)]) {
+    assert.deepEqual(repeated, first);
+  }
+  const conflict = await devices[0].pay({ ...payment, amount: 1n });
+  assert.deepEqual([conflict.status, conflict.isFinal], ["conflict", false]);
+  assert.equal((await devices[0].getBalance()).amount, 0n);
+});
+
+void test("equal payments without a key are separate, even if signed in one millisecond", async () => {
+  const { devices, recipient } = await openDevices();
+  mock.timers.enable({ apis: ["Date"], now: Date.now() });
+  const signedPayments = await Promise.all(devices.map((device) => device.signPayment({ recipient, amount: 1n })));
+  mock.timers.reset();
+  let debitedCount = 0;
+  for (const signed of signedPayments) {
+    assert.deepEqual(await devices[0].submitPayment(signed, () => debitedCount++), { id: signed.id, status: "settled", isFinal: true });
+  }
+  assert.equal(debitedCount, 2);
+  const results = await Promise.all(devices.map((device) => device.pay({ recipient, amount: 1n })));
+  assert.deepEqual(results.map((result) => result.status), ["settled", "settled"]);
+  await devices[0].lookUpKey(results[1].key); // The next balance reflects what this device has verified.
+  assert.equal((await devices[0].getBalance()).amount, initialBalance - 4n * (1n + fee));
+});
+
+void test("a fee above the limit is not charged, and the key stays usable", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  const payment = { key: await wallet.generateKey(), recipient, amount: 1n };
+  const refused = await wallet.pay({ ...payment, maxFee: fee - 1n });
+  assert.deepEqual([refused.status, refused.isFinal], ["refused", false]);
+  assert.equal((await wallet.pay({ ...payment, maxFee: fee })).status, "settled");
+  assert.equal((await wallet.getBalance()).amount, initialBalance - 1n - fee);
+});
+
+void test("an expired payment is not_executed only after its key is cancelled", async () => {
+  const { devices, recipient } = await openDevices();
+  mock.timers.enable({ apis: ["Date"], now: Date.now() - 11 * 60_000 });
+  const signed = await devices[0].signPayment({ recipient, amount: 1n });
+  assert.match((await devices[0].getBalance()).clockWarning ?? "", /clock is .* behind/);
+  mock.timers.reset();
+  const stranger = await Wallet.open(await generateOptions(pageUrl, 0));
+  assert.equal((await stranger.submitPayment(signed)).status, "unknown");
+  assert.deepEqual(await devices[0].submitPayment(signed), { id: signed.id, status: "not_executed", isFinal: true });
+  assert.equal((await devices[1].pay({ key: signed.key, recipient, amount: 1n })).status, "not_executed");
+  await devices[0].close();
+  await assert.rejects(devices[0].getBalance(), { code: "unavailable" });
+});

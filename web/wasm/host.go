@@ -1,0 +1,76 @@
+//go:build js && wasm
+
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"syscall/js"
+
+	"github.com/nalora/nalora/internal/jsbridge"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// evidenceSuffix extends a checkpoint's storage key to that of the first checkpoint with Evidence, so that
+// other wallets with the same storage do not overwrite it.
+const evidenceSuffix = "/evidence"
+
+// host is a Host of web/src/module.ts. It implements lightclient.Store and client.Signer.
+type host struct {
+	functions js.Value
+	publicKey protocol.PublicKey
+}
+
+func (h host) callFunction(name string, arguments ...any) (js.Value, error) {
+	return jsbridge.Await(context.Background(), h.functions.Call(name, arguments...))
+}
+
+func buildStorageKey(network protocol.NetworkID, shard protocol.ShardID) string {
+	return fmt.Sprintf("nalora/%s/checkpoint/%d", network, shard)
+}
+
+func (h host) LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID) (*lightclient.Checkpoint, error) {
+	key := buildStorageKey(network, shard)
+	stored, err := h.callFunction("loadItem", key+evidenceSuffix)
+	if err == nil && stored.IsNull() {
+		stored, err = h.callFunction("loadItem", key)
+	}
+	if err != nil || stored.IsNull() {
+		return nil, err
+	}
+	checkpoint := &lightclient.Checkpoint{}
+	return checkpoint, decodeBase64(stored.String(), checkpoint)
+}
+
+func (h host) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
+	key := buildStorageKey(checkpoint.Network, checkpoint.Document.Shard)
+	if checkpoint.Evidence != nil {
+		key += evidenceSuffix
+		if stored, err := h.callFunction("loadItem", key); err == nil && !stored.IsNull() {
+			return nil
+		}
+	}
+	_, err := h.callFunction("saveItem", key, base64.StdEncoding.EncodeToString(codec.Encode(checkpoint)))
+	return err
+}
+
+func (h host) PublicKey() protocol.PublicKey { return h.publicKey }
+
+func (h host) Sign(ctx context.Context, message []byte) (signed protocol.Signature, err error) {
+	array, err := jsbridge.Await(ctx, h.functions.Call("sign", jsbridge.CopyToArray(message)))
+	if err == nil {
+		err = codec.Decode(jsbridge.CopyFromArray(array), &signed)
+	}
+	return signed, err
+}
+
+func decodeBase64(text string, value codec.Value) error {
+	data, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(data, value)
+}

@@ -1,0 +1,168 @@
+//go:build js && wasm
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// paymentRequest is Payment of web/src/types.ts.
+type paymentRequest struct {
+	Key       *string          `json:"key"`
+	Recipient protocol.Address `json:"recipient"`
+	Amount    uint64           `json:"amount,string"`
+	Reference string           `json:"reference"`
+	MaxFee    *uint64          `json:"maxFee,string"`
+}
+
+// signedPayment is SignedPayment of web/src/types.ts. One that version 1 signed has a nonce instead of a key.
+type signedPayment struct {
+	ID          protocol.Hash `json:"id"`
+	Transaction []byte        `json:"transaction"`
+	Key         string        `json:"key"`
+}
+
+// paymentResult is PaymentResult of web/src/types.ts, or with Key a KeyResult.
+type paymentResult struct {
+	Key     string        `json:"key,omitempty"`
+	ID      string        `json:"id"`
+	Status  client.Status `json:"status"`
+	IsFinal bool          `json:"isFinal"`
+	Reason  string        `json:"reason,omitempty"`
+}
+
+func convertResult(result client.Result) paymentResult {
+	converted := paymentResult{Key: result.Key, Status: result.Status, IsFinal: result.Status.IsFinal()}
+	if result.ID != (protocol.Hash{}) {
+		converted.ID = result.ID.String()
+	}
+	if result.Status == client.StatusRejected {
+		converted.Reason = result.Receipt.Reason.String()
+	} else if result.Err != nil {
+		converted.Reason = result.Err.Error()
+	}
+	return converted
+}
+
+// preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.
+func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (payment client.Payment, err error) {
+	payment = client.Payment{Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference), MaxFee: request.MaxFee}
+	if err := w.account.ValidatePayment(payment); err != nil {
+		return payment, fmt.Errorf("%w: %w", errInvalidInput, err)
+	}
+	if request.Key != nil {
+		payment.Key = *request.Key
+		_, err := protocol.HashPaymentKey(w.account.GetAddress(), payment.Key) // An empty key must not mean a random one.
+		return payment, err
+	}
+	balance, _, err := w.readBalance(ctx)
+	if err != nil {
+		return payment, err
+	}
+	tariff, err := w.client.GetTariff(ctx, w.account.GetAddress().Shard)
+	if err != nil {
+		return payment, err
+	}
+	formatAmount := tariff.Currency.FormatAmount
+	if payment.MaxFee != nil && *payment.MaxFee < tariff.Fee {
+		return payment, fmt.Errorf("%w: the fee of %s exceeds maxFee, %s", errInvalidInput, formatAmount(tariff.Fee), formatAmount(*payment.MaxFee))
+	}
+	if balance.Account.Balance < payment.Amount+tariff.Fee {
+		return payment, fmt.Errorf("%w: %s plus the fee of %s exceeds the balance of %s",
+			errInvalidInput, formatAmount(payment.Amount), formatAmount(tariff.Fee), formatAmount(balance.Account.Balance))
+	}
+	payment.Key, err = w.account.GenerateKey(ctx)
+	return payment, err
+}
+
+func (w *wallet) generateKey(ctx context.Context, _ struct{}, _ func()) (any, error) {
+	return w.account.GenerateKey(ctx)
+}
+
+// pay fails only before anything is sent. Later errors are the reason of a result, which holds the key.
+func (w *wallet) pay(ctx context.Context, request paymentRequest, _ func()) (any, error) {
+	payment, err := w.preparePayment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	result, _ := w.account.Pay(ctx, payment)
+	return convertResult(result), nil
+}
+
+func (w *wallet) lookUpKey(ctx context.Context, key string, _ func()) (any, error) {
+	result, err := w.account.LookUpKey(ctx, key)
+	if errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	return convertResult(result), err
+}
+
+func (w *wallet) cancelKey(ctx context.Context, key string, _ func()) (any, error) {
+	if _, err := protocol.HashPaymentKey(w.account.GetAddress(), key); err != nil {
+		return nil, err
+	}
+	result, _ := w.account.CancelKey(ctx, key)
+	return convertResult(result), nil
+}
+
+func (w *wallet) signPayment(ctx context.Context, request paymentRequest, _ func()) (any, error) {
+	payment, err := w.preparePayment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := w.account.SignPayment(ctx, payment)
+	if err != nil {
+		return nil, err
+	}
+	return signedPayment{ID: transaction.ID, Transaction: transaction.Bytes(), Key: payment.Key}, nil
+}
+
+func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notifyDebited func()) (any, error) {
+	transaction := &protocol.Transaction{}
+	if err := codec.Decode(payment.Transaction, transaction); err != nil {
+		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	}
+	submission := client.Submission{Transaction: transaction, OnDebited: func(client.Result) { notifyDebited() }}
+	result, _ := w.client.Execute(ctx, submission)
+	if result.Status == client.StatusRefused && transaction.Sender == w.account.GetAddress() {
+		if w.resolveRefusal(ctx, transaction, payment.Key).Receipt != nil {
+			result, _ = w.client.Execute(ctx, submission)
+		}
+	}
+	switch {
+	case result.Status == client.StatusRefused:
+		result.Status = client.StatusUnknown
+	case result.Status == client.StatusNotExecuted:
+		result.ID = transaction.ID // Not that of a cancellation.
+	case transaction.PaymentKey.IsZero() && result.ID != transaction.ID && result.Receipt != nil:
+		// Version 1 chose the nonce for its caller, and signed each payment once: an equal one under that nonce is another.
+		result = client.Result{ID: transaction.ID, Status: client.StatusNotExecuted}
+	}
+	return convertResult(result), nil
+}
+
+// resolveRefusal uses up the key or nonce of a refused transaction of this account, so that it gets a final result. It
+// signs the payment again until its expiry, which renews a stale point, and cancels it from then on.
+func (w *wallet) resolveRefusal(ctx context.Context, transaction *protocol.Transaction, key string) (result client.Result) {
+	hashedKey, _ := protocol.HashPaymentKey(transaction.Sender, key) // It is zero without a key.
+	switch isExpired := time.Now().After(transaction.ValidUntil.Time()); {
+	case isExpired && transaction.PaymentKey.IsZero():
+		result, _ = w.account.CancelNonce(ctx, transaction.Nonce)
+	case transaction.PaymentKey.IsZero() || transaction.PaymentKey != hashedKey:
+	case isExpired:
+		result, _ = w.account.CancelKey(ctx, key)
+	default:
+		result, _ = w.account.Pay(ctx, client.Payment{
+			Key: key, Recipient: transaction.Recipient, Amount: transaction.Amount, Reference: transaction.Payload,
+			MaxFee: &transaction.MaxFee, ValidUntil: transaction.ValidUntil.Time(),
+		})
+	}
+	return result
+}
