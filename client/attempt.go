@@ -158,6 +158,9 @@ func (a *attempt) finishAttempt(cause error) {
 	l := a.lane
 	unanswered := slices.DeleteFunc(a.batch, func(pending *transfer) bool { return pending == nil })
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
+	if len(unanswered) > 0 && l.client.ctx.Err() == nil {
+		a.route.connection.streamErr.Store(&cause)
+	}
 	l.mutex.Lock()
 	l.attemptCount--
 	a.route.attemptCount--

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -68,6 +70,48 @@ func TestServerWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
 			require.Equal(t, test.isNamed, strings.Contains(err.Error(), "did not answer over HTTP/2"), "%v", err)
 		})
 	}
+}
+
+// payThrough returns the error of a payment to a network whose only gateway is server.
+func payThrough(t *testing.T, server *httptest.Server) error {
+	ledger := ledgertest.NewNetwork(ledgertest.Options{})
+	network, err := NewNetwork(ledger.Genesis, []Gateway{{URL: server.URL, Operator: "a"}})
+	require.NoError(t, err)
+	opened, err := New(network, Options{})
+	require.NoError(t, err)
+	defer opened.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		for opened.connections[0][0].streamErr.Load() == nil && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	payer := ledger.GetAccount(0, 1)
+	_, err = opened.OpenAccount(AccountConfig{Address: payer.Address, Signer: NewKeySigner(payer.Key)}).Pay(ctx,
+		Payment{Recipient: ledger.GetAccount(0, 2).Address, Amount: 1, Nonce: 1, MaxFee: new(uint64(0))})
+	require.ErrorIs(t, err, context.Canceled)
+	return err
+}
+
+func TestAbandonedPaymentNamesTheGatewaysFailure(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	require.Regexp(t, "did not answer over HTTP/2.*"+server.URL, payThrough(t, server).Error())
+}
+
+func TestAbandonedPaymentNamesAWrongClock(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+		writer.WriteHeader(http.StatusBadRequest)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	defer server.Close()
+	clockErr, isNamed := errors.AsType[*ClockError](payThrough(t, server))
+	require.True(t, isNamed)
+	require.InDelta(t, -time.Hour, clockErr.Offset, float64(time.Minute))
 }
 
 func TestClockIsBlamedOnlyIfEveryGatewayDisagreesWithIt(t *testing.T) {

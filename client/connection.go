@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -33,6 +34,7 @@ type connection struct {
 	transport
 	network     protocol.NetworkID
 	clockOffset clockOffset
+	streamErr   atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
 	source      lightclient.Gateway
 	serviceOnce sync.Once
 	service     api.GatewayServiceClient

@@ -79,6 +79,7 @@ func (a *attempt) recordProgress(resultCount int) {
 	if l.isSilent {
 		l.resumedAt = now
 	}
+	a.route.connection.streamErr.Store(nil)
 	a.hasResult = true
 	l.isSilent = false
 	l.timeoutCount = 0

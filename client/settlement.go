@@ -104,7 +104,8 @@ func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, 
 }
 
 func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
-	return awaitResult(ctx, Callbacks{}, func(callbacks Callbacks) (Result, error) { return s.start(ctx, callbacks) })
+	return s.account.client.awaitResult(ctx, &s.content, Callbacks{},
+		func(callbacks Callbacks) (Result, error) { return s.start(ctx, callbacks) })
 }
 
 // start submits the first signing, and returns what is known without a callback. After an error no callback runs.

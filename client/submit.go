@@ -138,7 +138,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 // submission.OnResult may be nil.
 func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
 	callbacks := Callbacks{OnResult: submission.OnResult, OnDebited: submission.OnDebited}
-	return awaitResult(ctx, callbacks, func(callbacks Callbacks) (Result, error) {
+	return c.awaitResult(ctx, &submission.Transaction.TransactionContent, callbacks, func(callbacks Callbacks) (Result, error) {
 		submission.OnResult, submission.OnDebited = callbacks.OnResult, callbacks.OnDebited
 		return submission.newResult(StatusUnknown, nil), c.Submit(ctx, submission)
 	})
@@ -146,7 +146,9 @@ func (c *Client) Execute(ctx context.Context, submission Submission) (Result, er
 
 // awaitResult waits until ctx ends for the result of the payment that start begins. start returns what is known
 // without a callback. Either of callbacks may be nil.
-func awaitResult(ctx context.Context, callbacks Callbacks, start func(Callbacks) (Result, error)) (Result, error) {
+func (c *Client) awaitResult(
+	ctx context.Context, content *protocol.TransactionContent, callbacks Callbacks, start func(Callbacks) (Result, error),
+) (Result, error) {
 	var latest atomic.Pointer[Result]
 	recordResult := func(callback func(Result), result Result) {
 		latest.Store(&result)
@@ -170,13 +172,14 @@ func awaitResult(ctx context.Context, callbacks Callbacks, start func(Callbacks)
 		result = *reported
 	}
 	if result.Err == nil && !result.Status.IsFinal() {
-		result.Err = err
+		result.Err = c.explainResult(content, result.Status, err)
 	}
 	return result, result.Err
 }
 
 func (c *Client) finishTransfer(pending *transfer, result Result) {
 	c.capacity.Release(1)
+	result.Err = c.explainResult(&pending.Transaction.TransactionContent, result.Status, result.Err)
 	pending.OnResult(result)
 }
 

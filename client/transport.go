@@ -109,8 +109,7 @@ func (t *transport) roundTripMultiplexed(request *http.Request) (*http.Response,
 	if isDialFailure || isUntrusted || t.hasHTTP2.Load() || request.Context().Err() != nil || t.clientCtx.Err() != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("%s accepts connections but did not answer over HTTP/2, which a reverse proxy must enable: %w",
-		t.gateway.URL, err)
+	return nil, fmt.Errorf("the server did not answer over HTTP/2, which a reverse proxy must enable: %w", err)
 }
 
 // dialError is a failure to open the connection.

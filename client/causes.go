@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 // minReportedClockOffset is below every offset that makes a request fail.
@@ -65,4 +67,22 @@ func (c *Client) explainError(err error) error {
 		return fmt.Errorf("%w; %w", err, clockErr)
 	}
 	return err
+}
+
+// explainResult adds to err, which ended the wait for content in status, why each gateway that it waited for has failed.
+// Those failures are only text, so that they change no caller's classification of err.
+func (c *Client) explainResult(content *protocol.TransactionContent, status Status, err error) error {
+	shard := content.Sender.Shard
+	if status == StatusDebited {
+		shard = content.Recipient.Shard
+	}
+	if err == nil || (status != StatusUnknown && status != StatusDebited) || int(shard) >= len(c.connections) {
+		return c.explainError(err)
+	}
+	for _, opened := range c.connections[shard] {
+		if failure := opened.streamErr.Load(); failure != nil {
+			err = fmt.Errorf("%w\n%s (%s)", err, (*failure).Error(), opened.gateway.URL)
+		}
+	}
+	return c.explainError(err)
 }
