@@ -74,3 +74,6 @@ balance after 548 epochs (skewed stakes; three runs under load): 0.46 to 0.51 s 
 
 `go install` runs no build step, so the compressed module is committed. Compiling it when the devnet starts would need a toolchain and the sources next to
 a release binary. The browser tests run the committed file, so they fail when a format change makes it incompatible.
+
+The module now contains package `client` after all: [One settlement in the browser](browser-sdk.md). The witness rule was
+replaced too: [Witnesses prove what they know](witness-rule.md).

@@ -106,10 +106,15 @@ func TestPageWakesAfterEighteenMonths(t *testing.T) {
 
 func TestEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{Time: protocol.NewTimestamp(time.Now())})
-	serveHistory := func() string {
-		return historyGateway{shard: clienttest.NewShards(t, network)[0], alterView: func(*protocol.AccountView) {}}.servePage(t)
+	// The delay of a second block makes the histories differ even if both servers read one time from the clock.
+	serveHistory := func(delay time.Duration) string {
+		shard := clienttest.NewShards(t, network)[0]
+		shard.Update(func(chain *ledgertest.Chain) {
+			chain.AppendBlockAt(chain.State.Head().Header.Time.Add(delay), protocol.Body{})
+		})
+		return historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
 	}
-	runScript(t, "fork.js", serveHistory(), serveHistory())
+	runScript(t, "fork.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
 }
 
 func TestPageAndPackageOnTheDevnet(t *testing.T) {

@@ -15,12 +15,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/web"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/web"
 )
 
 const (
@@ -126,7 +125,7 @@ func (l *Local) lockDirectory(context.Context) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
-	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	lock := store.NewDirectoryLock(directory)
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return errors.Join(fmt.Errorf("directory %s is in use by another devnet", directory), err)
 	}

@@ -20,7 +20,8 @@ async function openDevices() {
 void test("invalid input is refused before anything is sent", async () => {
   await assert.rejects(Wallet.open(await generateOptions(pageUrl, 99)), { name: "NaloraError", code: "invalid_input" });
   const { devices: [wallet], recipient } = await openDevices();
-  for (const invalid of [{ key: "" }, { key: "k".repeat(256) }, { amount: 0n }, { amount: -1n }, { amount: initialBalance }, { maxFee: fee - 1n }]) {
+  const invalidAmounts = [0n, -1n, initialBalance].map((amount) => ({ amount }));
+  for (const invalid of [{ key: "" }, { key: "k".repeat(256) }, { maxFee: fee - 1n }, ...invalidAmounts]) {
     await assert.rejects(wallet.pay({ recipient, amount: 1n, ...invalid }), { code: "invalid_input" });
   }
   await assert.rejects(wallet.cancelKey(""), { code: "invalid_input" });
@@ -39,7 +40,8 @@ void test("one key pays once from any device", async () => {
   assert.equal((await devices[0].lookUpKey(payment.key)).status, "unknown");
   const [first, second] = await Promise.all(devices.map((device) => device.pay(payment)));
   assert.deepEqual(first, { key: payment.key, id: first.id, status: "settled", isFinal: true });
-  for (const repeated of [second, await devices[1].pay(payment), await devices[1].lookUpKey(payment.key), await devices[0].cancelKey(payment.key)]) {
+  const later = [await devices[1].pay(payment), await devices[1].lookUpKey(payment.key), await devices[0].cancelKey(payment.key)];
+  for (const repeated of [second, ...later]) {
     assert.deepEqual(repeated, first);
   }
   const conflict = await devices[0].pay({ ...payment, amount: 1n });

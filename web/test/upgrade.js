@@ -14,8 +14,9 @@ const { Wallet: OldWallet } = await import(new URL("dist/index.js", oldFiles).hr
 void test("the old page pays, and the new one finishes the payment that it left pending", () =>
   runInBrowser(async (page) => {
     const payee = await Wallet.open(await generateOptions(pageUrl, 1));
-    await page.route(pageUrl, (route) => route.fetch().then((response) => route.fulfill({ response, path: fileURLToPath(new URL("page/index.html", oldFiles)) })));
-    await page.route(`${pageUrl}dist/*`, (route) => route.fulfill({ path: fileURLToPath(new URL(route.request().url().slice(pageUrl.length), oldFiles)) }));
+    await page.route(`${pageUrl}dist/*`, (route) =>
+      route.fulfill({ path: fileURLToPath(new URL(route.request().url().slice(pageUrl.length), oldFiles)) }),
+    );
     await openFundedPage(page, pageUrl);
     await sendPayment(page, payee.address, "100");
     await waitForText(page, "result", "Payment settled");

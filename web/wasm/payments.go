@@ -53,7 +53,9 @@ func convertResult(result client.Result) paymentResult {
 
 // preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.
 func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (payment client.Payment, err error) {
-	payment = client.Payment{Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference), MaxFee: request.MaxFee}
+	payment = client.Payment{
+		Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference), MaxFee: request.MaxFee,
+	}
 	if err := w.account.ValidatePayment(payment); err != nil {
 		return payment, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
@@ -72,7 +74,8 @@ func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (pa
 	}
 	formatAmount := tariff.Currency.FormatAmount
 	if payment.MaxFee != nil && *payment.MaxFee < tariff.Fee {
-		return payment, fmt.Errorf("%w: the fee of %s exceeds maxFee, %s", errInvalidInput, formatAmount(tariff.Fee), formatAmount(*payment.MaxFee))
+		return payment, fmt.Errorf("%w: the fee of %s exceeds maxFee, %s",
+			errInvalidInput, formatAmount(tariff.Fee), formatAmount(*payment.MaxFee))
 	}
 	if balance.Account.Balance < payment.Amount+tariff.Fee {
 		return payment, fmt.Errorf("%w: %s plus the fee of %s exceeds the balance of %s",
