@@ -60,6 +60,7 @@ linters:
             - github.com/nalora/nalora/internal/failover
             - github.com/nalora/nalora/internal/genesis
             - github.com/nalora/nalora/internal/jsbridge
+            - github.com/nalora/nalora/internal/keyindex
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}
             - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}

@@ -25,7 +25,8 @@ function parseAmount({ currency }) {
     // With three or more decimals, a comma could also separate thousands.
     const [, whole, fraction = ""] = (decimals < 3 ? /^(\d+)(?:[.,](\d+))?$/ : /^(\d+)(?:\.(\d+))?$/).exec(readInput("amount").trim()) ?? [];
     if (whole === undefined || fraction.length > decimals) {
-        throw new Error(`The amount must be ${decimals === 0 ? "a whole number" : `a number with at most ${decimals} decimals`}, without separators for thousands`);
+        const expected = decimals === 0 ? "a whole number" : `a number with at most ${decimals} decimals`;
+        throw new Error(`The amount must be ${expected}, without separators for thousands`);
     }
     return BigInt(whole + fraction.padEnd(decimals, "0"));
 }
@@ -94,7 +95,8 @@ async function finishPayment(wallet, payment) {
     const subject = payment.description === undefined ? "" : ` (${payment.description})`;
     for (;;) {
         showText("result", `Sending${subject}: ${payment.id}`);
-        const result = await wallet.submitPayment(payment, () => showText("result", `Debited, waiting for the recipient's shard${subject}: ${payment.id}`));
+        const showDebit = () => showText("result", `Debited, waiting for the recipient's shard${subject}: ${payment.id}`);
+        const result = await wallet.submitPayment(payment, showDebit);
         const reason = result.reason === undefined ? "" : `. Reason: ${result.reason}`;
         showText("result", `Payment ${result.status}${subject}: ${result.id}${reason}`, result.status === "settled" ? "verified" : "failed");
         if (result.isFinal) {

@@ -92,7 +92,8 @@ export interface SignedPayment {
  * - settled, rejected, not_executed: final and proved.
  * - debited: proved. The recipient's shard will credit it.
  * - conflict: the key names a payment with another recipient, amount or reference.
- * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute. Repeat the call with the same key or SignedPayment.
+ * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute.
+ *   Repeat the call with the same key or SignedPayment.
  */
 export type Status = "settled" | "rejected" | "not_executed" | "debited" | "conflict" | "refused" | "unknown";
 export interface PaymentResult {
