@@ -16,7 +16,7 @@ quoted cell, shifted cells, and which of `Payee` and `Address` is the recipient.
 | Does `Amount (EUR)` select major units? | Yes, from the network's decimals. But `Amount €` had meant minor units, so an old file would pay 100 times as much. | It requires `--decimals`. A `Currency` column never changes the unit, as in payment APIs. |
 | Which symbols are currencies? | All of CLDR's. `K` is the kyat, so `5K` would be 5. | ISO codes, currency signs, and the symbol of the network's currency. |
 | Is a row without an address a total? | Yes if it adds up. Below one payment, so does a second payment that lacks its address. | It also needs a label, or two rows above it and no other text. |
-| Windows-1252 | Falling back to it when the text is not UTF-8. The same byte is `ä` or `д` in other code pages, and a reference cannot be corrected once it is paid. | An error that names `--encoding`. Text in ignored columns does not matter. |
+| Windows-1252 | Falling back to it when the text is not UTF-8. The same byte is `ä` or `д` in other code pages, and a reference cannot be corrected once it is paid. | At first an error for every such byte, which refused what Excel saves by default in Western Europe. Now the bytes on which the Latin code pages agree (`ä`, `é`, `€`) are read, unless a run of three non-ASCII bytes shows another script. The others get an error that names `--encoding`. Text in ignored columns does not matter. |
 
 A workbook cell has a value and a displayed text, and each alone misleads. The value of a reference `00042` is 42. The text of an amount is rounded, and a German
 spreadsheet turns `12.5` into a date whose value is about 46,000. So the reader takes amounts from values and references from text, and refuses an amount whose text is another number.

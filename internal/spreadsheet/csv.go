@@ -2,16 +2,10 @@ package spreadsheet
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
-
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
@@ -24,11 +18,7 @@ var errUnpairedQuote = errors.New(`a quotation mark (") is unpaired or inside an
 
 // openText returns one source for each delimiter.
 func openText(data []byte, encodingName string) (sources []source, err error) {
-	encoding, err := htmlindex.Get(cmp.Or(encodingName, "utf-8"))
-	if err != nil {
-		return nil, fmt.Errorf("--encoding is %.40q, expected a name such as windows-1252, windows-1251 or utf-16le", encodingName)
-	}
-	if data, _, err = transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data); err != nil {
+	if data, err = decodeText(data, encodingName); err != nil {
 		return nil, err
 	}
 	if bytes.IndexByte(data[:min(len(data), maxHeaderBytes)], 0) >= 0 {

@@ -29,7 +29,7 @@ var ErrTooManyRows = errors.New("too many rows")
 
 // Options describe what a file does not state itself.
 type Options struct {
-	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. The default is UTF-8.
+	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. See decodeText.
 	SheetName string // The sheet of a workbook. The default is the only visible sheet with the required columns.
 }
 

@@ -57,7 +57,7 @@ func TestReadNamesInvalidLines(t *testing.T) {
 		"recipient,payee,amount\n":      "two recipient columns",
 		"recipient,amount,\na,1,234\n":  "line 2: the row has more cells",
 		"title\nrecipient,amount\na,\"": "line 3: a quotation mark",
-		"recipient,amount\n\xe9,1":      "line 2: cell \"\ufffd\" is not UTF-8",
+		"recipient,amount\n\xe8,1":      "line 2: cell \"\ufffd\" is not UTF-8",
 		"recipient,amount\ninvalid,1\na,1\ninvalid,1":            "line 2: invalid recipient\nline 4: invalid recipient",
 		"recipient,amount\n" + strings.Repeat("invalid,1\n", 99): "line 21: invalid recipient\nstopped after 20",
 	} {
