@@ -163,3 +163,66 @@ func FuzzMessage(f *testing.F) {
 	codectest.Fuzz(f, &Message{Subscription: &Subscription{StreamID: 1}},
 		&Message{Delivery: &Delivery{Slice: &slice}}, &Message{Offer: []protocol.Slice{slice}})
 }
+
+func TestCarriersKeepTheirMembersOnAnIdleChannel(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	carrier := h.listCarriers()[0]
+	member := carrier.member
+	for range 4 * leaseDuration / stepDuration {
+		h.step()
+		require.Equal(t, member, carrier.member)
+	}
+}
+
+func TestWindowAdvancesBeforeTheNextRenewal(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	carrier := h.listCarriers()[0]
+	h.sendTransfers(windowEntries)
+	for h.getCreditedAmount() < windowEntries {
+		h.step()
+		require.Greater(t, int(carrier.sent.IndexLimit)-h.getCreditedAmount(), windowEntries/2)
+	}
+}
+
+func TestEveryLeaderCarriesTheChannelInTurn(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount = 3
+	carrierIDs := map[peer.ID]bool{}
+	for range 2 {
+		h.runFor(carrierTerm / carrierCount)
+		for _, carrier := range h.listCarriers() {
+			carrierIDs[carrier.config.Self] = true
+		}
+	}
+	require.Len(t, carrierIDs, 3)
+}
+
+func TestFormerCarrierRelaysUntilItsSuccessorsStart(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	h.leaderCount = 0
+	h.runFor(leaseDuration / 2)
+	h.sendTransfers(5)
+	h.runFor(4 * stepDuration)
+	require.Equal(t, 5, h.getCreditedAmount())
+}
+
+func TestStalledShardGetsOneSegmentPerStandbySubscription(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount, h.isDestinationStalled = 3, true
+	standbyEntryCounts := map[peer.ID]int{}
+	h.filterDecoded(func(sent *peertest.Message, decoded *Message) bool {
+		if received := decoded.Delivery; received != nil && received.StreamID == 0 {
+			standbyEntryCounts[sent.To] += len(received.Slice.Entries)
+		}
+		return true
+	})
+	h.sendTransfers(2 * segmentEntries)
+	h.runFor(5 * time.Second)
+	require.Len(t, standbyEntryCounts, 1)
+	for _, entryCount := range standbyEntryCounts {
+		require.Equal(t, segmentEntries, entryCount)
+	}
+}

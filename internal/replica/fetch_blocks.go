@@ -96,9 +96,6 @@ func (f *fetcher) handleBlocks(now time.Time, from peer.ID, hash protocol.Hash, 
 	}
 	if len(blocks) == 0 {
 		f.syncer.CatchUp(now, from)
-		if state.CountSources() > 1 { // The first refusal usually means that the block is final, and sync delivers it.
-			state.RecordRefusal(from)
-		}
 		return nil
 	}
 	var missing []orphan

@@ -55,10 +55,9 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 	}
 	wasStarted := b.request.IsStarted()
 	for _, source := range b.SelectSources(now, &b.request, preferred, sources) {
+		b.isFailing = b.isFailing || wasStarted
 		if b.request.CountSources() == 1 {
 			s.beginBackfillRound(gaps, wasStarted)
-		} else if !b.isFailing {
-			s.requestOffers()
 		}
 		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
 		b.unanswered[source] = b.requestID
@@ -75,7 +74,6 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
 	b := &s.backfill
 	if hasRoundFailed {
-		s.requestOffers()
 		if b.failedRoundCount++; b.failedRoundCount == roundsBeforeWarning {
 			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock)
 		}
@@ -88,14 +86,6 @@ func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
 	if b.gap != gaps[index] {
 		b.gap = gaps[index]
 		b.requestID++
-	}
-}
-
-// requestOffers sends the inventory to all sources. Those that have the blocks respond with an offer.
-func (s *Syncer) requestOffers() {
-	s.backfill.isFailing = true
-	for _, source := range s.config.ListSources() {
-		s.sendInventory(source, 0)
 	}
 }
 

@@ -32,6 +32,16 @@ type cluster struct {
 	limits    chain.Limits // Of the nodes that are added from now on.
 	// filterMessage may alter a message in flight, and returns false to drop it.
 	filterMessage func(message *peertest.Message, header Envelope) bool
+	// getDelay returns the extra time that a message is in flight.
+	getDelay func(message *peertest.Message, header Envelope) time.Duration
+	inFlight []heldMessage
+	// sentCounts counts the messages by sender and kind.
+	sentCounts map[peer.ID]map[Kind]int
+}
+
+type heldMessage struct {
+	peertest.Message
+	dueAt time.Time
 }
 
 type testNode struct {
@@ -51,6 +61,7 @@ func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
 func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountCount int) *cluster {
 	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40, AccountCount: accountCount}).NewChain(t, 0)
 	c := &cluster{t: t, now: reference.Network.Genesis.Time.Time(), reference: reference, random: rand.New(rand.NewPCG(seed, 0))}
+	c.sentCounts = map[peer.ID]map[Kind]int{}
 	c.limits.SnapshotAnswerBytes = 1 // Each part is one answer, so that a fault can interrupt a small snapshot.
 	for range sourceCount {
 		c.sources = append(c.sources, c.addNode(Config{}))
@@ -71,7 +82,7 @@ func (c *cluster) addNode(config Config) *testNode {
 		}
 	}
 	node.Syncer = New(config)
-	c.nodes = append(c.nodes, node)
+	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
 	return node
 }
 
@@ -113,10 +124,31 @@ func (c *cluster) appendEpochs(epochCount int) {
 	}
 }
 
+// takeArrivals returns the messages whose delay has passed.
+func (c *cluster) takeArrivals() (arrivals []peertest.Message) {
+	for _, message := range c.mailbox.TakeAll() {
+		header, _, err := DecodeMessage(message.Topic, message.Payload)
+		require.NoError(c.t, err)
+		c.sentCounts[message.From][header.Kind]++
+		held := heldMessage{message, c.now}
+		if c.getDelay != nil {
+			held.dueAt = c.now.Add(c.getDelay(&message, header))
+		}
+		c.inFlight = append(c.inFlight, held)
+	}
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(held heldMessage) bool {
+		if !c.now.Before(held.dueAt) {
+			arrivals = append(arrivals, held.Message)
+		}
+		return !c.now.Before(held.dueAt)
+	})
+	return arrivals
+}
+
 // advanceStep delivers the messages of the previous step. It ticks a node only when its event loop would.
 func (c *cluster) advanceStep() {
 	c.now = c.now.Add(stepDuration)
-	for _, message := range c.mailbox.TakeAll() {
+	for _, message := range c.takeArrivals() {
 		header, _, err := DecodeMessage(message.Topic, message.Payload)
 		require.NoError(c.t, err)
 		target, original := c.findNode(message.To), message.Payload

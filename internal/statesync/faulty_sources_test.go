@@ -27,11 +27,6 @@ type faultySources struct {
 	held         []heldMessage
 }
 
-type heldMessage struct {
-	peertest.Message
-	dueAt time.Time
-}
-
 func refuseRequest(*testNode, Kind, []byte) (Kind, codec.Value) { return KindRefusal, nil }
 
 // sendOneBlock answers requests for blocks with the least data that is valid.

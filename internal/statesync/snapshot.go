@@ -120,9 +120,6 @@ func (s *Syncer) handleParts(now time.Time, header Envelope, body []byte) {
 			return
 		}
 		s.endSnapshot(now, err)
-		if err == nil {
-			s.backfill.recordOffer(d.source)
-		}
 	})
 }
 
