@@ -276,7 +276,8 @@ func TestInvalidPaymentFailsBeforeAnyRequest(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, owner := n.newClient(client.Options{}), n.GetAccount(0, 1)
 		// Every request of an account needs a signature, so this signer would turn any I/O into another error.
-		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: failingSigner{client.NewKeySigner(owner.Key)}})
+		signer := failingSigner{client.NewKeySigner(owner.Key)}
+		account := connected.OpenAccount(client.AccountConfig{Address: owner.Address, Signer: signer})
 		for expected, payment := range map[string]client.Payment{
 			"invalid amount":              {Recipient: owner.Address},
 			"unknown shard":               {Recipient: protocol.Address{Shard: 9}, Amount: 1},

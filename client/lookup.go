@@ -74,11 +74,12 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 	if err == nil {
 		receipt, err = a.client.queryReceipt(ctx, identity.Sender.Shard,
 			func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
+				encodedToken := codec.Encode(token)
 				if key := identity.PaymentKey; !key.IsZero() {
-					response, err := service.GetKeyReceipt(ctx, &api.GetKeyReceiptRequest{Token: codec.Encode(token), PaymentKey: key.String()})
+					response, err := service.GetKeyReceipt(ctx, &api.GetKeyReceiptRequest{Token: encodedToken, PaymentKey: key.String()})
 					return response.GetReceiptProof(), err
 				}
-				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: codec.Encode(token), Nonce: identity.Nonce})
+				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: encodedToken, Nonce: identity.Nonce})
 				return response.GetReceiptProof(), err
 			}, func(receipt *protocol.Receipt) bool { return receipt.Consumes(&identity) })
 	}

@@ -50,7 +50,8 @@ func (s *settlement) validateContent() (err error) {
 			return err
 		}
 	}
-	if validUntil := s.payment.ValidUntil; !validUntil.IsZero() && (validUntil.Unix() < 0 || time.Until(validUntil) > protocol.MaxValidity) {
+	validUntil := s.payment.ValidUntil
+	if !validUntil.IsZero() && (validUntil.Unix() < 0 || time.Until(validUntil) > protocol.MaxValidity) {
 		return fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now",
 			validUntil.Format(time.RFC3339), protocol.MaxValidity)
 	}
@@ -178,7 +179,8 @@ func (s *settlement) handleResult(result Result) {
 		s.content.PaymentKey, s.content.KeyPoint, s.content.Nonce = protocol.PaymentKey{}, 0, s.imported.ImportedNonce
 		s.signAgain(Result{ID: result.ID, Status: StatusUnknown}, nil)
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && s.isKeyUsed:
-		result.Status, result.Err = StatusUnknown, fmt.Errorf("the account has used the key, and no gateway has its receipt: %w", result.Err)
+		result.Status = StatusUnknown
+		result.Err = fmt.Errorf("the account has used the key, and no gateway has its receipt: %w", result.Err)
 		s.reportResult(s.callbacks.OnResult, result)
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && !s.content.PaymentKey.IsZero():
 		s.signAgain(result, func(ctx context.Context) error { return s.renewPoint(ctx, result.Err) })

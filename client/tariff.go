@@ -39,7 +39,7 @@ func (c *Client) GetTariff(ctx context.Context, shard protocol.ShardID) (protoco
 }
 
 func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
-	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*epochTariff, error) {
+	fetchFrom := func(ctx context.Context, source *lightclient.Gateway) (*epochTariff, error) {
 		response, err := getService(source).GetTariff(ctx, &api.GetTariffRequest{})
 		if err != nil {
 			return nil, convertError(err)
@@ -56,7 +56,8 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 			tariff.epoch++
 		}
 		return tariff, c.verifier.VerifyHeader(ctx, source, &proof.Header)
-	})
+	}
+	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
 	if err == nil {
 		c.tariffs[shard].Store(tariff)
 	}

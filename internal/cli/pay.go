@@ -63,7 +63,8 @@ The exit code is 0 only if every row is settled.`,
 		"read amounts as major units with this many decimals (default: whole minor units)")
 	flags.StringVar(&options.file.DecimalSeparator, "decimal-separator", "",
 		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
-	flags.StringVar(&options.file.Encoding, "encoding", "", "the `name` of a CSV file's encoding, such as windows-1252, where its text is ambiguous")
+	flags.StringVar(&options.file.Encoding, "encoding", "",
+		"the `name` of a CSV file's encoding, such as windows-1252, where its text is ambiguous")
 	flags.StringVar(&options.file.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
 	flags.StringVar(&options.batchName, "batch", "",
 		"the `name` of this payout; a batch pays each of its rows once (default: the name of FILE)")

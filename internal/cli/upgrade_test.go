@@ -69,7 +69,8 @@ func TestVersion1WalletWakesAndPays(t *testing.T) {
 	}
 	user := upgradeSampleNetwork(t)
 	runOldWallet := func(arguments ...string) string {
-		command := exec.CommandContext(t.Context(), *version1Program, append([]string{"wallet", "--wallet", "phone/wallet.key"}, arguments...)...)
+		arguments = append([]string{"wallet", "--wallet", "phone/wallet.key"}, arguments...)
+		command := exec.CommandContext(t.Context(), *version1Program, arguments...)
 		command.Dir, command.Env = user.directory, append(os.Environ(), user.environment...)
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -29,7 +29,8 @@ func NewFaucet(connection *client.Client, spec *Spec) *Faucet {
 	faucet := &Faucet{}
 	for shard := range spec.ShardCount {
 		key, address := spec.DeriveAccount(shard)
-		faucet.accounts = append(faucet.accounts, connection.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)}))
+		config := client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)}
+		faucet.accounts = append(faucet.accounts, connection.OpenAccount(config))
 	}
 	return faucet
 }

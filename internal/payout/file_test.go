@@ -128,7 +128,7 @@ func TestReadFileRefusesAmbiguousFiles(t *testing.T) {
 		"missing amount":              {minorUnits, "Recipient,Amount\n@,\n", "the cell is empty"},
 		"name as the recipient":       {minorUnits, "Recipient,Amount\nAnna,1\n", "expected an address that starts with nal1"},
 		"only zeros":                  {minorUnits, "Recipient,Amount\n@,0\n", "no row has both"},
-		"undeclared encoding":         {minorUnits, "Recipient,Amount,Ref\n@,1,M\xe4rz\n", "pass its --encoding"},
+		"undeclared encoding":         {minorUnits, "Recipient,Amount,Ref\n@,1,p\xe8re\n", "pass its --encoding"},
 		"binary workbook":             {minorUnits, "\xd0\xcf\x11\xe0\xa1\xb1", "an .xls or password-protected workbook"},
 		"truncated workbook":          {minorUnits, "PK\x03\x04", "not a readable .xlsx workbook"},
 	} {
