@@ -33,7 +33,8 @@ func CodeCurrency(u *Currency, c *codec.Codec) {
 func (u Currency) Validate() error {
 	if len(u.Code) < minCurrencyCodeBytes || len(u.Code) > maxCurrencyCodeBytes ||
 		strings.ContainsFunc(u.Code, func(letter rune) bool { return letter < 'A' || letter > 'Z' }) {
-		return fmt.Errorf("currency code is %.20q, expected %d to %d letters from A to Z", u.Code, minCurrencyCodeBytes, maxCurrencyCodeBytes)
+		return fmt.Errorf("currency code is %.20q, expected %d to %d letters from A to Z",
+			u.Code, minCurrencyCodeBytes, maxCurrencyCodeBytes)
 	}
 	if u.Decimals > maxCurrencyDecimals {
 		return fmt.Errorf("currency has %d decimals, expected at most %d", u.Decimals, maxCurrencyDecimals)

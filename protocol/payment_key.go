@@ -69,21 +69,14 @@ func (k *KeyChain) Code(c *codec.Codec) {
 	k.Hash.Code(c)
 }
 
-// EncodeLink writes the message whose hash follows previous in a KeyChain. It fits one SHA-256 block.
-func (k *PaymentKey) EncodeLink(c *codec.Codec, previous *Hash) {
-	c.Tag(tagKeyChain)
-	previous.Code(c)
-	c.Fixed(k[:])
-}
-
-// Extend returns k with keys appended.
+// Extend returns k with keys appended. Each link's message fits one SHA-256 block, and is built without a Codec so
+// that it stays on the stack.
 func (k KeyChain) Extend(keys ...PaymentKey) KeyChain {
-	var c codec.Codec
-	var buffer [sha256.BlockSize]byte
+	const tagBytes = 4
+	message := [tagBytes + len(Hash{}) + len(PaymentKey{})]byte{'N', tagKeyChain.Domain[0], tagKeyChain.Domain[1], tagKeyChain.Version}
 	for index := range keys {
-		c.Reset(buffer[:0])
-		keys[index].EncodeLink(&c, &k.Hash)
-		k.Hash = sha256.Sum256(c.Buffer())
+		*(*Hash)(message[tagBytes:]), *(*PaymentKey)(message[tagBytes+len(Hash{}):]) = k.Hash, keys[index]
+		k.Hash = sha256.Sum256(message[:])
 	}
 	k.Count += uint64(len(keys))
 	return k

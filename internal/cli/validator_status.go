@@ -71,7 +71,8 @@ func formatStatus(status *replica.Status) string {
 	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
 		addLine("Stake", "%s of %s, and %s from the next epoch; %s locked",
-			formatStake(record.Stake), formatStake(status.TotalStake), formatStake(record.ComputeTargetStake()), formatStake(record.SumLocked()))
+			formatStake(record.Stake), formatStake(status.TotalStake),
+			formatStake(record.ComputeTargetStake()), formatStake(record.SumLocked()))
 	} else {
 		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}

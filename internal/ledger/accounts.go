@@ -36,6 +36,8 @@ type accountTable struct {
 	order addressOrder
 	tree  *merkle.Tree
 	undo  undoLog // Of the executing block.
+	// extendedIndexes holds the records to which the executing block has given a new extension.
+	extendedIndexes []uint32
 	// migration is set from prepareMigration until the first block of version 2 is committed.
 	migration *migration
 
@@ -81,6 +83,7 @@ func (t *accountTable) modifyExtension(index uint32) *extension {
 		*copied = extension{key: current.key, recoveryKey: current.recoveryKey, unusedNonces: current.unusedNonces.clone()}
 	}
 	t.setExtension(index, copied)
+	t.extendedIndexes = append(t.extendedIndexes, index)
 	return copied
 }
 
@@ -130,22 +133,22 @@ func (t *accountTable) beginBlock(buffer []undoEntry) {
 func (t *accountTable) finishBlock(secret *protocol.Hash) undoLog {
 	undo := t.undo
 	t.undo = undoLog{}
-	activeIndexes := t.dirtyIndexes[:0]
-	for position := range undo.entries {
-		entry := &undo.entries[position]
-		if entry.lastReceipt != noReceipt {
-			activeIndexes = append(activeIndexes, entry.index)
-		}
-		switch extended := t.getExtension(entry.index); {
-		case extended == entry.extension:
-		case extended.isEmpty():
-			t.setExtension(entry.index, nil)
-		default:
+	for _, index := range t.extendedIndexes {
+		if extended := t.getExtension(index); extended.isEmpty() {
+			t.setExtension(index, nil)
+		} else {
 			extended.unusedNonces.updateHash()
 		}
 	}
-	if t.dirtyIndexes = activeIndexes; t.isBlinded {
-		t.deriveBlinds(secret, activeIndexes)
+	t.extendedIndexes = t.extendedIndexes[:0]
+	if t.isBlinded {
+		t.dirtyIndexes = t.dirtyIndexes[:0]
+		for position := range undo.entries {
+			if entry := &undo.entries[position]; entry.lastReceipt != noReceipt {
+				t.dirtyIndexes = append(t.dirtyIndexes, entry.index)
+			}
+		}
+		t.deriveBlinds(secret, t.dirtyIndexes)
 	}
 	t.updateTree(&undo)
 	return undo

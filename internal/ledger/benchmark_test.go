@@ -44,7 +44,10 @@ type workloadOptions struct {
 
 func newWorkload(b *testing.B, options workloadOptions) *workload {
 	accountCount, blockSize := options.accountCount, options.blockSize
-	w := &workload{workloadOptions: options, network: ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2))}
+	w := &workload{
+		workloadOptions: options,
+		network:         ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2)),
+	}
 	for index := range accountCount {
 		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
 	}
@@ -107,37 +110,56 @@ func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardSh
 	return transactions
 }
 
-// BenchmarkExecute reports the time to decode and to execute a transfer, with a third of a credit.
+// variant is one way to execute the same transfers.
+type variant struct {
+	name       string
+	isVersion1 bool
+	workload   *workload
+	state      *ledger.State
+	elapsed    time.Duration
+}
+
+// BenchmarkExecute reports the time to decode and execute a transfer, with a third of a credit: under version 1, and under
+// version 2 with a nonce and with a payment key. They take turns by block, so that a busy machine slows them alike.
 func BenchmarkExecute(b *testing.B) {
 	for _, options := range []workloadOptions{
 		{accountCount: 187_500, blockSize: 100}, {accountCount: 187_500, blockSize: 4000},
 		{accountCount: 187_500, blockSize: 4000, hasOneSender: true}, {accountCount: 1_875_000, blockSize: 4000},
 	} {
-		for _, options.isKeyed = range []bool{false, true} {
-			name := fmt.Sprintf("accounts=%d/block=%d/one_sender=%t/keyed=%t",
-				options.accountCount, options.blockSize, options.hasOneSender, options.isKeyed)
-			b.Run(name, func(b *testing.B) { measureExecution(b, newWorkload(b, options)) })
-		}
+		name := fmt.Sprintf("accounts=%d/block=%d/one_sender=%t", options.accountCount, options.blockSize, options.hasOneSender)
+		b.Run(name, func(b *testing.B) {
+			unkeyed := newWorkload(b, options)
+			options.isKeyed = true
+			variants := []*variant{
+				{name: "version1", isVersion1: true, workload: unkeyed}, {name: "nonce", workload: unkeyed},
+				{name: "key", workload: newWorkload(b, options)},
+			}
+			for b.Loop() {
+				for index := range unkeyed.bodies {
+					for _, v := range variants {
+						v.executeBlock(b, index)
+					}
+				}
+			}
+			b.ReportMetric(0, "ns/op")
+			for _, v := range variants {
+				b.ReportMetric(float64(v.elapsed)/float64(b.N*benchmarkTransferCount), v.name+"-ns/transfer")
+			}
+		})
 	}
 }
 
-func measureExecution(b *testing.B, w *workload) {
-	var decodeTime, executeTime time.Duration
-	for b.Loop() {
-		state := w.network.NewState(b, 0)
-		for index, encoded := range w.bodies {
-			var body protocol.Body
-			start := time.Now()
-			require.NoError(b, codec.Decode(encoded, &body))
-			decoded := time.Now()
-			if executeBody(b, state, &body); index >= warmUpTransferCount/w.blockSize {
-				decodeTime, executeTime = decodeTime+decoded.Sub(start), executeTime+time.Since(decoded)
-			}
-		}
+func (v *variant) executeBlock(b *testing.B, index int) {
+	if index == 0 {
+		v.state = v.workload.network.NewState(b, 0)
 	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(decodeTime)/float64(b.N*benchmarkTransferCount), "decode-ns/transfer")
-	b.ReportMetric(float64(executeTime)/float64(b.N*benchmarkTransferCount), "execute-ns/transfer")
+	var body protocol.Body
+	start := time.Now()
+	require.NoError(b, codec.Decode(v.workload.bodies[index], &body))
+	body.IsVersion1 = v.isVersion1
+	if executeBody(b, v.state, &body); index >= warmUpTransferCount/v.workload.blockSize {
+		v.elapsed += time.Since(start)
+	}
 }
 
 func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {

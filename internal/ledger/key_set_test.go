@@ -22,4 +22,5 @@ func TestKeySetMatchesAMapAndStopsGrowing(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, len(set.slots), 1024)
+	require.LessOrEqual(t, len(set.entries), 1+24*24)
 }

@@ -248,13 +248,14 @@ func (m *model) computeTree() protocol.Tree {
 		return bytes.Compare(first[:], second[:])
 	}), protocol.Hash{})
 	var leaves []protocol.Hash
+	headHash := protocol.HashValue(&protocol.Address{Shard: m.shard})
 	for index, addressHash := range addressHashes {
 		link := protocol.AccountLink{AddressHash: addressHash, NextHash: sorted[slices.Index(sorted, addressHash)+1]}
 		if m.isVersion1 {
 			leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&link), accountHashes[index]))
 			continue
 		}
-		blinded := protocol.AccountLink{AddressHash: cmp.Or(addressHash, protocol.HashValue(&protocol.Address{})), NextHash: m.blinds[index]}
+		blinded := protocol.AccountLink{AddressHash: cmp.Or(addressHash, headHash), NextHash: m.blinds[index]}
 		leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&blinded), accountHashes[index]),
 			protocol.HashChildren(protocol.HashValue(&link), protocol.Hash{}))
 	}

@@ -34,11 +34,11 @@ func TestProofsHoldNoHashThatConfirmsAGuessOfAnotherAccount(t *testing.T) {
 		chain.IsVersion1 = isVersion1
 		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(1), chain.GetAccount(targetIndex).Address, 1))
 		proofs := proveAccounts(t, chain, 200)
-		accountHash := proofs[targetIndex].Account.ComputeHash()
+		addressHash, accountHash := proofs[targetIndex].Link.AddressHash, proofs[targetIndex].Account.ComputeHash()
 		proofs = slices.Delete(proofs, targetIndex, targetIndex+1)
 		guesses := []protocol.Hash{accountHash}
 		for _, proof := range proofs {
-			link := protocol.AccountLink{AddressHash: protocol.HashValue(new(chain.GetAccount(targetIndex).Address)), NextHash: proof.Link.NextHash}
+			link := protocol.AccountLink{AddressHash: addressHash, NextHash: proof.Link.NextHash}
 			guesses = append(guesses, protocol.HashChildren(protocol.HashValue(&link), accountHash))
 		}
 		isConfirmed := slices.ContainsFunc(proofs, func(proof protocol.AccountProof) bool {

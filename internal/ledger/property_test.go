@@ -78,7 +78,8 @@ func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp)
 // payer with an old index, it may choose an earlier point.
 func (m *modelMachine) drawVersion2Fields(t *rapid.T, content *protocol.TransactionContent) {
 	content.HasMaxFee, content.MaxFee = true, rapid.SampledFrom([]uint64{2, 2, 2, 100, 1, 0}).Draw(t, "fee limit")
-	kind := rapid.SampledFrom([]protocol.TransactionKind{content.Kind, content.Kind, protocol.KindCancel, protocol.KindImport}).Draw(t, "kind")
+	kinds := []protocol.TransactionKind{content.Kind, content.Kind, protocol.KindCancel, protocol.KindImport}
+	kind := rapid.SampledFrom(kinds).Draw(t, "kind")
 	if kind == protocol.KindCancel {
 		content.Kind, content.Recipient, content.Amount, content.Payload = kind, content.Sender, 0, nil
 	}

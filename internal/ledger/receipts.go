@@ -26,8 +26,6 @@ type receiptLog struct {
 	// chains holds the first unhashed receipt of each account.
 	chains  []receiptChain
 	digests []protocol.Hash
-	// keyedChains holds those of chains whose receipt has a payment key.
-	keyedChains []receiptChain
 }
 
 func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Timestamp, candidates *protocol.Body) {
@@ -63,14 +61,13 @@ func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKin
 	return &l.receipts[len(l.receipts)-1]
 }
 
-// finishBlock chains the receipts and the payment keys of each account, and stores the newest hashes in its record.
+// finishBlock chains the receipts of each account, and stores each account's newest hash in its record.
 // A receipt contains the hash of its predecessor, so each pass hashes one receipt of every account.
 func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 	receipts, leaves := l.receipts, make([]protocol.Hash, len(l.receipts))
 	l.receipts, l.digests = nil, slices.Grow(l.digests[:0], len(l.chains))
 	for len(l.chains) > 0 {
 		chains, digests := l.chains, l.digests[:len(l.chains)]
-		l.extendKeyChains(receipts)
 		protocol.HashValues(digests, func(position int, c *codec.Codec) { receipts[chains[position].receiptIndex].Code(c) })
 		l.chains = chains[:0]
 		for position, chain := range chains {
@@ -85,25 +82,4 @@ func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 		}
 	}
 	return receipts, merkle.NewTree(leaves)
-}
-
-// extendKeyChains appends the payment key, if any, of the first unhashed receipt of each account to its KeyChain.
-func (l *receiptLog) extendKeyChains(receipts []protocol.Receipt) {
-	keyed := l.keyedChains[:0]
-	for _, chain := range l.chains {
-		if !receipts[chain.receiptIndex].PaymentKey.IsZero() {
-			keyed = append(keyed, chain)
-		}
-	}
-	if l.keyedChains = keyed; len(keyed) == 0 {
-		return
-	}
-	digests := l.digests[:len(keyed)]
-	protocol.HashValues(digests, func(position int, c *codec.Codec) {
-		chain := keyed[position]
-		receipts[chain.receiptIndex].PaymentKey.EncodeLink(c, &l.accounts.getRecord(chain.accountIndex).paymentKeys.Hash)
-	})
-	for position, chain := range keyed {
-		l.accounts.getRecord(chain.accountIndex).paymentKeys.Hash = digests[position]
-	}
 }

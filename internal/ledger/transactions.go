@@ -42,7 +42,7 @@ func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Tr
 	if !transaction.PaymentKey.IsZero() {
 		e.recentKeys.addKey(recentKey{transaction.PaymentKey, senderIndex})
 		keys := &e.accounts.modifyRecord(senderIndex).paymentKeys
-		keys.Count++ // receiptLog.finishBlock computes the hash.
+		*keys = keys.Extend(transaction.PaymentKey)
 		return protocol.KeyedNonceBase + keys.Count
 	}
 	if voided := e.accounts.useNonce(senderIndex, transaction.Nonce); len(voided) > 0 {

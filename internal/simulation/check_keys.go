@@ -14,7 +14,8 @@ func selectRecentKeys(seed uint64) uint64 { return []uint64{1, 3, 8}[seed%3] }
 
 // recordKey adds the key of an executed transaction to the model.
 func (s *shard) recordKey(submitted *submission, receipt *protocol.Receipt) {
-	keys := append(s.ledger.keysByAccount[submitted.Sender], submitted.PaymentKey)
+	keys := s.ledger.keysByAccount[submitted.Sender]
+	keys = append(keys, submitted.PaymentKey)
 	s.ledger.keysByAccount[submitted.Sender] = keys
 	s.keyedHistory = append(s.keyedHistory, submitted)
 	s.checkFact(TagExactlyOnce, receipt.PaymentKey == submitted.PaymentKey && receipt.GetKeyNumber() == uint64(len(keys)),
@@ -43,7 +44,8 @@ func (s *shard) checkAnswer(content *protocol.TransactionContent, status lightcl
 		expected = lightclient.StatusDebited
 	}
 	s.countEvent("key answered " + string(status))
-	s.checkFact(TagExactlyOnce, status == expected, "a payer is told %s about the key %s, expected %s", status, content.PaymentKey, expected)
+	s.checkFact(TagExactlyOnce, status == expected,
+		"a payer is told %s about the key %s, expected %s", status, content.PaymentKey, expected)
 }
 
 // checkRecentKeys checks that the state of h, if it is the newest finalized one, would skip a replay of each of the

@@ -69,11 +69,14 @@ func (s *shard) disturbIndex(p *payer) {
 func (s *shard) drawPayment(sender *account) protocol.TransactionContent {
 	key, err := protocol.HashPaymentKey(sender.address, strconv.Itoa(len(s.payments)))
 	requireSuccess(err)
+	destination := drawElement(s.random, s.shards...)
 	content := protocol.TransactionContent{
-		Network: s.networkID, Sender: sender.address, Recipient: drawElement(s.random, drawElement(s.random, s.shards...).accounts...).address,
+		Network: s.networkID, Sender: sender.address, Recipient: drawElement(s.random, destination.accounts...).address,
 		Amount: 1 + s.random.Uint64N(1000), ValidUntil: s.getExpiry(), HasMaxFee: true, MaxFee: s.plan.fee, PaymentKey: key,
 	}
-	earlier := slices.DeleteFunc(slices.Clone(s.payments), func(other protocol.TransactionContent) bool { return other.Sender != sender.address })
+	earlier := slices.DeleteFunc(slices.Clone(s.payments), func(other protocol.TransactionContent) bool {
+		return other.Sender != sender.address
+	})
 	kind := s.random.IntN(10)
 	if kind >= 5 || len(earlier) == 0 {
 		if kind == 9 {
