@@ -135,14 +135,35 @@ func TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue(t *testing.T) {
 	assert.Less(t, gap, 1500*time.Millisecond)
 }
 
-// Node 3 sees no waiting work, so it keeps skipping the honest leader. With the faulty node 0 that is a third.
+// The faulty members and one honest member that sees no waiting work can be a third.
 func TestAThirdOfNullifyVotesSkipsNoLeaderWhileWorkIsOverdue(t *testing.T) {
-	c := startTestCluster(t, []uint64{30, 30, 30, 5, 2, 3})
-	c.nodes[0].isCensoring = true
-	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes[0], c.nodes[3])
-	c.repeatEvery(10*time.Millisecond, func() { c.nodes[0].servedAt, c.nodes[3].servedAt = c.getTime(), c.getTime() })
-	gap, _ := c.measureWorkGap(5 * time.Second)
-	assert.Less(t, gap, 1500*time.Millisecond)
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.waitForTurn(c.nodes[0])
+	node := c.nodes[3]
+	node.undeliveredAt, node.sentVotes = c.getTime().Add(-livenessBound), nil
+	for _, voter := range c.nodes[1:3] {
+		status := voter.engine.getSenderStatus()
+		nullify := voter.signVote(node.getStatus().View, protocol.VoteNullify, protocol.Hash{})
+		require.NoError(t, node.receiveMessage(voter, &Message{Sender: status, Votes: []SignedVote{nullify}}))
+	}
+	c.requireBlocks(2, time.Second)
+	assert.False(t, slices.ContainsFunc(node.sentVotes, func(vote protocol.Vote) bool { return vote.Kind == protocol.VoteNullify }))
+}
+
+func TestLateProposalDoesNotPostponeTheTimeout(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[0])
+	const deadline = BaseGracePeriod + minViewTimeout
+	c.delayMessages(func(from, to *testNode, message *Message) time.Duration {
+		if to.index == 0 && len(message.Votes) > 0 {
+			return -1
+		} else if from.index == 0 && message.Proposal != nil {
+			return deadline - 2*testBlockInterval
+		}
+		return 0
+	})
+	view := c.nodes[6].getStatus().View
+	assert.True(t, c.RunUntil(deadline+10*time.Millisecond, func() bool { return c.nodes[6].getStatus().View > view }))
 }
 
 // The faulty leader sends its proposal to three members just before its notarization, so that it looks fastest to them.

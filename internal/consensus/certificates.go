@@ -123,7 +123,7 @@ func (e *Engine) addCertificate(now time.Time, certificate *protocol.Certificate
 		e.recordViewOutcome(now, vote)
 	}
 	if vote.Kind != protocol.VoteNullify && vote.View > epoch.notarizedView {
-		if epoch.notarizedView <= epoch.finalizedView {
+		if epoch.notarizedView <= epoch.finalizedView && epoch.finalizedView > 0 {
 			epoch.unfinalizedSince = now
 		}
 		epoch.notarizedView, epoch.notarizedAt = vote.View, now

@@ -193,6 +193,7 @@ type testNode struct {
 	diskErr                  error
 	wakeAt                   time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
+	pausedUntil              time.Duration // Its events wait until then.
 	withholdsVotes           bool
 	modifyMessage            func(message *Message) // Unless nil, changes what it sends.
 	sentVotes                []protocol.Vote
@@ -223,6 +224,10 @@ func (n *testNode) runOnLoop(delay time.Duration, callback func(now time.Time)) 
 	c, engine := n.cluster, n.engine
 	c.RunAfter(delay+n.schedulingDelay, func() {
 		if engine == nil || n.engine != engine {
+			return
+		}
+		if c.Now() < n.pausedUntil {
+			n.runOnLoop(n.pausedUntil-c.Now(), callback)
 			return
 		}
 		callback(c.getTime())

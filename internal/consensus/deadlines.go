@@ -11,7 +11,7 @@ import (
 func (e *Engine) getDueTime() time.Time {
 	epoch, gracePeriod := e.epoch, e.timing.getGracePeriod()
 	dueAt := epoch.notarizedAt.Add(IdleInterval)
-	if epoch.notarizedView > epoch.finalizedView {
+	if epoch.notarizedView > epoch.finalizedView || epoch.finalizedView == 0 {
 		dueAt = epoch.unfinalizedSince.Add(gracePeriod)
 	}
 	if epoch.waitingSince.IsZero() {

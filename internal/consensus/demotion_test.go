@@ -120,7 +120,7 @@ func TestDemotionOutlivesTheEpoch(t *testing.T) {
 	c.epochDuration, c.nodes[0].isStuck = time.Second, true
 	c.requireDemotion(c.nodes[0], time.Second)
 	c.requireBlocks(1, time.Second)
-	assert.Less(t, c.requireBlocks(40, 5*time.Second), BaseGracePeriod)
+	assert.Less(t, c.requireBlocks(40, 5*time.Second), minViewTimeout)
 }
 
 func TestProposalOfASkippedLeaderIsNotExecuted(t *testing.T) {

@@ -32,7 +32,7 @@ type epochState struct {
 	proposals     []*pendingProposal // In ascending order of view.
 
 	waitingSince time.Time // The last result of Application.GetWaitingSince.
-	// unfinalizedSince is the time since which a notarized block has been waiting without any finalization.
+	// unfinalizedSince is the time since which a notarized block, or a new epoch, has been waiting for a finalization.
 	unfinalizedSince time.Time
 	overdueViewCount int // The views that have ended since the next block became overdue.
 
@@ -61,7 +61,7 @@ func newEpochState(now time.Time, self peer.ID, tip Tip) *epochState {
 		number: document.Epoch, committee: tip.Committee, totalStake: document.SumStake(),
 		memberIndexes: make(map[peer.ID]int, len(nodeKeys)), leaderIndexes: ListLeaderIndexes(document),
 		selfIndex: slices.Index(nodeKeys, self), anchorHash: tip.Hash, views: map[uint64]*viewState{},
-		view: 1, round: roundState{enteredAt: now}, committedAt: now, probeAnsweredAt: map[peer.ID]time.Time{},
+		view: 1, round: roundState{enteredAt: now}, committedAt: now, unfinalizedSince: now, probeAnsweredAt: map[peer.ID]time.Time{},
 	}
 	for index, id := range nodeKeys {
 		// A member is presumed able until it says otherwise, or stays silent.

@@ -126,3 +126,14 @@ func TestStallAcrossSeveralBoundaries(t *testing.T) {
 	assert.Less(t, c.requireBlocks(20, 10*time.Second), time.Second)
 	c.requireRecovery(time.Second, c.nodes...)
 }
+
+// The other members are no longer in its committee, so they send it nothing of their own accord.
+func TestMemberInAnEarlierEpochIsToldToCatchUp(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1}, []uint64{1, 1, 1, 0})
+	c.epochDuration = time.Second
+	node := c.nodes[3]
+	c.killNodes(node)
+	c.RunFor(2 * time.Second)
+	node.start(false)
+	assert.True(t, c.RunUntil(2*periodicInterval, func() bool { return len(node.catchUpSources) > 0 }))
+}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,7 +68,15 @@ func TestNullifyVotesGoToEveryoneIfTheCollectorMissesThem(t *testing.T) {
 		isFirstSend := len(message.Votes) > 0 && len(message.Certificates) == 0
 		return to == c.nodes[1] && isFirstSend && message.Votes[0].Vote.Kind == protocol.VoteNullify
 	})
-	assert.Less(t, c.requireBlocks(30, 5*time.Second), 300*time.Millisecond)
+	assert.Less(t, c.requireBlocks(30, 5*time.Second), 2*testBlockInterval)
+}
+
+func TestLostNullifyVotesAreSentAgain(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.dropMessages(func(_, _ *testNode, message *Message) bool { return len(message.Votes) > 0 })
+	c.requireStall(3 * time.Second)
+	c.getDelay = fixDelay(time.Millisecond)
+	c.requireBlocks(1, time.Second)
 }
 
 func TestMembersFinalizeWithoutTheirLeaders(t *testing.T) {
@@ -197,4 +206,67 @@ func TestRandomLossKeepsOneHistory(t *testing.T) {
 	c.getDelay = fixDelay(time.Millisecond)
 	assert.Less(t, c.requireBlocks(10, 10*time.Second), 3*time.Second)
 	assert.Empty(t, c.evidence)
+}
+
+func TestRestartedLeaderCostsNoTimeout(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[2])
+	c.startNodes(c.nodes[0])
+	assert.Less(t, c.requireBlocks(10, 2*time.Second), minViewTimeout)
+}
+
+func TestLeaderThatRestartsInAnOldEpochCostsNoTimeout(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.epochDuration = 2 * time.Second
+	c.RunFor(2200 * time.Millisecond)
+	c.waitForTurn(c.nodes[1])
+	c.nodes[0].wipeDisk()
+	c.nodes[0].isFetching = true
+	c.startNodes(c.nodes[0])
+	assert.Less(t, c.requireBlocks(10, 2*time.Second), minViewTimeout)
+}
+
+func TestLaggingLeaderIsSkippedWithoutDemotion(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.waitForTurn(c.nodes[1])
+	c.nodes[0].isFetching = true
+	c.postponeExecution = func(node *testNode, _ []byte) error {
+		if node.index == 0 {
+			return ErrInProgress
+		}
+		return nil
+	}
+	for _, leader := range c.nodes[1:promisedLeaderCount] {
+		leader.proposalDelay = testBlockInterval // So a rotation outlasts the silence timeout.
+	}
+	assert.Less(t, c.requireBlocks(20, 5*time.Second), minViewTimeout)
+	assert.False(t, c.isDemoted(c.nodes[0]))
+}
+
+func TestDeadLeaderIsSkippedForAFencedOne(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1, 1, 1})
+	c.killNodes(c.nodes[0])
+	c.RunFor(time.Second)
+	c.waitForTurn(c.nodes[1])
+	engine, view := c.nodes[5].engine, c.nodes[5].getStatus().View
+	engine.epoch.members[1].status.FirstActiveView = view + fenceDistance + 1
+	assert.Equal(t, &engine.epoch.members[1], engine.findBetterLeader(c.getTime(), view+1))
+}
+
+func TestStatusChangeIsAnnouncedAtOnce(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.RunFor(100 * time.Millisecond)
+	c.nodes[5].diskErr = syscall.ENOSPC
+	assert.True(t, c.RunUntil(2*testBlockInterval, func() bool { return c.nodes[6].getStatus().ActiveStake == 100-stallStakes[5] }))
+}
+
+func TestPausedMemberSuspectsNobody(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[6]
+	node.pausedUntil = c.Now() + time.Second
+	c.dropMessages(func(_, to *testNode, _ *Message) bool { return to == node })
+	c.RunFor(time.Second + leaderHeartbeatInterval)
+	assert.Empty(t, node.engine.ListOfflineMembers(c.getTime()))
+	c.RunFor(2 * leaderHeartbeatInterval)
+	assert.Equal(t, []int{0, 1, 2}, node.engine.ListOfflineMembers(c.getTime()))
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // handleOtherEpoch keeps a message of the next epoch, or tells a sender that is waiting in an earlier
@@ -24,11 +23,6 @@ func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int)
 			e.earlyMessages.addMessage(from, message, byteCount)
 		}
 	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
-		if closing := e.previousClosing; closing != nil && closing.Vote.Epoch == epoch {
-			// A member that holds the closing block needs nothing else.
-			response := &Message{Sender: SenderStatus{Epoch: epoch}, Certificates: []*protocol.Certificate{closing}}
-			e.config.Network.Send(from, peer.TopicConsensus, codec.Encode(response))
-		}
 		e.sendMessage(from, &Message{})
 	}
 }

@@ -82,15 +82,15 @@ func (e *Engine) fetchParent(now time.Time) (view uint64, header *protocol.Heade
 	return view, header, hash
 }
 
-// prepareProposal returns when to propose a child of parent: when the application says so, at once for a prober that
-// needs blocks above its fence, and at the latest when a block is due.
+// prepareProposal returns when to propose a child of parent: when the application says so, at once in a new epoch and
+// for a prober that needs blocks above its fence, and at the latest when a block is due.
 func (e *Engine) prepareProposal(now time.Time, parent *protocol.Header, parentHash protocol.Hash) time.Time {
 	epoch := e.epoch
 	if epoch.closesEpoch(parent) {
 		return e.getDueTime()
 	}
 	proposeAt := peer.PickEarliest(e.config.Application.PrepareProposal(now, parentHash), e.getDueTime())
-	if epoch.proberFenceView > 0 && epoch.notarizedView <= epoch.proberFenceView {
+	if epoch.notarizedView <= epoch.proberFenceView {
 		return now
 	}
 	return proposeAt

@@ -206,3 +206,37 @@ func TestVoteLogStaysBounded(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.requireBlocks(1, time.Second)
 }
+
+func TestStalledShardPassesTheFenceWithoutATimeout(t *testing.T) {
+	for name, restartedIndexes := range map[string][]int{"other members": {3, 4, 5}, "leaders": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			c.waitForTurn(c.nodes[0])
+			var restarted []*testNode
+			for _, index := range restartedIndexes {
+				restarted = append(restarted, c.nodes[index])
+			}
+			c.killNodes(restarted...)
+			c.requireStall(10 * time.Second)
+			c.startNodes(restarted...)
+			c.requireBlocks(1, timing{}.getCollectorWait())
+		})
+	}
+}
+
+func TestFencedMemberFetchesTheNextParent(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.dropMessages(func(_, _ *testNode, message *Message) bool {
+		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize
+	})
+	c.RunFor(200 * time.Millisecond)
+	node, epoch := c.nodes[3], c.nodes[0].engine.epoch
+	c.killNodes(c.nodes[2:]...)
+	c.RunFor(time.Second)
+	parentHash, _ := epoch.getBlockHash(epoch.notarizedView)
+	delete(node.headers, parentHash)
+	node.start(false)
+	c.nodes[0].withholdsVotes, c.nodes[1].withholdsVotes = true, true
+	require.True(t, c.RunUntil(time.Second, func() bool { return node.headers[parentHash] != nil }))
+	assert.Equal(t, PhaseFenced, node.getStatus().Phase)
+}
