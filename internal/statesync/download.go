@@ -35,7 +35,7 @@ type download struct {
 	state       downloadState
 	firstHeight uint64  // The first height of the newest request.
 	claims      []claim // At most one per source.
-	// isEmpty is set from a start at height 0 until the node has reached the tip.
+	// isEmpty is set from a start at height 0 until consensus or the feed commits a block.
 	isEmpty bool
 }
 
@@ -158,9 +158,7 @@ func (s *Syncer) finishBlocks(now time.Time, source peer.ID, response Envelope, 
 	d, f := &s.download, &s.follower
 	if response.Height <= s.getHeight() {
 		d.state = downloadIdle
-		if !response.IsLagging {
-			s.recordTipReached()
-		}
+		f.hasReachedTip = f.hasReachedTip || !response.IsLagging
 		if f.isEnabled && isApplied && slices.Contains(s.config.ListSources(), source) {
 			s.setFeedSource(source) // It has delivered what the feed had not.
 		}

@@ -189,3 +189,18 @@ func TestEmptyValidatorTakesTheSmallerOfASnapshotAndTheBlocks(t *testing.T) {
 		require.Equal(t, accountCount == 10, len(validator.ListGaps()) > 0, "%d accounts", accountCount)
 	}
 }
+
+func TestSourceThatUnderstatesItsHeightDoesNotKeepAnEmptyValidatorFromASnapshot(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.appendBlocks(1)
+	c.sources[1].isDown = true
+	validator := c.addNode(Config{ListUnverified: func(*protocol.Body) []*protocol.Transaction { return nil }})
+	c.waitForTip(validator, time.Second)
+	for range 2 * targetRunBytes / blockOverheadBytes {
+		c.reference.AppendTransactions()
+	}
+	c.sources[0].isDown, c.sources[1].isDown = true, false
+	c.appendBlocks(0)
+	c.waitForTip(validator, 3*time.Second)
+	require.NotEmpty(t, validator.ListGaps())
+}

@@ -76,14 +76,7 @@ func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
 	if hasBlocks && (len(queue) == 0 || queue[0].isAtTip) {
-		s.recordTipReached()
-	}
-}
-
-func (s *Syncer) recordTipReached() {
-	s.follower.hasReachedTip = true
-	if s.getHeight() > 0 { // Nodes with empty disks confirm each other's height.
-		s.download.isEmpty, s.snapshot.attemptCount = false, 0
+		f.hasReachedTip, s.download.isEmpty, s.snapshot.attemptCount = true, false, 0
 	}
 }
 
@@ -169,9 +162,7 @@ func (s *Syncer) handleStatus(now time.Time, from peer.ID, header Envelope) {
 	case !header.IsLagging:
 		f.confirmations = slices.DeleteFunc(f.confirmations, func(entry confirmation) bool { return entry.source == from })
 		f.confirmations = append(f.confirmations, confirmation{from, now})
-		if s.isHeightConfirmed(now) {
-			s.recordTipReached()
-		}
+		f.hasReachedTip = f.hasReachedTip || s.isHeightConfirmed(now)
 	}
 }
 

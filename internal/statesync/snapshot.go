@@ -9,7 +9,7 @@ import (
 	"github.com/nalora/nalora/internal/peer"
 )
 
-// offersBeforeSnapshot keeps one response from forcing a snapshot on a node that has kept its data.
+// offersBeforeSnapshot keeps one response from forcing a snapshot on a node that has blocks.
 const offersBeforeSnapshot = 2
 
 type snapshotState uint8
@@ -27,7 +27,7 @@ type snapshotDownload struct {
 	// offers holds the sources that have refused blocks although they are ahead. offerCount includes repetitions.
 	offers     []peer.ID
 	offerCount int
-	// attemptCount counts the snapshots that have ended since the node last reached the tip.
+	// attemptCount counts the snapshots that have ended since consensus or the feed last committed a block.
 	attemptCount int
 
 	source           peer.ID
@@ -58,7 +58,7 @@ func (s *Syncer) recordSnapshotOffer(now time.Time, source peer.ID) {
 
 func (s *Syncer) needsSnapshot() bool {
 	d := &s.snapshot
-	return len(d.offers) > 0 && (s.download.isEmpty || d.offerCount >= min(offersBeforeSnapshot, len(s.config.ListSources())))
+	return len(d.offers) > 0 && (s.getHeight() == 0 || d.offerCount >= min(offersBeforeSnapshot, len(s.config.ListSources())))
 }
 
 func (s *Syncer) tickSnapshot(now time.Time) time.Time {

@@ -71,9 +71,9 @@ func (a *admission) admitKnownPeer(id peer.ID) error {
 	defer a.mutex.Unlock()
 	if a.knownLimiters[id] == nil {
 		maps.DeleteFunc(a.knownLimiters, func(_ peer.ID, limiter *rate.Limiter) bool {
-			return limiter.Tokens() >= knownHandshakesPerSecond
+			return limiter.Tokens() >= knownHandshakeBurst
 		})
-		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, knownHandshakesPerSecond)
+		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, knownHandshakeBurst)
 	}
 	if !a.knownLimiters[id].Allow() {
 		return errHandshakeLimit
@@ -90,6 +90,7 @@ func (a *admission) admitUnknownPeer(ctx context.Context, address netip.Addr) er
 	}
 	context.AfterFunc(ctx, func() { a.addHandshakes(host, -1) })
 	if a.unknownLimiter.Wait(ctx) != nil {
+		<-ctx.Done() // A closed connection would be replaced at once.
 		return errHandshakeLimit
 	}
 	return nil

@@ -14,8 +14,10 @@ const (
 	maxPendingHandshakes = 4096
 	maxAddressHandshakes = 16 // Of unknown peers, after their ClientHello.
 
-	knownHandshakesPerSecond   = 50 // Per node key, which is also the burst.
-	unknownHandshakesPerSecond = 500
+	// A key exchange costs up to 1 ms of a core.
+	knownHandshakesPerSecond   = 4 // Per node key.
+	knownHandshakeBurst        = 16
+	unknownHandshakesPerSecond = 100
 
 	// A frame on a link that an unknown peer opened costs one more frame per unknownFrameUnitBytes.
 	unknownFrameUnitBytes     = 1 << 10
