@@ -1,0 +1,64 @@
+package health
+
+// Conditions of a shard. docs/operate/monitoring.md lists every code of this file.
+var (
+	CodeQuorumLost = defineCode("quorum_lost", SeverityStall, "the members that can vote hold at most 2/3 of the stake",
+		"Restore the members that are not voting. No setting lowers the threshold.")
+	CodeStalled = defineCode("stalled", SeverityStall, "the shard certifies no block, although a quorum reports that it can vote",
+		"Check the links between the members, and their logs.")
+)
+
+// Conditions of a node's relation to its peers.
+var (
+	CodeCutOff = defineCode("cut_off", SeverityUnready, "no member of the committee reports to this node",
+		"Check the network, and that its peers list a gateway in followers. If all seeds are gone, replace them by GET /seeds of a running node.")
+	CodeBehind = defineCode("behind", SeverityUnready, "the node lacks the shard's recent blocks",
+		"If the lag does not shrink, check the node's CPU, disk and links.")
+	CodeClockOffset = defineCode("clock_offset", SeverityWarning, "the clock differs from the committee's by more than 1 s",
+		"Synchronize the clock with UTC. If it is correct, the other members' clocks are wrong.")
+)
+
+// Conditions of a validator.
+var (
+	CodeRecovering = defineCode("recovering", SeverityUnready, "restart recovery has not finished",
+		"It needs replies from members with more than 2/3 of the stake, or from voting members with 1/3. Start those that are down.")
+	CodeNotVoting = defineCode("not_voting", SeverityUnready, "the member has voted for none of the recent blocks",
+		"Check its CPU, disk and links to the leaders, and its log for rejected proposals.")
+	CodeClockBehind = defineCode("clock_behind", SeverityError, "the clock is too far behind the committee's to vote for its blocks",
+		"Synchronize the clock with UTC. If it is correct, the other members' clocks are wrong.")
+	CodeKeyMissing = defineCode("key_missing", SeverityError, "the consensus key of this epoch is missing",
+		"Restore signer/consensus.key and restart, or run 'nalora validator rotate-keys'.")
+	CodeEjected = defineCode("ejected", SeverityError, "the validator was ejected for conflicting votes, and forfeits its bond",
+		"Stop any second process with its keys. To join again it needs a new admission and a new bond.")
+	CodeNotRegistered = defineCode("not_registered", SeverityUnready, "the validator is neither a member nor a candidate",
+		"Run 'nalora validator join'. If it has left, stop it once 'nalora validator status --can-stop' succeeds.")
+)
+
+// Conditions of a node's release, configuration and storage.
+var (
+	CodeReleaseOutdated = defineCode("release_outdated", SeverityError, "this release cannot execute the shard's blocks",
+		"Install the current release and restart.")
+	CodeUpgradePending = defineCode("upgrade_pending", SeverityWarning, "the union has resolved a protocol version that this release lacks",
+		"Install the current release before the epoch ends.")
+	CodeConfigNotApplied = defineCode("config_not_applied", SeverityWarning, "the configuration file differs from the running configuration",
+		"Correct the file if it is invalid. Keys other than followers and seeds need a restart.")
+	CodeWriteFailed = defineCode("write_failed", SeverityError, "a write to the disk failed",
+		"Free space or repair the disk. The node resumes by itself.")
+	CodeDataDamaged = defineCode("data_damaged", SeverityError, "stored data is damaged",
+		"Check the disk. The node fetches the data from its peers.")
+	CodeHistoryMissing = defineCode("history_missing", SeverityWarning, "old blocks or receipts are missing",
+		"The node fetches them from its peers. If that makes no progress, start a node that stores them.")
+)
+
+// Conditions of a gateway.
+var (
+	CodeCatchingUp = defineCode("catching_up", SeverityUnready, "the gateway has not reached the shard's newest block since its start",
+		"Wait while its height grows.")
+	CodeCertificateExpiring = defineCode("certificate_expiring", SeverityWarning, "the TLS certificate expires soon",
+		"Renew the files of gateway.tls_certificate and gateway.tls_key. They are loaded without a restart.")
+	CodeCertificateInvalid = defineCode("certificate_invalid", SeverityError, "the TLS certificate has expired or is not yet valid",
+		"Renew the files of gateway.tls_certificate and gateway.tls_key. They are loaded without a restart.")
+	CodeCertificateUnreadable = defineCode("certificate_unreadable", SeverityWarning,
+		"the TLS files cannot be loaded, so the previous certificate stays in use",
+		"Correct the files of gateway.tls_certificate and gateway.tls_key.")
+)
