@@ -36,7 +36,8 @@ func (e *Engine) getViewDuration() time.Duration {
 }
 
 // recordOverdueView runs when a view ends. A whole rotation that leaves a block overdue includes an honest leader's turn.
-// So the view timeout is too short or, if a longer one does not help and blocks are finalized, that leader lacks the work.
+// If it has finalized nothing, the view timeout is too short. Otherwise that leader lacks the work, and a longer timeout
+// would only let a faulty gateway add to the cost of faulty leaders.
 func (e *Engine) recordOverdueView(now time.Time) {
 	epoch := e.epoch
 	if !e.isOverdue(now) {
@@ -44,10 +45,11 @@ func (e *Engine) recordOverdueView(now time.Time) {
 	}
 	epoch.overdueViewCount++
 	rotationLength := len(epoch.leaderIndexes) + 1 // The first view may have begun earlier.
-	if epoch.overdueViewCount%rotationLength == 0 {
+	hasFinalized := epoch.finalizedView+uint64(rotationLength) >= epoch.view
+	if !hasFinalized && epoch.overdueViewCount%rotationLength == 0 {
 		e.timing.backoffLevel = min(e.timing.backoffLevel+1, maxBackoffLevel)
 	}
-	if epoch.overdueViewCount >= 2*rotationLength && epoch.finalizedView+uint64(rotationLength) >= epoch.view {
+	if hasFinalized && epoch.overdueViewCount >= 2*rotationLength {
 		e.config.Application.DismissWork(now, epoch.waitingSince)
 	}
 }

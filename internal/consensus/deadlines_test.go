@@ -80,3 +80,15 @@ func TestWorkIsNotDismissedWhileNothingIsFinalized(t *testing.T) {
 	c.requireStall(15 * time.Second)
 	require.NotZero(t, node.undeliveredAt)
 }
+
+func TestWorkThatNoLeaderHasDoesNotLengthenTheTurnsOfFaultyLeaders(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	for _, node := range c.nodes[promisedLeaderCount:] {
+		node.undeliveredAt = c.getTime()
+	}
+	for _, leader := range c.nodes[:faultyCount] {
+		leader.isStuck = true
+	}
+	gap, _ := c.measureWorkGap(6 * time.Second)
+	assert.Less(t, gap, 2*time.Second)
+}

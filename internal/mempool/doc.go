@@ -6,5 +6,6 @@
 // keeps these invariants:
 //   - Each source has its own bounded queue. Signature checks and proposals serve the queues in turn, by cost.
 //   - A proposal names only verified batches of gateways, and a voter can store all batches of any valid proposal.
-//   - A source that sends an empty batch or an invalid signature is ignored for a growing time.
+//   - A source that sends an empty batch or an invalid signature is ignored for a growing time. So is a gateway
+//     whose batch executes nothing and has to be fetched by most members.
 package mempool

@@ -23,8 +23,8 @@ func TestEmptyBatchIsRefusedAndItsGatewayIgnored(t *testing.T) {
 	f := newFixture()
 	empty, _ := encodeBatch(0)
 	require.ErrorIs(t, f.Add(startTime, peer.ID{1}, empty), ErrInvalidBatch)
-	require.Nil(t, f.GetPayload(f.addBatch(t, 1, 1, validTransfer)))
-	require.NotNil(t, f.GetPayload(f.addBatch(t, 2, 1, validTransfer)))
+	require.Nil(t, f.getPayload(f.addBatch(t, 1, 1, validTransfer)))
+	require.NotNil(t, f.getPayload(f.addBatch(t, 2, 1, validTransfer)))
 }
 
 func TestInvalidSignatureCostsItsGatewayOneCheckAndNoProposal(t *testing.T) {
@@ -37,12 +37,12 @@ func TestInvalidSignatureCostsItsGatewayOneCheckAndNoProposal(t *testing.T) {
 	f.StartVerifiers()
 	f.executor.RunAll(startTime)
 	require.Equal(t, honestIDs, f.selectBatches(MaxProposalCost))
-	require.Nil(t, f.GetPayload(f.addBatches(t, 1, 1, 1)[0]), "the gateway is ignored")
+	require.Nil(t, f.getPayload(f.addBatches(t, 1, 1, 1)[0]), "the gateway is ignored")
 	require.Equal(t, 1, f.CountTransactions())
 
 	payload, id := encodeBatch(0, validTransfer)
 	require.NoError(t, f.Add(startTime.Add(time.Second), peer.ID{1}, payload))
-	require.NotNil(t, f.GetPayload(id), "the penalty has ended")
+	require.NotNil(t, f.getPayload(id), "the penalty has ended")
 }
 
 func TestProposalWithAnInvalidSignatureIsRejected(t *testing.T) {
@@ -83,7 +83,7 @@ func TestSelectGivesGatewaysEqualCostWhateverTheirBatchSize(t *testing.T) {
 	selected := f.selectBatches(MaxBatchCost)
 	require.Len(t, selected, 2+32)
 	require.Subset(t, selected, smallIDs[:32])
-	require.Subset(t, f.Select(map[protocol.Hash]bool{smallIDs[0]: true}, MaxBatchCost), smallIDs[1:33])
+	require.Subset(t, f.Select(startTime, map[protocol.Hash]bool{smallIDs[0]: true}, MaxBatchCost), smallIDs[1:33])
 }
 
 func TestSelectStartsWithTheGatewayThatHasWaitedLongest(t *testing.T) {
@@ -104,7 +104,7 @@ func TestSmallestProposalNamesFewBytes(t *testing.T) {
 	f.verifyAll()
 	byteCount := 0
 	for _, id := range f.selectBatches(MaxBatchCost) {
-		byteCount += len(f.GetPayload(id))
+		byteCount += len(f.getPayload(id))
 	}
 	require.Greater(t, byteCount, MaxBatchBytes/2)
 	require.LessOrEqual(t, byteCount, MaxBatchBytes)
@@ -120,7 +120,7 @@ func TestVoterCanFetchEveryProposalOfALeader(t *testing.T) {
 		ids := leader.selectBatches(MaxProposalCost)
 		require.Len(t, ids, expectedCount)
 		for _, id := range ids {
-			require.NoError(t, voter.AddFetched(startTime, peer.ID{9}, leader.GetPayload(id), isAnyBatch))
+			require.NoError(t, voter.AddFetched(startTime, peer.ID{9}, leader.getPayload(id), isAnyBatch))
 		}
 		voter.verifyAll()
 		_, _, err := voter.Resolve(ids)
@@ -174,4 +174,20 @@ func TestOmissionNeedsMostGatewaysTimeAndRoom(t *testing.T) {
 	require.False(t, f.OmitsMostGateways(later, map[protocol.Hash]bool{ids[0]: true, ids[1]: true}, 100))
 	require.False(t, f.OmitsMostGateways(later.Add(-1), nil, 100))
 	require.False(t, f.OmitsMostGateways(later, nil, 99))
+}
+
+func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.T) {
+	f := newFixture()
+	ids := slices.Concat(f.addBatches(t, 1, 1, 1), f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1))
+	f.verifyAll()
+	f.RecordOwnBlock(&protocol.Body{BatchIDs: ids, Transactions: []*protocol.Transaction{validTransfer}})
+	for requester := range byte(3) {
+		f.ServeBatch(startTime, peer.ID{requester}, ids[0]) // It was executed.
+		f.ServeBatch(startTime, peer.ID{0}, ids[1])         // One member repeats its request.
+		f.ServeBatch(startTime, peer.ID{requester}, ids[2])
+	}
+	require.Equal(t, ids[:2], f.selectBatches(MaxBatchCost))
+	require.NotNil(t, f.getPayload(ids[2]), "the proposal can still be fetched")
+	f.Consume(startTime, ids[:2])
+	require.Zero(t, f.GetWaitingSince(startTime))
 }

@@ -19,13 +19,13 @@ func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
 	f.Consume(startTime, []protocol.Hash{consumedID})
 	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
 	require.True(t, IsInventory(payload))
-	require.False(t, IsInventory(f.GetPayload(presentID)))
+	require.False(t, IsInventory(f.getPayload(presentID)))
 
 	reply, err := f.CompareInventory(startTime.Add(batchLifetime), peer.ID{1}, payload)
 	require.NoError(t, err)
 	require.Equal(t, codec.Encode(&Inventory{IDs: []protocol.Hash{missingID}}), reply)
 	f.Tick(startTime.Add(2 * batchLifetime))
-	require.NotNil(t, f.GetPayload(presentID))
+	require.NotNil(t, f.getPayload(presentID))
 
 	reply, err = f.CompareInventory(startTime, peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
 	require.NoError(t, err)

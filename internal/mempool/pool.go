@@ -32,6 +32,8 @@ type Config struct {
 	Executor peer.Executor
 	// VerifierCount is the number of signature checks that may run at once.
 	VerifierCount int
+	// IsMajority reports whether the members among ids hold more than half of the stake.
+	IsMajority func(ids []peer.ID) bool
 }
 
 // Pool is the set of unconsumed batches. All methods run on the event loop.
@@ -40,7 +42,7 @@ type Pool struct {
 	entries   map[protocol.Hash]*entry
 	sources   []*source
 	consumed  [2]map[protocol.Hash]struct{} // The current and the previous generation.
-	offenders fetch.Penalties               // Have sent an invalid batch.
+	offenders fetch.Penalties               // Have sent an invalid batch, or a useless one to this validator alone.
 	dismissed fetch.Penalties               // Gateways that have sent batches which the leaders lack.
 	verifier  verifierState
 	isLagging bool
@@ -177,14 +179,6 @@ func (p *Pool) Tick(now time.Time) {
 	if !p.isLagging && p.isVerifierJobDue(now) {
 		p.StartVerifiers()
 	}
-}
-
-// GetPayload returns the encoding of the batch with id, or nil.
-func (p *Pool) GetPayload(id protocol.Hash) []byte {
-	if found := p.entries[id]; found != nil {
-		return found.payload
-	}
-	return nil
 }
 
 // CountTransactions returns the number of transactions in the sources' queues.

@@ -37,7 +37,7 @@ type fixture struct {
 
 func newFixture() *fixture {
 	f := &fixture{}
-	f.Pool = New(Config{Executor: &f.executor, VerifierCount: 1})
+	f.Pool = New(Config{Executor: &f.executor, VerifierCount: 1, IsMajority: func(ids []peer.ID) bool { return len(ids) > 2 }})
 	return f
 }
 
@@ -53,8 +53,10 @@ func (f *fixture) verifyAll() {
 	}
 }
 
+func (f *fixture) getPayload(id protocol.Hash) []byte { return f.ServeBatch(startTime, peer.ID{}, id) }
+
 func (f *fixture) selectBatches(costLimit int) []protocol.Hash {
-	return f.Select(map[protocol.Hash]bool{}, costLimit)
+	return f.Select(startTime, map[protocol.Hash]bool{}, costLimit)
 }
 
 // addBatches adds batchCount batches of transactionCount copies of validTransfer.
@@ -210,7 +212,7 @@ func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {
 	}
 	f.Tick(startTime)
 	require.Zero(t, f.verifier.activeJobCount)
-	require.Nil(t, f.GetPayload(ids[0]))
+	require.Nil(t, f.getPayload(ids[0]))
 	_, _, err := f.Resolve(ids[1:])
 	require.ErrorIs(t, err, ErrUnverified)
 	require.Equal(t, 1, f.verifier.activeJobCount)

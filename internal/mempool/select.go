@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/protocol"
 )
@@ -29,12 +30,14 @@ type selectionCursor struct {
 // Select returns the IDs of verified batches for a proposal. Their cost is at most costLimit, which must be
 // from MaxBatchCost to MaxProposalCost. It takes each gateway's batches in order, and always from the gateway that has
 // the least cost in the proposal. The gateway that has waited longest is first. It adds the IDs to excludedIDs.
-func (p *Pool) Select(excludedIDs map[protocol.Hash]bool, costLimit int) (ids []protocol.Hash) {
+func (p *Pool) Select(now time.Time, excludedIDs map[protocol.Hash]bool, costLimit int) (ids []protocol.Hash) {
 	gateways, cost := p.listGateways(), 0
 	slices.SortStableFunc(gateways, func(first, second *source) int { return first.getWaitingSince().Compare(second.getWaitingSince()) })
 	var cursors []*selectionCursor
 	for _, queue := range gateways {
-		cursors = append(cursors, &selectionCursor{entries: queue.entries})
+		if !p.offenders.IsIgnored(now, queue.id) {
+			cursors = append(cursors, &selectionCursor{entries: queue.entries})
+		}
 	}
 	for len(cursors) > 0 {
 		cursor := slices.MinFunc(cursors, func(first, second *selectionCursor) int { return first.selectedCost - second.selectedCost })

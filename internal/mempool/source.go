@@ -29,14 +29,16 @@ const (
 )
 
 type entry struct {
-	id           protocol.Hash
-	payload      []byte
-	transactions []*protocol.Transaction
-	sources      []*source // Each has sent it, and holds it in its queue.
-	state        verificationState
-	receivedAt   time.Time
-	renewedAt    time.Time // The later of receivedAt and the last inventory that listed it.
-	verifiedAt   time.Time
+	id              protocol.Hash
+	payload         []byte
+	transactions    []*protocol.Transaction
+	sources         []*source // Each has sent it, and holds it in its queue.
+	state           verificationState
+	receivedAt      time.Time
+	renewedAt       time.Time // The later of receivedAt and the last inventory that listed it.
+	verifiedAt      time.Time
+	isMostlySkipped bool      // In a proposal of this validator.
+	requesters      []peer.ID // Have fetched it since then.
 }
 
 func (e *entry) getCost() int {

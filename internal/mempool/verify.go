@@ -103,15 +103,15 @@ func (p *Pool) finishVerification(now time.Time, job []*entry, invalidIndexes []
 			verified.state, invalidIndexes = stateInvalid, invalidIndexes[1:]
 		}
 		if verified.state == stateInvalid {
-			p.penalizeSources(now, verified)
+			p.penalizeSources(now, verified) // Every honest node verifies a batch before it sends it.
 		}
 	}
 }
 
-// penalizeSources ignores the senders of invalid for a growing time, because every honest node verifies a batch before
-// it sends it. It drops the unverified batches of such a gateway. A leader's stay, so that Resolve rejects its proposal.
-func (p *Pool) penalizeSources(now time.Time, invalid *entry) {
-	for _, queue := range slices.Clone(invalid.sources) {
+// penalizeSources ignores the senders of a batch for a growing time, and drops the unverified batches of such a gateway.
+// A leader's stay, so that Resolve rejects its proposal.
+func (p *Pool) penalizeSources(now time.Time, offending *entry) {
+	for _, queue := range slices.Clone(offending.sources) {
 		p.offenders.AddPenalty(now, queue.id)
 		for _, queued := range slices.Clone(queue.entries) {
 			// Another leader's proposal may name a valid batch, and this validator may have to serve it.
@@ -124,18 +124,13 @@ func (p *Pool) penalizeSources(now time.Time, invalid *entry) {
 
 // ListUnverified returns the transactions of body that are in none of the verified batches that it names.
 func (p *Pool) ListUnverified(body *protocol.Body) []*protocol.Transaction {
-	// A body keeps the order of its batches, so one pass matches it against them.
 	remaining := body.Transactions
 	for _, id := range body.BatchIDs {
 		named := p.entries[id]
 		if named == nil || named.state != stateValid {
 			break
 		}
-		for _, transaction := range named.transactions {
-			if len(remaining) > 0 && remaining[0].ID == transaction.ID {
-				remaining = remaining[1:]
-			}
-		}
+		remaining = named.dropExecuted(remaining)
 	}
 	return remaining
 }

@@ -15,7 +15,7 @@ const deliveryAllowance = 100 * time.Millisecond
 // zero. A backlog alone does not make it earlier.
 func (p *Pool) GetWaitingSince(now time.Time) (earliest time.Time) {
 	for _, queue := range p.sources {
-		if queue.isGateway && !p.dismissed.IsIgnored(now, queue.id) {
+		if queue.isGateway && !p.dismissed.IsIgnored(now, queue.id) && !p.offenders.IsIgnored(now, queue.id) {
 			earliest = peer.PickEarliest(earliest, queue.getWaitingSince())
 		}
 	}

@@ -35,7 +35,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 
 func (f *fetcher) serveBatches(now time.Time, to peer.ID, ids []protocol.Hash) {
 	for _, id := range ids {
-		if batch := f.pool.GetPayload(id); batch != nil {
+		if batch := f.pool.ServeBatch(now, to, id); batch != nil {
 			f.sendReply(now, to, &FetchMessage{Kind: FetchBatchReply, Batch: batch})
 		}
 	}

@@ -14,6 +14,18 @@ func (r *Replica) isLocalValidator(id peer.ID) bool {
 	return (isMember && shard == r.config.Chain.Shard) || r.directory.IsCandidate(id)
 }
 
+// isMajority reports whether the members among ids hold more than half of the stake.
+func (r *Replica) isMajority(ids []peer.ID) bool {
+	committee := r.chain.State().Committed().Committee
+	var stake uint64
+	for index, id := range committee.Directory.NodeKeys {
+		if slices.Contains(ids, id) {
+			stake += committee.Document.Members[index].Stake
+		}
+	}
+	return stake > committee.Document.SumStake()/2
+}
+
 // mayReadChain reports whether id may read blocks and snapshots, which hold account data.
 func (r *Replica) mayReadChain(id peer.ID) bool {
 	return r.isLocalValidator(id) || slices.Contains(r.config.Directory.Followers, id)

@@ -60,12 +60,12 @@ func (a *application) PrepareProposal(now time.Time, parentHash protocol.Hash) t
 	if a.chain.MoveHead(parentHash) != nil {
 		return now // BuildProposal reports the error.
 	}
-	return a.computeProposalTime()
+	return a.computeProposalTime(now)
 }
 
 // computeProposalTime returns when the pending work justifies a block, at the latest the end of the epoch.
-func (a *application) computeProposalTime() time.Time {
-	batchIDs := a.selectBatches()
+func (a *application) computeProposalTime(now time.Time) time.Time {
+	batchIDs := a.selectBatches(now)
 	creditCount, hasSlices := a.relay.CountPending()
 	endsAt := a.chain.State().Committed().Committee.Document.EndsAt.Time()
 	if len(batchIDs) == 0 && !hasSlices && len(a.notices.listPending()) == 0 {

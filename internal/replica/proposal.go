@@ -45,8 +45,8 @@ func (a *application) listPendingBatchIDs() map[protocol.Hash]bool {
 }
 
 // selectBatches returns the batches for a child of the head.
-func (a *application) selectBatches() []protocol.Hash {
-	return a.pool.Select(a.listPendingBatchIDs(), a.blockLimit.getCostLimit())
+func (a *application) selectBatches(now time.Time) []protocol.Hash {
+	return a.pool.Select(now, a.listPendingBatchIDs(), a.blockLimit.getCostLimit())
 }
 
 // BuildProposal implements consensus.Application.
@@ -57,7 +57,7 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 	return codec.Encode(&Proposal{
 		Time: max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
 		Body: protocol.Body{
-			BatchIDs: a.selectBatches(), Slices: a.relay.CollectSlices(a.blockLimit.getCreditLimit()), Notices: a.notices.listPending(),
+			BatchIDs: a.selectBatches(now), Slices: a.relay.CollectSlices(a.blockLimit.getCreditLimit()), Notices: a.notices.listPending(),
 		},
 	}), nil
 }
@@ -91,6 +91,9 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 	result, err := a.chain.Execute(parentHash, proposed.Time, body)
 	if err != nil {
 		return consensus.Execution{}, err
+	}
+	if leader == a.self {
+		a.pool.RecordOwnBlock(&result.Block.Body)
 	}
 	a.executedAt, a.executedLeader, a.isExecuting = now, leader, true
 	a.blockLimit.recordExecution(cost, ledger.CountCredits(body))

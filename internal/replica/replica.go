@@ -93,7 +93,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	if r.directory, err = directory.Open(config.Directory); err != nil {
 		return nil, err
 	}
-	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers)})
+	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers), IsMajority: r.isMajority})
 	r.syncer = statesync.New(statesync.Config{
 		Chain: r.chain, Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
 		ListSources: r.listSyncSources, ListFormerSources: r.listFormerSources,
