@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"github.com/nalora/nalora/internal/failover"
 )
 
 // A gateway is replaced when it delivers no verified result for latencyFactor times the lane's usual
@@ -91,6 +94,10 @@ func (a *attempt) recordProgress(resultCount int) {
 // errShardSilent gives a gateway no backoff, so that a probe is waiting when its shard resumes.
 var errShardSilent = &RefusalError{RetryAfter: time.Nanosecond}
 
+// errAllGatewaysFailing replaces the growing backoff while it favors no other gateway, and would only delay the
+// transfers after an outage.
+var errAllGatewaysFailing = &RefusalError{RetryAfter: 500 * time.Millisecond}
+
 // recordFailure requires the mutex.
 func (a *attempt) recordFailure(now time.Time, cause error) {
 	l := a.lane
@@ -104,6 +111,10 @@ func (a *attempt) recordFailure(now time.Time, cause error) {
 		if !a.startedAt.Before(l.timeoutAt) {
 			l.timeoutCount, l.timeoutAt = min(l.timeoutCount+1, stalledTimeoutCount), now
 		}
+	}
+	isWorking := func(other *route) bool { return other != a.route && other.health.GetRetryTime().IsZero() }
+	if failover.FindRetryAfter(cause) == 0 && !a.route.health.GetRetryTime().IsZero() && !slices.ContainsFunc(l.routes, isWorking) {
+		cause = errAllGatewaysFailing
 	}
 	a.route.health.RecordFailure(now, cause)
 }

@@ -215,6 +215,26 @@ func (s *mockShard) countRequests() (streamCount, elementCount int64) {
 	return streamCount, elementCount
 }
 
+func TestTransfersResumeSoonAfterAnOutageOfAllGateways(t *testing.T) {
+	for outage := 5 * time.Second; outage < 9*time.Second; outage += time.Second {
+		runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+			setFaults := func(fault gatewayFault) {
+				for _, gateway := range n.shards[0].gateways {
+					gateway.fault.Store(&fault)
+				}
+			}
+			setFaults(gatewayFault{submitBody: []byte("no response")})
+			recorder := &resultRecorder{}
+			recorder.submitTransaction(t, n.newClient(client.Options{}), n.signTransfer(0, 1))
+			time.Sleep(outage)
+			setFaults(gatewayFault{})
+			resumedAt := time.Now()
+			require.Equal(t, map[client.Status]int{client.StatusSettled: 1}, recorder.awaitResults(t))
+			require.Less(t, time.Since(resumedAt), time.Second) // The clock is virtual.
+		})
+	}
+}
+
 func TestStalledShardCausesNoRetryStorm(t *testing.T) {
 	const transferCount, stallSeconds = 20_000, 60
 	for _, stalled := range []protocol.ShardID{0, 1} {

@@ -50,3 +50,9 @@ the background leaves gaps, which enlarge the account's leaf. So the allocator i
 - A read that starts at a paused gateway waits 1.5 s before it asks another. A shorter delay would multiply the load when 200,000 wallets wake.
 - A gateway looks alive while it answers retries, so a transfer can wait there for 6 s. With two of three gateways cut from the leaders, 5 of about 2,000
   transfers took 10.6 s. Such a gateway now [reports that itself](undelivered-batches.md).
+
+## An outage of all gateways
+
+The benchmark's per-transfer liveness check failed `faults-small`: a shard whose validators and gateways had been down for 5 s credited its backlog
+within 1.5 s of their start, and clients verified it after 5.1 s. Every gateway was in a backoff of 4 s. A backoff only serves to favor other gateways, so
+while all of a lane's gateways are failing, each is now tried every 500 ms. On the mock network the wait after an outage fell from 3.2 s to under 1 s.
