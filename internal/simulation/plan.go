@@ -114,6 +114,9 @@ func drawPlan(seed uint64) *plan {
 func (p *plan) selectBehavior(name byzantine.Name) {
 	random := rand.New(rand.NewPCG(p.seed, 3))
 	memberCount := drawElement(random, 4, 7, 7, 10, 16)
+	if random.IntN(8) == 0 {
+		memberCount = 25 // The largest that the bound covers.
+	}
 	shard := shardPlan{
 		profile: profileByzantine, stakes: slices.Repeat([]uint64{10}, memberCount), gatewayBehaviors: make([]byzantine.Name, 2),
 		behaviors: make([]byzantine.Name, memberCount), mayLoseDisk: make([]bool, memberCount),
