@@ -68,3 +68,9 @@ payments that were pending at the upgrade and for offline signers.
 
 An import that paid the fee would charge a firm for its whole history a second time, and a free one would be free storage. So an import is free while
 the account has fewer keys than entries without a key, each of which was paid for.
+
+## Speed
+
+`BenchmarkOneAccountPayments`, six alternating runs on two 8-core machines. The p99 of two active proxies was 1.21, 0.93, 1.00, 0.95, 1.03 and 1.10 times
+that of one: they share no counter, so nothing collides. The SDK's documented pattern had been a file sync per nonce, at 530 payments/s. It is now concurrent
+calls of `Pay`, at 23,661 to 43,296/s, against 15,749 to 21,063/s through a proxy.
