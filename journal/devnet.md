@@ -29,3 +29,12 @@ All keys derive from the seed. The genesis commits to every shard's allocations,
 keys. A spec can carry the allocation hashes, and a host then derives, and checks, only the shards on which it has nodes.
 
 The default devnet of 28 processes starts, settles both transfers and stops in about 0.5 s on 32 cores, and in 1.7 to 1.9 s on 2 (three runs).
+
+## Ports
+
+The range began at 17,400, "below the ephemeral ports". On systems where those begin at 16,384, an outgoing connection took a port between its reservation and
+the node's start. Moving the range below 16,000 fixes those systems, but not one that is tuned to start at 1,024. On Linux the reservation therefore also holds a bound TCP socket
+that never listens: the kernel gives its port to no connection, and `SO_REUSEADDR` still admits the node. In a network namespace whose ephemeral range covered the whole of ours,
+three starts of one devnet succeeded with the same ports. That socket cannot be the lock between devnets too, since an exclusive bind fails for a minute after a node has stopped.
+
+A reopened devnet took the lowest free ports, which had often changed. It now reclaims those in its configuration files, and a new devnet starts at a random port so that it rarely takes them.
