@@ -41,7 +41,8 @@ func newWalletUpgradeCommand(flags *walletFlags) *cobra.Command {
 		Use:   "upgrade",
 		Short: "Move the idempotency keys and payouts of a version 1 state directory to the ledger",
 		Long: "Run it once for each state directory of the account, before any other host pays. It is safe to repeat,\n" +
-			"and moves no money. Afterwards no key or batch from before the upgrade pays again, from any disk.",
+			"and pays nobody. Afterwards no key or batch from before the upgrade pays again, from any disk.\n" +
+			"An unexecuted key of the proxy costs one fee. So does an unexecuted payout row, unless it was sent over 10 minutes ago.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			wallet, err := flags.openWallet()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,9 +13,9 @@ import (
 	"github.com/nalora/nalora/client"
 )
 
-// ImportJournals records on the ledger the keys of the rows that the version 1 journals in directory have sent under nonces.
-// Afterwards no host pays those rows again, with or without the journals. It pays nothing, can be repeated after any failure,
-// and returns the number of keys that this call added. The caller must exclude other processes from directory.
+// ImportJournals records on the ledger the keys of the rows that the version 1 journals in directory have sent under nonces,
+// except those that expired unexecuted. Afterwards no host pays a row again, with or without the journals. It pays no row, can be
+// repeated after any failure, and returns the number of keys that this call added. The caller must exclude other processes from directory.
 func ImportJournals(ctx context.Context, fileSystem vfs.FS, directory string, payer Payer, progressTimeout time.Duration) (int, error) {
 	catalog, err := openCatalog(fileSystem, directory)
 	if err != nil {
@@ -30,6 +31,14 @@ func importBatches(ctx context.Context, catalog *catalog, payer Payer, watchdog 
 	if !catalog.needsImport() {
 		return 0, nil
 	}
+	balance, err := payer.GetBalance(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("read the payer's nonces: %w", err)
+	}
+	// Such a row has not paid and cannot pay under its nonce. Its import would cost a fee, and bind it to a nonce that may be unusable.
+	hasExpired := func(state *RowState) bool {
+		return state.validUntil < balance.Header.Time && balance.Account.Nonces.IsUnused(state.Nonce)
+	}
 	batchNames := map[string][]string{} // By key scope, the newest first.
 	for _, batchName := range catalog.listBatchesSince(0) {
 		batchNames[getKeyScope(batchName)] = append(batchNames[getKeyScope(batchName)], batchName)
@@ -40,6 +49,7 @@ func importBatches(ctx context.Context, catalog *catalog, payer Payer, watchdog 
 		if err != nil {
 			return importedCount, err
 		}
+		states = slices.DeleteFunc(states, hasExpired)
 		getKey := func(state *RowState) string { return state.deriveKey(keyScope, 0) }
 		imported, err := visitKeys(ctx, payer, watchdog, states, getKey, importUnused, func(state *RowState, key string) error {
 			payment := state.toClientPayment(key)

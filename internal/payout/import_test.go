@@ -3,6 +3,9 @@ package payout_test
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,15 +53,33 @@ func TestImportedBatchPaysNothingFromEmptyDisk(t *testing.T) {
 	requireRun(t, vfs.NewMem(), newFile("sample", 2), ledger, payout.Options{AllowDuplicates: true}, 0, "")
 }
 
-// In interrupted-v1, the batch /may/payroll.csv settled the rows "1 0" and "1 4" under the nonces 1 and 2. Then /june/payroll.csv
-// had the rows "1 0" to "1 4" as settled, rejected, unknown, unknown and not executed, under the nonces 3 to 7.
+// openInterruptedSample returns the disk interrupted-v1 and its ledger. The batch /may/payroll.csv settled the rows "1 0" and "1 4" under
+// the nonces 1 and 2. Then /june/payroll.csv had the rows "1 0" to "1 4" as settled, rejected, unknown, unknown and not executed, under the
+// nonces 3 to 7. Of the unknown rows, only the first has executed.
+func openInterruptedSample(t *testing.T) (vfs.FS, *mockLedger) {
+	ledger := newMockLedger()
+	for nonce, reference := range map[uint64]string{1: "0", 2: "4", 3: "0", 5: "2"} {
+		ledger.executeUnderNonce(nonce, reference, client.StatusSettled)
+	}
+	ledger.executeUnderNonce(4, "1", client.StatusRejected)
+	return copySample(t, "interrupted-v1"), ledger
+}
+
+func TestExpiredVersion1RowIsNotImportedAndPaysOnce(t *testing.T) {
+	disk, ledger := openInterruptedSample(t)
+	ledger.blockTime = math.MaxInt64
+	_, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []uint64{3, 4, 5}, slices.Collect(maps.Values(ledger.importedNonces)))
+	file, options := newFile("/june/payroll.csv", 5), payout.Options{IsBatchExplicit: true, AllowDuplicates: true}
+	requireRun(t, disk, file, ledger, options, 2, "")
+	requireRun(t, vfs.NewMem(), file, ledger, options, 0, "")
+	require.Equal(t, map[string]int{"0": 2, "2": 1, "3": 1, "4": 2}, ledger.paymentCounts)
+}
+
 func TestInterruptedVersion1BatchContinues(t *testing.T) {
 	for _, keepsJournal := range []bool{true, false} {
-		disk, ledger := copySample(t, "interrupted-v1"), newMockLedger()
-		for nonce, reference := range map[uint64]string{1: "0", 2: "4", 3: "0", 5: "2"} {
-			ledger.executeUnderNonce(nonce, reference, client.StatusSettled)
-		}
-		ledger.executeUnderNonce(4, "1", client.StatusRejected)
+		disk, ledger := openInterruptedSample(t)
 		if !keepsJournal {
 			ledger.beforeReply = func() error { return errCrash }
 			_, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)

@@ -120,7 +120,7 @@ func (j *Journal) RecordFinish() error {
 
 // saveState is durable after the next syncRecords.
 func (j *Journal) saveState(index int) error {
-	j.changes.states = append(j.changes.states, journaledState{RowState: j.states[index]})
+	j.changes.states = append(j.changes.states, j.states[index])
 	if len(j.changes.states) < maxRecordStates {
 		return nil
 	}

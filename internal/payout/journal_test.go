@@ -13,7 +13,7 @@ import (
 
 func FuzzStateRecord(f *testing.F) {
 	state := RowState{rowID: rowID{Payment{Amount: 1, Reference: "a"}, 1}, Nonce: 2, Status: StatusPending, Reason: "reason"}
-	codectest.Fuzz(f, &stateRecord{hasKeys: true, states: []journaledState{{RowState: state}}})
+	codectest.Fuzz(f, &stateRecord{hasKeys: true, states: []RowState{state}})
 }
 
 func FuzzRunRecord(f *testing.F) { codectest.Fuzz(f, &runRecord{"may", 1, eventStart}) }

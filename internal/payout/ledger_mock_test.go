@@ -22,6 +22,7 @@ var (
 type mockLedger struct {
 	mutex          sync.Mutex
 	balance        uint64
+	blockTime      protocol.Timestamp // Of the header that proves the balance.
 	keyResults     map[string]client.Result
 	importedNonces map[string]uint64
 	nonceResults   map[uint64]client.Result
@@ -48,7 +49,11 @@ func (l *mockLedger) setStatus(status client.Status) {
 func (l *mockLedger) GetBalance(context.Context) (*client.Balance, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return &client.Balance{Account: protocol.Account{Balance: l.balance, EntryCount: uint64(len(l.debits))}}, nil
+	account := protocol.Account{Balance: l.balance, EntryCount: uint64(len(l.debits))}
+	for nonce := range l.nonceResults {
+		account.Nonces.Use(nonce)
+	}
+	return &client.Balance{Account: account, Header: protocol.Header{Time: l.blockTime}}, nil
 }
 
 func (l *mockLedger) FollowEntries(_ context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {

@@ -66,6 +66,8 @@ type RowState struct {
 	ID      protocol.Hash
 	Fee     uint64             // Of all its attempts.
 	Time    protocol.Timestamp // Of the block that settled or rejected it.
+	// validUntil is the expiry of its signing under Nonce. Only a version 1 journal has it.
+	validUntil protocol.Timestamp
 }
 
 // hasFailed reports whether a receipt proves that the current attempt paid nothing.
@@ -105,21 +107,15 @@ func (s *RowState) applyResult(result client.Result) {
 	}
 }
 
-// journaledState is a RowState with the field that only version 1 has.
-type journaledState struct {
-	RowState
-	validUntil protocol.Timestamp
-}
-
 // stateRecord is one record of a journal. Version 1 paid under nonces, and had no keys.
 type stateRecord struct {
 	hasKeys bool
-	states  []journaledState
+	states  []RowState
 }
 
 func (r *stateRecord) Code(c *codec.Codec) {
 	r.hasKeys = c.ExtensibleTag(tagRowStates, r.hasKeys)
-	codec.List(c, &r.states, maxRecordStates, func(state *journaledState, c *codec.Codec) {
+	codec.List(c, &r.states, maxRecordStates, func(state *RowState, c *codec.Codec) {
 		state.codePayment(c)
 		c.Varint(&state.occurrence)
 		c.Varint(&state.Nonce)
@@ -138,7 +134,7 @@ func (r *stateRecord) Code(c *codec.Codec) {
 
 // getState returns the state at index. In version 1 a row that was not executed has not used its first key, so it is pending.
 func (r *stateRecord) getState(index int) *RowState {
-	state := &r.states[index].RowState
+	state := &r.states[index]
 	if !r.hasKeys && state.Status == client.StatusNotExecuted {
 		return &RowState{rowID: state.rowID, Status: StatusPending, Fee: state.Fee}
 	}
