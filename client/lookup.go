@@ -23,12 +23,13 @@ func (c *Client) LookUpID(ctx context.Context, shard protocol.ShardID, id protoc
 	return c.resolveReceipt(ctx, receipt), nil
 }
 
-// LookUpID is Client.LookUpID for a transaction from or to this account. For any other the error wraps ErrNotFound.
+// LookUpID is Client.LookUpID for a transaction of this account, or one that has paid it. For any other the error wraps
+// ErrNotFound, also for a rejected transfer to this account, which anyone can make with any amount.
 func (a *Account) LookUpID(ctx context.Context, id protocol.Hash) (Result, error) {
 	result, err := a.client.LookUpID(ctx, a.config.Address.Shard, id)
-	if receipt := cmp.Or(result.Receipt, result.Credit); err == nil &&
-		receipt.Account != a.config.Address && receipt.Counterparty != a.config.Address {
-		err = fmt.Errorf("%w: transaction %s is neither from nor to %s", ErrNotFound, id, a.config.Address)
+	if receipt := cmp.Or(result.Receipt, result.Credit); err == nil && receipt.Account != a.config.Address &&
+		(receipt.Counterparty != a.config.Address || result.Status != StatusSettled) {
+		err = fmt.Errorf("%w: transaction %s is not from %s and has not paid it", ErrNotFound, id, a.config.Address)
 		return Result{ID: id, Status: StatusUnknown, Err: err}, err
 	}
 	return result, err

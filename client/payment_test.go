@@ -313,3 +313,21 @@ func TestAccountFindsOnlyItsOwnPaymentsByID(t *testing.T) {
 		}
 	})
 }
+
+func TestPayeeFindsNoTransactionThatPaidNothing(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payer, payee := n.openHost(), openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
+		overdraft, imported := n.newPayment("overdraft", 0), n.newPayment("imported", 0)
+		overdraft.Amount, imported.Nonce = 2*initialBalance, 1
+		requirePayment(t, payer, overdraft, client.StatusRejected)
+		require.NoError(t, payer.ImportKey(t.Context(), imported))
+		statement, err := payer.ReadStatement(t.Context(), client.Period{}, func(entry *protocol.Receipt) error {
+			_, err := payee.LookUpID(t.Context(), entry.TransactionID)
+			require.ErrorIs(t, err, client.ErrNotFound, entry.Kind)
+			_, err = payer.LookUpID(t.Context(), entry.TransactionID)
+			return err
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, statement.EntryCount)
+	})
+}

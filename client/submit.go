@@ -95,7 +95,7 @@ func (s *Submission) classifyReceipt(receipt *protocol.Receipt) Result {
 	result := s.newResult(lightclient.ClassifyReceipt(s.Transaction, receipt), nil)
 	switch {
 	case result.Status == StatusConflict:
-		result.Err = fmt.Errorf("%w: %s of %d to %s with the reference %q",
+		result.Err = fmt.Errorf("%w: %s of %d minor units to %s with the reference %q",
 			ErrKeyConflict, receipt.Operation, receipt.Amount, receipt.Counterparty, receipt.Reference)
 	case result.Status != StatusNotExecuted || receipt.Kind == protocol.ReceiptCancelled:
 		return newReceiptResult(receipt)

@@ -82,6 +82,19 @@ func TestInvalidTransactionsEndAsRefused(t *testing.T) {
 	})
 }
 
+func TestExpiredTransferWhoseNonceIsThenUsedIsNotExecuted(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, replacement := n.newClient(client.Options{}), n.signTransfer(0, 1)
+		expired := n.SignTransfer(n.GetAccount(0, 1), replacement.Recipient, replacement.Amount+1, 1, protocol.NewTimestamp(time.Now()))
+		time.Sleep(2 * idleBlockInterval)
+		require.Equal(t, client.StatusRefused, executeTransaction(t, connected, expired).Status)
+		require.Equal(t, client.StatusSettled, executeTransaction(t, connected, replacement).Status)
+		result := executeTransaction(t, connected, expired)
+		require.Equal(t, client.StatusNotExecuted, result.Status)
+		require.Equal(t, replacement.ID, result.Receipt.TransactionID)
+	})
+}
+
 func TestExpiryIsReportedWhileOneGatewayAlwaysDefers(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		n.shards[0].gateways[0].fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT, "")})

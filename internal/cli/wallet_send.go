@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,12 +46,16 @@ func printTransferResult(command *cobra.Command, currency protocol.Currency, res
 	return printResult(command, output, "%s", text)
 }
 
-// formatIdentityFlag returns the flag that names the payment of result.
+// formatIdentityFlag returns the flag that names the payment of result. A shell must not alter a pasted key, or it would pay again.
 func formatIdentityFlag(result client.Result) string {
-	if result.Key != "" {
-		return fmt.Sprintf("--key %q", result.Key)
+	switch quoted := strconv.Quote(result.Key); {
+	case result.Key == "":
+		return fmt.Sprintf("--nonce %d", result.Nonce)
+	case strings.ContainsAny(quoted, "$`!\\"):
+		return "--key " + quoteForShell(result.Key)
+	default:
+		return "--key " + quoted
 	}
-	return fmt.Sprintf("--nonce %d", result.Nonce)
 }
 
 // reportSettlement prints result, and returns an error unless it has the status expected.
@@ -203,7 +208,7 @@ func newWalletCancelCommand(flags *walletFlags) *cobra.Command {
 func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [ID]",
-		Short: "Print the verified result of a payment from or to this wallet",
+		Short: "Print the verified result of a payment from this wallet, or of one that has paid it",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	var payment client.Payment

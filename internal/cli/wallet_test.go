@@ -102,3 +102,26 @@ func TestExamplePaysAnInvoiceOnce(t *testing.T) {
 	}
 	require.Equal(t, "250", user.readBalance("payee.key"))
 }
+
+func TestRepeatedSendPaysOnce(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	user.startDevnet("--shards=1", "--validators=1", "--gateways=1")
+	payee := user.createWallet("payee.key", "0")
+
+	sent := user.runJSON("wallet", "send", payee, "100", "--nonce", "7")
+	require.Equal(t, sent, user.runJSON("wallet", "send", payee, "100", "--nonce", "7"))
+	require.Equal(t, sent, user.runJSON("wallet", "status", "--nonce", "7"))
+	user.requireFailure("not_executed", "wallet", "send", payee, "101", "--nonce", "7")
+
+	// The flag that send prints names the same payment after a shell has parsed it.
+	for _, key := range []string{"rent May", "fee $5", `Anna's "rent"`, "a\tb"} {
+		_, stderr, err := user.tryCommand("wallet", "send", payee, "1", "--key", key)
+		require.NoError(t, err, stderr)
+		_, printedKey, _ := strings.Cut(strings.TrimSuffix(stderr, ".\n"), "--key ")
+		parsedKey, err := exec.CommandContext(t.Context(), "sh", "-c", "printf %s "+printedKey).Output()
+		require.NoError(t, err)
+		user.runCommand("wallet", "send", payee, "1", "--key", string(parsedKey))
+	}
+	require.Equal(t, "104", user.readBalance("payee.key"))
+}
