@@ -27,9 +27,9 @@ web: web/node_modules
 race: test-tools web/node_modules
 	go test -race -timeout 60m ./...
 
-# Builds the simulator with each seeded protocol bug, and expects it to fail.
+# Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:
-	go test -count=1 -timeout 0 -v -run TestMutationsAreCaught ./internal/simulation -mutation-seeds 20000
+	go test -count=1 -timeout 0 -v -run MutationsAreCaught ./internal/simulation -mutation-seeds 20000
 
 # Runs each fuzz target for FUZZ_TIME. `make test` runs only their seed inputs.
 fuzz:

@@ -45,6 +45,8 @@ func newDevnetCommand() *cobra.Command {
 	options.shapeFlags.IntVar(&options.shape.ValidatorsPerShard, "validators", 4, "validators per shard")
 	options.shapeFlags.IntVar(&options.shape.GatewaysPerShard, "gateways", 3, "gateways per shard")
 	options.shapeFlags.Uint64Var(&options.shape.Fee, "fee", 0, "the fee per transaction, in minor units")
+	options.shapeFlags.Uint64Var(&options.shape.RecentKeys, "recent-keys", 0,
+		fmt.Sprintf("the payment keys that a shard remembers; a low `count` makes points stale (default %d)", protocol.MaxRecentKeys))
 	options.shapeFlags.DurationVar(&options.shape.EpochDuration, "epoch-duration", 24*time.Hour, "the duration of an epoch")
 	options.shapeFlags.BoolVar(&options.shape.InjectLatency, "latency", false, "delay peer links as if each shard were in its own region")
 	addCurrencyFlags(command, options.shapeFlags, &options.shape.Currency)
@@ -66,7 +68,7 @@ func (o *devnetOptions) getSpec(command *cobra.Command, directory string) (devne
 	storedValues := map[string]any{
 		"shards": stored.ShardCount, "validators": len(stored.Stakes), "gateways": stored.GatewaysPerShard,
 		"fee": stored.Fee, "epoch-duration": stored.EpochDuration, "latency": stored.InjectLatency,
-		"currency": stored.Currency.Code, "currency-decimals": stored.Currency.Decimals,
+		"currency": stored.Currency.Code, "currency-decimals": stored.Currency.Decimals, "recent-keys": stored.RecentKeys,
 	}
 	o.shapeFlags.VisitAll(func(flag *pflag.Flag) {
 		if value := fmt.Sprint(storedValues[flag.Name]); command.Flags().Changed(flag.Name) && value != flag.Value.String() {

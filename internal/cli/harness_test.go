@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli"
 )
 
@@ -138,6 +139,18 @@ func (s *terminal) startDevnet(arguments ...string) *runningDevnet {
 	network.command = s.startCommand(network, append([]string{"devnet", "--dir", "net"}, arguments...)...)
 	s.environment = []string{"NALORA_NETWORK=" + network.Network, "NALORA_WALLET=" + network.Wallet}
 	return network
+}
+
+// openDevnetAccount opens the wallet of network through the SDK.
+func openDevnetAccount(t testing.TB, network *runningDevnet) (*client.Client, *client.Account) {
+	loaded, err := client.LoadNetwork(network.Network)
+	require.NoError(t, err)
+	wallet, err := client.LoadWalletFile(network.Wallet)
+	require.NoError(t, err)
+	connection, err := client.New(loaded, client.Options{Checkpoints: client.NewFileStore(t.TempDir())})
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	return connection, connection.OpenAccount(client.AccountConfig{Address: wallet.Address, Signer: client.NewKeySigner(wallet.Key)})
 }
 
 func (s *terminal) signalNodes(network *runningDevnet, signal syscall.Signal, names ...string) {

@@ -49,14 +49,7 @@ func newProxySender(proxy *runningProxy) paymentSender {
 }
 
 func newSDKSender(b *testing.B, network *runningDevnet) paymentSender {
-	loaded, err := client.LoadNetwork(network.Network)
-	require.NoError(b, err)
-	wallet, err := client.LoadWalletFile(network.Wallet)
-	require.NoError(b, err)
-	connection, err := client.New(loaded, client.Options{Checkpoints: client.NewFileStore(b.TempDir())})
-	require.NoError(b, err)
-	b.Cleanup(connection.Close)
-	account := connection.OpenAccount(client.AccountConfig{Address: wallet.Address, Signer: client.NewKeySigner(wallet.Key)})
+	_, account := openDevnetAccount(b, network)
 	return func(key string, recipient protocol.Address) error {
 		result, err := account.Pay(b.Context(), client.Payment{Key: key, Recipient: recipient, Amount: 1, Reference: []byte(key)})
 		if err == nil && result.Status != client.StatusSettled {

@@ -37,7 +37,7 @@ const (
 // LocalOptions are the shape of a new local network.
 type LocalOptions struct {
 	ShardCount, ValidatorsPerShard, GatewaysPerShard int
-	Fee                                              uint64
+	Fee, RecentKeys                                  uint64
 	Currency                                         protocol.Currency
 	EpochDuration                                    time.Duration
 	InjectLatency                                    bool
@@ -58,6 +58,7 @@ func NewLocalSpec(options LocalOptions) (Spec, error) {
 		ShardCount: shards, Stakes: slices.Repeat([]uint64{localStake}, validators), GatewaysPerShard: gateways,
 		AccountCount: localAccountsPerShard * shards, FirmCount: shards, FirmBalance: localFaucetBalance, WalletBalance: localWalletBalance,
 		Fee: options.Fee, Currency: options.Currency, EpochDuration: options.EpochDuration, InjectLatency: options.InjectLatency,
+		RecentKeys: options.RecentKeys,
 	}
 	_, _, err := spec.BuildGenesis()
 	return spec, err

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -91,6 +92,26 @@ var mutations = []mutation{
 	},
 }
 
+// clientMutations are bugs of code that the simulator does not run. The proxies' fault test in package cli must catch them.
+var clientMutations = []mutation{
+	{
+		name: "key count signed without a lookup", path: "client/key_history.go",
+		original: "isUsed {\n\t\tpoint = 0", replacement: "isUsed {\nisUsed = false",
+	},
+	{
+		name: "key derived from the content", path: "internal/proxy/payments.go",
+		original: "payment.Key = keys[0]", replacement: "payment.Key = string(payment.Reference)",
+	},
+	{
+		name: "other amount taken for the same payment", path: "lightclient/result.go",
+		original: "receipt.Amount == amount && ", replacement: "",
+	},
+	{
+		name: "debit reported as final", path: "internal/proxy/payments.go",
+		original: "case result.Status.IsFinal():", replacement: "case result.Status.IsFinal(), result.Status == client.StatusDebited:",
+	},
+}
+
 // mutateSource returns the absolute path of the mutation's file, and its content with the bug.
 func (m mutation) mutateSource(t *testing.T) (path string, mutated []byte) {
 	path, err := filepath.Abs(filepath.Join("..", "..", m.path))
@@ -101,9 +122,23 @@ func (m mutation) mutateSource(t *testing.T) (path string, mutated []byte) {
 	return path, []byte(strings.Replace(string(source), m.original, m.replacement, 1))
 }
 
+// runTests returns the output of "go test" with arguments, in a build that has the bug.
+func (m mutation) runTests(t *testing.T, arguments ...string) string {
+	path, source := m.mutateSource(t)
+	mutatedPath := filepath.Join(t.TempDir(), "mutated.go")
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	require.NoError(t, os.WriteFile(mutatedPath, source, 0o600))
+	arguments = append([]string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0"}, arguments...)
+	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return string(output)
+}
+
 // TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, clientMutations) {
 		path, source := m.mutateSource(t)
 		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
 		require.NoError(t, err, m.name)
@@ -117,24 +152,28 @@ func TestMutationsAreCaught(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
-			path, source := m.mutateSource(t)
-
-			mutatedPath := filepath.Join(t.TempDir(), "mutated.go")
-			overlayPath := filepath.Join(t.TempDir(), "overlay.json")
-			overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-			require.NoError(t, os.WriteFile(mutatedPath, source, 0o600))
-
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0",
-				"-run", "^TestSeedsKeepEveryPromise$", ".", "-last-seed", *mutationSeeds,
-				"-stop-tag", string(m.expectedTag)).CombinedOutput()
-			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(string(output))
+			output := m.runTests(t, "-run", "^TestSeedsKeepEveryPromise$", ".",
+				"-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag))
+			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(output)
 			require.NotNil(t, violation, "no seed violates %s:\n%s", m.expectedTag, output)
 			t.Log(violation[0])
 			seed, err := strconv.ParseUint(violation[1], 10, 64)
 			require.NoError(t, err)
 			require.Nil(t, RunSeed(seed, "", nil).Violation, "the seed also fails without the mutation")
+		})
+	}
+}
+
+func TestClientMutationsAreCaught(t *testing.T) {
+	if *mutationSeeds == "" {
+		t.Skip("it compiles the program once per mutation; set -mutation-seeds")
+	}
+	for _, m := range clientMutations {
+		t.Run(m.name, func(t *testing.T) {
+			output := m.runTests(t, "-run", "^TestProxiesPayEachKeyOnce$", "../cli")
+			violation := regexp.MustCompile(`violation: .*`).FindString(output)
+			require.NotEmpty(t, violation, output)
+			t.Log(violation)
 		})
 	}
 }
