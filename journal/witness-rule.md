@@ -61,6 +61,8 @@ one run), so that run says little; every wallet verified.
   real gateway, and lost to the hedge.
 - **A link does not expose a false closing header that names the true next document.** A gateway of the shard refutes that with its chain, but
   one of another shard cannot. The client then takes the document and not the header.
+- **Deleting each rule in turn** showed three without a test, and one deletion made the link loop spin: it remembered pages by address, and
+  a link's own request for evidence could record the same page again. It now remembers what a page proves.
 - **Evidence is not always obtainable.** If the fork is one hop past the true tip and its gateway serves nothing else, no two headers have one
   epoch or height. The wallet refuses the fork and does not halt.
 

@@ -20,6 +20,14 @@ type page struct {
 	closing *protocol.Header // Commits to document.
 }
 
+// hashEnd identifies what p proves, whichever chain led there.
+func (p *page) hashEnd() protocol.Hash {
+	if p.closing != nil {
+		return protocol.HashValue(p.closing)
+	}
+	return protocol.HashValue(p.document)
+}
+
 // isSameEnd reports whether nothing that both pages prove about their last epoch differs.
 func (p *page) isSameEnd(other *page) bool {
 	if p.closing != nil && other.closing != nil {
@@ -90,12 +98,12 @@ func (s *shardState) isProvedClosed(epoch uint64) bool {
 // A retired committee can sign a false closing header that names the true next document, and no link exposes
 // that. So the header is trusted only if isClosingUndisputed, and if no gateway has proved a later epoch.
 func (s *shardState) trustPage(ctx context.Context, source *Gateway, candidate *page, isClosingUndisputed bool) error {
-	linked := map[*page]bool{candidate: true}
+	linked := map[protocol.Hash]bool{candidate.hashEnd(): true}
 	for {
 		s.mutex.Lock()
 		unlinked := maps.Clone(s.provedPages)
 		maps.DeleteFunc(unlinked, func(_ *Gateway, proved *page) bool {
-			return linked[proved] || proved.document.Epoch <= candidate.trusted.Epoch
+			return linked[proved.hashEnd()] || proved.document.Epoch <= candidate.trusted.Epoch
 		})
 		if len(unlinked) == 0 {
 			defer s.mutex.Unlock()
@@ -111,7 +119,7 @@ func (s *shardState) trustPage(ctx context.Context, source *Gateway, candidate *
 					"%w: %s proves epoch %d of shard %d, and the chain to epoch %d is not linked with it: %w",
 					ErrUnconfirmed, gateway, proved.document.Epoch, s.id, candidate.document.Epoch, err))
 			}
-			linked[proved] = true
+			linked[proved.hashEnd()] = true
 		}
 	}
 }

@@ -156,11 +156,39 @@ func TestOneHonestWitnessRefutesAForkOfAnyLength(t *testing.T) {
 	}
 }
 
+func TestLinkToTheTrueHistoryDoesNotVouchForAFork(t *testing.T) {
+	runWithHistory(t, "lagging witness", func(t *testing.T, f *forkFixture) {
+		fork := f.newLongFork(t, trueEpochCount)
+		source := &mockProvider{Provider: fork, fetchChain: func(firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+			if firstEpoch == 0 && lastEpoch == trueEpochCount {
+				return fork.FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
+			}
+			return f.shards[0].FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
+		}}
+		err := f.verifyTip(t, newGateways(0, source, laggingGateway{f.shards[0], f.tips[1]}, fork, fork))
+		require.ErrorContains(t, err, "the two histories differ")
+		f.requireNothingTrusted(t, err)
+	})
+}
+
 func TestLongerForkLeavesEvidenceIfItsGatewayServesIt(t *testing.T) {
 	runWithHistory(t, "one more epoch", func(t *testing.T, f *forkFixture) {
 		fork := f.newLongFork(t, trueEpochCount+1)
 		requireEvidence(t, f.fixture, f.verifyTip(t, newGateways(0, fork, f.shards[0], fork, fork)))
 	})
+}
+
+// flakyWitness fails its first request for a closing hash.
+type flakyWitness struct {
+	lightclient.Provider
+	hasFailed atomic.Bool
+}
+
+func (w *flakyWitness) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	if !w.hasFailed.Swap(true) {
+		return protocol.Hash{}, errors.New("status 500")
+	}
+	return w.Provider.FetchClosingHash(ctx, shard, epoch)
 }
 
 func TestHonestGatewayIsNotForgottenWhenAnotherSourceIsTried(t *testing.T) {
@@ -182,32 +210,85 @@ func TestHonestGatewayIsNotForgottenWhenAnotherSourceIsTried(t *testing.T) {
 			}
 			return fork.FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
 		}
-		gateways := askInOrder(newGateways(0, source, f.shards[0], fork, fork))
+		// One liar fails at first, so that three witnesses are reached, and the honest one is the last of them.
+		flaky := &flakyWitness{Provider: fork}
+		gateways := askInOrder(newGateways(0, source, flaky, fork, f.shards[0], fork))
 		client := f.newClient(t, gateways)
 		require.ErrorContains(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()), "status 500")
 		time.Sleep(time.Second)
-		gateways[1].GetHealth().RecordFailure(time.Now().Add(100*time.Hour), nil) // A new draw would ask it last.
+		gateways[3].GetHealth().RecordFailure(time.Now().Add(100*time.Hour), nil) // A new draw would ask it last.
 		f.requireNothingTrusted(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()))
 	})
 }
 
+// forgeClosing returns a gateway whose chain to lastEpoch ends in a false closing header that names the true document.
+func (f *forkFixture) forgeClosing(t *testing.T, lastEpoch uint64) (*mockProvider, *protocol.CertifiedHeader) {
+	chain, err := f.shards[0].FetchChain(t.Context(), protocol.ChainStrict, 0, lastEpoch)
+	require.NoError(t, err)
+	closing := &chain.Steps[lastEpoch-1].Closing
+	header := closing.Header
+	header.Accounts.Root[0]++
+	*closing = *f.network.CertifyHeader(&header, f.shards[0].GetDocument(lastEpoch-1))
+	return &mockProvider{
+		Provider: f.shards[0], closingHash: new(protocol.HashValue(&header)),
+		fetchChain: func(firstEpoch, requestedEpoch uint64) (*protocol.Chain, error) {
+			if firstEpoch == 0 && requestedEpoch == lastEpoch {
+				return chain, nil
+			}
+			return f.shards[0].FetchChain(t.Context(), protocol.ChainHops, firstEpoch, requestedEpoch)
+		},
+	}, closing
+}
+
 func TestFalseClosingHeaderThatNamesTheTrueDocumentIsRefused(t *testing.T) {
-	runWithHistory(t, "witness of another shard", func(t *testing.T, f *forkFixture) {
-		chain, err := f.shards[0].FetchChain(t.Context(), protocol.ChainStrict, 0, trueEpochCount)
-		require.NoError(t, err)
-		closing := &chain.Steps[trueEpochCount-1].Closing
-		header := closing.Header
-		header.Accounts.Root[0]++
-		*closing = *f.network.CertifyHeader(&header, f.shards[0].GetDocument(trueEpochCount-1))
-		liar := &mockProvider{
-			Provider: f.shards[0], closingHash: new(protocol.HashValue(&header)),
-			fetchChain: func(uint64, uint64) (*protocol.Chain, error) { return chain, nil },
-		}
+	runWithHistory(t, "a witness of another shard names another header", func(t *testing.T, f *forkFixture) {
+		liar, closing := f.forgeClosing(t, trueEpochCount)
 		f.clockOffset = 5 * time.Second
 		gateways := askInOrder(append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, liar)...))
 		client := f.newClient(t, gateways)
 		require.NoError(t, client.VerifyHeader(t.Context(), gateways[0], f.shards[0].Chain.CertifyTip()))
 		require.ErrorIs(t, client.VerifyHeader(t.Context(), gateways[0], closing), lightclient.ErrRetired)
+	})
+	runWithHistory(t, "a witness of another shard proves a later epoch", func(t *testing.T, f *forkFixture) {
+		liar, closing := f.forgeClosing(t, 1)
+		gateways := askInOrder(append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, liar)...))
+		require.ErrorIs(t, f.newClient(t, gateways).VerifyHeader(t.Context(), gateways[0], closing), lightclient.ErrRetired)
+	})
+}
+
+func TestProofOfAClosingEndsAConfirmationThatTheEpochIsOpen(t *testing.T) {
+	runWithHistory(t, "from a source that no witness confirms", func(t *testing.T, f *forkFixture) {
+		fork := f.newLongFork(t, 0)
+		gateways := askInOrder(newGateways(0, fork, fork, fork, f.shards[0]))
+		client := f.newClient(t, gateways)
+		require.NoError(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()))
+		require.ErrorIs(t, client.VerifyHeader(t.Context(), gateways[3], f.shards[0].Chain.CertifyTip()), lightclient.ErrUnconfirmed)
+		fork.Update(func(chain *ledgertest.Chain) { chain.AppendTransactions() })
+		require.ErrorIs(t, client.VerifyHeader(t.Context(), gateways[0], fork.Chain.CertifyTip()), lightclient.ErrRetired)
+	})
+}
+
+func TestFalseWitnessDelaysAClientThatIsOnTimeOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, ledgertest.Options{EpochDuration: 10 * time.Second})
+		var chainCount atomic.Int64
+		liar := &mockProvider{fetchChain: func(uint64, uint64) (*protocol.Chain, error) {
+			if chainCount.Add(1)%2 == 0 { // The request for its proof.
+				time.Sleep(2 * time.Second)
+			}
+			return &protocol.Chain{Steps: make([]protocol.ChainStep, 1)}, nil
+		}}
+		gateways := newGateways(0, f.shards[0], f.shards[0], liar)
+		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: append(gateways, newGateways(1, f.shards[0])...)})
+		require.NoError(t, err)
+		for _, expectedDelay := range []time.Duration{2 * time.Second, 0} {
+			time.Sleep(time.Until(f.shards[0].GetDocument(f.getTip().Epoch).EndsAt.Time()))
+			f.shards[0].CloseEpochs(1, clienttest.Turnover{})
+			startedAt := time.Now()
+			require.NoError(t, client.VerifyHeader(t.Context(), gateways[0], f.shards[0].Chain.CertifyTip()))
+			require.Equal(t, expectedDelay, time.Since(startedAt))
+		}
+		time.Sleep(time.Minute)
 	})
 }
 
@@ -288,8 +369,10 @@ func TestWitnessesWithoutKeysNeitherBlockNorHaltAWallet(t *testing.T) {
 				proof.Document.Epoch++
 			}}}
 		},
-		"a record under another committee": func(f *forkFixture) (local, foreign []lightclient.Provider) {
-			return nil, []lightclient.Provider{forgingGateway{f.shards[1], func(proof *protocol.PeerCommitteeProof) {
+		"a false record without a valid certificate": func(f *forkFixture) (local, foreign []lightclient.Provider) {
+			fork, recorder := f.newLongFork(t, 1), clienttest.NewShards(t, f.network)[1]
+			recorder.Update(func(chain *ledgertest.Chain) { chain.ReceiveFrom(fork.Chain) })
+			return nil, []lightclient.Provider{forgingGateway{recorder, func(proof *protocol.PeerCommitteeProof) {
 				proof.Header.Certificate.Signatures[0][0]++
 			}}}
 		},
