@@ -26,6 +26,9 @@ Connect 0.57 MB more. A hand-written Connect protocol would save about 0.8 MB, a
 perhaps 1.5 MB. Each is a second implementation that every new method must join, which is how the module fell behind. We kept one client and
 pay 2 MB, once per release: 3 s at 5 Mbit/s. Only `client/transport_js.go` differs from the SDK.
 
+In Chromium on loopback, navigation to a verified balance after 548 epochs took 712, 787 and 781 ms with the old module, and 891, 953 and
+1,095 ms with this one. The two ran in turn, on a shared machine with a load average above 100.
+
 ## What had to be added
 
 - **Node.js would not exit.** The SDK follows epochs on a timer, and Go's timers are Node's. The loader unreferences them, and each call holds

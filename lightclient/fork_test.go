@@ -278,8 +278,8 @@ func TestFalseWitnessDelaysAClientThatIsOnTimeOnlyOnce(t *testing.T) {
 			}
 			return &protocol.Chain{Steps: make([]protocol.ChainStep, 1)}, nil
 		}}
-		gateways := newGateways(0, f.shards[0], f.shards[0], liar)
-		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: append(gateways, newGateways(1, f.shards[0])...)})
+		gateways := append(newGateways(0, f.shards[0], f.shards[0], liar), newGateways(1, f.shards[0])...)
+		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: gateways})
 		require.NoError(t, err)
 		for _, expectedDelay := range []time.Duration{2 * time.Second, 0} {
 			time.Sleep(time.Until(f.shards[0].GetDocument(f.getTip().Epoch).EndsAt.Time()))
