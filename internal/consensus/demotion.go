@@ -88,6 +88,8 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 		leader.debt = max(leader.debt+e.computeTurnDebt(now, isNotarized), 0)
 		if leader.debt >= e.timing.getTurnAllowance() {
 			epoch.demoteLeader(leader)
+			e.config.Logger.Info("leader demoted", "leader", epoch.members[leaderIndex].id, "view", vote.View, "turns", leader.remainingTurns,
+				"is_notarized", isNotarized, "view_timeout", e.timing.getViewTimeout(), "round_trip", e.timing.roundTrip)
 		} else if isNotarized {
 			if leader.goodTurnCount++; leader.goodTurnCount >= probationTurns {
 				leader.level, leader.remainingTurns = 0, 0
