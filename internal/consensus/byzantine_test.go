@@ -106,6 +106,7 @@ func TestEightFaultyLeadersInARowFitTheLivenessBound(t *testing.T) {
 				}
 				gap, _ := c.measureWorkGap(7 * time.Second)
 				assert.Less(t, gap, livenessBound-gatewayAllowance)
+				assert.Zero(t, c.nodes[24].dismissalCount, "the honest leader has the work")
 			})
 		}
 	}

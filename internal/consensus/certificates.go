@@ -28,7 +28,7 @@ type roundState struct {
 	votedAt      time.Time // Zero until the notarize vote is sent.
 	nullifiedAt  time.Time // Zero until the nullify vote is signed.
 	isRejected   bool      // The proposal is invalid, or this leader failed to build one.
-	omitsWork    bool      // The proposal's Execution.OmitsWork.
+	execution    Execution // The result of the proposal.
 	isForwarded  bool      // The leader has been sent the certificate that opened the view.
 	// nullifyCollector is the only first recipient of the nullify vote. If it is nil, all members are.
 	nullifyCollector *memberState

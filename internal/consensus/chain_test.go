@@ -24,9 +24,10 @@ type testChain struct {
 	tip            Tip
 	executedAt     time.Time
 	catchUpSources []peer.ID
+	dismissalCount int
 	executionCount int
 	servedAt       time.Time     // When the last block with work was committed.
-	undeliveredAt  time.Time     // Unless zero, work that no leader has is waiting since then.
+	undeliveredAt  time.Time     // Unless zero, work that no honest leader has is waiting since then.
 	proposalDelay  time.Duration // Added to testBlockInterval.
 	isCensoring    bool          // Its blocks hold no work.
 	isFetching     bool
@@ -49,16 +50,24 @@ func (h *testChain) GetTip() Tip              { return h.tip }
 func (h *testChain) IsValidator(peer.ID) bool { return true }
 func (h *testChain) SyncBlocks() error        { return nil }
 
-// GetWaitingSince models an endless backlog, which every block serves unless its leader censors.
+// GetWaitingSince models an endless backlog, which every block serves unless its leader censors. The leaders
+// confirm it once it is due.
 func (h *testChain) GetWaitingSince(now time.Time) time.Time {
 	if !h.node.cluster.hasWork {
 		h.servedAt = now
 		return h.undeliveredAt
 	}
+	if now.Sub(h.servedAt) < BaseGracePeriod {
+		h.node.wakeAfter(h.servedAt.Add(BaseGracePeriod).Sub(now))
+		return h.undeliveredAt
+	}
 	return peer.PickEarliest(h.servedAt, h.undeliveredAt)
 }
 
-func (h *testChain) DismissWork(time.Time, time.Time) { h.undeliveredAt = time.Time{} }
+func (h *testChain) DismissWork(time.Time, time.Time) {
+	h.undeliveredAt = time.Time{}
+	h.dismissalCount++
+}
 
 func (h *testChain) PrepareProposal(time.Time, protocol.Hash) time.Time {
 	if !h.node.cluster.hasWork {
@@ -126,7 +135,7 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	}
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
-	return Execution{Header: header, OmitsWork: !holdsWork(header) && c.detectsOmission}, nil
+	return Execution{Header: header, OmitsWork: !holdsWork(header) && c.detectsOmission, BusySince: h.servedAt}, nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

@@ -25,6 +25,8 @@ type Execution struct {
 	Header *protocol.Header
 	// OmitsWork means that the block leaves out work that its leader should have had, although there was room for it.
 	OmitsWork bool
+	// BusySince is the time since which the leader should have had work, or zero.
+	BusySince time.Time
 }
 
 // Tip is the newest committed block.
@@ -42,11 +44,11 @@ type Application interface {
 	// IsValidator reports whether id is a registered validator or candidate of this shard. The engine
 	// itself admits the members of the current and the previous committee.
 	IsValidator(id peer.ID) bool
-	// GetWaitingSince returns since when work has been waiting without progress for a finalized block, or zero. It is
+	// GetWaitingSince returns since when work has been waiting at a leader for a finalized block, or zero. It is
 	// polled in every Tick. A block is due one grace period later.
 	GetWaitingSince(now time.Time) time.Time
 	// DismissWork reports that every leader has had two turns without taking the work that has been waiting since
-	// waitingSince. So its sender did not deliver it to them, and GetWaitingSince should ignore that sender for a time.
+	// waitingSince. So only faulty leaders have it, and GetWaitingSince should ignore that sender for a time.
 	DismissWork(now, waitingSince time.Time)
 	// LoadHeader returns the header of the tip, or of a stored block that descends from it through stored
 	// blocks. Otherwise it returns nil and fetches the missing blocks. It is polled in every Tick.

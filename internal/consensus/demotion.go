@@ -21,7 +21,9 @@ type reputation struct {
 	debt           time.Duration // The delay of its recent turns beyond their allowance.
 	level          int           // The number of its demotions, up to maxDemotionLevel. Zero after the probation.
 	remainingTurns int           // The turns in which it is skipped.
-	goodTurnCount  int           // Its notarized turns since the last demotion.
+	// lastDelay is the duration of its last turn if that has demoted it, and otherwise zero.
+	lastDelay     time.Duration
+	goodTurnCount int // Its notarized turns since the last demotion.
 }
 
 // inheritReputations keeps a demoted leader from costing another timeout in a new epoch.
@@ -50,7 +52,7 @@ func (s *epochState) demoteLeader(leader *reputation) {
 // getTurnStart returns the time from which this validator expected the current leader to work.
 func (e *Engine) getTurnStart(now time.Time) time.Time {
 	round := &e.epoch.round
-	expectedAt := peer.PickEarliest(now, round.proposalAt, e.epoch.waitingSince, e.getDueTime())
+	expectedAt := peer.PickEarliest(now, round.proposalAt, round.execution.BusySince, e.epoch.waitingSince, e.getDueTime())
 	return peer.PickLatest(peer.PickLatest(round.enteredAt, e.detector.resumedAt), expectedAt)
 }
 
@@ -67,10 +69,44 @@ func (e *Engine) computeTurnDebt(now time.Time, isNotarized bool) time.Duration 
 	if !round.processingAt.IsZero() { // Execution depends on the size of the block, and on this machine.
 		delay -= peer.PickEarliest(now, round.votedAt).Sub(round.processingAt)
 	}
-	if round.omitsWork {
+	if round.execution.OmitsWork {
 		return max(delay-allowance, allowance/2)
 	}
 	return delay - allowance
+}
+
+func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool) {
+	record, allowance := &leader.reputation, e.timing.getTurnAllowance()
+	record.remainingTurns, record.lastDelay = max(record.remainingTurns-1, 0), 0
+	record.debt = max(record.debt+e.computeTurnDebt(now, isNotarized), 0)
+	if record.debt < allowance {
+		if isNotarized {
+			record.goodTurnCount++
+		}
+		if record.goodTurnCount >= probationTurns {
+			record.level, record.remainingTurns = 0, 0
+		}
+		return
+	}
+	wasDemoted := record.remainingTurns > 0
+	e.epoch.demoteLeader(record)
+	if wasDemoted {
+		return
+	}
+	e.config.Logger.Info("leader demoted", "leader", leader.id, "view", e.epoch.view, "turns", record.remainingTurns,
+		"view_timeout", e.timing.getViewTimeout(), "round_trip", e.timing.roundTrip)
+	if delay := now.Sub(e.getTurnStart(now)); delay > allowance { // The cause may be that the round trip has grown.
+		record.lastDelay = delay
+	}
+}
+
+// revokeDemotions undoes the newest demotions if their turns were within the allowance for the current round trip.
+func (e *Engine) revokeDemotions() {
+	for _, index := range e.epoch.leaderIndexes {
+		if record := &e.epoch.members[index].reputation; record.lastDelay > 0 && record.lastDelay < e.timing.getTurnAllowance() {
+			*record = reputation{level: record.level - 1}
+		}
+	}
 }
 
 // recordViewOutcome updates the back-off and the leader's reputation when a certificate for vote ends the current view.
@@ -82,19 +118,8 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 	if vote.View != epoch.view || !e.isActiveIn(vote.View) { // This validator has not observed that view.
 		return
 	}
-	if leaderIndex := epoch.getLeaderIndex(vote.View); leaderIndex != epoch.selfIndex {
-		leader := &epoch.members[leaderIndex].reputation
-		leader.remainingTurns = max(leader.remainingTurns-1, 0)
-		leader.debt = max(leader.debt+e.computeTurnDebt(now, isNotarized), 0)
-		if leader.debt >= e.timing.getTurnAllowance() {
-			epoch.demoteLeader(leader)
-			e.config.Logger.Info("leader demoted", "leader", epoch.members[leaderIndex].id, "view", vote.View, "turns", leader.remainingTurns,
-				"is_notarized", isNotarized, "view_timeout", e.timing.getViewTimeout(), "round_trip", e.timing.roundTrip)
-		} else if isNotarized {
-			if leader.goodTurnCount++; leader.goodTurnCount >= probationTurns {
-				leader.level, leader.remainingTurns = 0, 0
-			}
-		}
+	if leader := &epoch.members[epoch.getLeaderIndex(vote.View)]; leader.id != e.config.Self {
+		e.recordTurn(now, leader, isNotarized)
 	}
 	if isNotarized {
 		e.decreaseBackoff(now.Sub(e.getTurnStart(now)))

@@ -127,6 +127,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 	}
 	if message.Pong != nil {
 		e.recordPong(now, sender.id, message.Pong)
+		e.revokeDemotions()
 	}
 	return nil
 }

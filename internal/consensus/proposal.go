@@ -179,7 +179,7 @@ func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error
 		leader := epoch.members[epoch.getLeaderIndex(proposal.view)].id
 		execution, err := e.config.Application.ExecuteProposal(now, leader, hash, proposal.Payload)
 		if round := &epoch.round; proposal.view == epoch.view && (err == nil || errors.Is(err, ErrInProgress)) {
-			round.processingAt, round.omitsWork = peer.PickEarliest(round.processingAt, now), execution.OmitsWork
+			round.processingAt, round.execution = peer.PickEarliest(round.processingAt, now), execution
 		}
 		if err != nil {
 			return err

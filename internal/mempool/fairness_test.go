@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -158,9 +159,33 @@ func TestDismissedGatewayDoesNotCountAsWaiting(t *testing.T) {
 	f.addBatches(t, 1, 1, 1)
 	payload, _ := encodeBatch(0, validTransfer)
 	require.NoError(t, f.Add(later, peer.ID{2}, payload))
-	f.Dismiss(later, f.GetWaitingSince(later))
-	require.Equal(t, later, f.GetWaitingSince(later))
-	require.Equal(t, startTime, f.GetWaitingSince(later.Add(time.Second)))
+	require.NoError(t, f.ConfirmWaiting(f.EncodeWaiting()))
+	f.Dismiss(later, f.GetConfirmedWaitingSince(later))
+	require.Equal(t, later, f.GetConfirmedWaitingSince(later))
+	require.Equal(t, startTime, f.GetConfirmedWaitingSince(later.Add(time.Second)))
+}
+
+func TestBatchMakesABlockDueOnlyIfALeaderHasIt(t *testing.T) {
+	leader, member, later := newFixture(), newFixture(), startTime.Add(time.Second)
+	member.addBatch(t, 1, 1, validTransfer)
+	leader.addBatch(t, 1, 2, validTransfer)
+	require.NoError(t, member.ConfirmWaiting(leader.EncodeWaiting()))
+	require.Zero(t, member.GetConfirmedWaitingSince(later))
+
+	payload, _ := encodeBatch(3, validTransfer)
+	require.NoError(t, errors.Join(leader.Add(later, peer.ID{2}, payload), member.Add(later, peer.ID{2}, payload)))
+	require.NoError(t, member.ConfirmWaiting(leader.EncodeWaiting()))
+	require.Equal(t, later, member.GetConfirmedWaitingSince(later))
+}
+
+func TestPoolIsBusyOnceMostGatewaysWait(t *testing.T) {
+	f, later := newFixture(), startTime.Add(time.Second)
+	f.Consume(startTime, slices.Concat(f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1)))
+	f.addBatches(t, 1, 1, 1)
+	require.Zero(t, f.GetBusySince())
+	payload, _ := encodeBatch(0, validTransfer)
+	require.NoError(t, f.Add(later, peer.ID{2}, payload))
+	require.Equal(t, later, f.GetBusySince())
 }
 
 func TestOmissionNeedsMostGatewaysTimeAndRoom(t *testing.T) {

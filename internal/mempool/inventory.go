@@ -14,7 +14,7 @@ var tagInventory = codec.Tag{Domain: "BI", Version: 1}
 
 // Inventory is the other payload of peer.TopicBatch. From a gateway it lists the unconsumed batches, and in
 // a validator's reply those of them that the validator lacks. It shares the batches' topic, so it never
-// arrives before a batch that it lists.
+// arrives before a batch that it lists. From a leader, on peer.TopicNotice, it lists batches that are waiting.
 type Inventory struct {
 	IDs []protocol.Hash
 }

@@ -32,7 +32,9 @@ type selectionCursor struct {
 // the least cost in the proposal. The gateway that has waited longest is first. It adds the IDs to excludedIDs.
 func (p *Pool) Select(now time.Time, excludedIDs map[protocol.Hash]bool, costLimit int) (ids []protocol.Hash) {
 	gateways, cost := p.listGateways(), 0
-	slices.SortStableFunc(gateways, func(first, second *source) int { return first.getWaitingSince().Compare(second.getWaitingSince()) })
+	slices.SortStableFunc(gateways, func(first, second *source) int {
+		return first.getWaitingSince(isAnyEntry).Compare(second.getWaitingSince(isAnyEntry))
+	})
 	var cursors []*selectionCursor
 	for _, queue := range gateways {
 		if !p.offenders.IsIgnored(now, queue.id) {

@@ -37,6 +37,7 @@ type entry struct {
 	receivedAt      time.Time
 	renewedAt       time.Time // The later of receivedAt and the last inventory that listed it.
 	verifiedAt      time.Time
+	isConfirmed     bool      // A leader has listed it as waiting.
 	isMostlySkipped bool      // In a proposal of this validator.
 	requesters      []peer.ID // Have fetched it since then.
 }
@@ -95,10 +96,15 @@ func (s *source) findFirst(predicate func(*entry) bool) *entry {
 	return nil
 }
 
-// getWaitingSince returns since when the oldest batch has been waiting without this source being served, or zero.
-func (s *source) getWaitingSince() time.Time {
-	if len(s.entries) == 0 {
-		return time.Time{}
+// getWaitingSince returns since when the oldest batch that satisfies predicate has been waiting without this source
+// being served, or zero.
+func (s *source) getWaitingSince(predicate func(*entry) bool) time.Time {
+	if oldest := s.findFirst(predicate); oldest != nil {
+		return peer.PickLatest(oldest.receivedAt, s.servedAt)
 	}
-	return peer.PickLatest(s.entries[0].receivedAt, s.servedAt)
+	return time.Time{}
 }
+
+func isAnyEntry(*entry) bool { return true }
+
+func isConfirmed(queued *entry) bool { return queued.isConfirmed }

@@ -11,6 +11,10 @@ import (
 const (
 	// minBlockShare admits one full batch.
 	minBlockShare = float64(mempool.MaxBatchCost) / mempool.MaxProposalCost
+	// defaultBlockShare lets one honest leader per rotation carry a region's peak load. Other leaders' views cannot lower it.
+	defaultBlockShare = 0.5
+	// A view that outlasts the idle wait by stallViewDurations times its timeout has lacked a quorum.
+	stallViewDurations = 2
 	// targetViewShare is the part of the time until its timeout that a view with a full block should take.
 	targetViewShare = 0.6
 	maxBlockGrowth  = 2
@@ -25,10 +29,14 @@ type blockLimit struct {
 	executedShare float64 // Of the proposal of the current view.
 	epoch, view   uint64
 	enteredAt     time.Time
+	isOwnView     bool
 	viewDuration  time.Duration // The last consensus.Status.ViewDuration of the current view.
 }
 
 func newBlockLimit() blockLimit { return blockLimit{share: minBlockShare} }
+
+// recordOwnProposal times the current view from now, because the wait for work says nothing about the block.
+func (l *blockLimit) recordOwnProposal(now time.Time) { l.enteredAt, l.isOwnView = now, true }
 
 func (l *blockLimit) getCostLimit() int {
 	return max(mempool.MaxBatchCost, int(l.share*mempool.MaxProposalCost))
@@ -40,22 +48,28 @@ func (l *blockLimit) recordExecution(batchCost, creditCount int) {
 	l.executedShare = max(float64(batchCost)/mempool.MaxProposalCost, float64(creditCount)/relay.MaxCreditLimit)
 }
 
-// observeView shrinks the limit after a slow view, such as a stall. After a fast one it grows only as far
-// as that view's block has shown to be safe.
+// observeView shrinks the limit after a slow view. A faulty leader can make its own view slow, so only a stall or this
+// validator's own view takes the limit below defaultBlockShare. After a fast view the limit grows as far as that view's
+// block has shown to be safe, and after an own one at least towards defaultBlockShare.
 func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
-	viewDuration := l.viewDuration
+	viewDuration, elapsed := l.viewDuration, max(now.Sub(l.enteredAt), time.Millisecond)
 	l.viewDuration = status.ViewDuration
 	if status.Epoch == l.epoch && status.View == l.view {
 		return
 	}
-	slack := targetViewShare * viewDuration.Seconds() / max(now.Sub(l.enteredAt), time.Millisecond).Seconds()
-	if slack < 1 {
-		l.share = max(l.share*slack, minBlockShare)
-	} else {
-		l.share = min(max(l.share, l.executedShare*min(slack, maxBlockGrowth)), 1)
+	slack := targetViewShare * viewDuration.Seconds() / elapsed.Seconds()
+	growth := min(slack, maxBlockGrowth)
+	switch {
+	case slack >= 1 && l.isOwnView:
+		l.share = max(l.share, l.executedShare*growth, min(l.share*growth, defaultBlockShare))
+	case slack >= 1:
+		l.share = max(l.share, l.executedShare*growth)
+	case l.isOwnView || elapsed > consensus.IdleInterval+stallViewDurations*viewDuration:
+		l.share *= slack
+	default:
+		l.share = max(l.share*slack, min(l.share, defaultBlockShare))
 	}
-	l.epoch = status.Epoch
-	l.view = status.View
-	l.enteredAt = now
-	l.executedShare = 0
+	*l = blockLimit{
+		share: min(max(l.share, minBlockShare), 1), epoch: status.Epoch, view: status.View, enteredAt: now, viewDuration: status.ViewDuration,
+	}
 }

@@ -27,6 +27,7 @@ func (m *limitModel) finishView(duration time.Duration) {
 func (m *limitModel) runFullViews(viewCount int, fixedCost, transactionCost time.Duration) (longest time.Duration) {
 	for range viewCount {
 		duration := fixedCost + time.Duration(m.getCostLimit())*transactionCost
+		m.recordOwnProposal(m.now)
 		m.recordExecution(m.getCostLimit(), 0)
 		m.finishView(duration)
 		longest = max(longest, duration)
@@ -61,4 +62,16 @@ func TestBlockLimitRestartsAtTheMinimumAfterAStall(t *testing.T) {
 		model.finishView(time.Millisecond) // A skipped leader shows nothing about capacity.
 	}
 	require.Equal(t, mempool.MaxBatchCost, model.getCostLimit())
+}
+
+func TestSlowViewsOfOtherLeadersLeaveRoomForARotationOfTransfers(t *testing.T) {
+	model := newLimitModel()
+	for range 2 { // Its own blocks are almost empty.
+		model.recordOwnProposal(model.now)
+		model.finishView(10 * time.Millisecond)
+	}
+	for range 8 {
+		model.finishView(testViewTimeout)
+	}
+	require.Equal(t, mempool.MaxProposalCost/2, model.getCostLimit())
 }

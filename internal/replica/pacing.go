@@ -38,13 +38,17 @@ func computePacingExtension(writeLatency time.Duration) time.Duration {
 	return min(intervalPerExcessLatency*max(0, writeLatency-normalWriteLatency), consensus.BaseGracePeriod)
 }
 
-// GetWaitingSince implements consensus.Application. It grants the leader the extension that this validator would take.
-func (a *application) GetWaitingSince(now time.Time) time.Time {
-	since := peer.PickEarliest(a.pool.GetWaitingSince(now), a.creditWait.since)
+// addPacingExtension grants a leader the extension that this validator would take. A zero time stays zero.
+func (a *application) addPacingExtension(since time.Time) time.Time {
 	if since.IsZero() {
 		return since
 	}
 	return since.Add(computePacingExtension(a.writeLatency))
+}
+
+// GetWaitingSince implements consensus.Application.
+func (a *application) GetWaitingSince(now time.Time) time.Time {
+	return a.addPacingExtension(peer.PickEarliest(a.pool.GetConfirmedWaitingSince(now), a.creditWait.since))
 }
 
 // DismissWork implements consensus.Application.

@@ -54,6 +54,7 @@ func (a *application) BuildProposal(now time.Time, parentHash protocol.Hash) ([]
 	if err := a.chain.MoveHead(parentHash); err != nil {
 		return nil, err
 	}
+	a.blockLimit.recordOwnProposal(now)
 	return codec.Encode(&Proposal{
 		Time: max(protocol.NewTimestamp(now), a.chain.State().Head().Header.Time+1),
 		Body: protocol.Body{
@@ -101,6 +102,7 @@ func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash 
 	spareCost := max(a.blockLimit.getCostLimit()/maxBlockGrowth, mempool.MaxBatchCost) - cost
 	return consensus.Execution{
 		Header: &result.Block.Header, OmitsWork: a.pool.OmitsMostGateways(a.decodedAt, a.listPendingBatchIDs(), spareCost),
+		BusySince: a.addPacingExtension(a.pool.GetBusySince()),
 	}, nil
 }
 

@@ -68,6 +68,7 @@ type Replica struct {
 	creditWait  creditWait
 
 	appliedRegistry    *protocol.Registry
+	batchesAnnouncedAt time.Time
 	readyAttemptAt     time.Time
 	missingKeyLog      rate.Sometimes
 	formerSources      []peer.ID
@@ -174,6 +175,8 @@ func (r *Replica) Handle(now time.Time, from peer.ID, topic peer.Topic, payload 
 		return r.relay.Handle(now, from, payload)
 	case topic == peer.TopicBatch && slices.Contains(r.config.Directory.Followers, from):
 		return r.handleGatewayMessage(now, from, payload)
+	case topic == peer.TopicNotice && r.isLocalValidator(from) && mempool.IsInventory(payload):
+		return r.handleWaitingBatches(from, payload)
 	case topic == peer.TopicNotice && r.isLocalValidator(from):
 		return r.notices.handle(from, payload)
 	case topic == peer.TopicFetch && r.isLocalValidator(from):
@@ -215,7 +218,8 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
 		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
-		r.announceReady(now, &status), r.notices.tick(now, leaders.Online), r.spreadWaitingCredits(now, &status, leaders.Online),
+		r.announceReady(now, &status), r.notices.tick(now, leaders.Online),
+		r.announceWaitingBatches(now, &status, leaders.Online), r.spreadWaitingCredits(now, &status, leaders.Online),
 	)
 }
 

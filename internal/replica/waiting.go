@@ -16,6 +16,36 @@ type creditWait struct {
 	offeredHeight uint64 // The committed height at offeredAt.
 }
 
+// computeDueTime returns when to tell the members about work that has been waiting since then, if they were last told at sentAt.
+func computeDueTime(since, sentAt time.Time, status *consensus.Status) time.Time {
+	return peer.PickLatest(since.Add(computePacingExtension(status.WriteLatency)), sentAt).Add(status.GracePeriod)
+}
+
+// announceWaitingBatches makes a leader list its batches to the members once they are due, which starts the view timeouts.
+func (r *Replica) announceWaitingBatches(now time.Time, status *consensus.Status, leaders []peer.ID) (tickAt time.Time) {
+	since := r.pool.GetWaitingSince(now)
+	if since.IsZero() || !slices.Contains(leaders, r.self) {
+		return time.Time{}
+	}
+	if !now.Before(computeDueTime(since, r.batchesAnnouncedAt, status)) {
+		r.batchesAnnouncedAt = now
+		payload := r.pool.EncodeWaiting()
+		for _, member := range r.listOtherMembers(r.chain.State().Committed().Committee) {
+			r.config.Network.Send(member, peer.TopicNotice, payload)
+		}
+	}
+	return computeDueTime(since, r.batchesAnnouncedAt, status)
+}
+
+// handleWaitingBatches ignores a sender that is no leader, since it may be one in a neighboring epoch.
+func (r *Replica) handleWaitingBatches(from peer.ID, payload []byte) error {
+	committee := r.chain.State().Committed().Committee
+	if !slices.Contains(consensus.ListLeaderIndexes(&committee.Document), slices.Index(committee.Directory.NodeKeys, from)) {
+		return nil
+	}
+	return r.pool.ConfirmWaiting(payload)
+}
+
 // spreadWaitingCredits makes credits count as waiting work for every member once they are due. Only leaders receive credits,
 // so each faulty leader could otherwise hold them back for an idle interval. A leader offers them to all members, and another
 // member to the leaders, so that no honest leader is expected to propose credits that it lacks. A stall repeats no offer.
@@ -28,7 +58,7 @@ func (r *Replica) spreadWaitingCredits(now time.Time, status *consensus.Status, 
 	if wait.since.IsZero() {
 		wait.since = now
 	}
-	dueAt := peer.PickLatest(wait.since.Add(computePacingExtension(status.WriteLatency)), wait.offeredAt).Add(status.GracePeriod)
+	dueAt := computeDueTime(wait.since, wait.offeredAt, status)
 	if now.Before(dueAt) {
 		return dueAt
 	}
