@@ -26,10 +26,10 @@ import (
 
 const sleepEpochs = 548
 
-func runScript(t *testing.T, name string, pageURLs ...string) []byte {
+func runScript(t *testing.T, name string, arguments ...string) []byte {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, "node", append([]string{filepath.Join("test", name)}, pageURLs...)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "node", append([]string{filepath.Join("test", name)}, arguments...)...).CombinedOutput()
 	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test` installs:\n%s", output)
 	return output
 }
@@ -123,8 +123,31 @@ func TestPageAndPackageOnTheDevnet(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	pageURL := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
 	t.Run("page", func(t *testing.T) { runScript(t, "page.js", pageURL) })
-	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL) })
+	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL, signTwice(t, pageURL)) })
 	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
+}
+
+// signTwice returns, as JSON, a new address and two signings of one payment from it under one nonce.
+func signTwice(t *testing.T, pageURL string) string {
+	response, err := http.Get(pageURL + "network.json")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var network struct{ ID protocol.NetworkID }
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&network))
+	key := protocol.GeneratePrivateKey()
+	content := protocol.TransactionContent{
+		Network: network.ID, Sender: protocol.NewAddress(0, key.PublicKey()), Recipient: protocol.NewAddress(1, key.PublicKey()),
+		Key: key.PublicKey(), Amount: 1, Nonce: 1, HasMaxFee: true, MaxFee: 10,
+	}
+	var signings []map[string]any
+	for _, validity := range []time.Duration{time.Hour, 2 * time.Hour} {
+		content.ValidUntil = protocol.NewTimestamp(time.Now().Add(validity))
+		transaction := content.AttachSignature(key.Sign(codec.Encode(&content)))
+		signings = append(signings, map[string]any{"id": transaction.ID, "transaction": transaction.Bytes()})
+	}
+	encoded, err := json.Marshal(map[string]any{"sender": content.Sender, "signings": signings})
+	require.NoError(t, err)
+	return string(encoded)
 }
 
 // startDevnet returns the URL of its wallet page.

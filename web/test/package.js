@@ -1,4 +1,4 @@
-// Usage: node package.js PAGE_URL. The network is that of page.js. The process must exit without closing its wallets.
+// Usage: node package.js PAGE_URL SIGNINGS_JSON. The network is that of page.js. The process must exit without closing its wallets.
 
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
@@ -86,4 +86,13 @@ void test("an expired payment is not_executed only after its key is cancelled", 
   assert.equal((await devices[1].pay({ key: signed.key, recipient, amount: 1n })).status, "not_executed");
   await devices[0].close();
   await assert.rejects(devices[0].getBalance(), { code: "unavailable" });
+});
+
+void test("two signings of one payment under a nonce that its payer chose have one result", async () => {
+  const { sender, signings } = JSON.parse(process.argv[3]);
+  await requestFunds(pageUrl, sender, initialBalance);
+  const wallet = await Wallet.open(await generateOptions(pageUrl, 0));
+  for (const signed of signings) {
+    assert.deepEqual(await wallet.submitPayment(signed), { id: signings[0].id, status: "settled", isFinal: true });
+  }
 });

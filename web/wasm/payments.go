@@ -144,8 +144,9 @@ func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notif
 		result.Status = client.StatusUnknown
 	case result.Status == client.StatusNotExecuted:
 		result.ID = transaction.ID // Not that of a cancellation.
-	case transaction.PaymentKey.IsZero() && result.ID != transaction.ID && result.Receipt != nil:
-		// Version 1 chose the nonce for its caller, and signed each payment once: an equal one under that nonce is another.
+	case !transaction.HasMaxFee && result.ID != transaction.ID && result.Receipt != nil:
+		// Only version 1 signed no fee limit. It chose the nonce for its caller and signed each payment once, so an
+		// equal one under that nonce is another payment.
 		result = client.Result{ID: transaction.ID, Status: client.StatusNotExecuted}
 	}
 	return convertResult(result), nil
