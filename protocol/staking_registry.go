@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -12,6 +13,8 @@ const (
 	UnbondingEpochs = 64
 	// MaxRegisteredValidators bounds the members, candidates and unbonding validators of one shard.
 	MaxRegisteredValidators = 4096
+	// MaxFormerNodeKeys bounds Validator.FormerNodeKeys. A node key changes at most once per epoch.
+	MaxFormerNodeKeys = UnbondingEpochs
 	// minReadyPeriod leaves time for a few blocks to include the Ready notices of a short epoch.
 	minReadyPeriod = 2 * time.Second
 )
@@ -46,6 +49,9 @@ type Validator struct {
 	ReadyVersion        uint64 // The MaxProtocolVersion of its Ready notice in this epoch, or 0 without one.
 	IsAdmitted          bool   // False after leaving or removal.
 	IsEjected           bool   // Evidence was accepted: the next boundary forfeits the bond.
+	// FormerNodeKeys, oldest first, still name it in a removal, which the union signs long before it executes.
+	// Registry.Code encodes them.
+	FormerNodeKeys []PublicKey
 }
 
 // Code implements codec.Value.
@@ -114,7 +120,8 @@ type Registry struct {
 	NextValidatorID uint64
 	Validators      []Validator // In ascending order of ID, which is also the order of a document's members.
 	Terms           []Term      // The current epoch and the UnbondingEpochs before it, oldest first.
-	// Either currency selects version 2 of the format. PendingCurrency takes effect at the next boundary, unless it is zero.
+	// Either currency, or a former node key, selects version 2 of the format. PendingCurrency takes effect at the next
+	// boundary, unless it is zero.
 	Currency        Currency
 	PendingCurrency Currency
 }
@@ -135,13 +142,19 @@ func (r *Registry) Code(c *codec.Codec) {
 	if isExtended {
 		CodeCurrency(&r.Currency, c)
 		CodeCurrency(&r.PendingCurrency, c)
+		for index := range r.Validators {
+			codec.List(c, &r.Validators[index].FormerNodeKeys, MaxFormerNodeKeys, (*PublicKey).Code)
+		}
 	}
 	if isExtended != r.isExtended() {
-		c.Failf("registry of version 2 has no currency")
+		c.Failf("registry of version 2 has no currency and no former node key")
 	}
 }
 
-func (r *Registry) isExtended() bool { return !r.Currency.IsZero() || !r.PendingCurrency.IsZero() }
+func (r *Registry) isExtended() bool {
+	hasFormerNodeKey := func(validator Validator) bool { return len(validator.FormerNodeKeys) > 0 }
+	return !r.Currency.IsZero() || !r.PendingCurrency.IsZero() || slices.ContainsFunc(r.Validators, hasFormerNodeKey)
+}
 
 // FindValidator returns the validator whose current or pending node key is nodeKey, or nil.
 func (r *Registry) FindValidator(nodeKey PublicKey) *Validator {

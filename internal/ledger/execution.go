@@ -123,7 +123,7 @@ func (s *State) CheckNotice(notice *protocol.Notice) error {
 }
 
 func (e *execution) closeEpoch() {
-	committee, payouts := e.staking.CloseEpoch(e.genesis.Time, e.version.Header.Time)
+	committee, payouts := e.staking.CloseEpoch(e.genesis.Time, e.version.Header.Time, e.result.Block.Body.IsVersion1)
 	for _, payout := range payouts {
 		if payout.IsForfeit {
 			e.creditAccount(e.getUnionAccount(), protocol.ReceiptForfeit, payout.Amount).Counterparty = payout.Owner

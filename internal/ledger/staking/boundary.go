@@ -15,8 +15,9 @@ type Payout struct {
 }
 
 // CloseEpoch applies everything that waits for the boundary, and returns the next committee and the
-// payouts. The grid of boundaries starts at origin. The Transition accepts no further changes.
-func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol.Committee, []Payout) {
+// payouts. The grid of boundaries starts at origin. The Transition accepts no further changes. A block of
+// version 1 records no former node keys.
+func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp, isVersion1 bool) (*protocol.Committee, []Payout) {
 	registry := t.modifyRegistry()
 	registry.Parameters = *cmp.Or(registry.PendingParameters, &registry.Parameters)
 	registry.PendingParameters = nil
@@ -37,6 +38,10 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol
 	var payouts []Payout
 	for index := range registry.Validators {
 		validator := &registry.Validators[index]
+		if !isVersion1 && validator.PendingNodeKey != (protocol.PublicKey{}) {
+			retained := validator.FormerNodeKeys[max(0, len(validator.FormerNodeKeys)-protocol.MaxFormerNodeKeys+1):]
+			validator.FormerNodeKeys = append(slices.Clip(retained), validator.NodeKey)
+		}
 		if payout := advanceValidator(validator, stakes[index], document.Epoch); payout.Amount > 0 {
 			payouts = append(payouts, payout)
 		}

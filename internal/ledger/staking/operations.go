@@ -98,7 +98,7 @@ func (t *Transition) increaseBond(validator *protocol.Validator, amount uint64) 
 }
 
 func (t *Transition) checkKeyProof(validator *protocol.Validator, proof *protocol.KeyProof) protocol.RejectionReason {
-	holder := t.registry.FindValidator(proof.NodeKey)
+	holder := findByAnyNodeKey(t.registry, proof.NodeKey)
 	if (holder != nil && holder.ID != validator.ID) || t.isConsensusKeyTaken(proof.ConsensusKey, validator) {
 		return protocol.ReasonKeyInUse
 	}
@@ -157,9 +157,22 @@ func (t *Transition) applyResolution(resolution *protocol.Resolution, blockTime 
 	return protocol.ReasonNone
 }
 
+// findByAnyNodeKey is Registry.FindValidator that also accepts a former node key.
+func findByAnyNodeKey(registry *protocol.Registry, nodeKey protocol.PublicKey) *protocol.Validator {
+	if validator := registry.FindValidator(nodeKey); validator != nil {
+		return validator
+	}
+	for index := range registry.Validators {
+		if validator := &registry.Validators[index]; slices.Contains(validator.FormerNodeKeys, nodeKey) {
+			return validator
+		}
+	}
+	return nil
+}
+
 func changeAdmissions(registry *protocol.Registry, resolution *protocol.ResolutionContent) protocol.RejectionReason {
 	for _, nodeKey := range resolution.Removals {
-		validator := registry.FindValidator(nodeKey)
+		validator := findByAnyNodeKey(registry, nodeKey)
 		if validator == nil {
 			return protocol.ReasonUnknownValidator
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func TestResolutionNeedsTheThresholdAndExecutesOnce(t *testing.T) {
@@ -115,4 +116,44 @@ func TestTariffIsProvedAndChangesAtTheBoundary(t *testing.T) {
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Parameters: &parameters}))
 	f.CloseEpoch()
 	requireTariff(protocol.Tariff{Fee: parameters.Fee, Currency: currency})
+}
+
+// changeNodeKey moves a validator from the node key of oldIndex to that of newIndex, and closes the epoch.
+func (f *fixture) changeNodeKey(oldIndex, newIndex int) {
+	f.applyOperation(protocol.NewChangeValidatorKeysOperation(f.getNodeKey(oldIndex), f.proveKeys(newIndex, newIndex)))
+	f.CloseEpoch()
+}
+
+func TestRemovalAppliesAfterTheValidatorHasChangedItsNodeKey(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10)
+	removal := f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}})
+	f.changeNodeKey(0, 7)
+	f.changeNodeKey(7, 8)
+	f.requireReason(protocol.ReasonKeyInUse, protocol.NewChangeValidatorKeysOperation(f.getNodeKey(1), f.proveKeys(0, 9)))
+	registry, decoded := f.State.Head().Registry, new(protocol.Registry)
+	require.NoError(t, codec.Decode(codec.Encode(registry), decoded))
+	require.Equal(t, []protocol.PublicKey{f.getNodeKey(0), f.getNodeKey(7)}, decoded.Validators[0].FormerNodeKeys)
+
+	f.applyOperation(removal)
+	require.Equal(t, map[int]uint64{1: 10, 2: 10, 3: 10, 4: 10}, f.closeEpoch(1, 2, 3, 4))
+}
+
+func TestFormerNodeKeysAreBounded(t *testing.T) {
+	f := newFixture(t)
+	f.changeNodeKey(0, 10)
+	for index := 10; index < 10+protocol.MaxFormerNodeKeys; index++ {
+		f.changeNodeKey(index, index+1)
+	}
+	formerKeys := f.State.Head().Registry.Validators[0].FormerNodeKeys
+	require.Len(t, formerKeys, protocol.MaxFormerNodeKeys)
+	require.Equal(t, f.getNodeKey(10), formerKeys[0])
+}
+
+func TestVersion1BlockRejectsRemovalByFormerNodeKey(t *testing.T) {
+	f := newFixture(t)
+	f.IsVersion1 = true
+	f.changeNodeKey(0, 7)
+	require.Empty(t, f.getValidator(7).FormerNodeKeys)
+	f.requireReason(protocol.ReasonUnknownValidator,
+		f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}}))
 }
