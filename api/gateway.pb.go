@@ -1942,9 +1942,10 @@ func (x *ChannelSummary) GetPeerEpoch() uint64 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IncludeMembers bool                   `protobuf:"varint,1,opt,name=include_members,json=includeMembers,proto3" json:"include_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1977,6 +1978,13 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
+func (x *GetStatusRequest) GetIncludeMembers() bool {
+	if x != nil {
+		return x.IncludeMembers
+	}
+	return false
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hexadecimal.
@@ -1993,7 +2001,7 @@ type GetStatusResponse struct {
 	Channels      []*ChannelSummary `protobuf:"bytes,9,rep,name=channels,proto3" json:"channels,omitempty"`
 	MemberCount   uint32            `protobuf:"varint,10,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	TotalStake    uint64            `protobuf:"varint,11,opt,name=total_stake,json=totalStake,proto3" json:"total_stake,omitempty"`
-	// The stake of the members to which the gateway has a link, or that signed a recent certificate.
+	// The stake of the members whose state is "voting".
 	OnlineStake uint64 `protobuf:"varint,12,opt,name=online_stake,json=onlineStake,proto3" json:"online_stake,omitempty"`
 	// Means over the last 10 s.
 	TransactionsPerSecond float64 `protobuf:"fixed64,13,opt,name=transactions_per_second,json=transactionsPerSecond,proto3" json:"transactions_per_second,omitempty"`
@@ -2005,8 +2013,12 @@ type GetStatusResponse struct {
 	// Whether the receipts of all blocks are indexed.
 	HistoryComplete bool      `protobuf:"varint,17,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
 	Currency        *Currency `protobuf:"bytes,18,opt,name=currency,proto3" json:"currency,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What affects the shard or this gateway.
+	Conditions []*Condition `protobuf:"bytes,19,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// Empty unless the request has include_members.
+	Members       []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2165,6 +2177,203 @@ func (x *GetStatusResponse) GetCurrency() *Currency {
 	return nil
 }
 
+func (x *GetStatusResponse) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMembers() []*MemberStatus {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// Condition is one fact that needs an operator's attention.
+type Condition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Code  string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// "warning", "stall", "unready" or "error".
+	Severity      string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
+	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	NextStep      string `protobuf:"bytes,4,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Condition) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Condition) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Condition) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Condition) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+// MemberStatus is the participation of one member of the committee. The fields after state are from its newest report.
+type MemberStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hexadecimal.
+	NodeKey string `protobuf:"bytes,1,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	// Chosen by its operator; without a report, its address or node key.
+	Name  string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Stake uint64 `protobuf:"varint,3,opt,name=stake,proto3" json:"stake,omitempty"`
+	// "voting", "not_voting" or "unreachable".
+	State           string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Height          uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	Release         string `protobuf:"bytes,6,opt,name=release,proto3" json:"release,omitempty"`
+	ProtocolVersion uint64 `protobuf:"varint,7,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// Its clock minus the committee's.
+	ClockOffsetSeconds float64      `protobuf:"fixed64,8,opt,name=clock_offset_seconds,json=clockOffsetSeconds,proto3" json:"clock_offset_seconds,omitempty"`
+	Conditions         []*Condition `protobuf:"bytes,9,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MemberStatus) Reset() {
+	*x = MemberStatus{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberStatus) ProtoMessage() {}
+
+func (x *MemberStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
+func (*MemberStatus) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *MemberStatus) GetNodeKey() string {
+	if x != nil {
+		return x.NodeKey
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetStake() uint64 {
+	if x != nil {
+		return x.Stake
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetProtocolVersion() uint64 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetClockOffsetSeconds() float64 {
+	if x != nil {
+		return x.ClockOffsetSeconds
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 type WatchHeadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The stream starts with the retained headers above this height. With 0 it starts with the newest.
@@ -2175,7 +2384,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2396,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2409,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -2220,7 +2429,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2441,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2454,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -2273,7 +2482,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2494,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2507,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -2472,8 +2681,9 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"inbox_size\x18\x04 \x01(\x04R\tinboxSize\x12\x1d\n" +
 	"\n" +
-	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\"\x12\n" +
-	"\x10GetStatusRequest\"\xc0\x05\n" +
+	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\";\n" +
+	"\x10GetStatusRequest\x12'\n" +
+	"\x0finclude_members\x18\x01 \x01(\bR\x0eincludeMembers\"\xa9\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
@@ -2496,7 +2706,28 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x0elatency_p99_ms\x18\x0f \x01(\x01R\flatencyP99Ms\x12\x1b\n" +
 	"\tpool_size\x18\x10 \x01(\x04R\bpoolSize\x12)\n" +
 	"\x10history_complete\x18\x11 \x01(\bR\x0fhistoryComplete\x12/\n" +
-	"\bcurrency\x18\x12 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\"8\n" +
+	"\bcurrency\x18\x12 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\x124\n" +
+	"\n" +
+	"conditions\x18\x13 \x03(\v2\x14.nalora.v1.ConditionR\n" +
+	"conditions\x121\n" +
+	"\amembers\x18\x14 \x03(\v2\x17.nalora.v1.MemberStatusR\amembers\"r\n" +
+	"\tCondition\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
+	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
+	"\tnext_step\x18\x04 \x01(\tR\bnextStep\"\xae\x02\n" +
+	"\fMemberStatus\x12\x19\n" +
+	"\bnode_key\x18\x01 \x01(\tR\anodeKey\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\x12\x18\n" +
+	"\arelease\x18\x06 \x01(\tR\arelease\x12)\n" +
+	"\x10protocol_version\x18\a \x01(\x04R\x0fprotocolVersion\x120\n" +
+	"\x14clock_offset_seconds\x18\b \x01(\x01R\x12clockOffsetSeconds\x124\n" +
+	"\n" +
+	"conditions\x18\t \x03(\v2\x14.nalora.v1.ConditionR\n" +
+	"conditions\"8\n" +
 	"\x13WatchHeadersRequest\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\"J\n" +
 	"\x14WatchHeadersResponse\x122\n" +
@@ -2567,7 +2798,7 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_nalora_v1_gateway_proto_goTypes = []any{
 	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
 	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
@@ -2601,9 +2832,11 @@ var file_nalora_v1_gateway_proto_goTypes = []any{
 	(*ChannelSummary)(nil),           // 29: nalora.v1.ChannelSummary
 	(*GetStatusRequest)(nil),         // 30: nalora.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 31: nalora.v1.GetStatusResponse
-	(*WatchHeadersRequest)(nil),      // 32: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),     // 33: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),            // 34: nalora.v1.HeaderArrival
+	(*Condition)(nil),                // 32: nalora.v1.Condition
+	(*MemberStatus)(nil),             // 33: nalora.v1.MemberStatus
+	(*WatchHeadersRequest)(nil),      // 34: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 35: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 36: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -2621,40 +2854,43 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	3,  // 12: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
 	29, // 13: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
 	26, // 14: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
-	34, // 15: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
-	3,  // 16: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	29, // 17: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
-	5,  // 18: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
-	7,  // 19: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
-	10, // 20: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
-	12, // 21: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
-	14, // 22: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
-	16, // 23: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
-	18, // 24: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
-	20, // 25: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
-	22, // 26: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	24, // 27: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
-	27, // 28: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
-	30, // 29: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	32, // 30: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 31: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 32: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 33: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	13, // 34: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	15, // 35: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	17, // 36: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
-	19, // 37: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
-	21, // 38: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	23, // 39: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	25, // 40: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
-	28, // 41: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
-	31, // 42: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	33, // 43: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	31, // [31:44] is the sub-list for method output_type
-	18, // [18:31] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	32, // 15: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
+	33, // 16: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
+	32, // 17: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
+	36, // 18: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	3,  // 19: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
+	29, // 20: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	5,  // 21: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
+	7,  // 22: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
+	10, // 23: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
+	12, // 24: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
+	14, // 25: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
+	16, // 26: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
+	18, // 27: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
+	20, // 28: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
+	22, // 29: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
+	24, // 30: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	27, // 31: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
+	30, // 32: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	34, // 33: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 34: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 35: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 36: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	13, // 37: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	15, // 38: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	17, // 39: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
+	19, // 40: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
+	21, // 41: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	23, // 42: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	25, // 43: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	28, // 44: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
+	31, // 45: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	35, // 46: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_nalora_v1_gateway_proto_init() }
@@ -2668,7 +2904,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/validator"
 )
 
 func reserveAddress(t testing.TB) string {
@@ -27,10 +28,10 @@ func reserveAddress(t testing.TB) string {
 }
 
 // waitForStatus waits until the validator of configPath answers with a status that isExpected accepts.
-func (s *terminal) waitForStatus(configPath, description string, isExpected func(replica.Status) bool) {
+func (s *terminal) waitForStatus(configPath, description string, isExpected func(validator.Status) bool) {
 	s.t.Helper()
 	s.waitUntil(description, func() bool {
-		var status replica.Status
+		var status validator.Status
 		stdout, _, err := s.tryCommand("validator", "status", "--config", configPath, "--json")
 		return err == nil && json.Unmarshal([]byte(stdout), &status) == nil && isExpected(status)
 	})
@@ -126,7 +127,7 @@ func TestValidatorLifecycle(t *testing.T) {
 
 	user.writeFile("proof.json", user.runCommand("validator", "prove-keys", "--owner", owner, "--config", configPath))
 	user.runCommand(asOwner("join", "500000", "--proof", "proof.json")...)
-	user.waitForStatus(configPath, "it is a member", func(status replica.Status) bool {
+	user.waitForStatus(configPath, "it is a member", func(status validator.Status) bool {
 		return status.OwnStake == 500000 && status.CanPause
 	})
 	user.requireFailure("may not stop for good", "validator", "status", "--can-stop", "--config", configPath)
@@ -137,14 +138,14 @@ func TestValidatorLifecycle(t *testing.T) {
 	firstKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)
 	require.NoError(t, err)
 	user.runCommand(asOwner("rotate-keys")...)
-	user.waitForStatus(configPath, "it votes with the new key and stake", func(status replica.Status) bool {
+	user.waitForStatus(configPath, "it votes with the new key and stake", func(status validator.Status) bool {
 		storedKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)
 		return err == nil && storedKey.PublicKey() != firstKey.PublicKey() && status.Registration.ConsensusKey == storedKey.PublicKey() &&
-			status.OwnStake == 500200 && status.ActiveStake == status.TotalStake
+			status.OwnStake == 500200 && status.OnlineStake == status.TotalStake
 	})
 
 	user.runCommand(asOwner("leave")...)
-	user.waitForStatus(configPath, "it has retired and erased its key", func(status replica.Status) bool {
+	user.waitForStatus(configPath, "it has retired and erased its key", func(status validator.Status) bool {
 		_, err := os.Stat(consensusKeyPath)
 		return status.CanStop && os.IsNotExist(err)
 	})
@@ -161,12 +162,12 @@ func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
 	process := user.startCommand(nil, "node", "--config", newConfig)
 	oldNodeKey := user.runJSON("validator", "status", "--config", oldConfig)["node_key"].(string)
 	user.runCommand("validator", "rotate-keys", "--node-key", oldNodeKey, "--config", newConfig, "--wallet", ownerWallet)
-	isVoting := func(status replica.Status) bool {
-		return status.Role == replica.RoleMember && status.Phase == "recovered" && status.ActiveStake == status.TotalStake
+	isVoting := func(status validator.Status) bool {
+		return status.Role == replica.RoleMember && status.Phase == "recovered" && status.OnlineStake == status.TotalStake
 	}
 	user.waitForStatus(newConfig, "the new node votes", isVoting)
 	newNodeKey := user.runJSON("validator", "status", "--config", newConfig)["node_key"].(string)
-	user.waitForStatus(oldConfig, "the old node may stop", func(status replica.Status) bool { return status.CanStop })
+	user.waitForStatus(oldConfig, "the old node may stop", func(status validator.Status) bool { return status.CanStop })
 
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait())

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/validator"
 )
 
 // joinAsValidator has the union admit the joiner with the resolution of nonce, and bonds its stake.
@@ -28,7 +28,7 @@ func leaveWhileStopped(t *testing.T) *terminal {
 	process := user.startCommand(nil, "node", "--config", joinerConfigPath)
 	user.joinAsValidator("1")
 	var joinedStake uint64
-	user.waitForStatus(joinerConfigPath, "it is a member", func(status replica.Status) bool {
+	user.waitForStatus(joinerConfigPath, "it is a member", func(status validator.Status) bool {
 		joinedStake = status.TotalStake
 		return status.OwnStake > 0
 	})
@@ -37,18 +37,18 @@ func leaveWhileStopped(t *testing.T) *terminal {
 
 	user.runCommand("validator", "leave", "--wallet", "owner.key", "--config", joinerConfigPath)
 	var exitEpoch uint64
-	user.waitForStatus(peerConfigPath, "it has left", func(status replica.Status) bool {
+	user.waitForStatus(peerConfigPath, "it has left", func(status validator.Status) bool {
 		exitEpoch = status.Epoch
 		return status.TotalStake < joinedStake
 	})
-	user.waitForStatus(peerConfigPath, "peers no longer serve it", func(status replica.Status) bool { return status.Epoch > exitEpoch+3 })
+	user.waitForStatus(peerConfigPath, "peers no longer serve it", func(status validator.Status) bool { return status.Epoch > exitEpoch+3 })
 	return user
 }
 
 func TestValidatorThatWasDownForItsExitMayStop(t *testing.T) {
 	user := leaveWhileStopped(t)
 	user.startCommand(nil, "node", "--config", joinerConfigPath)
-	user.waitForStatus(joinerConfigPath, "it may stop", func(status replica.Status) bool { return status.CanStop })
+	user.waitForStatus(joinerConfigPath, "it may stop", func(status validator.Status) bool { return status.CanStop })
 	require.NoFileExists(t, user.joinPath("joiner", "signer", keys.ConsensusKeyFile))
 }
 
@@ -56,8 +56,8 @@ func TestValidatorThatWasDownForItsExitKeepsKeyWithWhichItRejoins(t *testing.T) 
 	user := leaveWhileStopped(t)
 	user.joinAsValidator("2")
 	user.startCommand(nil, "node", "--config", joinerConfigPath)
-	user.waitForStatus(joinerConfigPath, "it votes again", func(status replica.Status) bool {
+	user.waitForStatus(joinerConfigPath, "it votes again", func(status validator.Status) bool {
 		require.FileExists(t, user.joinPath("joiner", "signer", keys.ConsensusKeyFile))
-		return status.OwnStake > 0 && status.Phase == "recovered" && status.ActiveStake == status.TotalStake
+		return status.OwnStake > 0 && status.Phase == "recovered" && status.OnlineStake == status.TotalStake
 	})
 }

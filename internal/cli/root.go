@@ -14,6 +14,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nalora/nalora/internal/node"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 // NewRootCommand returns the nalora command with all its subcommands.
 func NewRootCommand() *cobra.Command {
 	root := newCommandGroup("nalora", "A sharded, stake-weighted payment ledger", newDevnetCommand(), newVersionCommand())
-	root.Version = getBuildVersion()
+	root.Version = node.GetRelease()
 	root.Example = "  nalora devnet    # starts a local network, and prints the commands to try next"
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -20,6 +22,7 @@ import (
 const (
 	shardCertifying  = "certifying"
 	shardStale       = "stale"
+	shardStalled     = "stalled" // A gateway reports why the shard certifies no block.
 	shardUnavailable = "unavailable"
 )
 
@@ -34,12 +37,14 @@ type shardStatus struct {
 	MemberCount int              `json:"members,omitzero"`
 	TotalStake  uint64           `json:"total_stake,string,omitzero"`
 	Error       string           `json:"error,omitzero"`
+	Report      *gatewayReport   `json:"gateway_report,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Print each shard's newest verified block and committee", Args: cobra.NoArgs,
 		Long: "Print each shard's newest verified block and committee.\n\n" +
+			"The voting stake, the members that do not vote and the conditions are one gateway's report, which is not verified.\n" +
 			"It needs no wallet. The exit code is 0 only if every shard with a gateway in the network file has a recent block.",
 	}
 	flags := &networkFlags{}
@@ -75,9 +80,15 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 			status := &shardStatus{Shard: shard, State: shardUnavailable}
 			statuses = append(statuses, status)
 			fetches.Go(func() { status.fetchHeader(ctx, connection) })
+			fetches.Go(func() { status.Report = fetchBestReport(ctx, network, shard) })
 		}
 	}
 	fetches.Wait()
+	for _, status := range statuses {
+		if status.Report != nil && status.State != shardUnavailable && health.HasSeverity(status.Report.Conditions, health.SeverityStall) {
+			status.State, status.Error = shardStalled, cmp.Or(status.Error, "a gateway reports a stall")
+		}
+	}
 	return statuses
 }
 
@@ -114,19 +125,22 @@ func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, sta
 	var text strings.Builder
 	var failures []error
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "shard\tstate\theight\tblock age\tepoch\tends at\tmembers\tstake")
+	fmt.Fprintln(table, "shard\tstate\theight\tblock age\tepoch\tends at\tmembers\tstake\tvoting")
 	for _, status := range statuses {
 		if status.Error != "" {
 			failures = append(failures, fmt.Errorf("shard %d: %s", status.Shard, status.Error))
 		}
 		if status.State == shardUnavailable {
-			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\n", status.Shard, status.State)
+			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\t\n", status.Shard, status.State)
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
-			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake)
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\t%s\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
+			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake, status.Report.formatVotingShare())
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
+	for _, status := range statuses {
+		text.WriteString(status.Report.formatFindings(status.Shard))
+	}
 	err := printResult(command, map[string]any{"network": network, "shards": statuses},
 		"Network %s\n%s", network, strings.TrimSpace(text.String()))
 	return errors.Join(append(failures, err)...)

@@ -12,10 +12,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/validator"
 )
 
-const statusTimeout = 5 * time.Second
+const (
+	statusTimeout = 5 * time.Second
+	// newVoteTimeout covers an idle shard's next block, the members' next reports, and the detection of a stall.
+	newVoteTimeout     = 6 * time.Second
+	statusPollInterval = 100 * time.Millisecond
+)
 
 func newValidatorStatusCommand() *cobra.Command {
 	var requiresPause, requiresStop bool
@@ -23,6 +30,9 @@ func newValidatorStatusCommand() *cobra.Command {
 		Use: "status", Short: "Print a running validator's state, and whether it can be stopped",
 	}, func(command *cobra.Command, settings *config.Node) error {
 		status, err := fetchStatus(command.Context(), settings.AdminListen)
+		if err == nil && requiresPause {
+			status, err = waitForNewVotes(command.Context(), settings.AdminListen, status)
+		}
 		if err != nil {
 			return fmt.Errorf("no validator answers at admin_listen %s: %w", settings.AdminListen, err)
 		}
@@ -42,7 +52,26 @@ func newValidatorStatusCommand() *cobra.Command {
 	return command
 }
 
-func fetchStatus(ctx context.Context, adminAddress string) (*replica.Status, error) {
+// waitForNewVotes returns a status whose CanPause counts only the votes after the first status that permits a pause.
+// Older votes may be those of a member that has just stopped.
+func waitForNewVotes(ctx context.Context, adminAddress string, status *validator.Status) (_ *validator.Status, err error) {
+	if !status.CanPause && health.HasSeverity(status.Conditions, health.SeverityStall) {
+		return status, nil
+	}
+	var minVote health.Position
+	for deadline := time.Now().Add(newVoteTimeout); err == nil; status, err = fetchStatus(ctx, adminAddress) {
+		if status.CanPause && minVote == (health.Position{}) {
+			minVote = health.Position{Epoch: status.Position.Epoch, View: status.Position.View + 1}
+		}
+		if status.CanPause = status.Summary.CanPause(status.NodeKey, minVote); status.CanPause || time.Now().After(deadline) {
+			return status, nil
+		}
+		time.Sleep(statusPollInterval)
+	}
+	return nil, err
+}
+
+func fetchStatus(ctx context.Context, adminAddress string) (*validator.Status, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+adminAddress+"/status", nil)
 	if err != nil {
 		return nil, err
@@ -52,14 +81,14 @@ func fetchStatus(ctx context.Context, adminAddress string) (*replica.Status, err
 		return nil, err
 	}
 	defer response.Body.Close()
-	var status replica.Status
+	var status validator.Status
 	if response.StatusCode != http.StatusOK || json.NewDecoder(response.Body).Decode(&status) != nil || status.Phase == "" {
 		return nil, fmt.Errorf("the response (%s) is not a validator's status", response.Status)
 	}
 	return &status, nil
 }
 
-func formatStatus(status *replica.Status) string {
+func formatStatus(status *validator.Status) string {
 	var lines []string
 	addLine := func(label, format string, arguments ...any) {
 		lines = append(lines, fmt.Sprintf("%-18s ", label+":")+fmt.Sprintf(format, arguments...))
@@ -76,26 +105,35 @@ func formatStatus(status *replica.Status) string {
 	} else {
 		addLine("Stake", "none: its newest block has no record of this node key, and peers refuse a node that has not joined")
 	}
-	if status.Role == replica.RoleMember {
-		quorumStake := status.TotalStake - (status.TotalStake-1)/3
-		addLine("Committee", "stake %s online, %s voting; a quorum is %s",
-			formatStake(status.OnlineStake), formatStake(status.ActiveStake), formatStake(quorumStake))
+	addLine("Committee", "stake %s voting; a quorum is %s",
+		formatStake(status.OnlineStake), formatStake(status.TotalStake-(status.TotalStake-1)/3))
+	for _, member := range status.Members {
+		if member.State != health.MemberVoting {
+			addLine("Not voting", "%s", formatMember(&member, formatStake(member.Stake)))
+		}
 	}
-	for _, member := range status.OfflineMembers {
-		addLine("Offline", "%s, stake %s", member.NodeKey, formatStake(member.Stake))
-	}
-	if status.Error != "" {
-		addLine("Error", "%s", status.Error)
+	for _, condition := range status.Conditions {
+		addLine("Condition", "%s", condition)
 	}
 	addLine("Stop for a patch", "%s", explainCanPause(status))
 	addLine("Stop for good", "%s", explainCanStop(status))
 	return strings.Join(lines, "\n")
 }
 
-func explainCanPause(status *replica.Status) string {
+func formatMember(member *health.Member, stake string) string {
+	text := fmt.Sprintf("%s, node key %s, stake %s: %s", member.Name, member.NodeKey, stake, member.State)
+	for _, condition := range member.Conditions {
+		text += "\n    " + condition.String()
+	}
+	return text
+}
+
+func explainCanPause(status *validator.Status) string {
 	switch {
 	case !status.CanPause:
 		return "NO: the other voting members do not hold more than 2/3 of the stake"
+	case status.Role == replica.RoleMember && health.HasSeverity(status.Conditions, health.SeverityError):
+		return "yes: it cannot vote as it is"
 	case status.Role == replica.RoleCandidate:
 		return "yes, but not across the end of the epoch, when it can become a member"
 	default:
@@ -103,7 +141,7 @@ func explainCanPause(status *replica.Status) string {
 	}
 }
 
-func explainCanStop(status *replica.Status) string {
+func explainCanStop(status *validator.Status) string {
 	switch {
 	case status.CanStop:
 		return "yes"

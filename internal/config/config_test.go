@@ -63,7 +63,7 @@ func TestVersion1SampleLoads(t *testing.T) {
 	require.Len(t, settings.Seeds, 1)
 	path := filepath.Join(t.TempDir(), "config.toml")
 	require.NoError(t, config.EncodeFile(path, settings))
-	var decoded config.Node
+	decoded := config.Node{Path: settings.Path}
 	require.NoError(t, config.DecodeFile(path, &decoded))
 	require.Equal(t, *settings, decoded)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"regexp"
 
 	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/protocol"
@@ -22,6 +23,9 @@ const (
 
 const minRetentionDays, maxRetentionDays = 2, 36500
 
+// NamePattern matches the names of nodes. They are safe as directory names.
+var NamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
+
 // Peer is a node with a known address.
 type Peer struct {
 	NodeKey protocol.PublicKey `toml:"node_key" json:"node_key"`
@@ -31,7 +35,9 @@ type Peer struct {
 // Node is the configuration of one validator or gateway. Load makes its paths usable from any
 // working directory.
 type Node struct {
+	Path    string           `toml:"-"` // Of the file that Load read, which a running node watches.
 	Version int              `toml:"version"`
+	Name    string           `toml:"name,omitempty"` // Identifies a validator in the status of other nodes. The default is Advertise.
 	Shard   protocol.ShardID `toml:"shard"`
 	Genesis string           `toml:"genesis"` // Path of the genesis file.
 	// Path of the shard's allocations; read while the data directory is empty.
@@ -75,7 +81,7 @@ func NewNode(shard protocol.ShardID) *Node {
 // Load reads the file at path, applies the defaults and validates the result.
 func Load(path string) (*Node, error) {
 	node := NewNode(protocol.MaxShards)
-	node.APIListen = DefaultAPIListen
+	node.Path, node.APIListen = path, DefaultAPIListen
 	if err := DecodeVersionedFile(path, Version, node); err != nil {
 		return nil, err
 	}
@@ -107,6 +113,7 @@ func (n *Node) Validate() error {
 		}
 	}
 	checkKey(n.Shard < protocol.MaxShards, "shard", "is required and must be less than %d", protocol.MaxShards)
+	checkKey(n.Name == "" || NamePattern.MatchString(n.Name), "name", "%q does not match %s", n.Name, NamePattern)
 	checkKey(n.Genesis != "", "genesis", "must not be empty")
 	checkKey(n.DataDirectory != "", "data_directory", "must not be empty")
 	checkKey(n.SignerDirectory != "", "signer_directory", "must not be empty")
@@ -132,4 +139,12 @@ func containsPath(directory, path string) bool {
 	absolutePath, pathErr := filepath.Abs(path)
 	relativePath, err := filepath.Rel(absoluteDirectory, absolutePath)
 	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relativePath)
+}
+
+// ListUpstreamKeys returns the node keys of Upstreams.
+func (n *Node) ListUpstreamKeys() (nodeKeys []protocol.PublicKey) {
+	for _, upstream := range n.Upstreams {
+		nodeKeys = append(nodeKeys, upstream.NodeKey)
+	}
+	return nodeKeys
 }

@@ -217,7 +217,7 @@ func (n *testNode) start(isRestored bool) {
 	n.runOnLoop(0, func(time.Time) {})
 }
 
-func (n *testNode) getStatus() Status { return n.engine.GetStatus(n.cluster.getTime()) }
+func (n *testNode) getStatus() Status { return n.engine.GetStatus() }
 
 // runOnLoop runs callback and then Tick after delay, unless the process has ended by then.
 func (n *testNode) runOnLoop(delay time.Duration, callback func(now time.Time)) {

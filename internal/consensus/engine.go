@@ -40,6 +40,7 @@ type Engine struct {
 	nextPeriodicAt     time.Time
 	nextTickAt         time.Time // Computed by the current Tick.
 	nullifiedViewCount uint64
+	newestNotarizeVote protocol.Vote
 }
 
 // New returns an engine that starts by probing the committee of the application's tip.

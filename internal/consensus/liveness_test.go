@@ -159,7 +159,8 @@ func TestExactlyTwoThirdsCertifyNothing(t *testing.T) {
 	c.requireBlocks(5, 3*time.Second)
 	c.killNodes(c.nodes[3])
 	c.requireStall(20 * time.Second)
-	assert.EqualValues(t, 200, c.nodes[0].getStatus().OnlineStake)
+	engine := c.nodes[0].engine
+	assert.EqualValues(t, 200, engine.epoch.sumStake(func(index int) bool { return engine.isOnline(c.getTime(), index) }))
 }
 
 func TestQuorumResumesAfterLongStallWithStagedRestarts(t *testing.T) {
@@ -257,7 +258,9 @@ func TestStatusChangeIsAnnouncedAtOnce(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.RunFor(100 * time.Millisecond)
 	c.nodes[5].diskErr = syscall.ENOSPC
-	assert.True(t, c.RunUntil(2*testBlockInterval, func() bool { return c.nodes[6].getStatus().ActiveStake == 100-stallStakes[5] }))
+	assert.True(t, c.RunUntil(2*testBlockInterval, func() bool {
+		return c.nodes[6].engine.sumActiveStake(c.getTime()) == 100-stallStakes[5]
+	}))
 }
 
 func TestPausedMemberSuspectsNobody(t *testing.T) {
@@ -266,7 +269,16 @@ func TestPausedMemberSuspectsNobody(t *testing.T) {
 	node.pausedUntil = c.Now() + time.Second
 	c.dropMessages(func(_, to *testNode, _ *Message) bool { return to == node })
 	c.RunFor(time.Second + leaderHeartbeatInterval)
-	assert.Empty(t, node.engine.ListOfflineMembers(c.getTime()))
+	assert.Empty(t, listOfflineMembers(node.engine, c.getTime()))
 	c.RunFor(2 * leaderHeartbeatInterval)
-	assert.Equal(t, []int{0, 1, 2}, node.engine.ListOfflineMembers(c.getTime()))
+	assert.Equal(t, []int{0, 1, 2}, listOfflineMembers(node.engine, c.getTime()))
+}
+
+func listOfflineMembers(engine *Engine, now time.Time) (indexes []int) {
+	for index := range engine.epoch.members {
+		if !engine.isOnline(now, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }

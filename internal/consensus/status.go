@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"time"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 // Phase is a validator's progress through restart recovery.
@@ -33,38 +35,29 @@ type Status struct {
 	WriteLatency  time.Duration
 	IsMember      bool
 	IsLogComplete bool
-	// OnlineStake belongs to the members heard from recently, this validator included, and ActiveStake
-	// to those of them that can vote in View. Only members measure them.
-	OwnStake, OnlineStake, ActiveStake, TotalStake uint64
+	OwnStake      uint64
 	// NullifiedViewCount counts the views that have ended in a nullification since the start.
 	NullifiedViewCount uint64
 	// Err is the failure that currently prevents voting.
 	Err error
+	// IsKeyMissing means that Err is the lack of this epoch's consensus key.
+	IsKeyMissing bool
 }
 
 // GetStatus returns a summary of e.
-func (e *Engine) GetStatus(now time.Time) Status {
+func (e *Engine) GetStatus() Status {
 	epoch := e.epoch
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
-		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, TotalStake: epoch.totalStake,
+		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete,
 		ViewDuration: e.getViewDuration(), GracePeriod: e.timing.getGracePeriod(), WriteLatency: e.log.writeLatency,
-		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr),
+		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr), IsKeyMissing: epoch.keyErr != nil,
 	}
 	if epoch.isMember() {
 		status.OwnStake = epoch.members[epoch.selfIndex].stake
-		status.ActiveStake = e.sumActiveStake(now)
-		status.OnlineStake = epoch.sumStake(func(index int) bool { return e.isOnline(now, index) })
 	}
 	return status
 }
 
-// ListOfflineMembers returns the indexes of the members that Status.OnlineStake omits. Only a member knows any.
-func (e *Engine) ListOfflineMembers(now time.Time) (indexes []int) {
-	for index := range e.epoch.members {
-		if e.epoch.isMember() && !e.isOnline(now, index) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
+// GetNewestNotarizeVote returns the last notarize vote that this process has sent, or the zero vote.
+func (e *Engine) GetNewestNotarizeVote() *protocol.Vote { return &e.newestNotarizeVote }

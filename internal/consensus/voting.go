@@ -29,6 +29,9 @@ func (e *Engine) castVote(view uint64, kind protocol.VoteKind, parentView uint64
 	signed.Signature = epoch.key.Sign(codec.Encode(&signed.Vote))
 	message := &Message{Votes: []SignedVote{*signed}}
 	e.log.sendAfterSync(e.listVoteRecipients(view, kind), e.encodeMessage(message), func(now time.Time) {
+		if kind == protocol.VoteNotarize {
+			e.newestNotarizeVote = signed.Vote
+		}
 		if e.epoch != epoch {
 			return
 		}

@@ -237,7 +237,7 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	}
 	config.ResolvePaths(n.GenesisPath(), &settings.Genesis, &settings.Allocations)
 	config.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
-	settings.AdminListen = formatAddress(loopbackHost, 1)
+	settings.Name, settings.AdminListen = node.Name, formatAddress(loopbackHost, 1)
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()

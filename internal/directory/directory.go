@@ -161,6 +161,15 @@ func (d *Directory) SetFormerMembers(ids []peer.ID) {
 	}
 }
 
+// SetConfiguredPeers replaces Config.Followers and Config.Seeds.
+func (d *Directory) SetConfiguredPeers(followers []peer.ID, seeds []Contact) {
+	d.config.Followers, d.config.Seeds, d.areRoutesStale = followers, seeds, true
+	d.poller.resetInterval()
+}
+
+// IsFollower reports whether id is a configured follower.
+func (d *Directory) IsFollower(id peer.ID) bool { return slices.Contains(d.config.Followers, id) }
+
 // SetRelayPeers keeps bulk connections to ids open, so that a slice never waits for a handshake.
 func (d *Directory) SetRelayPeers(ids []peer.ID) {
 	if !slices.Equal(ids, d.relayPeers) {

@@ -21,3 +21,12 @@ func (d *Directory) ListSyncSources(chainEpoch uint64) []peer.ID {
 	}
 	return slices.DeleteFunc(sources, func(id peer.ID) bool { return id == d.self })
 }
+
+// ListObservers returns the nodes that take an interest in this node's health: its followers and, unless it is a
+// gateway, the other members and candidates of its shard.
+func (d *Directory) ListObservers() []peer.ID {
+	if !d.isValidator(d.self) {
+		return d.config.Followers
+	}
+	return append(d.listShardPeers(), d.config.Followers...)
+}

@@ -1,38 +1,79 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/node"
 )
 
-const certificateReloadInterval = time.Minute
+const (
+	certificateReloadInterval = 5 * time.Second
+	// A certificate expires soon within maxExpiryWarning, or within a quarter of its validity if that is shorter.
+	// ACME clients renew when a third remains.
+	maxExpiryWarning = 14 * 24 * time.Hour
+)
 
-// newTLSConfig loads the configured certificate. Handshakes load it again periodically, so that a renewal
-// needs no restart. While the files are invalid, the previous certificate stays in use.
-func newTLSConfig(settings *config.Gateway, logger *slog.Logger) (*tls.Config, error) {
-	var current atomic.Pointer[tls.Certificate]
-	loadCertificate := func() error {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificate, settings.TLSKey)
-		if err != nil {
-			return fmt.Errorf(`keys "gateway.tls_certificate" and "gateway.tls_key": %w`, err)
-		}
-		current.Store(&certificate)
-		return nil
+// certificateStore holds the API's TLS certificate. It is safe for concurrent use.
+type certificateStore struct {
+	settings *config.Gateway
+	current  atomic.Pointer[tls.Certificate]
+	loadErr  atomic.Pointer[error]
+}
+
+// loadCertificateStore returns nil if settings has no certificate.
+func loadCertificateStore(settings *config.Gateway) (store *certificateStore, err error) {
+	if settings.TLSCertificate != "" {
+		store = &certificateStore{settings: settings}
+		err = store.loadFiles()
 	}
-	reload := &rate.Sometimes{Interval: certificateReloadInterval}
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		reload.Do(func() {
-			if err := loadCertificate(); err != nil {
-				logger.Error("cannot reload the TLS certificate", "error", err)
-			}
-		})
-		return current.Load(), nil
-	}}, loadCertificate()
+	return store, err
+}
+
+// loadFiles keeps the previous certificate if the files are invalid, or would replace a valid one by one that is not.
+func (s *certificateStore) loadFiles() error {
+	certificate, err := tls.LoadX509KeyPair(s.settings.TLSCertificate, s.settings.TLSKey)
+	if previous, now := s.current.Load(), time.Now(); err == nil && previous != nil && checkValidity(previous, now) == nil {
+		err = checkValidity(&certificate, now)
+	}
+	if err != nil {
+		return fmt.Errorf(`keys "gateway.tls_certificate" and "gateway.tls_key": %w`, err)
+	}
+	s.current.Store(&certificate)
+	return nil
+}
+
+func checkValidity(certificate *tls.Certificate, now time.Time) error {
+	if leaf := certificate.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("the certificate is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// watchFiles loads renewed files until ctx ends.
+func (s *certificateStore) watchFiles(ctx context.Context) {
+	node.RepeatUntilDone(ctx, certificateReloadInterval, func() { s.loadErr.Store(new(s.loadFiles())) })
+}
+
+func (s *certificateStore) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return s.current.Load(), nil
+}
+
+func (s *certificateStore) listConditions(now time.Time) (conditions []health.Condition) {
+	certificate := s.current.Load()
+	leaf := certificate.Leaf
+	if err := checkValidity(certificate, now); err != nil {
+		conditions = append(conditions, health.CodeCertificateInvalid.NewCondition("%v", err))
+	} else if leaf.NotAfter.Sub(now) < min(maxExpiryWarning, leaf.NotAfter.Sub(leaf.NotBefore)/4) {
+		conditions = append(conditions, health.CodeCertificateExpiring.NewCondition("at %s", leaf.NotAfter.Format(time.RFC3339)))
+	}
+	if err := s.loadErr.Load(); err != nil && *err != nil {
+		conditions = append(conditions, health.CodeCertificateUnreadable.NewCondition("%v", *err))
+	}
+	return conditions
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/directory"
@@ -30,10 +29,7 @@ type component struct {
 func newComponent(
 	now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc, maxCatchUpBytes uint64,
 ) (_ *component, err error) {
-	c := &component{process: process, data: data, stop: stop}
-	for _, upstream := range process.Config.Upstreams {
-		c.upstreams = append(c.upstreams, upstream.NodeKey)
-	}
+	c := &component{process: process, data: data, stop: stop, upstreams: process.Config.ListUpstreamKeys()}
 	if c.directory, err = process.OpenDirectory(data.chain); err != nil {
 		return nil, err
 	}
@@ -55,7 +51,7 @@ func newComponent(
 			Upstreams:     c.upstreams,
 			FirstSalt:     process.Random.Uint64(),
 		},
-		Followers:      process.Config.Followers,
+		IsFollower:     c.directory.IsFollower,
 		IsCaughtUp:     c.syncer.IsCaughtUp,
 		ObserveLatency: newLatencyObserver(process.Metrics),
 		Fail:           stop,
@@ -68,7 +64,7 @@ func newComponent(
 // mayReadChain admits the configured followers, and the shard's validators, which may need old blocks after a turnover.
 func (c *component) mayReadChain(id peer.ID) bool {
 	shard, isMember := c.directory.FindShard(id)
-	return (isMember && shard == c.process.Config.Shard) || slices.Contains(c.process.Config.Followers, id)
+	return (isMember && shard == c.process.Config.Shard) || c.directory.IsFollower(id)
 }
 
 // listSources returns the upstream gateways, or else the validators from which the chain can catch up.

@@ -43,7 +43,7 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, loop 
 	handlers := service.New(service.Config{
 		Genesis: process.Genesis, Shard: process.Config.Shard, Chain: data.chain, Archive: data.archive, Follower: loop.follower,
 		Logger: process.Logger, Registerer: process.Metrics, CoreCount: process.ComputeWorkers,
-		IsConnected: process.Network.IsConnected, FindEpochChange: loop.findEpochChange,
+		GetHealth: process.GetHealth, FindEpochChange: loop.findEpochChange,
 	})
 	mux := http.NewServeMux()
 	handlers.RegisterHandlers(mux)
@@ -54,10 +54,10 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, loop 
 	if err != nil {
 		return err
 	}
-	registerStatus(process, data, loop.follower, handlers)
+	registerGauges(process, data, loop.follower, server.certificates)
 	process.Logger.Info("API is listening", "api_listen", server.listener.Addr().String())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return process.Run(ctx, loop) })
+	group.Go(func() error { return process.Run(ctx, newRole(loop, server.certificates)) })
 	group.Go(func() error { return server.serveUntilDone(ctx) })
 	data.archive.Maintain(ctx, process.Logger)
 	return group.Wait()

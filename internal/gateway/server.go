@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -30,8 +31,9 @@ const (
 
 // apiServer serves the public API on one listener.
 type apiServer struct {
-	server   *http.Server
-	listener net.Listener
+	server       *http.Server
+	listener     net.Listener
+	certificates *certificateStore // Nil without TLS.
 	// handlers is shared by the requests in progress, so that closing can wait for them.
 	handlers sync.RWMutex
 }
@@ -59,11 +61,11 @@ func listenAPI(ctx context.Context, process *node.Node, handlers *service.Servic
 	s.server.Protocols.SetHTTP1(true)
 	s.server.Protocols.SetHTTP2(true)
 	s.server.Protocols.SetUnencryptedHTTP2(true)
-	if settings.Gateway.TLSCertificate != "" {
-		var err error
-		if s.server.TLSConfig, err = newTLSConfig(&settings.Gateway, logger); err != nil {
-			return nil, err
-		}
+	var err error
+	if s.certificates, err = loadCertificateStore(&settings.Gateway); err != nil {
+		return nil, err
+	} else if s.certificates != nil {
+		s.server.TLSConfig = &tls.Config{GetCertificate: s.certificates.getCertificate}
 	}
 	// The server's own timeouts find dead connections, so TCP keep-alives would only cost system calls.
 	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", settings.APIListen)
@@ -82,7 +84,8 @@ func listenAPI(ctx context.Context, process *node.Node, handlers *service.Servic
 func (s *apiServer) serveUntilDone(ctx context.Context) (err error) {
 	// Streams never end by themselves, and clients repeat their requests elsewhere, so nothing is drained.
 	defer context.AfterFunc(ctx, func() { _ = s.server.Close() })()
-	if s.server.TLSConfig != nil {
+	if s.certificates != nil {
+		go s.certificates.watchFiles(ctx)
 		err = s.server.ServeTLS(s.listener, "", "")
 	} else {
 		err = s.server.Serve(s.listener)

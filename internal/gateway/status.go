@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/internal/gateway/service"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/node"
 )
 
@@ -26,6 +22,7 @@ type adminStatus struct {
 	BlockTime         time.Time `json:"block_time"`
 	IsHistoryComplete bool      `json:"is_history_complete"`
 	PoolTransactions  int       `json:"pool_transactions"`
+	health.Summary
 }
 
 func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
@@ -37,28 +34,40 @@ func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 	return func(latency time.Duration) { histogram.Observe(latency.Seconds()) }
 }
 
-// registerStatus sets up the status, the readiness and the gauges of the admin endpoint.
-func registerStatus(process *node.Node, data *storage, source *follower.Follower, handlers *service.Service) {
-	isHistoryComplete := func() bool { return data.archive.FindMissingHeight(1) > data.chain.GetCommitted().Header.Height }
-	process.SetStatus(func(time.Time) any {
-		header := &data.chain.GetCommitted().Header
-		return adminStatus{
-			Role: "gateway", IsCaughtUp: source.GetView() != nil, Height: header.Height, Epoch: header.Epoch, BlockTime: header.Time.Time(),
-			IsHistoryComplete: isHistoryComplete(), PoolTransactions: source.GetPoolStats().Size,
-		}
-	})
-	process.SetReadiness(func(time.Time) (err error) {
-		if source.GetView() == nil {
-			err = fmt.Errorf("catching up, at height %d", data.chain.GetCommitted().Header.Height)
-		}
-		return errors.Join(err, data.chain.Err())
-	})
-	getStatus := func() (status *api.GetStatusResponse) {
-		if source.GetView() != nil {
-			status, _ = handlers.GetStatus(context.Background(), nil) // It never fails.
-		}
-		return status
+// newRole returns the gateway as its node runs it. certificates is nil without TLS.
+func newRole(loop *component, certificates *certificateStore) node.Role {
+	return node.Role{
+		Name: "gateway", Component: loop, Directory: loop.directory,
+		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates) },
+		BuildStatus: func(_ time.Time, summary *health.Summary) any {
+			header := &loop.data.chain.GetCommitted().Header
+			return adminStatus{
+				Role: "gateway", IsCaughtUp: loop.follower.GetView() != nil, Height: header.Height, Epoch: header.Epoch,
+				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.archive.FindMissingHeight(1) > header.Height,
+				PoolTransactions: loop.follower.GetPoolStats().Size, Summary: *summary,
+			}
+		},
 	}
+}
+
+func listConditions(now time.Time, loop *component, certificates *certificateStore) (conditions []health.Condition) {
+	blocks := loop.data.chain
+	height := blocks.GetCommitted().Header.Height
+	if loop.follower.GetView() == nil {
+		conditions = append(conditions, health.CodeCatchingUp.NewCondition("it is at height %d", height))
+	}
+	// The node reports missing blocks, and a retention deletes the receipts before the first block.
+	if missingHeight := loop.data.archive.FindMissingHeight(max(1, blocks.GetFirstHeight())); missingHeight <= height &&
+		blocks.IsHistoryComplete() {
+		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("receipts of height %d are missing", missingHeight))
+	}
+	if certificates != nil {
+		conditions = append(conditions, certificates.listConditions(now)...)
+	}
+	return conditions
+}
+
+func registerGauges(process *node.Node, data *storage, source *follower.Follower, certificates *certificateStore) {
 	addGauge := func(name, help string, getValue func() float64) {
 		promauto.With(process.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, getValue)
 	}
@@ -74,12 +83,11 @@ func registerStatus(process *node.Node, data *storage, source *follower.Follower
 	addGauge("verify_delay_seconds", "Queueing delay of signature checks.", func() float64 {
 		return source.GetPoolStats().VerifyDelay.Seconds()
 	})
-	addGauge("online_stake", "Stake of the members that are linked or signed recently.", func() float64 {
-		return float64(getStatus().GetOnlineStake())
-	})
-	addGauge("total_stake", "Stake of the committee.", func() float64 {
-		return float64(getStatus().GetTotalStake())
-	})
+	if certificates != nil {
+		addGauge("certificate_expiry_timestamp_seconds", "When the served TLS certificate expires.", func() float64 {
+			return float64(certificates.current.Load().Leaf.NotAfter.Unix())
+		})
+	}
 	addGauge("indexed_height", "The height up to which all receipts are indexed.", func() float64 {
 		return float64(data.archive.FindMissingHeight(1) - 1)
 	})

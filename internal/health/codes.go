@@ -11,7 +11,8 @@ var (
 // Conditions of a node's relation to its peers.
 var (
 	CodeCutOff = defineCode("cut_off", SeverityUnready, "no member of the committee reports to this node",
-		"Check the network, and that its peers list a gateway in followers. If all seeds are gone, replace them by GET /seeds of a running node.")
+		"Check the network, and that its peers list a gateway in followers. "+
+			"If all seeds are gone, replace them by GET /seeds of a running node.")
 	CodeBehind = defineCode("behind", SeverityUnready, "the node lacks the shard's recent blocks",
 		"If the lag does not shrink, check the node's CPU, disk and links.")
 	CodeClockOffset = defineCode("clock_offset", SeverityWarning, "the clock differs from the committee's by more than 1 s",
@@ -40,7 +41,8 @@ var (
 		"Install the current release and restart.")
 	CodeUpgradePending = defineCode("upgrade_pending", SeverityWarning, "the union has resolved a protocol version that this release lacks",
 		"Install the current release before the epoch ends.")
-	CodeConfigNotApplied = defineCode("config_not_applied", SeverityWarning, "the configuration file differs from the running configuration",
+	CodeConfigNotApplied = defineCode("config_not_applied", SeverityWarning,
+		"the configuration file differs from the running configuration",
 		"Correct the file if it is invalid. Keys other than followers and seeds need a restart.")
 	CodeWriteFailed = defineCode("write_failed", SeverityError, "a write to the disk failed",
 		"Free space or repair the disk. The node resumes by itself.")

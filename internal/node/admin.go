@@ -23,14 +23,6 @@ const (
 
 var errNotRunning = errors.New("the node is starting or stopping")
 
-// SetStatus sets the function whose result GET /status serves as JSON. It runs on the loop. Call it before Run.
-func (n *Node) SetStatus(buildStatus func(now time.Time) any) { n.buildStatus = buildStatus }
-
-// SetReadiness sets the function whose error makes GET /readyz fail. It runs on the loop. Call it before Run.
-func (n *Node) SetReadiness(checkReadiness func(now time.Time) error) {
-	n.checkReadiness = checkReadiness
-}
-
 // GetAdminAddress returns the bound address of the admin endpoint.
 func (n *Node) GetAdminAddress() string { return n.adminAddress }
 
@@ -43,9 +35,12 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	n.Admin.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	n.Admin.HandleFunc("GET /seeds", n.serveSeeds)
 	n.Admin.HandleFunc("GET /healthz", n.serveHealth)
-	n.Admin.HandleFunc("GET /readyz",
-		n.serveFromLoop(func(now time.Time) ([]byte, error) { return []byte(`"ready"`), n.checkReadiness(now) }))
-	n.Admin.HandleFunc("GET /status", n.serveFromLoop(func(now time.Time) ([]byte, error) { return json.Marshal(n.buildStatus(now)) }))
+	n.Admin.HandleFunc("GET /readyz", n.serveFromLoop(func(now time.Time) ([]byte, error) {
+		return []byte(`"ready"`), n.monitor.GetSummary(now).CheckReadiness()
+	}))
+	n.Admin.HandleFunc("GET /status", n.serveFromLoop(func(now time.Time) ([]byte, error) {
+		return json.Marshal(n.role.BuildStatus(now, n.monitor.GetSummary(now)))
+	}))
 	n.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.Admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -13,8 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -26,6 +26,7 @@ import (
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/eventloop"
 	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/latency"
 	"github.com/nalora/nalora/internal/peer"
@@ -55,12 +56,15 @@ type Node struct {
 	Admin          *http.ServeMux
 	Random         *rand.Rand // For use on the loop only.
 
-	closers        []func() error
-	adminAddress   string
-	observed       *chain.Chain
-	isRunning      atomic.Bool
-	buildStatus    func(now time.Time) any
-	checkReadiness func(now time.Time) error
+	closers      []func() error
+	adminAddress string
+	observed     *chain.Chain
+	isRunning    atomic.Bool
+	role         Role
+	monitor      *health.Monitor
+	summary      atomic.Pointer[health.Summary]
+	conditionLog conditionLog
+	configErr    atomic.Pointer[error] // Why the configuration file is not applied.
 }
 
 // Open loads the genesis and the node key, locks the node's directories and binds its peer and admin
@@ -71,10 +75,8 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	logHandler := slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})
 	n := &Node{
 		Config: settings, Metrics: prometheus.NewRegistry(), Admin: http.NewServeMux(),
-		Random:         rand.New(rand.NewChaCha8(seed)),
-		Logger:         slog.New(logHandler).With("shard", settings.Shard),
-		buildStatus:    func(time.Time) any { return struct{}{} },
-		checkReadiness: func(time.Time) error { return nil },
+		Random: rand.New(rand.NewChaCha8(seed)),
+		Logger: slog.New(logHandler).With("shard", settings.Shard),
 	}
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
@@ -145,15 +147,9 @@ func (n *Node) openTransport(context.Context) (err error) {
 
 // NewDirectoryConfig returns the configuration of this node's directory, which publishes to the transport.
 func (n *Node) NewDirectoryConfig(archive directory.Archive) directory.Config {
-	convertPeers := func(peers []config.Peer) (contacts []directory.Contact) {
-		for _, configured := range peers {
-			contacts = append(contacts, directory.Contact(configured))
-		}
-		return contacts
-	}
 	return directory.Config{
 		Genesis: n.Genesis, Shard: n.Config.Shard, Key: n.Key, Address: n.Config.Advertise,
-		Seeds: convertPeers(n.Config.Seeds), Upstreams: convertPeers(n.Config.Upstreams), Followers: n.Config.Followers,
+		Seeds: n.listSeeds(n.Config), Upstreams: convertPeers(n.Config.Upstreams), Followers: n.Config.Followers,
 		FS: vfs.Default, Path: filepath.Join(n.Config.DataDirectory, directoryCacheFile), Archive: archive,
 		Network: n.Network, Executor: n.Loop, Random: n.Random, Logger: n.Logger, Publish: n.Network.SetRoutes,
 	}
@@ -164,15 +160,19 @@ func (n *Node) OpenDirectory(archive directory.Archive) (*directory.Directory, e
 	return directory.Open(n.NewDirectoryConfig(archive))
 }
 
-// Run drives component until ctx ends and all background work has finished. It returns the cause that ctx was
-// canceled with, or nil after a plain cancellation.
-func (n *Node) Run(ctx context.Context, component peer.Component) error {
-	component, err := n.installInterceptor(ctx, component)
+// Run drives role until ctx ends and all background work has finished. It returns the cause that ctx was
+// canceled with, or nil after a plain cancellation. ObserveChain must have been called.
+func (n *Node) Run(ctx context.Context, role Role) error {
+	component, err := n.installInterceptor(ctx, n.startMonitor(role))
 	if err != nil {
 		return err
 	}
 	n.Network.Start()
 	n.isRunning.Store(true)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { n.watchConfig(ctx) })
+	tasks.Go(func() { n.refreshSeeds(ctx) })
 	n.Loop.Run(ctx, component)
 	n.isRunning.Store(false)
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {

@@ -15,11 +15,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/protocol"
 )
+
+var testAllocations = protocol.Allocations{{Balance: 1}}
 
 func writeTestConfig(t *testing.T) *config.Node {
 	root, key, settings := t.TempDir(), protocol.NewPrivateKey([32]byte{1}), config.NewNode(0)
@@ -33,7 +37,8 @@ func writeTestConfig(t *testing.T) *config.Node {
 		Parameters: protocol.Parameters{EpochDurationMicros: time.Hour.Microseconds()},
 		Union:      protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{key.PublicKey()}},
 		Shards: []protocol.GenesisShard{{
-			Supply: 1, Validators: []protocol.GenesisValidator{{ConsensusKey: key.PublicKey(), NodeKey: key.PublicKey(), Stake: 1}},
+			Supply: 2, AllocationsHash: protocol.HashValue(&testAllocations),
+			Validators: []protocol.GenesisValidator{{ConsensusKey: key.PublicKey(), NodeKey: key.PublicKey(), Stake: 1}},
 		}},
 	}))
 	return settings
@@ -59,24 +64,41 @@ func requireResponse(t *testing.T, n *Node, method, path, body string, expectedS
 	require.Contains(t, string(text), expectedText)
 }
 
+// runTestNode runs the directory of n on an empty chain. n is the only member of its committee.
+func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.Condition) (context.CancelCauseFunc, <-chan error) {
+	chainConfig := n.NewChainConfig()
+	chainConfig.LoadAllocations = func() (protocol.Allocations, error) { return testAllocations, nil }
+	blocks, err := chain.Open(chainConfig)
+	require.NoError(t, err)
+	require.NoError(t, n.ObserveChain(blocks))
+	component, err := n.OpenDirectory(blocks)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	result := make(chan error, 1)
+	go func() {
+		defer close(result)
+		result <- errors.Join(n.Run(ctx, Role{
+			Name: "gateway", Component: component, Directory: component, ListConditions: listConditions,
+			BuildStatus: func(_ time.Time, summary *health.Summary) any { return summary },
+		}), blocks.Close())
+	}()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	require.NoError(t, n.Loop.Call(ctx, func(time.Time) {}))
+	return cancel, result
+}
+
 func TestAdminEndpointFollowsTheLifecycle(t *testing.T) {
 	n := openTestNode(t, writeTestConfig(t))
 	requireResponse(t, n, http.MethodGet, "/healthz", "", http.StatusOK, "healthy")
 	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "starting")
-	readinessErr := errors.New("catching up")
-	n.SetReadiness(func(time.Time) error { return readinessErr })
-	n.SetStatus(func(time.Time) any { return map[string]int{"height": 7} })
-	component, err := n.OpenDirectory(nil)
-	require.NoError(t, err)
-	ctx, cancel := context.WithCancelCause(t.Context())
-	result := make(chan error)
-	go func() { result <- n.Run(ctx, component) }()
-	require.NoError(t, n.Loop.Call(ctx, func(time.Time) {}))
+	conditions := []health.Condition{health.CodeCatchingUp.NewCondition("it is at height 7")}
+	cancel, result := runTestNode(t, n, func(time.Time) []health.Condition { return conditions })
 
-	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "catching up")
-	require.NoError(t, n.Loop.Call(ctx, func(time.Time) { readinessErr = nil }))
+	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "catching_up: ")
+	requireResponse(t, n, http.MethodGet, "/metrics", "", http.StatusOK, `nalora_condition{code="catching_up",severity="unready"} 1`)
+	require.NoError(t, n.Loop.Call(t.Context(), func(time.Time) { conditions = nil }))
 	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusOK, "ready")
-	requireResponse(t, n, http.MethodGet, "/status", "", http.StatusOK, `{"height":7}`)
+	requireResponse(t, n, http.MethodGet, "/status", "", http.StatusOK, `{"conditions":[],`)
 	requireResponse(t, n, http.MethodGet, "/metrics", "", http.StatusOK, "nalora_peer_connections 0")
 	requireResponse(t, n, http.MethodPut, "/faults", "[]", http.StatusNotFound, "")
 	fatalErr := errors.New("disk failed")

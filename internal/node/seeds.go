@@ -1,23 +1,82 @@
 package node
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"path/filepath"
 	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/directory"
 )
 
-// serveSeeds writes the current addresses of the other members and candidates of this node's shard, as the seeds of a
-// configuration file.
-func (n *Node) serveSeeds(writer http.ResponseWriter, _ *http.Request) {
+// seedsFile is in the signer directory, because a node needs it when it has lost its data directory.
+const seedsFile = "seeds.toml"
+
+const seedsRefreshInterval = time.Second
+
+func convertPeers(peers []config.Peer) (contacts []directory.Contact) {
+	for _, configured := range peers {
+		contacts = append(contacts, directory.Contact(configured))
+	}
+	return contacts
+}
+
+func (n *Node) getSeedsPath() string { return filepath.Join(n.Config.SignerDirectory, seedsFile) }
+
+// listSeeds returns the seeds that refreshSeeds has saved, and then those of settings.
+func (n *Node) listSeeds(settings *config.Node) []directory.Contact {
+	var saved struct {
+		Seeds []config.Peer `toml:"seeds"`
+	}
+	if err := config.DecodeFile(n.getSeedsPath(), &saved); err != nil {
+		if saved.Seeds = nil; !errors.Is(err, fs.ErrNotExist) {
+			n.Logger.Warn("ignoring the saved seeds", "error", err)
+		}
+	}
+	return convertPeers(append(saved.Seeds, settings.Seeds...))
+}
+
+// formatSeeds returns the other members and candidates of this node's shard as the seeds of a configuration file.
+func (n *Node) formatSeeds() []byte {
 	var entries []string
 	for id, route := range n.Network.GetRoutes() {
 		if route.KeepControlOpen && !route.IsRelayOnly && len(route.Addresses) > 0 {
-			entries = append(entries, fmt.Sprintf("[[seeds]]\nnode_key = %q\naddress = %q\n", id, route.Addresses[0]))
+			entries = append(entries, fmt.Sprintf("[[seeds]]\nnode_key = %q\naddress = %q\n\n", id, route.Addresses[0]))
 		}
 	}
 	slices.Sort(entries)
+	return []byte(strings.Join(entries, ""))
+}
+
+func (n *Node) serveSeeds(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Content-Type", "application/toml")
-	for _, entry := range entries {
-		fmt.Fprintln(writer, entry)
-	}
+	_, _ = writer.Write(n.formatSeeds()) // An error means that the client has disconnected.
+}
+
+// refreshSeeds saves the current seeds whenever they change, until ctx ends. A node that is not ready may know only
+// old addresses, so it keeps the file.
+func (n *Node) refreshSeeds(ctx context.Context) {
+	var savedSeeds []byte
+	errorLog := rate.Sometimes{Interval: conditionLogInterval}
+	RepeatUntilDone(ctx, seedsRefreshInterval, func() {
+		seeds, summary := n.formatSeeds(), n.GetHealth()
+		if summary == nil || summary.CheckReadiness() != nil || len(seeds) == 0 || bytes.Equal(seeds, savedSeeds) {
+			return
+		}
+		if err := atomicfile.WriteBytes(n.getSeedsPath(), seeds, 0o600); err != nil {
+			errorLog.Do(func() { n.Logger.Warn("cannot save the seeds", "error", err) })
+		} else {
+			savedSeeds = seeds
+		}
+	})
 }

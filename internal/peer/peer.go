@@ -22,6 +22,7 @@ const (
 	TopicDirectory                  // Address records and epoch changes; open to unknown peers.
 	TopicBatch                      // Transactions from gateways.
 	TopicNotice                     // Readiness and evidence, towards leaders.
+	TopicHealth                     // Reports of members about their votes and conditions.
 	TopicFetch                      // Batches and unfinalized blocks that a vote is waiting for.
 	TopicRelay                      // Slices between shards and towards leaders.
 	TopicFeed                       // Newly finalized blocks for followers.

@@ -15,7 +15,7 @@ const MaxDirectoryPayloadBytes = 64 << 10
 // MaxRemotePayloadBytes bounds a message from a member of another shard. It is twice the largest slice.
 const MaxRemotePayloadBytes = 1 << 20
 
-var topicNames = [TopicCount]string{"", "consensus", "directory", "batch", "notice", "fetch", "relay", "feed", "sync"}
+var topicNames = [TopicCount]string{"", "consensus", "directory", "batch", "notice", "health", "fetch", "relay", "feed", "sync"}
 
 // IsValid reports whether t is one of the defined topics.
 func (t Topic) IsValid() bool { return t >= TopicConsensus && int(t) < TopicCount }

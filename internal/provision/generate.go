@@ -79,7 +79,7 @@ func (g *generator) addNode(node *InventoryNode, owner *protocol.Address, isGate
 	if err != nil {
 		return nil, nil, err
 	}
-	settings.AdminListen = cmp.Or(node.AdminListen, settings.AdminListen)
+	settings.Name, settings.AdminListen = node.Name, cmp.Or(node.AdminListen, settings.AdminListen)
 	g.names = append(g.names, node.Name)
 	g.endpoints = append(g.endpoints, Endpoint{NodeKey: identity.NodeKey, Config: settings, IsGateway: isGateway, IsSeed: !isGateway})
 	return identity, settings, nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"regexp"
 	"time"
 
 	"github.com/nalora/nalora/internal/config"
@@ -18,9 +17,6 @@ const (
 	// defaultFee is not 0, at which one account could create accounts and store rejections without limit.
 	defaultFee = 1
 )
-
-// nodeNamePattern admits only names that are safe as directory names.
-var nodeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
 
 // Inventory is the TOML input of a genesis: parameters, accounts and the hosts of the first nodes.
 type Inventory struct {
@@ -79,8 +75,8 @@ func LoadInventory(path string) (*Inventory, error) {
 	seenNames := map[string]bool{}
 	checkNode := func(key string, node *InventoryNode, detailErr error) {
 		config.ResolvePaths(path, &node.Identity)
-		if !nodeNamePattern.MatchString(node.Name) || seenNames[node.Name] {
-			detailErr = fmt.Errorf("name %q must be unique and match %s", node.Name, nodeNamePattern)
+		if !config.NamePattern.MatchString(node.Name) || seenNames[node.Name] {
+			detailErr = fmt.Errorf("name %q must be unique and match %s", node.Name, config.NamePattern)
 		} else if isGenerated := node.Identity == ""; isGenerated != (node.Shard != nil) || isGenerated != (node.Address != "") {
 			detailErr = errors.New(`expected either "identity", or "shard" and "address"`)
 		}

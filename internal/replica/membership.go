@@ -28,7 +28,7 @@ func (r *Replica) isMajority(ids []peer.ID) bool {
 
 // mayReadChain reports whether id may read blocks and snapshots, which hold account data.
 func (r *Replica) mayReadChain(id peer.ID) bool {
-	return r.isLocalValidator(id) || slices.Contains(r.config.Directory.Followers, id)
+	return r.isLocalValidator(id) || r.directory.IsFollower(id)
 }
 
 func (r *Replica) listSyncSources() []peer.ID {
@@ -72,5 +72,6 @@ func (r *Replica) applyMembership(committed *ledger.Version) {
 		r.appliedRegistry = committed.Registry
 		r.directory.SetCandidates(committed.Registry.ListCandidates())
 		r.directory.SetFormerMembers(committed.Registry.ListUnbonding())
+		r.ejection = r.findEjection(committed.Registry)
 	}
 }

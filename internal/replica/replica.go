@@ -73,6 +73,7 @@ type Replica struct {
 	missingKeyLog      rate.Sometimes
 	formerSources      []peer.ID
 	formerSourcesEpoch uint64
+	ejection           ejection
 }
 
 // Open restores a validator from its directories. The caller must call Close after the event loop has stopped.
@@ -151,6 +152,9 @@ func (r *Replica) Close() error {
 // Chain returns the validator's chain, for reading and for OnCommit.
 func (r *Replica) Chain() *chain.Chain { return r.chain }
 
+// Directory returns the validator's directory, for use on the event loop.
+func (r *Replica) Directory() *directory.Directory { return r.directory }
+
 func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 	for _, result := range results {
 		r.pool.Consume(now, result.Block.Body.BatchIDs)
@@ -173,7 +177,7 @@ func (r *Replica) Handle(now time.Time, from peer.ID, topic peer.Topic, payload 
 		return r.syncer.Handle(now, from, topic, payload)
 	case topic == peer.TopicRelay:
 		return r.relay.Handle(now, from, payload)
-	case topic == peer.TopicBatch && slices.Contains(r.config.Directory.Followers, from):
+	case topic == peer.TopicBatch && r.directory.IsFollower(from):
 		return r.handleGatewayMessage(now, from, payload)
 	case topic == peer.TopicNotice && r.isLocalValidator(from) && mempool.IsInventory(payload):
 		return r.handleWaitingBatches(from, payload)
@@ -208,11 +212,11 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.fetcher.tick(now)
 	r.application.retryFinalizations(now)
 	// A message may have ended the view, and the engine's Tick may propose in the next one.
-	status := r.engine.GetStatus(now)
+	status := r.engine.GetStatus()
 	r.blockLimit.observeView(now, &status)
 	r.application.writeLatency = status.WriteLatency
 	engineAt := r.engine.Tick(now)
-	status = r.engine.GetStatus(now)
+	status = r.engine.GetStatus()
 	r.syncer.SetFollowing(!status.IsMember)
 	r.applyRetirement(now)
 	leaders := r.describeLeaders(now, &status)

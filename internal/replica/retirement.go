@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -31,6 +32,36 @@ func (r *Replica) isRetired(now time.Time) bool {
 	return hasChainState && knowsCurrentCommittee && !r.isLocalValidator(r.self)
 }
 
+// ejection is what the registry says about this validator's ejection.
+type ejection struct {
+	isEjected    bool
+	consensusKey protocol.PublicKey // The last one with which it was a member.
+}
+
+// findEjection also finds an ejection whose boundary has passed, for as long as the registry keeps that term. Any
+// other former member keeps its record until then, because its bond is locked.
+func (r *Replica) findEjection(registry *protocol.Registry) ejection {
+	if record := registry.FindValidator(r.self); record != nil {
+		return ejection{isEjected: record.IsEjected, consensusKey: record.ConsensusKey}
+	}
+	for termIndex := len(registry.Terms) - 2; termIndex >= 0; termIndex-- {
+		term, next := &registry.Terms[termIndex], &registry.Terms[termIndex+1]
+		for memberIndex, id := range term.ValidatorIDs {
+			hasID := func(validator protocol.Validator) bool { return validator.ID == id }
+			if slices.Contains(next.ValidatorIDs, id) || slices.ContainsFunc(registry.Validators, hasID) {
+				continue
+			}
+			committee, err := r.chain.ReadCommittee(next.FirstEpoch - 1)
+			if err != nil {
+				r.config.Logger.Error("cannot read the committee of an ejected validator", "epoch", next.FirstEpoch-1, "error", err)
+			} else if committee.Directory.NodeKeys[memberIndex] == r.self {
+				return ejection{isEjected: true, consensusKey: term.Members[memberIndex].ConsensusKey}
+			}
+		}
+	}
+	return ejection{}
+}
+
 // applyRetirement starts or ends the handover of this validator's blocks to the newest committee.
 func (r *Replica) applyRetirement(now time.Time) {
 	var successors *protocol.Committee
@@ -48,6 +79,9 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 	committed, signer := r.chain.State().Committed(), r.config.Signer
 	record := committed.Registry.FindValidator(r.self)
 	epoch := committed.Committee.Document.Epoch
+	if record == nil && r.ejection.isEjected { // The boundary that forfeited its bond has deleted its record.
+		record = &protocol.Validator{NodeKey: r.self, ConsensusKey: r.ejection.consensusKey}
+	}
 	if record == nil || record.NodeKey != r.self {
 		return
 	}

@@ -26,12 +26,6 @@ type ChannelStatus struct {
 	Backlog     uint64           `json:"backlog"` // Entries that the destination has not acknowledged.
 }
 
-// OfflineMember is a member of the committee that a validator has not heard from recently.
-type OfflineMember struct {
-	NodeKey peer.ID `json:"node_key"`
-	Stake   uint64  `json:"stake,string"`
-}
-
 // Status is what a validator reports to its operator.
 type Status struct {
 	NodeKey         peer.ID          `json:"node_key"`
@@ -46,18 +40,11 @@ type Status struct {
 	IsLogComplete   bool             `json:"is_vote_log_complete"`
 	IsHistoryStored bool             `json:"is_history_stored"` // False while a backfill runs.
 
-	// Only a member measures OnlineStake, and ActiveStake, which is the part of it that can vote.
-	OwnStake       uint64          `json:"own_stake,string"`
-	OnlineStake    uint64          `json:"online_stake,string"`
-	ActiveStake    uint64          `json:"active_stake,string"`
-	TotalStake     uint64          `json:"total_stake,string"`
-	OfflineMembers []OfflineMember `json:"offline_members,omitempty"`
+	OwnStake uint64 `json:"own_stake,string"`
 	// Currency is that of the stakes, which count minor units.
 	Currency protocol.Currency `json:"currency,omitzero"`
 	// Registration is this validator's record in the ledger, or nil.
 	Registration *protocol.Validator `json:"registration,omitempty"`
-	// CanPause means that the other active members are a quorum, or that this validator is no member.
-	CanPause bool `json:"can_pause"`
 	// IsRetired means that it is neither a member nor a candidate, and that the committee has finalized a block.
 	IsRetired bool `json:"is_retired"`
 	// CanStop means that it has retired, and that over a third of the stake has reported that it stores all its blocks.
@@ -73,11 +60,11 @@ type Status struct {
 
 // GetStatus runs on the event loop.
 func (r *Replica) GetStatus(now time.Time) Status {
-	committed, engine := r.chain.State().Committed(), r.engine.GetStatus(now)
+	committed, engine := r.chain.State().Committed(), r.engine.GetStatus()
 	status := Status{
 		NodeKey:            r.self,
 		Shard:              committed.Header.Shard,
-		Role:               RoleFollower,
+		Role:               r.getRole(now, &engine),
 		Phase:              engine.Phase.String(),
 		Epoch:              engine.Epoch,
 		EpochEndsAt:        committed.Committee.Document.EndsAt.Time(),
@@ -87,9 +74,6 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		IsLogComplete:      engine.IsLogComplete,
 		IsHistoryStored:    r.chain.IsHistoryComplete(),
 		OwnStake:           engine.OwnStake,
-		OnlineStake:        engine.OnlineStake,
-		ActiveStake:        engine.ActiveStake,
-		TotalStake:         engine.TotalStake,
 		Currency:           committed.Registry.Currency,
 		Registration:       committed.Registry.FindValidator(r.self),
 		IsRetired:          r.isRetired(now),
@@ -97,23 +81,10 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		NullifiedViewCount: engine.NullifiedViewCount,
 		VoteWriteSeconds:   engine.WriteLatency.Seconds(),
 	}
-	if status.IsRetired { // Its chain may have ended in an epoch in which it was still a member.
-		engine.IsMember, engine.Err = false, nil
+	if status.IsRetired {
+		engine.Err = nil
 	}
 	status.CanStop = status.IsRetired && r.syncer.IsHistoryReplicated()
-	otherActiveStake := engine.ActiveStake
-	if engine.Phase >= consensus.PhaseActive {
-		otherActiveStake -= min(otherActiveStake, engine.OwnStake)
-	}
-	status.CanPause = !engine.IsMember || protocol.IsQuorum(otherActiveStake, engine.TotalStake)
-	if engine.IsMember {
-		status.Role = RoleMember
-	} else if r.directory.IsCandidate(r.self) || (status.Registration != nil && status.Registration.IsCandidate()) {
-		status.Role = RoleCandidate
-	}
-	if committed.Committee.Document.Epoch == engine.Epoch {
-		status.OfflineMembers = r.listOfflineMembers(now, committed.Committee)
-	}
 	status.Channels = listChannelStatuses(committed)
 	if err := cmp.Or(r.chain.Err(), engine.Err); err != nil {
 		status.Error = err.Error()
@@ -121,15 +92,15 @@ func (r *Replica) GetStatus(now time.Time) Status {
 	return status
 }
 
-// listOfflineMembers requires committee to be that of the engine's epoch.
-func (r *Replica) listOfflineMembers(now time.Time, committee *protocol.Committee) (members []OfflineMember) {
-	for _, index := range r.engine.ListOfflineMembers(now) {
-		members = append(members, OfflineMember{
-			NodeKey: committee.Directory.NodeKeys[index],
-			Stake:   committee.Document.Members[index].Stake,
-		})
+func (r *Replica) getRole(now time.Time, engine *consensus.Status) Role {
+	record := r.chain.State().Committed().Registry.FindValidator(r.self)
+	switch {
+	case engine.IsMember && !r.isRetired(now): // Its chain may have ended in an epoch in which it was still a member.
+		return RoleMember
+	case r.directory.IsCandidate(r.self) || (record != nil && record.IsCandidate()):
+		return RoleCandidate
 	}
-	return members
+	return RoleFollower
 }
 
 func listChannelStatuses(version *ledger.Version) (statuses []ChannelStatus) {

@@ -27,26 +27,9 @@ func newGauge(name, help string, getValue func(*replica.Status) float64) statusM
 	}
 }
 
-func convertBoolToFloat(value bool) float64 {
-	if value {
-		return 1
-	}
-	return 0
-}
-
 var statusMetrics = []statusMetric{
 	newGauge("is_member", "1 if this validator is in the committee.", func(s *replica.Status) float64 {
-		return convertBoolToFloat(s.Role == replica.RoleMember)
-	}),
-	newGauge("is_ready", "1 if it has recovered and can write to its disk.", func(s *replica.Status) float64 {
-		return convertBoolToFloat(checkReadiness(*s) == nil)
-	}),
-	newGauge("total_stake", "Stake of the committee.", func(s *replica.Status) float64 { return float64(s.TotalStake) }),
-	newGauge("online_stake", "Stake of the members heard from recently.", func(s *replica.Status) float64 {
-		return float64(s.OnlineStake)
-	}),
-	newGauge("active_stake", "Online stake that can vote; a quorum is over 2/3 of the total.", func(s *replica.Status) float64 {
-		return float64(s.ActiveStake)
+		return node.ConvertBool(s.Role == replica.RoleMember)
 	}),
 	newGauge("pool_transactions", "Transactions in unconsumed batches.", func(s *replica.Status) float64 {
 		return float64(s.PoolTransactions)

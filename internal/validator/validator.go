@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/replica"
@@ -21,6 +21,14 @@ import (
 type Options struct {
 	// Restored declares that the signer directory came from a backup.
 	Restored bool
+}
+
+// Status is the body of GET /status on a validator's admin endpoint.
+type Status struct {
+	replica.Status
+	health.Summary
+	// CanPause is Summary.CanPause with all recent votes.
+	CanPause bool `json:"can_pause"`
 }
 
 // Run runs the validator until ctx ends. When stored data turns out to be damaged, it starts again
@@ -36,9 +44,14 @@ func Run(ctx context.Context, settings *config.Node, options Options) error {
 			return err
 		}
 		registerMetrics(process, validator)
-		process.SetStatus(func(now time.Time) any { return validator.GetStatus(now) })
-		process.SetReadiness(func(now time.Time) error { return checkReadiness(validator.GetStatus(now)) })
-		return process.Run(ctx, damageMonitor{Replica: validator, stop: stop})
+		return process.Run(ctx, node.Role{
+			Name: "validator", Component: damageMonitor{Replica: validator, stop: stop}, Directory: validator.Directory(),
+			ListConditions: validator.ListConditions, GetVote: validator.GetNewestVote,
+			BuildStatus: func(now time.Time, summary *health.Summary) any {
+				status := validator.GetStatus(now)
+				return Status{Status: status, Summary: *summary, CanPause: summary.CanPause(status.NodeKey, health.Position{})}
+			},
+		})
 	})
 }
 
@@ -73,15 +86,4 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 		Random:          process.Random,
 		Logger:          process.Logger,
 	})
-}
-
-// checkReadiness fails unless the validator has passed its fence and can write to its disk.
-func checkReadiness(status replica.Status) error {
-	switch {
-	case status.Error != "":
-		return errors.New(status.Error)
-	case status.Role != replica.RoleFollower && status.Phase != consensus.PhaseRecovered.String():
-		return fmt.Errorf("restart recovery is in the phase %q at height %d", status.Phase, status.Height)
-	}
-	return nil
 }

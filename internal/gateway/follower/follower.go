@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +32,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Pool lacks Publisher, CheckTransaction, IsAuthorized and ObserveLatency, which the follower sets.
 	Pool pool.Config
-	// Followers are the gateways whose batches this gateway admits.
-	Followers  []peer.ID
+	// IsFollower reports whether this gateway admits the batches of another.
+	IsFollower func(peer.ID) bool
 	IsCaughtUp func(now time.Time) bool
 	// ObserveLatency receives samples of the time from admission to receipt.
 	ObserveLatency func(time.Duration)
@@ -134,7 +133,7 @@ func (f *Follower) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []b
 	if mempool.IsInventory(payload) {
 		return f.pool.ResendMissing(now, from, payload)
 	}
-	if !slices.Contains(f.config.Followers, from) {
+	if !f.config.IsFollower(from) {
 		return errors.New(`batch from a node that is not in "followers"`)
 	}
 	var batch mempool.Batch

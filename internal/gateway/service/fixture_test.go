@@ -26,6 +26,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/ledger/ledgertest"
@@ -105,7 +106,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		Logger:          logger,
 		Registerer:      prometheus.NewRegistry(),
 		CoreCount:       2,
-		IsConnected:     func(id peer.ID) bool { return id == network.Genesis.Shards[0].Validators[0].NodeKey },
+		GetHealth:       func() *health.Summary { return &fixtureHealth },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
 	mux := http.NewServeMux()

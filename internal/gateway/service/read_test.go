@@ -315,9 +315,6 @@ func TestPublicStatusHeadersAndPeerCommittee(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]uint64{2, 1}, [2]uint64{status.GetHeader().GetHeight(), status.GetChannels()[0].GetOutboxSize()})
 	require.True(t, status.GetHistoryComplete())
-	committee := f.source.State.Head().Committee
-	require.Equal(t, uint64(10), f.service.sumOnlineStake(committee, nil), "during a stall only links count")
-	require.Equal(t, uint64(40), f.service.sumOnlineStake(committee, f.service.config.Follower.ListViews(0)))
 
 	stream, err := f.WatchHeaders(f.ctx, &api.WatchHeadersRequest{AfterHeight: 1})
 	require.NoError(t, err)

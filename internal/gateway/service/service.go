@@ -20,7 +20,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
-	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -47,8 +47,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	CoreCount  int
-	// IsConnected reports whether the gateway has a link to a node.
-	IsConnected func(peer.ID) bool
+	// GetHealth returns the gateway's newest summary.
+	GetHealth func() *health.Summary
 	// FindEpochChange returns the change that closed an epoch of another shard, or nil if it is unknown.
 	FindEpochChange func(ctx context.Context, shard protocol.ShardID, epoch uint64) *protocol.EpochChange
 }

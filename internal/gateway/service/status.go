@@ -6,16 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
 	statusLifetime   = 100 * time.Millisecond // Of a cached status, while no newer header arrives.
 	statisticsPeriod = 10 * time.Second
-	signerPeriod     = 3 * time.Second // A member that signed within it counts as online.
 )
 
 // statusCache makes a flood of status polls cost no more than encoding the response.
@@ -24,29 +25,38 @@ type statusCache struct {
 	view     *follower.View
 	builtAt  time.Time
 	response *api.GetStatusResponse
+	// responseWithMembers is built on the first request for it.
+	responseWithMembers *api.GetStatusResponse
 }
 
 // GetStatus implements api.GatewayServiceHandler. The gateway must have caught up. The result is shared and must not be modified.
-func (s *Service) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+func (s *Service) GetStatus(_ context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
 	if now, view := time.Now(), s.config.Follower.GetView(); view != s.status.view || now.Sub(s.status.builtAt) > statusLifetime {
 		s.status.view = view
 		s.status.builtAt = now
-		s.status.response = s.buildStatus(now, view)
+		s.status.response, s.status.responseWithMembers = s.buildStatus(now, view), nil
 	}
-	return s.status.response, nil
+	if !request.GetIncludeMembers() {
+		return s.status.response, nil
+	}
+	if s.status.responseWithMembers == nil {
+		s.status.responseWithMembers = proto.CloneOf(s.status.response)
+		s.status.responseWithMembers.Members = convertMembers(s.config.GetHealth().Members)
+	}
+	return s.status.responseWithMembers, nil
 }
 
 func (s *Service) buildStatus(now time.Time, view *follower.View) *api.GetStatusResponse {
 	document := &view.Version.Committee.Document
-	views := s.config.Follower.ListViews(0)
+	views, summary := s.config.Follower.ListViews(0), s.config.GetHealth()
 	status := &api.GetStatusResponse{
 		NetworkId: s.network.String(), NetworkName: s.config.Genesis.Name, ShardCount: uint32(len(s.config.Genesis.Shards)),
 		Header: summarizeHeader(&view.Tip.Header), CertifiedHeader: codec.Encode(view.Tip), NowUs: now.UnixMicro(),
 		EpochEndsAtUs: int64(document.EndsAt), Fee: view.Version.Registry.Parameters.Fee, Channels: summarizeChannels(view.Version),
-		MemberCount: uint32(len(document.Members)), TotalStake: document.SumStake(),
-		OnlineStake:           s.sumOnlineStake(view.Version.Committee, selectViewsSince(views, now.Add(-signerPeriod))),
+		MemberCount: uint32(len(summary.Members)), TotalStake: summary.TotalStake, OnlineStake: summary.OnlineStake,
+		Conditions:            convertConditions(summary.Conditions),
 		Currency:              summarizeCurrency(view.Version.GetTariff().Currency),
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		PoolSize:              uint64(s.config.Follower.GetPoolStats().Size),
@@ -75,14 +85,25 @@ func computeTransactionRate(views []*follower.View, now time.Time) float64 {
 	return float64(transactionCount) / period.Seconds()
 }
 
-func (s *Service) sumOnlineStake(committee *protocol.Committee, recentViews []*follower.View) (stake uint64) {
-	for index, member := range committee.Document.Members {
-		isSignedByMember := func(view *follower.View) bool {
-			return view.Tip.Header.Epoch == committee.Document.Epoch && view.Tip.Certificate.HasSigner(index)
+func convertConditions(conditions []health.Condition) (converted []*api.Condition) {
+	for _, condition := range conditions {
+		if condition.Severity != health.SeverityStall { // The details of a node's own conditions can name its files.
+			condition = condition.Code.GetDefinition()
 		}
-		if s.config.IsConnected(committee.Directory.NodeKeys[index]) || slices.ContainsFunc(recentViews, isSignedByMember) {
-			stake += member.Stake
-		}
+		converted = append(converted, &api.Condition{
+			Code: string(condition.Code), Severity: string(condition.Severity), Message: condition.Message, NextStep: condition.NextStep,
+		})
 	}
-	return stake
+	return converted
+}
+
+func convertMembers(members []health.Member) (converted []*api.MemberStatus) {
+	for _, member := range members {
+		converted = append(converted, &api.MemberStatus{
+			NodeKey: member.NodeKey.String(), Name: member.Name, Stake: member.Stake, State: string(member.State), Height: member.Height,
+			Release: member.Release, ProtocolVersion: member.ProtocolVersion, ClockOffsetSeconds: member.ClockOffsetSeconds,
+			Conditions: convertConditions(member.Conditions),
+		})
+	}
+	return converted
 }

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// conditionLogDelay keeps the conditions of a normal start out of the log.
+	conditionLogDelay    = 5 * time.Second
+	conditionLogInterval = time.Minute
+)
+
+// listChainConditions returns the conditions that validators and gateways share.
+func listChainConditions(observed *chain.Chain) (conditions []health.Condition) {
+	if err := observed.Err(); errors.Is(err, store.ErrDamaged) {
+		conditions = append(conditions, health.CodeDataDamaged.NewCondition("%v", err))
+	} else if err != nil {
+		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
+	}
+	if !observed.IsHistoryComplete() {
+		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("%d ranges of blocks remain", len(observed.ListGaps())))
+	}
+	const versionFormat = "protocol version %d is required, and it supports %d"
+	committed := observed.GetCommitted()
+	if required := committed.Committee.Document.ProtocolVersion; required > protocol.Version {
+		conditions = append(conditions, health.CodeReleaseOutdated.NewCondition(versionFormat, required, protocol.Version))
+	} else if target := committed.Registry.TargetVersion; target > protocol.Version {
+		conditions = append(conditions, health.CodeUpgradePending.NewCondition(versionFormat, target, protocol.Version))
+	}
+	return conditions
+}
+
+type conditionLogEntry struct {
+	dueAt    time.Time
+	isLogged bool
+}
+
+// conditionLog logs each condition while it holds, and when it ends.
+type conditionLog struct {
+	entries map[health.Code]conditionLogEntry
+}
+
+func (l *conditionLog) recordConditions(now time.Time, logger *slog.Logger, conditions []health.Condition) {
+	if l.entries == nil {
+		l.entries = map[health.Code]conditionLogEntry{}
+	}
+	for _, condition := range conditions {
+		entry, isPresent := l.entries[condition.Code]
+		level := slog.LevelWarn
+		if condition.Severity == health.SeverityError {
+			level = slog.LevelError
+		} else if !isPresent {
+			entry.dueAt = now.Add(conditionLogDelay)
+		}
+		if !now.Before(entry.dueAt) {
+			entry = conditionLogEntry{dueAt: now.Add(conditionLogInterval), isLogged: true}
+			logger.Log(context.Background(), level, condition.Message, "condition", condition.Code, "next_step", condition.NextStep)
+		}
+		l.entries[condition.Code] = entry
+	}
+	for code, entry := range l.entries {
+		if !slices.ContainsFunc(conditions, func(condition health.Condition) bool { return condition.Code == code }) {
+			delete(l.entries, code)
+			if entry.isLogged {
+				logger.Info("a condition has ended", "condition", code)
+			}
+		}
+	}
+}

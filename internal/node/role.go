@@ -1,0 +1,94 @@
+package node
+
+import (
+	"cmp"
+	"runtime/debug"
+	"time"
+
+	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Role is the validator or gateway that a Node runs. Its functions run on the loop.
+type Role struct {
+	Name      string // "validator" or "gateway". It is part of the names of metrics.
+	Component peer.Component
+	Directory *directory.Directory
+	// ListConditions omits the conditions of the chain and of the configuration, which the node adds.
+	ListConditions func(now time.Time) []health.Condition
+	// GetVote returns the position of a validator's newest notarize vote. It is nil for a gateway.
+	GetVote func() health.Position
+	// BuildStatus returns the value that GET /status serves as JSON.
+	BuildStatus func(now time.Time, summary *health.Summary) any
+}
+
+// GetRelease returns the version of this build.
+func GetRelease() string {
+	if info, hasInfo := debug.ReadBuildInfo(); hasInfo && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+// GetHealth returns a summary that is at most a second old, or nil until the loop has started. It is safe for concurrent use.
+func (n *Node) GetHealth() *health.Summary { return n.summary.Load() }
+
+// monitoredComponent adds the health monitor to the component of a role.
+type monitoredComponent struct {
+	role    peer.Component
+	monitor *health.Monitor
+}
+
+func (c monitoredComponent) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
+	if topic == peer.TopicHealth {
+		return c.monitor.Handle(now, from, topic, payload)
+	}
+	return c.role.Handle(now, from, topic, payload)
+}
+
+// Tick runs the monitor first, so that a summary exists before the role serves anything.
+func (c monitoredComponent) Tick(now time.Time) time.Time {
+	return peer.PickEarliest(c.monitor.Tick(now), c.role.Tick(now))
+}
+
+func (n *Node) startMonitor(role Role) peer.Component {
+	n.role = role
+	n.monitor = health.NewMonitor(health.Config{
+		Self: n.Key.PublicKey(), Name: cmp.Or(n.Config.Name, n.Config.Advertise), Release: GetRelease(),
+		IsRelay: role.GetVote == nil, Upstreams: n.Config.ListUpstreamKeys(), Network: n.Network,
+		GetLocal: n.getLocalHealth, GetAddress: n.findAddress,
+		Publish: func(now time.Time, summary *health.Summary) {
+			n.summary.Store(summary)
+			n.conditionLog.recordConditions(now, n.Logger, summary.Conditions)
+		},
+	}, n.observed.Tip())
+	n.observed.OnCommit(func(now time.Time, _ []*ledger.Result, tip *protocol.CertifiedHeader) {
+		n.monitor.ObserveCommit(now, tip)
+	})
+	n.Metrics.MustRegister(newHealthCollector(role.Name, n.GetHealth))
+	return monitoredComponent{role: role.Component, monitor: n.monitor}
+}
+
+func (n *Node) getLocalHealth(now time.Time) health.Local {
+	local := health.Local{
+		Committee: n.role.Directory.GetCommittee(n.Config.Shard), Recipients: n.role.Directory.ListObservers(),
+		Conditions: append(listChainConditions(n.observed), n.role.ListConditions(now)...),
+	}
+	if n.role.GetVote != nil {
+		local.Vote = n.role.GetVote()
+	}
+	if err := n.configErr.Load(); err != nil {
+		local.Conditions = append(local.Conditions, health.CodeConfigNotApplied.NewCondition("%v", *err))
+	}
+	return local
+}
+
+func (n *Node) findAddress(id peer.ID) string {
+	if addresses := n.Network.GetRoutes()[id].Addresses; len(addresses) > 0 {
+		return addresses[0]
+	}
+	return ""
+}
