@@ -34,7 +34,7 @@ type admission struct {
 
 func newAdmission() admission {
 	return admission{
-		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, unknownHandshakesPerSecond),
+		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, handshakeBurst),
 		knownLimiters:  map[peer.ID]*rate.Limiter{}, addressCounts: map[netip.Prefix]int{},
 	}
 }
@@ -71,9 +71,9 @@ func (a *admission) admitKnownPeer(id peer.ID) error {
 	defer a.mutex.Unlock()
 	if a.knownLimiters[id] == nil {
 		maps.DeleteFunc(a.knownLimiters, func(_ peer.ID, limiter *rate.Limiter) bool {
-			return limiter.Tokens() >= knownHandshakeBurst
+			return limiter.Tokens() >= handshakeBurst
 		})
-		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, knownHandshakeBurst)
+		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, handshakeBurst)
 	}
 	if !a.knownLimiters[id].Allow() {
 		return errHandshakeLimit

@@ -16,8 +16,8 @@ const (
 
 	// A key exchange costs up to 1 ms of a core.
 	knownHandshakesPerSecond   = 4 // Per node key.
-	knownHandshakeBurst        = 16
 	unknownHandshakesPerSecond = 100
+	handshakeBurst             = 16
 
 	// A frame on a link that an unknown peer opened costs one more frame per unknownFrameUnitBytes.
 	unknownFrameUnitBytes     = 1 << 10
