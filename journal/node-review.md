@@ -23,7 +23,7 @@ None loses money or forges state. Each has a test.
 - Requiring refusals from two different sources would stop the forced snapshot. But after disk losses only one source may have data, and the node would never sync.
 - A deadline for a whole snapshot was proposed against tiny chunks. The minimum size of an answer does the same.
 
-These doubts were neither confirmed nor fixed. Each costs time, except the last.
+These doubts were left open then. All four were later confirmed and fixed; see `sync-sources.md` and `peer-admission.md`.
 
 - A backfill source that sends one block every 5 s is never replaced.
 - A Byzantine peer may monopolize the hint for catching up, the claim slot or directory referrals.

@@ -1,0 +1,156 @@
+# Sync, relay and block fetching: one state per source, one retry component
+
+## Problem
+
+A review turned the four doubts of `node-review.md` into failing tests. Two peers that repeated a false height kept a member from catching up; a source that
+sent one block every 4.9 s held a backfill; one peer kept both served snapshots; two unsolicited reports let a retired validator stop. The cause was the same
+each time: one slot (the claim, the request, the offer, the two snapshots) belonged to whoever wrote it last or first.
+
+Each caller also had its own retry loop. Sync, the relay and block fetching held 38 durations.
+
+## Options (reasoned, not measured)
+
+| Option | Verdict |
+| --- | --- |
+| Keep the slots, and penalize an undelivered claim | Any peer can reset a penalty's effect by taking turns with another. Honest sources collect the same penalties during a partition. |
+| Ignore a penalized source outright | After a partition every source that has data is ignored, for as long as the partition lasted. |
+| Ask every claimant at once | 24 copies of each 1 MiB run. |
+| Race two snapshots | It is the only full answer to a slow faulty source. Two restores write the same epoch and outbox files, and a slow link would evict each challenger before its first answer. Not built. |
+| **A claim per source; ask each once per round; penalties only order the round** | Chosen. The bound of `f` timeouts does not depend on penalties being right. |
+
+A fixed timeout of 100 ms would multiply downloads on a slow link, and one that follows the last answer can be raised by a faulty source that answers just in time.
+So it rises only when sources that were asked later were no faster.
+
+Block requests now continue during a snapshot. That replaced the "busy" and "working" messages and the limit on attempts, and a forced snapshot no longer blocks anything.
+A snapshot's source has a token bucket of time instead of three timers. A faulty one could slow a download to 0.2 MiB/s, and now to 5 MiB/s (computed). That still
+exceeds 3 s for 30 MB if the quorum needs this node and its first source is faulty.
+
+### Relay
+
+A member that withholds entries looks idle, and was replaced only after 20 to 40 s. Two faulty carriers were not noticed at all.
+
+| Option | Verdict |
+| --- | --- |
+| Keep-alives that prove the outbox's size | A certificate to verify every 200 ms per channel, and nothing against faulty carriers. |
+| Probe all members when a channel is quiet | 375 connections per leader on an idle network. |
+| A leader that finds overdue entries becomes a carrier | After a stall, every leader would download the whole window. |
+| **Standby subscriptions that the source answers only with overdue entries** | Chosen. It uses a connection that is open anyway, compares no clocks, and replaced the rules on block age and duty length. |
+
+One interval of 120 ms replaced those of 50 and 120 ms. Slices of 512 entries or more do not wait.
+
+## Empty disks
+
+`scenarios/empty-quorum.toml`: 9 of 25 validators restart with empty disks at 1,560 transfers/s. Time from the restart to the next certificate, one run each,
+on a machine shared with other work at a load average of 30 to 140.
+
+| Accounts | Load before the fault | `1753165` | Now |
+| --- | --- | --- | --- |
+| 600 | 30 s | 888 ms | 321 ms |
+| 600 | 110 s | 4,508 ms | 551 ms |
+| 600 | 180 s | 400 ms | 570 ms |
+| 600 | 420 s | | 374 ms |
+| 187,500 | 35 s | | 1,645 ms |
+| 187,500 | 600 s | | 2,004 ms |
+
+The first comparison was at 30 and 180 s, and seemed to show no problem. The old gap grew only until the blocks reached 64 MiB, and at 180 s it already took a snapshot.
+In the 600 s run the process needed 0.65 s to start from the genesis, and 1.14 s for the snapshot. The 35 s run replayed blocks, which were smaller. Bytes are not
+the whole cost, since blocks need signature checks, but the two paths were close there.
+
+The limit for a validator that has kept its disk fell from 64 to 16 MiB, because 64 MiB take longer than 3 s to verify. Its effect on a trailing validator under overload was not measured.
+
+## Without faults
+
+The changes of this file and of `peer-admission.md` together, against their parent commit, alternately on the same shared machine.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `peak-small` at 6,000/s: validator CPU per transfer | 63, 51, 64 µs | 64, 51, 70 µs |
+| The same: cross-shard p99 | 698, 635, 499 ms | 581, 731, 500 ms |
+| `overload` with 4 validators at 100,000/s for 8 s: settled per second | 98,184, 95,067, 94,641 | 93,826, 93,370, 93,351 |
+
+The last row is 1 to 4% lower in every pair. The cause is not known, and three runs on that machine do not separate it from noise.
+
+## Rules and their tests
+
+14 durations remain: 4 in `fetch`, 4 in `statesync`, 5 in `relay` and 1 in block fetching.
+
+Each of 77 rules was deleted alone through a build overlay, and its package's tests were run. No test noticed 37 of them, although the code had just been written
+with tests. Three were redundant and are gone: asking a snapshot's source first for the gap, sending the inventory to all sources, and retrying a block at once after refusals.
+The other 34 got the tests marked "added".
+
+| Rule | A test that fails without it |
+| --- | --- |
+| No source is asked twice in a round | `TestRequestAsksEverySourceBeforeItRepeatsOne` |
+| A round repeats after `MaxTimeout` | `TestRequestAsksEverySourceBeforeItRepeatsOne` |
+| A refusal makes the next source due | `TestRefusalMakesTheNextSourceDueButNotTheSameOne` |
+| A timeout is penalized | `TestSourceThatTimesOutOrFailsIsAskedLast` |
+| The timeout follows the link | `TestTimeoutFollowsTheLinkButNotOneSlowSource` |
+| Penalties double | `TestPenaltyDoublesUpToItsLimitAndExpires` |
+| A claim waits for blocks in flight | `TestBlocksInFlightAreNotRequested` (added) |
+| A newer claim does not restart the grace period | `TestRepeatedClaimsDoNotPostponeTheRequest` (added) |
+| Penalized claimants are ignored during progress | `TestClaimantThatNeverDeliversIsIgnoredWhileTheNodeProgresses` |
+| Without progress they are asked | `TestNodeWithoutProgressAsksAPenalizedClaimant` (added) |
+| While streaming they are asked | `TestStreamingGoesOnWithoutPauseDespiteAPenalty` (added) |
+| Streaming ends without progress | `TestStreamingEndsWhenOnlyClaimsContinue` (added) |
+| Streaming ends when consensus commits | `TestStreamingEndsWhenConsensusCommits` (added) |
+| An answer with a greater height is a claim | `TestStreamingGoesOnWithoutPauseDespiteAPenalty` (added) |
+| An undelivered claim is penalized | `TestClaimantThatNeverDeliversIsIgnoredWhileTheNodeProgresses` |
+| A late answer is used | `TestCatchUpProgressesWhenEveryAnswerIsLate` |
+| The feed moves to the source that delivered | `TestFollowerLeavesFaultySource` |
+| A follower leaves an invalid feed | `TestFollowerLeavesAnInvalidFeedAtOnce` (added) |
+| A gap in the feed is a claim | `TestFollowerRepairsLostFeedMessages` |
+| The subscription is renewed | `TestFeedReachesFollowersOfFollowersAcrossEpochs` |
+| A follower polls after 200 ms without a block | `TestFollowerLeavesFaultySource` |
+| A node polls fast until it has reached the tip | `TestMemberPollsFastOnlyUntilItHasReachedTheTip` (added) |
+| A node polls fast while a claim or a snapshot is open | `TestMemberPollsFastWhileAClaimIsOpen` (added) |
+| A node polls while it streams | `TestStreamingNodeFindsAFasterSource` (added) |
+| A follower polls while blocks arrive | `TestFollowerLeavesAFeedThatArrivesSteadilyButLate` (added) |
+| A member polls after a second without a block | `TestMemberReceivesNoFeedButNoticesThatItIsBehind` |
+| An unanswered poll goes to three more sources | `TestPollPassesDeadAndEmptySourcesThreeAtATime` (added) |
+| An empty source does not end a poll | `TestPollPassesDeadAndEmptySourcesThreeAtATime` (added) |
+| An empty validator takes the smaller download | `TestEmptyValidatorTakesTheSmallerOfASnapshotAndTheBlocks` |
+| Blocks are served if the snapshot is larger | `TestEmptyValidatorTakesTheSmallerOfASnapshotAndTheBlocks` |
+| Each snapshot doubles the accepted lag | `TestNodeTakesBlocksWhenEverySnapshotFails` (added) |
+| One offer does not force a snapshot | `TestOneRefusalDoesNotForceASnapshot` |
+| The first offer is checked with another source | `TestOneRefusalDoesNotForceASnapshot` |
+| An empty node takes the first offer | `TestEmptyNodeTakesTheFirstOfferOfASnapshot` (added) |
+| A late snapshot source is replaced | `TestSnapshotLeavesASourceThatIsSlowOnAverage` |
+| It is kept without another offer | `TestSnapshotWaitsForSlowSource` |
+| Its slack is bounded | `TestSnapshotLeavesADeadSourceAsQuicklyAfterManyParts` (added) |
+| Its interval grows with each attempt | `TestSnapshotFinishesOnASlowLink` (added) |
+| A request for parts is repeated | `TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly` |
+| An overtaken snapshot ends | `TestOvertakenSnapshotIsAbandoned` |
+| The snapshot's source is asked for later blocks | `TestOvertakenSnapshotIsAbandoned` |
+| Backfill asks former sources | `TestBackfillFallsBackToFormerSources` |
+| A short backfill answer is penalized | `TestBackfillLeavesASourceThatSendsOneBlockAtATime` (added) |
+| A failing backfill asks its followers for offers | `TestMembersBackfillFromTheirFollower` |
+| An unfillable gap does not block the others | `TestUnfillableGapDoesNotBlockALaterOne` (added) |
+| Backfill pauses after each answer | `TestBackfillPausesForLongerThanItStores` (added) |
+| Backfill waits while newer data arrives | `TestBackfillWaitsForANewerSnapshot` (added) |
+| A stuck node asks a follower that is ahead | `TestMembersThatAllLostTheirDataSyncFromTheirFollower` |
+| A retired node asks for inventories | `TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks` |
+| A requester has at most three jobs | `TestServerAnswersEveryRequesterDespiteFloods` |
+| A carrier probes after silence | `TestReplacesSilentSourceMembers` |
+| A gap restarts the stream | `TestRefusesAlteredEntries` |
+| A subscription is renewed | `TestCarriersKeepTheirMembersOnAnIdleChannel` (added) |
+| The window advances between renewals | `TestWindowAdvancesBeforeTheNextRenewal` (added) |
+| Leaders keep standby subscriptions | `TestOtherLeadersRelayWhatBothCarriersWithhold` |
+| A standby leader offers overdue entries | `TestOtherLeadersRelayWhatBothCarriersWithhold` |
+| A carrier moves to its standby member | `TestCarriersLeaveMembersThatSendOnlyKeepAlives` |
+| A leader moves to the next member every term | `TestCarrierLeavesAPairOfWithholdingMembersWithinATerm` |
+| No standby subscription during a backlog | `TestStandbySubscriptionsDeliverNothingWithoutFaults` |
+| No standby subscription while it holds entries | `TestStalledShardGetsOneSegmentPerStandbySubscription` (added) |
+| A standby subscription gets only overdue entries | `TestStandbySubscriptionsDeliverNothingWithoutFaults` |
+| A former carrier stays subscribed | `TestFormerCarrierRelaysUntilItsSuccessorsStart` |
+| Carriers rotate | `TestEveryLeaderCarriesTheChannelInTurn` (added) |
+| Keep-alives | `TestReplacesSilentSourceMembers` |
+| Slices that only acknowledge | `TestCreditsAndAcknowledges` |
+| Large slices do not wait | `TestBuffersOneWindowOfABacklog` |
+| Early offers are retried | `TestEarlyOfferSurvivesAFloodFromAnotherSender` |
+| The sender of an invalid slice is ignored | `TestSenderOfAnInvalidSliceIsIgnored` |
+| A missing batch is requested | `TestRequestsABatchOncePerLeader` |
+| A missing block is requested from further members | `TestMissingBlockIsRequestedFromItsSourceAndThenFromOthers` (added) |
+| A block request waits while proposals execute | `TestNoBlockIsRequestedWhileProposalsExecute` (added) |
+| A block request waits while sync streams | `TestEmptyReplyStartsSyncWhichThenSuspendsRequests` (added) |
+| The delay counts from the first missing block | `TestOnlyTheFirstMissingBlockWaits` (added) |
+| An empty reply starts sync | `TestEmptyReplyStartsSyncWhichThenSuspendsRequests` (added) |
