@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its block log"
       - alert: NaloraValidatorNotReady
-        expr: nalora_validator_is_ready == 0
+        expr: nalora_validator_is_ready == 0 unless on (instance) nalora_condition{code="not_registered"} == 1
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -66,3 +66,62 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps receiving invalid {{ $labels.topic }} messages"
+      - alert: NaloraMemberUnreachable
+        expr: max by (member, node_key) (nalora_member_is_reachable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No monitored node hears from the member {{ $labels.member }}"
+      - alert: NaloraMemberNotVoting
+        expr: max by (member, node_key) (nalora_member_is_voting) == 0 and max by (member, node_key) (nalora_member_is_reachable) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The member {{ $labels.member }} runs but does not vote"
+      - alert: NaloraShardStalled
+        expr: nalora_condition{severity="stall"} == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports a stall: {{ $labels.code }}"
+      - alert: NaloraNodeError
+        expr: nalora_condition{severity="error"} == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} needs its operator: {{ $labels.code }}"
+      - alert: NaloraNodeWarning
+        expr: nalora_condition{severity="warning"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}"
+      - alert: NaloraGatewayNotReady
+        expr: nalora_gateway_is_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot serve current data"
+      - alert: NaloraClockOffset
+        expr: abs(nalora_clock_offset_seconds) > 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 0.5 s from the committee's"
+      - alert: NaloraBlockTimeAhead
+        expr: nalora_chain_tip_age_seconds < -2
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The newest block is ahead of the clock of {{ $labels.instance }}"
+      - alert: NaloraNoTargets
+        expr: absent(up{job="nalora"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Prometheus scrapes no node"
+      - alert: NaloraWatchdog
+        expr: vector(1)
+        labels: {severity: none}
+        annotations:
+          summary: "This alert always fires; its absence means that Prometheus or its host is down"

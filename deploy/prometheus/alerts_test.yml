@@ -63,6 +63,8 @@ tests:
     input_series:
       - {series: 'nalora_validator_is_ready{instance="failing"}', values: 0+0x30}
       - {series: 'nalora_validator_is_ready{instance="healthy"}', values: 1+0x30}
+      - {series: 'nalora_validator_is_ready{instance="retired"}', values: 0+0x30}
+      - {series: 'nalora_condition{instance="retired",code="not_registered"}', values: 1+0x30}
     alert_rule_test:
       - eval_time: 20m
         alertname: NaloraValidatorNotReady
@@ -125,3 +127,108 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: failing, topic: batch}
             exp_annotations: {summary: "failing keeps receiving invalid batch messages"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_member_is_reachable{instance="first",member="north"}', values: 0+0x30}
+      - {series: 'nalora_member_is_reachable{instance="second",member="north"}', values: 0+0x30}
+      - {series: 'nalora_member_is_reachable{instance="first",member="south"}', values: 0+0x30}
+      - {series: 'nalora_member_is_reachable{instance="second",member="south"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraMemberUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical, member: north}
+            exp_annotations: {summary: "No monitored node hears from the member north"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_member_is_reachable{instance="first",member="north"}', values: 1+0x30}
+      - {series: 'nalora_member_is_voting{instance="first",member="north"}', values: 0+0x30}
+      - {series: 'nalora_member_is_reachable{instance="first",member="south"}', values: 1+0x30}
+      - {series: 'nalora_member_is_voting{instance="first",member="south"}', values: 1+0x30}
+      - {series: 'nalora_member_is_reachable{instance="first",member="east"}', values: 0+0x30}
+      - {series: 'nalora_member_is_voting{instance="first",member="east"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraMemberNotVoting
+        exp_alerts:
+          - exp_labels: {severity: warning, member: north}
+            exp_annotations: {summary: "The member north runs but does not vote"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_condition{instance="failing",code="stalled",severity="stall"}', values: 1+0x30}
+      - {series: 'nalora_condition{instance="healthy",code="stalled",severity="stall"}', values: 0+0x30}
+      - {series: 'nalora_condition{instance="healthy",code="cut_off",severity="unready"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraShardStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing, code: stalled}
+            exp_annotations: {summary: "failing reports a stall: stalled"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_condition{instance="failing",code="ejected",severity="error"}', values: 1+0x30}
+      - {series: 'nalora_condition{instance="healthy",code="ejected",severity="error"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraNodeError
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing, code: ejected}
+            exp_annotations: {summary: "failing needs its operator: ejected"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_condition{instance="failing",code="certificate_expiring",severity="warning"}', values: 1+0x30}
+      - {series: 'nalora_condition{instance="healthy",code="history_missing",severity="warning"}', values: 0+0x15 1+0x15}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraNodeWarning
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing, code: certificate_expiring}
+            exp_annotations: {summary: "failing reports certificate_expiring"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_gateway_is_ready{instance="failing"}', values: 0+0x30}
+      - {series: 'nalora_gateway_is_ready{instance="healthy"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraGatewayNotReady
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations: {summary: "failing cannot serve current data"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_clock_offset_seconds{instance="failing"}', values: -0.6+0x30}
+      - {series: 'nalora_clock_offset_seconds{instance="healthy"}', values: 0.1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraClockOffset
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing}
+            exp_annotations: {summary: "The clock of failing is over 0.5 s from the committee's"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_chain_tip_age_seconds{instance="failing"}', values: -86400+60x30}
+      - {series: 'nalora_chain_tip_age_seconds{instance="healthy"}', values: -0.5+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraBlockTimeAhead
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations: {summary: "The newest block is ahead of the clock of failing"}
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="first",job="other"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraNoTargets
+        exp_alerts:
+          - exp_labels: {severity: critical, job: nalora}
+            exp_annotations: {summary: "Prometheus scrapes no node"}
+  - interval: 1m
+    input_series:
+      - {series: 'up{instance="first",job="nalora"}', values: 1+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraWatchdog
+        exp_alerts:
+          - exp_labels: {severity: none}
+            exp_annotations: {summary: "This alert always fires; its absence means that Prometheus or its host is down"}

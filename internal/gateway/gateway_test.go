@@ -141,7 +141,10 @@ func TestGatewayThatStartsDuringAStallServesAnExplicitStaleResult(t *testing.T) 
 	stopped := c.ListNodes(devnet.RoleValidator)[:2]
 	c.stopNodes(stopped...)
 	c.startNodes(c.gateways[1])
-	c.waitForStatus(c.gateways[1], func(status *api.GetStatusResponse) bool { return 2*status.GetOnlineStake() == status.GetTotalStake() })
+	c.waitForStatus(c.gateways[1], func(status *api.GetStatusResponse) bool {
+		conditions := status.GetConditions()
+		return 2*status.GetOnlineStake() == status.GetTotalStake() && len(conditions) == 1 && conditions[0].GetCode() == "quorum_lost"
+	})
 	_, err := c.openAccount(c.gateways[1], client.Options{MaxHeaderAge: time.Second}).GetBalance(c.ctx)
 	require.ErrorAs(t, err, new(*lightclient.StaleError))
 	c.startNodes(stopped...)

@@ -14,6 +14,8 @@ import (
 const (
 	reportInterval = time.Second
 	tickInterval   = reportInterval / 2 // Bounds the delay that each tier of gateways adds to a report.
+	// minTickInterval bounds how often changes of the members' states cause an early evaluation.
+	minTickInterval = 50 * time.Millisecond
 	// reportTimeout tolerates two lost reports.
 	reportTimeout = 3*reportInterval + tickInterval
 	// voteWindow is the time within which a voting member has voted. It spans five blocks of an idle shard.
@@ -77,8 +79,9 @@ type Monitor struct {
 	progress   []progressSample
 	isInformed bool // Members with a third of the stake were reporting at the last evaluation.
 	// ableSince is the time since which this node has been a member that nothing keeps from voting, or zero.
-	ableSince                time.Time
-	nextTickAt, nextReportAt time.Time
+	ableSince                          time.Time
+	tickedAt, nextTickAt, nextReportAt time.Time
+	wasAble                            bool // Its last sent report was that of a member that is able to vote.
 }
 
 // NewMonitor returns a monitor whose node has tip, which is nil at height 0.
@@ -96,6 +99,9 @@ func describeTip(tip *protocol.CertifiedHeader) Tip {
 // ObserveCommit records the node's new tip, and the signers of its certificate if that is recent.
 func (m *Monitor) ObserveCommit(now time.Time, tip *protocol.CertifiedHeader) {
 	m.tip = describeTip(tip)
+	if m.records[m.config.Self] != nil && !m.wasAble {
+		m.advanceTick()
+	}
 	if m.committee == nil || m.committee.Document.Epoch != tip.Header.Epoch || now.Sub(tip.Header.Time.Time()) > reportTimeout {
 		return
 	}
@@ -140,6 +146,9 @@ func (m *Monitor) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []by
 		}
 		// Several upstreams forward each report. The timeout admits a member whose clock was set back.
 		if !isUpstream || entry.CreatedAt > record.report.CreatedAt || now.Sub(record.reportedAt) > reportTimeout-reportInterval {
+			if !record.isReporting(now) || entry.isAble() != record.report.isAble() {
+				m.advanceTick()
+			}
 			record.storeReport(now, &entry)
 		}
 	}
@@ -152,17 +161,19 @@ func (r *memberRecord) storeReport(now time.Time, received *report) {
 	r.clockSamples = append(r.clockSamples[max(0, len(r.clockSamples)-clockSampleCount+1):], sample)
 }
 
+func (m *Monitor) advanceTick() { m.nextTickAt = m.tickedAt.Add(minTickInterval) }
+
 // Tick implements peer.Component.
 func (m *Monitor) Tick(now time.Time) time.Time {
 	if now.Before(m.nextTickAt) {
 		return m.nextTickAt
 	}
-	m.nextTickAt = now.Add(tickInterval)
+	m.tickedAt, m.nextTickAt = now, now.Add(tickInterval)
 	local := m.config.GetLocal(now)
 	m.config.Publish(now, m.buildSummary(now, &local))
 	var reports []report
-	if own := m.records[m.config.Self]; own != nil && !now.Before(m.nextReportAt) {
-		reports, m.nextReportAt = []report{own.report}, now.Add(reportInterval)
+	if own := m.records[m.config.Self]; own != nil && (!now.Before(m.nextReportAt) || own.report.isAble() != m.wasAble) {
+		reports, m.nextReportAt, m.wasAble = []report{own.report}, now.Add(reportInterval), own.report.isAble()
 	} else if m.config.IsRelay {
 		reports = m.takeUnforwardedReports(now)
 	}

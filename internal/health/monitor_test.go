@@ -311,3 +311,16 @@ func TestInvalidReportsAreRefused(t *testing.T) {
 	}
 	require.Error(t, s.gateway.Handle(s.now, sender, peer.TopicHealth, []byte("NHR")))
 }
+
+func TestChangeOfStateIsPublishedBeforeTheNextReportIsDue(t *testing.T) {
+	s := newTestShard(t)
+	var published *Summary
+	s.follower.config.Publish = func(_ time.Time, summary *Summary) { published = summary }
+	member := s.members[0]
+	member.local.Conditions = []Condition{CodeRecovering.GetDefinition()}
+	s.advanceTime(3*time.Second - stepDuration)
+	require.Equal(t, MemberNotVoting, published.Members[0].State)
+	member.local.Conditions = nil
+	s.advanceTime(3 * stepDuration) // A block, and one step for each tier.
+	require.Equal(t, MemberVoting, published.Members[0].State)
+}

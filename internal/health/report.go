@@ -66,6 +66,9 @@ type report struct {
 	Codes     []Code
 }
 
+// isAble reports whether the member has voted since its start, and nothing blocks it.
+func (r *report) isAble() bool { return !r.IsBlocked && r.Vote != Position{} }
+
 func codeText(text *string, c *codec.Codec) {
 	c.String(text, MaxNameBytes)
 	if c.IsDecoding() && !textPattern.MatchString(*text) {

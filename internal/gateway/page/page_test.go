@@ -67,7 +67,7 @@ func listRows(document string) (rows [][]string) {
 
 func TestPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
 	const nowMicros = 100_000_000
-	genesis := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 4}).Genesis
+	genesis := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 6}).Genesis
 	genesis.Name = "<img src=x>"
 	newStatus := func(shard uint32, height uint64, ageMicros int64, channels ...*api.ChannelSummary) *api.GetStatusResponse {
 		return &api.GetStatusResponse{
@@ -85,10 +85,13 @@ func TestPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
 	own.TransactionsPerSecond, own.LatencyP50Ms, own.LatencyP99Ms = 1560, 80, 140
 	stalled := newStatus(1, 50, 17_000_000, &api.ChannelSummary{InboxSize: 500})
 	stalled.OnlineStake = 65
+	aheadOfClock, cutOff := newStatus(4, 90, -3600e6), newStatus(5, 20, 60_000_000)
+	aheadOfClock.Conditions = []*api.Condition{{Code: "stalled", Severity: "stall"}}
+	cutOff.Conditions = []*api.Condition{{Code: "cut_off", Severity: "unready"}}
 	mux, pageURL := serveStatus(t, own)
 	var gateways []client.Gateway
 	// Shard 2 has a lagging and a current gateway. The gateway listed for shard 3 follows another shard.
-	for _, status := range []*api.GetStatusResponse{stalled, newStatus(2, 10, 60_000_000), newStatus(2, 70, 0)} {
+	for _, status := range []*api.GetStatusResponse{stalled, newStatus(2, 10, 60_000_000), newStatus(2, 70, 0), aheadOfClock, cutOff} {
 		_, url := serveStatus(t, status)
 		gateways = append(gateways, client.Gateway{Shard: protocol.ShardID(status.GetHeader().GetShard()), URL: url})
 	}
@@ -100,8 +103,10 @@ func TestPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
 		{"1", "stalled", "65.0%", "17.0 s ago", "50", "7", "2.0 h", "0", "–", "8,500"},
 		{"2", "certifying", "100.0%", "0.0 s ago", "70", "7", "2.0 h", "0", "–", "0"},
 		{"3", "unreachable", "–", "–", "–", "–", "–", "–", "–", "3"},
+		{"4", "stalled", "100.0%", "0.0 s ago", "90", "7", "2.0 h", "0", "–", "0"},
+		{"5", "unreachable", "–", "–", "–", "–", "–", "–", "–", "0"},
 	}, listRows(document))
-	require.Contains(t, document, "2 of 4 shards certifying; stalled: shard 1; unreachable: shard 3")
+	require.Contains(t, document, "2 of 6 shards certifying; stalled: shard 1, 4; unreachable: shard 3, 5")
 	require.Contains(t, document, `id="backlog-value" class="figure">8,503<`)
 	require.Contains(t, document, "&lt;img src=x&gt;", "the network's name stays text")
 }

@@ -16,6 +16,7 @@
  * @property {number} [latencyP50Ms]
  * @property {number} [latencyP99Ms]
  * @property {Channel[]} [channels]
+ * @property {{ code: string, severity: string }[]} [conditions]
  */
 
 const STATUS_PATH = "/nalora.v1.GatewayService/GetStatus?connect=v1&encoding=json&message=%7B%7D";
@@ -29,16 +30,24 @@ export function getBlockAgeSeconds(status) {
 }
 
 /**
+ * @param {Status} status
+ * @param {string} severity
+ */
+function hasCondition(status, severity) {
+  return status.conditions?.some((condition) => condition.severity === severity) ?? false;
+}
+
+/**
  * @param {Status | undefined} status
  * @returns {"certifying" | "stalled" | "unreachable"}
  */
 export function getState(status) {
   if (!status) return "unreachable";
-  return getBlockAgeSeconds(status) > STALL_SECONDS ? "stalled" : "certifying";
+  return hasCondition(status, "stall") || getBlockAgeSeconds(status) > STALL_SECONDS ? "stalled" : "certifying";
 }
 
 /**
- * Returns undefined if the gateway fails, or follows another network or shard.
+ * Returns undefined if the gateway fails, is cut off or far behind, or follows another network or shard.
  * @param {string} url
  * @param {string} networkId
  * @param {number} shard
@@ -49,7 +58,7 @@ async function fetchStatus(url, networkId, shard) {
     const response = await fetch(url.replace(/\/$/, "") + STATUS_PATH, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     /** @type {Status} */
     const status = await response.json();
-    return status.networkId === networkId && (status.header.shard ?? 0) === shard ? status : undefined;
+    return status.networkId === networkId && (status.header.shard ?? 0) === shard && !hasCondition(status, "unready") ? status : undefined;
   } catch {
     return undefined;
   }

@@ -1,0 +1,55 @@
+package cli_test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/validator"
+)
+
+func TestPausedMembersAreNamedAndPermitNoOtherPause(t *testing.T) {
+	const configPath = "net/validator-0-0/config.toml"
+	user := newTerminal(t)
+	network := user.startDevnet("--shards", "1", "--gateways", "1")
+	t.Cleanup(func() { user.signalNodes(network, syscall.SIGCONT, "validator-0-2", "validator-0-3") })
+	waitForAllVotes := func() {
+		user.waitForStatus(configPath, "all members vote", func(status validator.Status) bool {
+			return status.OnlineStake == status.TotalStake && status.CanPause
+		})
+	}
+	waitForAllVotes()
+	user.runCommand("validator", "status", "--can-pause", "--config", configPath)
+
+	user.signalNodes(network, syscall.SIGSTOP, "validator-0-3")
+	user.requireFailure("would stall its shard", "validator", "status", "--can-pause", "--config", configPath)
+	require.Regexp(t, `(?s)certifying .* 75\.0%.*validator-0-3, .*: unreachable`, user.runCommand("status"))
+
+	user.signalNodes(network, syscall.SIGSTOP, "validator-0-2")
+	user.waitUntil("the stall is explained", func() bool {
+		stdout, _, err := user.tryCommand("status")
+		return err != nil && strings.Contains(stdout, "stalled") &&
+			strings.Contains(stdout, "it lacks validator-0-2 (unreachable), validator-0-3 (unreachable)")
+	})
+	user.signalNodes(network, syscall.SIGCONT, "validator-0-2", "validator-0-3")
+	waitForAllVotes()
+}
+
+func TestMemberWithoutItsKeyMayRestart(t *testing.T) {
+	const configPath = "net/validator-0-3/config.toml"
+	user := newTerminal(t)
+	network := user.startDevnet("--shards", "1", "--gateways", "1")
+	user.signalNodes(network, syscall.SIGKILL, "validator-0-3")
+	require.NoError(t, os.Remove(user.joinPath("net", "validator-0-3", "signer", "consensus.key")))
+	user.waitUntil("the process has exited", func() bool {
+		_, _, err := user.tryCommand("validator", "status", "--config", configPath)
+		return err != nil
+	})
+	user.startCommand(nil, "node", "--config", configPath)
+	user.waitForStatus(configPath, "it may pause", func(status validator.Status) bool { return status.CanPause })
+	require.Contains(t, user.runCommand("validator", "status", "--can-pause", "--config", configPath), "key_missing")
+	user.waitUntil("the gateway names the cause", func() bool { return strings.Contains(user.runCommand("status"), "key_missing") })
+}
