@@ -128,11 +128,11 @@ func BenchmarkExecute(b *testing.B) {
 	} {
 		name := fmt.Sprintf("accounts=%d/block=%d/one_sender=%t", options.accountCount, options.blockSize, options.hasOneSender)
 		b.Run(name, func(b *testing.B) {
-			unkeyed := newWorkload(b, options)
-			options.isKeyed = true
+			unkeyed, keyedOptions := newWorkload(b, options), options
+			keyedOptions.isKeyed = true
 			variants := []*variant{
 				{name: "version1", isVersion1: true, workload: unkeyed}, {name: "nonce", workload: unkeyed},
-				{name: "key", workload: newWorkload(b, options)},
+				{name: "key", workload: newWorkload(b, keyedOptions)},
 			}
 			for b.Loop() {
 				for index := range unkeyed.bodies {
