@@ -12,7 +12,10 @@ const (
 	baseDemotionTurns = 16
 	demotionGrowth    = 4
 	maxDemotionLevel  = 3
-	// probationTurns is the number of notarized turns after which a demotion is forgotten.
+	// lastLeaderDebtFactor multiplies the debt that demotes the only leader in good standing. It has every turn, so every pause of
+	// the committee falls into one of them.
+	lastLeaderDebtFactor = 4
+	// probationTurns is the number of quick turns after which a demotion is forgotten.
 	probationTurns = 256
 )
 
@@ -23,7 +26,7 @@ type reputation struct {
 	remainingTurns int           // The turns in which it is skipped.
 	// lastDelay is the duration of its last turn if that has demoted it, and otherwise zero.
 	lastDelay     time.Duration
-	goodTurnCount int // Its notarized turns since the last demotion.
+	goodTurnCount int // Its quick turns since the last demotion.
 }
 
 // inheritReputations keeps a demoted leader from costing another timeout in a new epoch.
@@ -60,7 +63,7 @@ func (e *Engine) getTurnStart(now time.Time) time.Time {
 func (e *Engine) computeTurnDebt(now time.Time, isNotarized bool) time.Duration {
 	round, start, allowance := &e.epoch.round, e.getTurnStart(now), e.timing.getTurnAllowance()
 	switch {
-	case round.isRejected:
+	case round.isRejected || round.execution.OmitsWork:
 		return allowance
 	case !isNotarized: // The time of a skipped view is not the leader's.
 		return max(0, peer.PickEarliest(now, round.nullifiedAt).Sub(start))
@@ -69,23 +72,32 @@ func (e *Engine) computeTurnDebt(now time.Time, isNotarized bool) time.Duration 
 	if !round.processingAt.IsZero() { // Execution depends on the size of the block, and on this machine.
 		delay -= peer.PickEarliest(now, round.votedAt).Sub(round.processingAt)
 	}
-	if round.execution.OmitsWork {
-		return max(delay-allowance, allowance/2)
-	}
 	return delay - allowance
+}
+
+// getDebtLimit returns the debt that demotes the leader of the current view.
+func (e *Engine) getDebtLimit(now time.Time) time.Duration {
+	epoch := e.epoch
+	for view := epoch.view + 1; view < epoch.view+uint64(len(epoch.leaderIndexes)); view++ {
+		if index := epoch.getLeaderIndex(view); e.canLead(now, index, view) && epoch.members[index].reputation.remainingTurns == 0 {
+			return e.timing.getTurnAllowance()
+		}
+	}
+	return lastLeaderDebtFactor * e.timing.getTurnAllowance()
 }
 
 func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool) {
 	record, allowance := &leader.reputation, e.timing.getTurnAllowance()
 	record.remainingTurns, record.lastDelay = max(record.remainingTurns-1, 0), 0
-	record.debt = max(record.debt+e.computeTurnDebt(now, isNotarized), 0)
-	if record.debt < allowance {
-		if isNotarized {
-			record.goodTurnCount++
+	turnDebt := e.computeTurnDebt(now, isNotarized)
+	record.debt = max(record.debt+turnDebt, 0)
+	if isNotarized && turnDebt <= 0 { // If this validator has skipped the leader, the others have not.
+		record.remainingTurns = 0
+		if record.goodTurnCount++; record.goodTurnCount >= probationTurns {
+			record.level = 0
 		}
-		if record.goodTurnCount >= probationTurns {
-			record.level, record.remainingTurns = 0, 0
-		}
+	}
+	if record.debt < e.getDebtLimit(now) {
 		return
 	}
 	wasDemoted := record.remainingTurns > 0

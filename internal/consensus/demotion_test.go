@@ -148,3 +148,34 @@ func TestMemberThatSkipsAloneStillVotesForTheProposal(t *testing.T) {
 	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes[3])
 	assert.Less(t, c.requireBlocks(10, 5*time.Second), 3*testBlockInterval)
 }
+
+// Each half of the members prefers another leader.
+func TestMembersThatDisagreeAboutDemotionsSoonAgree(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1, 1, 1})
+	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes[2:4]...)
+	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes[4:]...)
+	assert.Less(t, c.requireBlocks(10, 5*time.Second), minViewTimeout)
+}
+
+// The quorum needs node 3, which votes for no finalization while it skips the only leader.
+func TestQuickTurnEndsADemotionThatTheOthersDoNotShare(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.nodes[0].withholdsVotes, c.nodes[0].isStuck = true, true
+	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes[1:3]...)
+	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes[3])
+	assert.Less(t, c.requireBlocks(10, 5*time.Second), BaseGracePeriod)
+}
+
+func TestPausesDoNotDemoteTheLastLeaderInGoodStanding(t *testing.T) {
+	c := startDistantCluster(t, equalStakes, 10*time.Millisecond)
+	for _, leader := range c.nodes[:faultyCount] {
+		leader.isStuck, leader.withholdsVotes = true, true
+		demoteEverywhere(leader, maxDemotionLevel, longDemotionTurns, c.nodes...)
+	}
+	c.repeatEvery(1100*time.Millisecond, func() {
+		c.nodes[promisedLeaderCount+c.random.IntN(2*faultyCount)].pausedUntil = c.Now() + 300*time.Millisecond
+	})
+	gap, _ := c.measureWorkGap(15 * time.Second)
+	assert.Less(t, gap, 700*time.Millisecond)
+	assert.Zero(t, c.nodes[24].getReputation(c.nodes[faultyCount]).level)
+}

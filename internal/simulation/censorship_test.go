@@ -10,16 +10,27 @@ import (
 	"github.com/nalora/nalora/internal/byzantine"
 )
 
-// Eight leaders in a row hide the credits and one gateway's batches. The load is so light that they have nothing else
-// to propose, and an idle interval each would exceed the bound.
+// All leaders but one hide the credits and one gateway's batches. They have nothing else to propose, and an idle interval each
+// would exceed the bound. They are also the carriers, which adds up to 1.7 s for credits, so that case has fewer of them.
 func TestCensoringLeadersCannotIdleWhileWorkWaits(t *testing.T) {
-	const memberCount, censorCount = 25, 8
-	p := drawPlan(behaviorTestSeed)
-	p.selectBehavior("censor")
-	p.faultPeriod, p.meanBatchGap, p.epochDuration = 40*time.Second, 4*time.Second, 24*time.Hour
-	shard := &p.shards[0]
-	shard.stakes, shard.mayLoseDisk = slices.Repeat([]uint64{10}, memberCount), make([]bool, memberCount)
-	shard.behaviors = make([]byzantine.Name, memberCount)
-	copy(shard.behaviors, slices.Repeat([]byzantine.Name{"censor"}, censorCount))
-	require.Nil(t, runPlan(p, nil).Violation)
+	for name, test := range map[string]struct{ senderShard, censorCount int }{"batches": {0, 8}, "credits": {1, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			memberCount := 3*test.censorCount + 1
+			p := drawPlan(behaviorTestSeed)
+			p.selectBehavior("censor")
+			p.faultPeriod, p.meanBatchGap, p.epochDuration = 30*time.Second, 24*time.Hour, 24*time.Hour
+			censored := &p.shards[0]
+			censored.stakes, censored.mayLoseDisk = slices.Repeat([]uint64{10}, memberCount), make([]bool, memberCount)
+			censored.behaviors = make([]byzantine.Name, memberCount)
+			copy(censored.behaviors, slices.Repeat([]byzantine.Name{"censor"}, test.censorCount))
+			w := newWorld(p, nil)
+			sender := w.shards[test.senderShard]
+			for submittedAt := 3 * time.Second; submittedAt < p.faultPeriod; submittedAt += 5 * time.Second {
+				w.RunAt(submittedAt, func() { sender.submitBatch(sender.drawTransaction(), sender.drawTransaction()) })
+			}
+			w.runScenario()
+			require.Nil(t, w.violation)
+		})
+	}
 }
