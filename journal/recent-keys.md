@@ -32,12 +32,12 @@ The cost of a key is the time per transfer minus that with a nonce, for decoding
 | **Slots of 8 bytes, and the keys in a separate array** | 3,155 | 656 | 21% | 11% |
 | The same, later | 3,587 | 813 | 23% | 16% |
 
-The first row timed the two variants one after the other. That gave results from −14% to +43% for one build on a quiet sandbox with busy neighbours, so the benchmark now alternates
+The first row timed the two variants one after the other. That gave results from −28% to +41% for one build on a virtual machine with busy neighbours, so the benchmark now alternates
 them block by block. In the final form, blocks of 100 cost 1,417 ns per key, and 1,875,000 accounts 770 ns.
 
 - The map was the obvious choice, since its seed is random. Its profile was three serial cache misses per key: 0.5 µs to look up, 0.2 to insert and 0.3 to forget.
 - The wrong guess was that hashing key chains 16 at a time would pay, as it does for receipts. The extra pass over receipts and records missed the cache and cost 0.44 µs;
-  one plain SHA-256 block while the record is loaded costs 0.15 µs. The total barely moved, because the later passes now take those misses.
+  one plain SHA-256 block while the record is loaded costs 0.15 µs. The total did not move until its buffer stayed on the stack.
 - The hash covers the account as well as the key. Otherwise one key sent from many accounts would collide whatever the seed.
 - Deletion shifts slots back and leaves no tombstone, so steady turnover never grows the table. When full it has 8 MB of slots, 11 MB of entries and 10 MB of segments.
 
@@ -63,6 +63,6 @@ Now the sender's receipts must confirm the prediction, and otherwise the transfe
 
 ## Checks
 
-The simulator's payers share an account, lose and restore their indexes, and cancel. Five seeded bugs are each caught within the first second of a seed below 40: no stale-point check,
+The simulator's payers share an account, lose and restore their indexes, and cancel. Five seeded bugs are each caught by a seed below 40: no stale-point check,
 that check off by one, keys lost in a rollback or in a snapshot, and a conflict reported as `not_executed`. The two losses only turn `ErrKeyUsed` into `ErrStalePoint` at first, so
 the checker compares each node's reason for a replay with the model's instead of waiting for a double payment.
