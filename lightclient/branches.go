@@ -126,9 +126,10 @@ func (s *shardState) trustPage(ctx context.Context, source *Gateway, candidate *
 
 // linkPages has source prove a chain from the earlier to the later of candidate and the page proved by gateway.
 func (s *shardState) linkPages(ctx context.Context, source *Gateway, candidate *page, gateway *Gateway, proved *page) error {
-	earlier, later, laterGateway := proved, candidate, source
+	earlier, later, laterGateway, mode := proved, candidate, source, s.config.Mode
 	if proved.document.Epoch > candidate.document.Epoch {
-		earlier, later, laterGateway = candidate, proved, gateway
+		// Leaked keys can sign a hop from a false document to a true one. Without hops, each document hashes its predecessor.
+		earlier, later, laterGateway, mode = candidate, proved, gateway, protocol.ChainStrict
 	}
 	if earlier.document.Epoch < later.document.Epoch && earlier.chain != nil && later.chain != nil {
 		// Two chains to one epoch make a conflict evidence. The link decides without them.
@@ -136,7 +137,7 @@ func (s *shardState) linkPages(ctx context.Context, source *Gateway, candidate *
 			return s.fetchPage(ctx, laterGateway, protocol.ChainHops, earlier.trusted, earlier.document.Epoch)
 		})
 	}
-	reached, err := s.followChain(ctx, source, s.config.Mode, earlier, later.document.Epoch)
+	reached, err := s.followChain(ctx, source, mode, earlier, later.document.Epoch)
 	if err == nil && !reached.isSameEnd(later) {
 		err = errors.New("the two histories differ")
 	}

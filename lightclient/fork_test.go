@@ -171,6 +171,59 @@ func TestLinkToTheTrueHistoryDoesNotVouchForAFork(t *testing.T) {
 	})
 }
 
+// rejoiningHistory is a true history whose closing header of epoch 2 is signed again, to list a false document of epoch 1.
+type rejoiningHistory struct {
+	*clienttest.Shard
+	documentHashes []protocol.Hash
+}
+
+func (h rejoiningHistory) ReadEpochChange(epoch uint64) (*protocol.EpochChange, error) {
+	change, err := h.Shard.ReadEpochChange(epoch)
+	if epoch == 2 {
+		header := change.Closing.Header
+		header.Documents = protocol.NewTree(h.documentHashes)
+		change = new(*change)
+		change.Closing = *h.Chain.Network.CertifyHeader(&header, h.GetDocument(2), 0, 1, 2, 3)
+	}
+	return change, err
+}
+
+func (h rejoiningHistory) ProveDocuments(epochs []uint64, treeSize uint64) (protocol.Proof, error) {
+	return protocol.ProveLeaves(treeSize, epochs, protocol.NewLeafReader(h.documentHashes)), nil
+}
+
+func TestForkThatHopsBackToTheTrueHistoryIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &forkFixture{fixture: newFixture(t, ledgertest.Options{})}
+		f.shards[0].CloseEpochs(2, clienttest.Turnover{})
+		f.shards[0].CloseEpochs(1, clienttest.Turnover{Interval: 1, MemberCount: 4}) // Only the keys before this change leak.
+		f.shards[1].CloseEpochs(trueEpochCount, clienttest.Turnover{})
+		f.shards[1].Update(func(chain *ledgertest.Chain) {
+			for range trueEpochCount {
+				chain.ReceiveFrom(f.shards[0].Chain)
+			}
+		})
+		fork := f.newFork(t)
+		fork.Update(func(chain *ledgertest.Chain) { // A late closing block moves the end of the false epoch 1 into the future.
+			chain.AppendBlockAt(f.getTip().Time, protocol.Body{})
+			chain.AppendBlock(protocol.Body{})
+		})
+		history := rejoiningHistory{Shard: f.shards[0]}
+		for _, document := range []*protocol.StakeDocument{fork.GetDocument(0), fork.GetDocument(1), history.GetDocument(2)} {
+			history.documentHashes = append(history.documentHashes, protocol.HashValue(document))
+		}
+		source := &mockProvider{Provider: fork, fetchChain: func(firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+			if firstEpoch == 0 {
+				return fork.FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
+			}
+			return protocol.BuildChain(history, fork.GetDocument(1), lastEpoch, protocol.ChainHops)
+		}}
+		gateways := append(newGateways(0, source, fork), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, fork)...)
+		f.requireNothingTrusted(t, f.verifyTip(t, gateways))
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestLongerForkLeavesEvidenceIfItsGatewayServesIt(t *testing.T) {
 	runWithHistory(t, "one more epoch", func(t *testing.T, f *forkFixture) {
 		fork := f.newLongFork(t, trueEpochCount+1)

@@ -13,6 +13,7 @@ const initialBalance = 10_000n;
 async function openDevices() {
   const options = await generateOptions(pageUrl, 0);
   const devices = [await Wallet.open(options), await Wallet.open(options)];
+  assert.equal((await devices[0].getBalance()).exists, false);
   await requestFunds(pageUrl, devices[0].address, initialBalance);
   return { devices, recipient: (await Wallet.open(await generateOptions(pageUrl, 1))).address };
 }
