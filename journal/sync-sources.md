@@ -25,6 +25,14 @@ Block requests now continue during a snapshot. That replaced the "busy" and "wor
 A snapshot's source has a token bucket of time instead of three timers. A faulty one could slow a download to 0.2 MiB/s, and now to 5 MiB/s (computed). That still
 exceeds 3 s for 30 MB if the quorum needs this node and its first source is faulty.
 
+### Serving
+
+The first version bounded only concurrency: three requests per peer, and two running. On one-core machines, eight validators that each sent 500 requests a second
+then kept a shard from certifying for 5.9 s, since two jobs are enough to take the core. Now all requesters share 24 MiB/s.
+
+Serving the lowest usage first was not enough. Between two requests of a joiner, flooders spent the budget again, and on a virtual clock its small snapshot missed a limit of 2 s.
+So each requester also leaves as much of the burst as it has used. Charging a job's wall time was rejected, because that includes the wait for a busy event loop.
+
 ### Relay
 
 A member that withholds entries looks idle, and was replaced only after 20 to 40 s. Two faulty carriers were not noticed at all.
@@ -130,6 +138,9 @@ The other 34 got the tests marked "added".
 | A stuck node asks a follower that is ahead | `TestMembersThatAllLostTheirDataSyncFromTheirFollower` |
 | A retired node asks for inventories | `TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks` |
 | A requester has at most three jobs | `TestServerAnswersEveryRequesterDespiteFloods` |
+| All requesters share one budget (later rule) | `TestFloodsShareOneBudgetAndDoNotSlowAJoiner` |
+| The lowest usage is served first (later rule) | `TestFloodsShareOneBudgetAndDoNotSlowAJoiner` |
+| A requester leaves a reserve (later rule) | `TestFloodsShareOneBudgetAndDoNotSlowAJoiner` |
 | A carrier probes after silence | `TestReplacesSilentSourceMembers` |
 | A gap restarts the stream | `TestRefusesAlteredEntries` |
 | A subscription is renewed | `TestCarriersKeepTheirMembersOnAnIdleChannel` (added) |

@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// maxPeerJobs admits a request for blocks, one for parts and one for the backfill.
-	maxPeerJobs = 3
-	// maxRunningJobs bounds the share of the cores and the disk that all requesters take together.
-	maxRunningJobs = 2
 	// targetRunBytes bounds the time for which one run occupies its receiver's event loop.
 	targetRunBytes = 1 << 20
 	// blockOverheadBytes expresses the fixed cost of a block as a size.
@@ -28,15 +24,7 @@ var errTooFarBehind = errors.New("a snapshot is cheaper than these blocks")
 
 type server struct {
 	subscribers []subscriber
-	jobs        []*job // In order of arrival, so that requesters take turns.
-}
-
-// job is a request that waits or runs.
-type job struct {
-	requester peer.ID
-	requestID uint64
-	isRunning bool
-	run       func(now time.Time, done func(now time.Time, response []byte, err error))
+	jobQueue
 }
 
 type subscriber struct {
@@ -71,50 +59,21 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header Envelope, bod
 	}
 }
 
-// enqueueJob drops a repeated request, and any beyond maxPeerJobs.
-func (s *Syncer) enqueueJob(now time.Time, added *job) {
-	peerJobCount := 0
-	for _, queued := range s.server.jobs {
-		if queued.requester == added.requester {
-			if peerJobCount++; peerJobCount == maxPeerJobs || queued.requestID == added.requestID {
-				return
-			}
-		}
-	}
-	s.server.jobs = append(s.server.jobs, added)
-	s.startJobs(now)
-}
-
-func (s *Syncer) startJobs(now time.Time) {
-	for {
-		index := slices.IndexFunc(s.server.jobs, func(queued *job) bool { return !queued.isRunning })
-		if index < 0 || index >= maxRunningJobs {
-			return
-		}
-		started := s.server.jobs[index]
-		started.isRunning = true
-		started.run(now, func(now time.Time, response []byte, err error) {
-			s.server.jobs = slices.DeleteFunc(s.server.jobs, func(queued *job) bool { return queued == started })
-			if err != nil {
-				s.config.Logger.Debug("refusing a sync request", "peer", started.requester, "reason", err)
-				response = s.newEnvelope(KindRefusal, started.requestID).EncodeMessage(nil)
-			}
-			s.config.Network.Send(started.requester, peer.TopicSync, response)
-			s.startJobs(now)
-		})
-	}
-}
-
 func (s *Syncer) serveParts(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	var query chain.PartRequest
 	if err := codec.Decode(body, &query); err != nil {
 		return err
 	}
-	s.enqueueJob(now, &job{requester: from, requestID: header.RequestID, run: func(now time.Time, done func(time.Time, []byte, error)) {
+	added := &job{requester: from, requestID: header.RequestID}
+	if query.Kind == chain.PartHeader {
+		added.extraBytes = int(s.chain.EstimateSnapshotBytes() / 4) // A new snapshot reads every account for its manifest.
+	}
+	added.run = func(now time.Time, done func(time.Time, []byte, error)) {
 		s.chain.ServeParts(now, from, query, func(now time.Time, parts chain.PartList, err error) {
 			done(now, s.newEnvelope(KindData, header.RequestID).EncodeMessage(&parts), err)
 		})
-	}})
+	}
+	s.enqueueJob(now, added)
 	return nil
 }
 
@@ -123,7 +82,11 @@ func (s *Syncer) serveRange(now time.Time, from peer.ID, header Envelope, body [
 	if err := codec.Decode(body, &query); err != nil {
 		return err
 	}
-	s.enqueueJob(now, &job{requester: from, requestID: header.RequestID, run: func(_ time.Time, done func(time.Time, []byte, error)) {
+	added := &job{requester: from, requestID: header.RequestID}
+	if header.Kind == KindGetHashes {
+		added.extraBytes = 2 * targetRunBytes // Each hash is a separate read.
+	}
+	added.run = func(_ time.Time, done func(time.Time, []byte, error)) {
 		var response []byte
 		var err error
 		responseHeader := s.newEnvelope(KindData, header.RequestID)
@@ -133,7 +96,8 @@ func (s *Syncer) serveRange(now time.Time, from peer.ID, header Envelope, body [
 				response = responseHeader.EncodeMessage(data)
 			}
 		}, func(now time.Time) { done(now, response, err) })
-	}})
+	}
+	s.enqueueJob(now, added)
 	return nil
 }
 

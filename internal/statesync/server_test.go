@@ -96,3 +96,32 @@ func FuzzHandle(f *testing.F) {
 		})
 	})
 }
+
+func TestFloodsShareOneBudgetAndDoNotSlowAJoiner(t *testing.T) {
+	const flooderCount, floodDuration = 8, 4 * time.Second
+	c := newCluster(t, 1, 1)
+	c.appendEpochs(10)
+	source := c.sources[0]
+	var flooders []*testNode
+	for range flooderCount {
+		flooder := c.addNode(Config{})
+		flooder.isDown, flooders = true, append(flooders, flooder)
+	}
+	sendFlood := func() {
+		for _, flooder := range flooders {
+			flooder.sendMessage(source.id, KindGetHashes, c.random.Uint64(), &RangeRequest{FirstHeight: 1, Limit: 9})
+		}
+	}
+	for range floodDuration / stepDuration {
+		sendFlood()
+		c.advanceStep()
+	}
+	maxBytes := servedBurstBytes + servedBytesPerSecond*int(floodDuration/time.Second)
+	require.LessOrEqual(t, c.sentCounts[source.id][KindData], maxBytes/(2*targetRunBytes))
+
+	joiner := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.runUntil(2*time.Second, func() bool {
+		sendFlood()
+		return joiner.GetHeight() == c.getTipHeight()
+	})
+}

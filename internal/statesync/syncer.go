@@ -73,6 +73,7 @@ func New(config Config) *Syncer {
 	s := &Syncer{config: config, chain: config.Chain, network: config.Chain.GetCommitted().Header.Network}
 	s.follower.polls, s.backfill.requester = newRequester(config.Random, pollFanout), newRequester(config.Random, 1)
 	s.download.requester, s.snapshot.requester = newRequester(config.Random, 1), newRequester(config.Random, 1)
+	s.server.jobQueue = newJobQueue()
 	s.download.isEmpty = s.getHeight() == 0
 	s.chain.OnCommit(func(now time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
 		s.publishBlocks(now, results, tip)
@@ -120,6 +121,6 @@ func (s *Syncer) Tick(now time.Time) time.Time {
 	s.chain.Maintain(now)
 	return peer.PickEarliest(
 		now.Add(statusInterval), s.tickSnapshot(now), s.tickDownload(now), s.tickSubscription(now), s.tickPolling(now),
-		s.tickBackfill(now), s.tickHandover(now),
+		s.tickBackfill(now), s.tickHandover(now), s.startJobs(now),
 	)
 }
