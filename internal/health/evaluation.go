@@ -24,9 +24,10 @@ func (r *memberRecord) hasSigned(now time.Time) bool { return now.Sub(r.signedAt
 
 func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 	m.setCommittee(local.Committee)
-	summary := &Summary{Conditions: append([]Condition{}, local.Conditions...), TotalStake: m.committee.Document.SumStake()}
+	summary := &Summary{CreatedAt: now, Conditions: append([]Condition{}, local.Conditions...)}
+	summary.TotalStake = m.committee.Document.SumStake()
 	reporters := m.listReporters(now)
-	shardTip, committeeOffset := m.recordProgress(now, reporters), findMedianOffset(reporters)
+	shardTip, committeeOffset := m.recordProgress(now, reporters), findMedianOffset(reporters, summary.TotalStake)
 	summary.Position, summary.ClockOffsetSeconds = shardTip.Position, (-committeeOffset).Seconds()
 	summary.Conditions = append(summary.Conditions, m.listPeerConditions(now, shardTip, committeeOffset)...)
 	if own := m.records[m.config.Self]; own != nil {
@@ -62,14 +63,18 @@ func (m *Monitor) listReporters(now time.Time) (reporters []reporter) {
 }
 
 // findMedianOffset returns the upper median by stake, so that of two equal groups the slow one is reported: it cannot vote.
-func findMedianOffset(reporters []reporter) time.Duration {
+// It returns 0 unless reporters are a quorum, because faulty members could otherwise be half of them.
+func findMedianOffset(reporters []reporter, totalStake uint64) time.Duration {
 	slices.SortFunc(reporters, func(first, second reporter) int { return cmp.Compare(first.clockOffset, second.clockOffset) })
-	var totalStake, stake uint64
+	var reportingStake, stake uint64
 	for _, member := range reporters {
-		totalStake += member.stake
+		reportingStake += member.stake
+	}
+	if !protocol.IsQuorum(reportingStake, totalStake) {
+		return 0
 	}
 	for _, member := range reporters {
-		if stake += member.stake; stake > totalStake/2 {
+		if stake += member.stake; stake > reportingStake/2 {
 			return member.clockOffset
 		}
 	}
@@ -135,7 +140,9 @@ func (m *Monitor) listPeerConditions(now time.Time, shardTip Tip, committeeOffse
 	}
 	// Block times show a lag at once, and samples show it even while block time hardly advances.
 	lacksOldBlock := shardTip.Height >= m.tip.Height+minLagBlocks && shardTip.Time.Time().Sub(m.tip.Time.Time()) > maxLag
-	if oldest := m.progress[0]; lacksOldBlock || (now.Sub(oldest.at) >= maxLag && m.tip.Position.Compare(oldest.position) < 0) {
+	lacksOldPosition := now.Sub(m.progress[0].at) >= maxLag && m.tip.Position.Compare(m.progress[0].position) < 0
+	// A closing block can have certificates of several views, so a lower position alone is no lag.
+	if lacksOldBlock || (lacksOldPosition && shardTip.Height > m.tip.Height) {
 		conditions = append(conditions, CodeBehind.NewCondition("it is at height %d of %d", m.tip.Height, shardTip.Height))
 	}
 	if committeeOffset.Abs() > protocol.MaxClockDrift {

@@ -324,3 +324,19 @@ func TestChangeOfStateIsPublishedBeforeTheNextReportIsDue(t *testing.T) {
 	s.advanceTime(3 * stepDuration) // A block, and one step for each tier.
 	require.Equal(t, MemberVoting, published.Members[0].State)
 }
+
+func TestClockIsNotJudgedByLessThanAQuorum(t *testing.T) {
+	s := newTestShard(t)
+	s.members[1].isPaused, s.members[2].isPaused, s.members[3].clockOffset = true, true, time.Hour
+	s.advanceTime(maxLag)
+	require.Equal(t, []Code{CodeQuorumLost}, s.members[0].listCodes())
+}
+
+func TestEarlierCertificateOfTheNewestBlockIsNoLag(t *testing.T) {
+	s := newTestShard(t)
+	s.members[2].isPaused, s.members[3].isPaused = true, true
+	s.members[0].tip.Position.View++
+	s.members[1].tip.Position.View++
+	s.advanceTime(2 * maxLag)
+	require.Equal(t, []Code{CodeQuorumLost}, s.gateway.listCodes())
+}

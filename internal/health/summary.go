@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
@@ -37,6 +38,7 @@ type Member struct {
 
 // Summary is the health of a node and of its shard. It is immutable.
 type Summary struct {
+	CreatedAt  time.Time   `json:"-"`
 	Conditions []Condition `json:"conditions"`
 	Members    []Member    `json:"members"`
 	// Position is that of the shard's newest finalized block, which this node may lack.

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -40,8 +41,12 @@ func (c healthCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	addGauge("build_info", "The release, and the newest protocol version that it supports.",
 		prometheus.Labels{"release": GetRelease(), "protocol_version": strconv.Itoa(protocol.Version)}, 1)
+	isCurrent := time.Since(summary.CreatedAt) < loopCallTimeout
+	addGauge(c.rolePrefix+"is_ready", "1 if /readyz succeeds.", nil, ConvertBool(isCurrent && summary.CheckReadiness() == nil))
+	if !isCurrent { // The loop is blocked.
+		return
+	}
 	addGauge("clock_offset_seconds", "This node's clock minus the committee's.", nil, summary.ClockOffsetSeconds)
-	addGauge(c.rolePrefix+"is_ready", "1 if no condition is blocking.", nil, ConvertBool(summary.CheckReadiness() == nil))
 	addGauge(c.rolePrefix+"total_stake", "Stake of the committee.", nil, float64(summary.TotalStake))
 	for _, name := range []string{"online_stake", "active_stake"} { // Users' alert rules refer to both.
 		addGauge(c.rolePrefix+name, "Stake of the voting members; a quorum is over 2/3 of the total.", nil, float64(summary.OnlineStake))

@@ -3,11 +3,8 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,9 +16,6 @@ import (
 	"github.com/nalora/nalora/internal/directory"
 )
 
-// seedsFile is in the signer directory, because a node needs it when it has lost its data directory.
-const seedsFile = "seeds.toml"
-
 const seedsRefreshInterval = time.Second
 
 func convertPeers(peers []config.Peer) (contacts []directory.Contact) {
@@ -31,26 +25,19 @@ func convertPeers(peers []config.Peer) (contacts []directory.Contact) {
 	return contacts
 }
 
-func (n *Node) getSeedsPath() string { return filepath.Join(n.Config.SignerDirectory, seedsFile) }
-
-// listSeeds returns the seeds that refreshSeeds has saved, and then those of settings.
 func (n *Node) listSeeds(settings *config.Node) []directory.Contact {
-	var saved struct {
-		Seeds []config.Peer `toml:"seeds"`
+	seeds, err := settings.LoadSeeds()
+	if err != nil {
+		n.Logger.Warn("ignoring the saved seeds", "error", err)
 	}
-	if err := config.DecodeFile(n.getSeedsPath(), &saved); err != nil {
-		if saved.Seeds = nil; !errors.Is(err, fs.ErrNotExist) {
-			n.Logger.Warn("ignoring the saved seeds", "error", err)
-		}
-	}
-	return convertPeers(append(saved.Seeds, settings.Seeds...))
+	return convertPeers(seeds)
 }
 
 // formatSeeds returns the other members and candidates of this node's shard as the seeds of a configuration file.
 func (n *Node) formatSeeds() []byte {
 	var entries []string
 	for id, route := range n.Network.GetRoutes() {
-		if route.KeepControlOpen && !route.IsRelayOnly && len(route.Addresses) > 0 {
+		if route.KeepControlOpen && !route.IsRelayOnly && len(route.Addresses) > 0 && config.CheckDialAddress(route.Addresses[0]) == nil {
 			entries = append(entries, fmt.Sprintf("[[seeds]]\nnode_key = %q\naddress = %q\n\n", id, route.Addresses[0]))
 		}
 	}
@@ -73,7 +60,7 @@ func (n *Node) refreshSeeds(ctx context.Context) {
 		if summary == nil || summary.CheckReadiness() != nil || len(seeds) == 0 || bytes.Equal(seeds, savedSeeds) {
 			return
 		}
-		if err := atomicfile.WriteBytes(n.getSeedsPath(), seeds, 0o600); err != nil {
+		if err := atomicfile.WriteBytes(n.Config.GetSeedsPath(), seeds, 0o600); err != nil {
 			errorLog.Do(func() { n.Logger.Warn("cannot save the seeds", "error", err) })
 		} else {
 			savedSeeds = seeds

@@ -35,7 +35,7 @@ func (t *Template) InitializeNode(directory string, settings *config.Node, owner
 	if t.settings.Shard != settings.Shard {
 		return nil, fmt.Errorf("the template is for shard %d, the new node is on shard %d", t.settings.Shard, settings.Shard)
 	}
-	settings.Seeds = t.settings.Seeds
+	settings.Seeds, _ = t.settings.LoadSeeds() // Another user's signer directory is unreadable, which leaves the configured seeds.
 	if owner != nil {
 		settings.Followers = t.settings.Followers
 	} else {
