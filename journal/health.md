@@ -19,7 +19,7 @@ The first three options were rejected by reading the protocol, and were not buil
 | Option | Why not |
 | --- | --- |
 | Signers of certificates | A certificate holds the first quorum, so up to a third of healthy stake is in none. The first guess was that presence at least proves voting. It does not: a member signs a *finalize* vote for any notarized view without executing the block, so one with a slow clock or an old release can be in every certificate. |
-| Votes that each validator receives | Votes go only to the leader, and 16 of 25 members never lead. Gateways receive none. Broadcasting votes costs n² messages per block. |
+| Votes that each validator receives | Votes go only to the leader, and most members never lead. Gateways receive none. Broadcasting votes costs n² messages per block. |
 | More flags in the consensus heartbeat | A flag covers only the causes that somebody thought of, and gateways get no heartbeats. |
 | **A report with the member's newest notarize vote** | Chosen. That vote needs the block's execution, so it fails for any cause, known or not. |
 
