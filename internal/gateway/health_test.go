@@ -98,8 +98,9 @@ func TestGatewaysOfBothTiersExplainAStallAndStayReady(t *testing.T) {
 	c.stopNodes(c.ListNodes(devnet.RoleValidator)[:2]...)
 	for _, node := range c.gateways[:2] {
 		c.waitForStatus(node, func(status *api.GetStatusResponse) bool {
-			return len(status.GetConditions()) == 1 &&
-				strings.HasSuffix(status.GetConditions()[0].GetMessage(), "it lacks validator-0-0 (unreachable), validator-0-1 (unreachable)")
+			conditions := status.GetConditions()
+			return len(conditions) == 1 &&
+				strings.HasSuffix(conditions[0].GetMessage(), "it lacks validator-0-0 (unreachable), validator-0-1 (unreachable)")
 		})
 		require.Regexp(t, "^200", c.fetchAdmin(node, "/readyz"))
 	}
@@ -166,8 +167,8 @@ func TestAlertsDashboardAndManualMatchTheExportedMetrics(t *testing.T) {
 			require.Regexp(t, "(?m)^"+selector[1]+"[{ ]", metrics, "%s queries the unknown metric %s", path, selector[1])
 			for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
 				for value := range strings.SplitSeq(matcher[3], "|") {
-					isExported := regexp.MustCompile("(?m)^" + selector[1] + `\{.*\b` + matcher[1] + `="` + value + `"`).MatchString(metrics)
-					require.True(t, isExported || matcher[1] == "instance", "%s: %s matches no series", path, selector[0])
+					series := regexp.MustCompile("(?m)^" + selector[1] + `\{.*\b` + matcher[1] + `="` + value + `"`)
+					require.True(t, series.MatchString(metrics) || matcher[1] == "instance", "%s: %s matches no series", path, selector[0])
 				}
 			}
 		}

@@ -48,7 +48,8 @@ func TestEjectedValidatorErasesItsKeyOnceTheNextCommitteeHasFinalizedABlock(t *t
 		vote := protocol.Vote{Network: reference.Network.ID, View: 7, Kind: protocol.VoteNotarize, HeaderHash: protocol.Hash{block}}
 		return reference.Network.SignVote(vote, &reference.State.Head().Committee.Document, ejectedIndex)
 	}
-	reference.AppendBlock(protocol.Body{Notices: []protocol.Notice{{Evidence: &protocol.Evidence{First: signVote(1), Second: signVote(2)}}}})
+	evidence := &protocol.Evidence{First: signVote(1), Second: signVote(2)}
+	reference.AppendBlock(protocol.Body{Notices: []protocol.Notice{{Evidence: evidence}}})
 	requireState(ejectedIndex, true, true)
 	reference.CloseEpoch()
 	requireState(ejectedIndex, true, true)
