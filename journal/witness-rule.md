@@ -34,6 +34,8 @@ The chosen rule moves the burden to the source. A witness can only add a *verifi
 honest source can always link two true pages. A fork cannot be linked with a true document after its start. Nothing is added to a
 wake-up in which both witnesses agree: the virtual-time test still counts two round trips and one chain.
 
+The claim about links was at first false for hops: see finding 1 of [the payment check](payment-check.md).
+
 A gateway of another shard proves the document that its shard's state records, through its own shard's chain. That needed no new request.
 The price is that leaked keys of *that* shard can make a wallet refuse this one until it restarts, if such a gateway is asked at all.
 
