@@ -53,6 +53,9 @@ The default size of 1,500 keys passed three times on 2 busy cores, in 17 to 23 s
 The last was at first seeded in the light client. The devnet's own start-up check then failed, which showed nothing about this checker.
 The test kills no validator or gateway, and has no lying gateway: the simulator and the tests of `client` have those.
 
+The benchmark's history check was given two ledger bugs once, by hand: no check of the recent keys, and no check for a stale point. The tests in
+`cmd/nalora-bench/keys_test.go` reported `EXACTLY-ONCE` and `FINALITY` as violated for both.
+
 ## Commands and upgrades
 
 All 19 reproducers of the payment and client faults of version 1 pass. One case among them, the heading `Reference No.`, now passes only because its file name
@@ -67,6 +70,9 @@ also from a backup of version 1, and wallets of version 1 woke, verified and pai
 | --- | --- | --- | --- |
 | At once, before the fix of finding 2 | 150,000 | Imported, and paid once when repeated | 16,583 |
 | After 10 minutes, with the fix | 60,000 | Cancelled | 200, all for the proxy's keys |
+
+Ten more upgrades followed a SIGKILL of all nodes of version 1 at a random time of a payout of 30,000 rows, to payees on both shards. Seven kills fell within the
+payout. Every row was paid once, and no node logged an error. The logs do not show whether a kill left a block notarized and not final.
 
 ## Findings
 
@@ -104,3 +110,4 @@ Not fixed, and found by reading except the last:
 | `client/account_test.go`, `files_test.go`, `lightclient/result_test.go`, the proxy's tests | Only tests of deleted code are gone. The fault test covers what the key store's test did. |
 | `web/test/devnet.js` | Stricter in three files. Had lost `exists` of an absent account. Restored. |
 | The browser's evidence test, and the mock's closing hash | As strict. The mock now answers an open epoch at once, as the gateway does. |
+| The chain's newer format and committed samples, the protocol version's quorum, the ledger's samples | As strict or stricter. The samples of version 1 are byte for byte the same. |
