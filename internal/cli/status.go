@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -79,16 +78,17 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 		if hasGateway[shard] {
 			status := &shardStatus{Shard: shard, State: shardUnavailable}
 			statuses = append(statuses, status)
-			fetches.Go(func() { status.fetchHeader(ctx, connection) })
-			fetches.Go(func() { status.Report = fetchBestReport(ctx, network, shard) })
+			fetches.Go(func() {
+				status.fetchHeader(ctx, connection)
+				// A stall can end, or use up the timeout, while the header is fetched.
+				status.Report = fetchBestReport(context.WithoutCancel(ctx), network, shard)
+				if status.Report.showsStall(status.Height) {
+					status.State, status.Error = shardStalled, cmp.Or(status.Error, "a gateway reports a stall")
+				}
+			})
 		}
 	}
 	fetches.Wait()
-	for _, status := range statuses {
-		if status.Report != nil && status.State != shardUnavailable && health.HasSeverity(status.Report.Conditions, health.SeverityStall) {
-			status.State, status.Error = shardStalled, cmp.Or(status.Error, "a gateway reports a stall")
-		}
-	}
 	return statuses
 }
 
@@ -130,7 +130,7 @@ func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, sta
 		if status.Error != "" {
 			failures = append(failures, fmt.Errorf("shard %d: %s", status.Shard, status.Error))
 		}
-		if status.State == shardUnavailable {
+		if status.Height == 0 {
 			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\t\n", status.Shard, status.State)
 			continue
 		}

@@ -8,12 +8,12 @@ import (
 	"time"
 	"unicode"
 
+	"connectrpc.com/connect"
+
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/protocol"
-
-	"connectrpc.com/connect"
 )
 
 const (
@@ -24,6 +24,7 @@ const (
 // gatewayReport is one gateway's view of its shard. No signature covers it.
 type gatewayReport struct {
 	URL         string             `json:"url"`
+	Height      uint64             `json:"height"`
 	OnlineStake uint64             `json:"online_stake,string"`
 	TotalStake  uint64             `json:"total_stake,string"`
 	Conditions  []health.Condition `json:"conditions,omitzero"`
@@ -58,7 +59,8 @@ func fetchReport(ctx context.Context, network protocol.NetworkID, gateway client
 		return nil
 	}
 	report := &gatewayReport{
-		URL: gateway.URL, OnlineStake: status.GetOnlineStake(), TotalStake: status.GetTotalStake(),
+		URL: gateway.URL, Height: status.GetHeader().GetHeight(),
+		OnlineStake: status.GetOnlineStake(), TotalStake: status.GetTotalStake(),
 		Conditions: convertConditions(status.GetConditions()),
 	}
 	for _, member := range status.GetMembers() {
@@ -83,6 +85,11 @@ func convertConditions(conditions []*api.Condition) (converted []health.Conditio
 		})
 	}
 	return converted
+}
+
+// showsStall accepts a nil report. A verified block above the report's height disproves its stall.
+func (r *gatewayReport) showsStall(verifiedHeight uint64) bool {
+	return r != nil && r.Height >= verifiedHeight && health.HasSeverity(r.Conditions, health.SeverityStall)
 }
 
 // formatVotingShare accepts a nil report.

@@ -102,6 +102,9 @@ func (m *Monitor) ObserveCommit(now time.Time, tip *protocol.CertifiedHeader) {
 	if m.records[m.config.Self] != nil && !m.wasAble {
 		m.advanceTick()
 	}
+	if m.committee != nil && m.isStalled(now) { // Nobody may see the new block together with the stall.
+		m.config.Publish(now, m.GetSummary(now))
+	}
 	if m.committee == nil || m.committee.Document.Epoch != tip.Header.Epoch || now.Sub(tip.Header.Time.Time()) > reportTimeout {
 		return
 	}

@@ -340,3 +340,16 @@ func TestEarlierCertificateOfTheNewestBlockIsNoLag(t *testing.T) {
 	s.advanceTime(2 * maxLag)
 	require.Equal(t, []Code{CodeQuorumLost}, s.gateway.listCodes())
 }
+
+func TestEndOfAStallIsPublishedWithItsFirstBlock(t *testing.T) {
+	s := newTestShard(t)
+	var published *Summary
+	s.gateway.config.Publish = func(_ time.Time, summary *Summary) { published = summary }
+	s.members[2].isNotVoting, s.members[3].isNotVoting = true, true
+	s.advanceTime(2 * stallTimeout)
+	require.True(t, HasSeverity(published.Conditions, SeverityStall))
+	s.members[2].isNotVoting = false
+	s.certifyBlock()
+	require.Empty(t, published.Conditions)
+	require.EqualValues(t, 40, published.OnlineStake, "the votes for the last block before the stall are still recent")
+}

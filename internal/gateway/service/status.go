@@ -23,6 +23,7 @@ const (
 type statusCache struct {
 	mutex    sync.Mutex
 	view     *follower.View
+	summary  *health.Summary
 	builtAt  time.Time
 	response *api.GetStatusResponse
 	// responseWithMembers is built on the first request for it.
@@ -33,24 +34,25 @@ type statusCache struct {
 func (s *Service) GetStatus(_ context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	s.status.mutex.Lock()
 	defer s.status.mutex.Unlock()
-	if now, view := time.Now(), s.config.Follower.GetView(); view != s.status.view || now.Sub(s.status.builtAt) > statusLifetime {
-		s.status.view = view
+	now, view, summary := time.Now(), s.config.Follower.GetView(), s.config.GetHealth()
+	if view != s.status.view || summary != s.status.summary || now.Sub(s.status.builtAt) > statusLifetime {
+		s.status.view, s.status.summary = view, summary
 		s.status.builtAt = now
-		s.status.response, s.status.responseWithMembers = s.buildStatus(now, view), nil
+		s.status.response, s.status.responseWithMembers = s.buildStatus(now, view, summary), nil
 	}
 	if !request.GetIncludeMembers() {
 		return s.status.response, nil
 	}
 	if s.status.responseWithMembers == nil {
 		s.status.responseWithMembers = proto.CloneOf(s.status.response)
-		s.status.responseWithMembers.Members = convertMembers(s.config.GetHealth().Members)
+		s.status.responseWithMembers.Members = convertMembers(summary.Members)
 	}
 	return s.status.responseWithMembers, nil
 }
 
-func (s *Service) buildStatus(now time.Time, view *follower.View) *api.GetStatusResponse {
+func (s *Service) buildStatus(now time.Time, view *follower.View, summary *health.Summary) *api.GetStatusResponse {
 	document := &view.Version.Committee.Document
-	views, summary := s.config.Follower.ListViews(0), s.config.GetHealth()
+	views := s.config.Follower.ListViews(0)
 	status := &api.GetStatusResponse{
 		NetworkId: s.network.String(), NetworkName: s.config.Genesis.Name, ShardCount: uint32(len(s.config.Genesis.Shards)),
 		Header: summarizeHeader(&view.Tip.Header), CertifiedHeader: codec.Encode(view.Tip), NowUs: now.UnixMicro(),
