@@ -28,7 +28,7 @@ exceeds 3 s for 30 MB if the quorum needs this node and its first source is faul
 ### Serving
 
 The first version bounded only concurrency: three requests per peer, and two running. On one-core machines, eight validators that each sent 500 requests a second
-then kept a shard from certifying for 5.9 s, since two jobs are enough to take the core. Now all requesters share 24 MiB/s.
+then kept a shard from certifying for 5.9 s, since two jobs are enough to take the core. Now all requesters share 24 MiB/s, and the same flood gave a longest gap of 513 ms and a p99 of 722 ms.
 
 Serving the lowest usage first was not enough. Between two requests of a joiner, flooders spent the budget again, and on a virtual clock its small snapshot missed a limit of 2 s.
 So each requester also leaves as much of the burst as it has used. Charging a job's wall time was rejected, because that includes the wait for a busy event loop.
@@ -43,6 +43,8 @@ A member that withholds entries looks idle, and was replaced only after 20 to 40
 | Probe all members when a channel is quiet | 375 connections per leader on an idle network. |
 | A leader that finds overdue entries becomes a carrier | After a stall, every leader would download the whole window. |
 | **Standby subscriptions that the source answers only with overdue entries** | Chosen. It uses a connection that is open anyway, compares no clocks, and replaced the rules on block age and duty length. |
+
+The 1.7 s add to other delays. In the simulator, eight censoring leaders of an idle shard that were also its carriers delayed a credit by 3.3 s.
 
 One interval of 120 ms replaced those of 50 and 120 ms. Slices of 512 entries or more do not wait.
 
@@ -75,8 +77,10 @@ The changes of this file and of `peer-admission.md` together, against their pare
 | `peak-small` at 6,000/s: validator CPU per transfer | 63, 51, 64 µs | 64, 51, 70 µs |
 | The same: cross-shard p99 | 698, 635, 499 ms | 581, 731, 500 ms |
 | `overload` with 4 validators at 100,000/s for 8 s: settled per second | 98,184, 95,067, 94,641 | 93,826, 93,370, 93,351 |
+| The same, pinned, in the opposite order, at a load average of 20 | 98,533, 97,398, 98,858 | 97,314, 98,449, 98,419 |
 
-The last row is 1 to 4% lower in every pair. The cause is not known, and three runs on that machine do not separate it from noise.
+The first three pairs looked like a loss of 1 to 4%, and the new inbound queues were the suspect. The repeat shows no difference, and the old event loop with the
+other changes gave 98,118, 90,047 and 98,768. Validators used 0.7 to 0.9 of a core in the repeat, so this is near saturation, not beyond it.
 
 ## Rules and their tests
 
