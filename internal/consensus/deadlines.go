@@ -21,13 +21,22 @@ func (e *Engine) getDueTime() time.Time {
 }
 
 // isOverdue reports whether a block has been due for so long that every leader must get its turn.
-func (e *Engine) isOverdue(now time.Time) bool {
-	return now.Sub(e.getDueTime()) >= e.timing.getOverdueDelay(len(e.epoch.leaderIndexes))
+func (e *Engine) isOverdue(now time.Time) bool { return !now.Before(e.getOverdueTime()) }
+
+func (e *Engine) getOverdueTime() time.Time {
+	return e.getDueTime().Add(e.timing.getOverdueDelay(len(e.epoch.leaderIndexes)))
 }
 
-// getViewDeadline returns when the current view times out. Nothing that its leader sends postpones it.
+// getViewDeadline returns when the current view times out. Nothing that its leader sends postpones it. Until a view has
+// timed out, each has a whole grace period too, as far as that ends before a block is overdue. So skipped views and
+// delayed work do not shorten an honest leader's view, and the bound stays the same.
 func (e *Engine) getViewDeadline() time.Time {
-	return peer.PickLatest(e.epoch.round.enteredAt, e.getDueTime()).Add(e.timing.getViewTimeout())
+	epoch, dueAt, timeout, gracePeriod := e.epoch, e.getDueTime(), e.timing.getViewTimeout(), e.timing.getGracePeriod()
+	deadline := peer.PickLatest(epoch.round.enteredAt, dueAt).Add(timeout)
+	if epoch.timedOutAt.After(dueAt) {
+		return deadline
+	}
+	return peer.PickLatest(deadline, peer.PickEarliest(epoch.round.enteredAt.Add(gracePeriod+timeout), e.getOverdueTime()))
 }
 
 // getViewDuration returns the time that the current view has for a block.

@@ -34,7 +34,7 @@ func TestIdleLeaderExtendsABlockThatCannotBeFinalized(t *testing.T) {
 func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.getDelay = fixDelay(200 * time.Millisecond)
-	c.RunFor(pingInterval / 2)
+	c.RunFor(pingInterval * 3 / 4)
 	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), 1200*time.Millisecond)
 	c.getDelay = fixDelay(time.Millisecond)
 	c.RunFor(pingInterval + time.Second)
@@ -91,4 +91,19 @@ func TestWorkThatNoLeaderHasDoesNotLengthenTheTurnsOfFaultyLeaders(t *testing.T)
 	}
 	gap, _ := c.measureWorkGap(6 * time.Second)
 	assert.Less(t, gap, 2*time.Second)
+}
+
+func TestSkippedViewsDoNotShortenTheViewOfAnHonestLeader(t *testing.T) {
+	c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+	c.killNodes(c.nodes[:faultyCount]...)
+	c.requireBlocks(3, 3*time.Second)
+	c.waitForTurn(c.nodes[faultyCount])
+	assert.Greater(t, c.nodes[24].getStatus().ViewDuration, BaseGracePeriod+minViewTimeout)
+}
+
+func TestOnlyTheFirstTimeoutIncludesTheGracePeriod(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[0])
+	c.nodes[0].isStuck, c.nodes[1].isStuck = true, true
+	assert.Less(t, c.requireBlocks(2, 2*time.Second), BaseGracePeriod+2*minViewTimeout+testBlockInterval)
 }

@@ -26,7 +26,8 @@ type reputation struct {
 	remainingTurns int           // The turns in which it is skipped.
 	// lastDelay is the duration of its last turn if that has demoted it, and otherwise zero.
 	lastDelay     time.Duration
-	goodTurnCount int // Its quick turns since the last demotion.
+	hasFailed     bool // It was demoted for a turn without a useful block, and has had none since.
+	goodTurnCount int  // Its quick turns since the last demotion.
 }
 
 // inheritReputations keeps a demoted leader from costing another timeout in a new epoch.
@@ -38,10 +39,22 @@ func (s *epochState) inheritReputations(previous *epochState) {
 	}
 }
 
-// demoteLeader skips leader for a growing number of turns. It also skips the other leaders on probation for a short time,
-// so that faulty leaders that fail together cost one timeout at a time, and not one each in a row.
-func (s *epochState) demoteLeader(leader *reputation) {
-	*leader = reputation{level: min(leader.level+1, maxDemotionLevel), remainingTurns: baseDemotionTurns}
+// getRank orders demoted leaders: one that is merely slow is better than one that has failed, and then the level decides.
+func (r *reputation) getRank() int {
+	if r.hasFailed {
+		return maxDemotionLevel + r.level
+	}
+	return r.level
+}
+
+// demoteLeader skips leader for a number of turns that grows unless it is still demoted. It also skips the other leaders on
+// probation for a short time, so that faulty leaders that fail together cost one timeout at a time, and not one each in a row.
+func (s *epochState) demoteLeader(leader *reputation, hasFailed bool) {
+	level := leader.level
+	if leader.remainingTurns == 0 {
+		level = min(level+1, maxDemotionLevel)
+	}
+	*leader = reputation{level: level, remainingTurns: baseDemotionTurns, hasFailed: hasFailed}
 	for range leader.level {
 		leader.remainingTurns *= demotionGrowth
 	}
@@ -75,21 +88,22 @@ func (e *Engine) computeTurnDebt(now time.Time, isNotarized bool) time.Duration 
 	return delay - allowance
 }
 
-// getDebtLimit returns the debt that demotes the leader of the current view.
-func (e *Engine) getDebtLimit(now time.Time) time.Duration {
+// isLastLeader reports whether every leader but that of the current view is demoted or unable.
+func (e *Engine) isLastLeader(now time.Time) bool {
 	epoch := e.epoch
 	for view := epoch.view + 1; view < epoch.view+uint64(len(epoch.leaderIndexes)); view++ {
 		if index := epoch.getLeaderIndex(view); e.canLead(now, index, view) && epoch.members[index].reputation.remainingTurns == 0 {
-			return e.timing.getTurnAllowance()
+			return false
 		}
 	}
-	return lastLeaderDebtFactor * e.timing.getTurnAllowance()
+	return true
 }
 
 func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool) {
 	record, allowance := &leader.reputation, e.timing.getTurnAllowance()
 	record.remainingTurns, record.lastDelay = max(record.remainingTurns-1, 0), 0
-	turnDebt := e.computeTurnDebt(now, isNotarized)
+	turnDebt, isUseful := e.computeTurnDebt(now, isNotarized), isNotarized && !e.epoch.round.execution.OmitsWork
+	record.hasFailed = record.hasFailed && !isUseful
 	record.debt = max(record.debt+turnDebt, 0)
 	if isNotarized && turnDebt <= 0 { // If this validator has skipped the leader, the others have not.
 		record.remainingTurns = 0
@@ -97,11 +111,11 @@ func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool
 			record.level = 0
 		}
 	}
-	if record.debt < e.getDebtLimit(now) {
+	if record.debt < allowance || (record.debt < lastLeaderDebtFactor*allowance && record.remainingTurns == 0 && e.isLastLeader(now)) {
 		return
 	}
 	wasDemoted := record.remainingTurns > 0
-	e.epoch.demoteLeader(record)
+	e.epoch.demoteLeader(record, !isUseful)
 	if wasDemoted {
 		return
 	}

@@ -179,3 +179,19 @@ func TestPausesDoNotDemoteTheLastLeaderInGoodStanding(t *testing.T) {
 	assert.Less(t, gap, 700*time.Millisecond)
 	assert.Zero(t, c.nodes[24].getReputation(c.nodes[faultyCount]).level)
 }
+
+func TestSlowLeaderLeadsBeforeOneThatHasFailed(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.nodes[0].isStuck, c.nodes[1].proposalDelay = true, 200*time.Millisecond
+	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes...)
+	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes...)
+	c.requireBlocks(3, 3*time.Second)
+	assert.Less(t, c.requireBlocks(5, 5*time.Second), BaseGracePeriod+testBlockInterval)
+}
+
+func TestTurnsDuringADemotionDoNotRaiseItsLevel(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.nodes[0].isStuck, c.nodes[1].isStuck = true, true
+	c.RunFor(3 * time.Second)
+	assert.Equal(t, 1, c.nodes[3].getReputation(c.nodes[0]).level)
+}

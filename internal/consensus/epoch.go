@@ -34,7 +34,8 @@ type epochState struct {
 	waitingSince time.Time // The last result of Application.GetWaitingSince.
 	// unfinalizedSince is the time since which a notarized block, or a new epoch, has been waiting for a finalization.
 	unfinalizedSince time.Time
-	overdueViewCount int // The views that have ended since the next block became overdue.
+	timedOutAt       time.Time // The last view timeout.
+	overdueViewCount int       // The views that have ended since the next block became overdue.
 
 	proberFenceView uint64          // The newest prober recovers once a block above this view is finalized.
 	probers         fetch.Penalties // Have set proberFenceView recently.

@@ -9,7 +9,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const unusableRank = maxDemotionLevel + 1
+const unusableRank = 2*maxDemotionLevel + 1
 
 // ListLeaderIndexes returns the indexes of the heaviest third of the members, by descending stake and then
 // ascending index. View v is led by element (v-1) modulo their count. They hold at least a third of the
@@ -39,7 +39,7 @@ func (e *Engine) canLead(now time.Time, memberIndex int, view uint64) bool {
 	return status.CanPropose && status.isActiveIn(view) && e.isOnline(now, memberIndex)
 }
 
-// rankLeader returns 0 for a leader of view that this validator has no reason to skip, its demotion level for a demoted
+// rankLeader returns 0 for a leader of view that this validator has no reason to skip, the rank of its reputation for a demoted
 // one, and unusableRank for one that cannot lead. Demotions do not count while a block is overdue, so nothing that a
 // faulty member controls can keep an honest leader from its turn for longer.
 func (e *Engine) rankLeader(now time.Time, view uint64) int {
@@ -48,7 +48,7 @@ func (e *Engine) rankLeader(now time.Time, view uint64) int {
 	case !e.canLead(now, index, view):
 		return unusableRank
 	case reputation.remainingTurns > 0 && !e.isOverdue(now):
-		return reputation.level
+		return reputation.getRank()
 	}
 	return 0
 }

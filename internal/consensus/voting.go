@@ -110,6 +110,7 @@ func (e *Engine) nullifyIfDue(now time.Time) {
 	}
 	hasTimedOut := e.isActiveIn(epoch.view) && e.pollDeadline(now, e.getViewDeadline())
 	if hasTimedOut {
+		epoch.timedOutAt = now
 		e.nextPingAt = now // The round trip may have grown.
 	}
 	if hasTimedOut || e.shouldNullifyEarly(now) {
