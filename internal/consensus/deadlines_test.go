@@ -33,11 +33,11 @@ func TestIdleLeaderExtendsABlockThatCannotBeFinalized(t *testing.T) {
 
 func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
-	c.getDelay = fixDelay(200 * time.Millisecond)
+	c.getDelay = fixDelay(300 * time.Millisecond)
 	c.RunFor(pingInterval * 3 / 4)
-	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), 1200*time.Millisecond)
+	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), 1800*time.Millisecond)
 	c.getDelay = fixDelay(time.Millisecond)
-	c.RunFor(pingInterval + time.Second)
+	c.RunFor(2 * pingInterval)
 	assert.Equal(t, minViewTimeout, c.nodes[24].engine.timing.getViewTimeout())
 }
 

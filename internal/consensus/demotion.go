@@ -22,7 +22,7 @@ const (
 // reputation is what this validator has observed of one leader's turns. It rests on no other leader's turn and on no claim.
 type reputation struct {
 	debt           time.Duration // The delay of its recent turns beyond their allowance.
-	level          int           // The number of its demotions, up to maxDemotionLevel. Zero after the probation.
+	level          int           // From 1 to maxDemotionLevel from a demotion to the end of the probation, and otherwise zero.
 	remainingTurns int           // The turns in which it is skipped.
 	// lastDelay is the duration of its last turn if that has demoted it, and otherwise zero.
 	lastDelay     time.Duration
@@ -47,17 +47,20 @@ func (r *reputation) getRank() int {
 	return r.level
 }
 
-// demoteLeader skips leader for a number of turns that grows unless it is still demoted. It also skips the other leaders on
-// probation for a short time, so that faulty leaders that fail together cost one timeout at a time, and not one each in a row.
+// demoteLeader skips leader for a number of turns that grows with each failure after a demotion has ended. It does not grow
+// for slow turns, which a gateway's flood can cause. It also skips the other leaders on probation for a short time, so that
+// faulty leaders that fail together cost one timeout at a time, and not one each in a row.
 func (s *epochState) demoteLeader(leader *reputation, hasFailed bool) {
-	level := leader.level
-	if leader.remainingTurns == 0 {
-		level = min(level+1, maxDemotionLevel)
+	level, turnCount := max(leader.level, 1), baseDemotionTurns*demotionGrowth
+	if hasFailed {
+		if leader.remainingTurns == 0 {
+			level = min(leader.level+1, maxDemotionLevel)
+		}
+		for range level - 1 {
+			turnCount *= demotionGrowth
+		}
 	}
-	*leader = reputation{level: level, remainingTurns: baseDemotionTurns, hasFailed: hasFailed}
-	for range leader.level {
-		leader.remainingTurns *= demotionGrowth
-	}
+	*leader = reputation{level: level, remainingTurns: max(turnCount, leader.remainingTurns), hasFailed: hasFailed}
 	for _, index := range s.leaderIndexes {
 		if other := &s.members[index].reputation; other.level > 0 {
 			other.remainingTurns = max(other.remainingTurns, baseDemotionTurns)

@@ -185,8 +185,8 @@ func TestSlowLeaderLeadsBeforeOneThatHasFailed(t *testing.T) {
 	c.nodes[0].isStuck, c.nodes[1].proposalDelay = true, 200*time.Millisecond
 	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes...)
 	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes...)
-	c.requireBlocks(3, 3*time.Second)
-	assert.Less(t, c.requireBlocks(5, 5*time.Second), BaseGracePeriod+testBlockInterval)
+	c.RunFor(2 * time.Second) // Node 0 gets one turn, and fails.
+	assert.Less(t, c.requireBlocks(10, 5*time.Second), BaseGracePeriod+testBlockInterval)
 }
 
 func TestTurnsDuringADemotionDoNotRaiseItsLevel(t *testing.T) {
@@ -194,4 +194,14 @@ func TestTurnsDuringADemotionDoNotRaiseItsLevel(t *testing.T) {
 	c.nodes[0].isStuck, c.nodes[1].isStuck = true, true
 	c.RunFor(3 * time.Second)
 	assert.Equal(t, 1, c.nodes[3].getReputation(c.nodes[0]).level)
+}
+
+func TestSlowTurnsDoNotLengthenADemotion(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.nodes[0].proposalDelay = 190 * time.Millisecond
+	for range 2 {
+		c.requireDemotion(c.nodes[0], time.Second)
+		assert.Equal(t, 64, c.nodes[3].getReputation(c.nodes[0]).remainingTurns)
+		require.True(t, c.RunUntil(time.Minute, func() bool { return !c.isDemoted(c.nodes[0]) }))
+	}
 }

@@ -29,6 +29,7 @@ type blockLimit struct {
 	executedShare float64 // Of the proposal of the current view.
 	epoch, view   uint64
 	enteredAt     time.Time
+	isShortView   bool // The current view has no grace period, unlike those that have shown share to be safe.
 	isOwnView     bool
 	viewDuration  time.Duration // The last consensus.Status.ViewDuration of the current view.
 }
@@ -38,11 +39,18 @@ func newBlockLimit() blockLimit { return blockLimit{share: minBlockShare} }
 // recordOwnProposal times the current view from now, because the wait for work says nothing about the block.
 func (l *blockLimit) recordOwnProposal(now time.Time) { l.enteredAt, l.isOwnView = now, true }
 
-func (l *blockLimit) getCostLimit() int {
-	return max(mempool.MaxBatchCost, int(l.share*mempool.MaxProposalCost))
+func (l *blockLimit) getShare() float64 {
+	if l.isShortView {
+		return min(l.share, defaultBlockShare)
+	}
+	return l.share
 }
 
-func (l *blockLimit) getCreditLimit() int { return int(l.share * relay.MaxCreditLimit) }
+func (l *blockLimit) getCostLimit() int {
+	return max(mempool.MaxBatchCost, int(l.getShare()*mempool.MaxProposalCost))
+}
+
+func (l *blockLimit) getCreditLimit() int { return int(l.getShare() * relay.MaxCreditLimit) }
 
 func (l *blockLimit) recordExecution(batchCost, creditCount int) {
 	l.executedShare = max(float64(batchCost)/mempool.MaxProposalCost, float64(creditCount)/relay.MaxCreditLimit)
@@ -53,7 +61,7 @@ func (l *blockLimit) recordExecution(batchCost, creditCount int) {
 // block has shown to be safe, and after an own one at least towards defaultBlockShare.
 func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
 	viewDuration, elapsed := l.viewDuration, max(now.Sub(l.enteredAt), time.Millisecond)
-	l.viewDuration = status.ViewDuration
+	l.viewDuration, l.isShortView = status.ViewDuration, status.ViewDuration < status.GracePeriod
 	if status.Epoch == l.epoch && status.View == l.view {
 		return
 	}
@@ -69,7 +77,7 @@ func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
 	default:
 		l.share = max(l.share*slack, min(l.share, defaultBlockShare))
 	}
-	*l = blockLimit{
-		share: min(max(l.share, minBlockShare), 1), epoch: status.Epoch, view: status.View, enteredAt: now, viewDuration: status.ViewDuration,
-	}
+	l.share = min(max(l.share, minBlockShare), 1)
+	l.epoch, l.view, l.enteredAt = status.Epoch, status.View, now
+	l.executedShare, l.isOwnView = 0, false
 }

@@ -75,3 +75,10 @@ func TestSlowViewsOfOtherLeadersLeaveRoomForARotationOfTransfers(t *testing.T) {
 	}
 	require.Equal(t, mempool.MaxProposalCost/2, model.getCostLimit())
 }
+
+func TestViewWithoutAGracePeriodHasASmallerBlock(t *testing.T) {
+	model := newLimitModel()
+	model.runFullViews(3, 10*time.Millisecond, 10*time.Microsecond)
+	model.observeView(model.now, &consensus.Status{View: model.view, ViewDuration: testViewTimeout / 3, GracePeriod: testViewTimeout / 2})
+	require.Equal(t, mempool.MaxProposalCost/2, model.getCostLimit())
+}
