@@ -107,7 +107,7 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 		}
 		watchdog.Stop() // A slow handleEntry is not the gateway's failure.
 		timeout := time.Until(deadline) + time.Duration(len(message.GetReceipts())+1)*timeoutPerEntry
-		if timeout > entryTimeout || len(message.GetReceiptProof()) == 0 {
+		if timeout > entryTimeout || len(message.GetReceiptProof())+len(message.GetReceipts()) == 0 {
 			timeout = entryTimeout
 		}
 		if err := r.handleMessage(ctx, source, message); err != nil || r.isDone {
@@ -121,24 +121,40 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 	return errEntriesEnded
 }
 
-func (r *entryReader) handleMessage(ctx context.Context, source *lightclient.Gateway, message *api.StreamEntriesResponse) error {
+// verifyMessage returns the entries of a message. It returns none for the proof that there are no more.
+func (r *entryReader) verifyMessage(
+	ctx context.Context, source *lightclient.Gateway, message *api.StreamEntriesResponse,
+) ([]protocol.Receipt, error) {
 	client, address := r.account.client, r.account.config.Address
-	if len(message.GetReceiptProof()) == 0 {
-		view := &protocol.AccountView{}
-		if err := codec.Decode(message.GetAccountView(), view); err != nil {
-			return err
+	if len(message.GetReceiptProof()) > 0 {
+		proof, err := client.verifyReceipts(ctx, source, message.GetReceiptProof())
+		if err != nil {
+			return nil, err
 		}
-		if !r.isFollowing {
-			return errEntriesEnded
-		}
-		return client.verifier.VerifyEntryCount(ctx, source, view, address, r.sequence)
+		return lightclient.VerifyEntries(address, message.GetReceipts(), &proof.Receipts[0])
 	}
-	proof, err := client.verifyReceipts(ctx, source, message.GetReceiptProof())
-	if err != nil {
-		return err
+	view := &protocol.AccountView{}
+	switch err := codec.Decode(message.GetAccountView(), view); {
+	case err != nil:
+		return nil, err
+	case len(message.GetReceipts()) == 0 && r.isFollowing:
+		return nil, client.verifier.VerifyEntryCount(ctx, source, view, address, r.sequence)
+	case len(message.GetReceipts()) != 1:
+		return nil, errEntriesEnded
 	}
-	entries, err := lightclient.VerifyEntries(address, message.GetReceipts(), &proof.Receipts[0])
+	if err := client.verifier.VerifyHeader(ctx, source, &view.Header); err != nil {
+		return nil, err
+	}
+	newest, err := lightclient.VerifyNewestEntry(view, address, message.GetReceipts()[0])
 	if err != nil {
+		return nil, err
+	}
+	return []protocol.Receipt{*newest}, nil
+}
+
+func (r *entryReader) handleMessage(ctx context.Context, source *lightclient.Gateway, message *api.StreamEntriesResponse) error {
+	entries, err := r.verifyMessage(ctx, source, message)
+	if len(entries) == 0 {
 		return err
 	}
 	// An entry before the period's start proves that nothing which it skips belongs to the period.

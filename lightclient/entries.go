@@ -35,6 +35,20 @@ func VerifyEntries(address protocol.Address, encoded [][]byte, last *protocol.Re
 	return entries, nil
 }
 
+// VerifyNewestEntry checks that encoded is the newest entry of address in view, except for the header's certificate. A
+// gateway proves an entry in this way once its retention has deleted the entry's block.
+func VerifyNewestEntry(view *protocol.AccountView, address protocol.Address, encoded []byte) (*protocol.Receipt, error) {
+	account, err := view.Account.Verify(&view.Header.Header, address)
+	if err != nil {
+		return nil, err
+	}
+	if account == nil || account.EntryHash != sha256.Sum256(encoded) {
+		return nil, fmt.Errorf("%w: the newest entry of %s has another hash", ErrIncomplete, address)
+	}
+	entry := new(protocol.Receipt)
+	return entry, codec.Decode(encoded, entry)
+}
+
 // VerifyEntryCount checks that address has exactly entryCount entries under a current header.
 func (c *Client) VerifyEntryCount(
 	ctx context.Context, source *Gateway, view *protocol.AccountView, address protocol.Address, entryCount uint64,

@@ -1,7 +1,7 @@
 // Package audit verifies the stored chains of some or all shards without trusting the nodes that wrote them.
 //
 // For each shard it follows the stake documents from the genesis, verifies every stored block's
-// certificate and signatures, and re-executes the blocks. It then compares both ends of each channel,
+// certificate, signatures and ancestry of the tip, and re-executes the blocks. It then compares both ends of each channel,
 // so that money in flight is accounted for by debits that really exist, and adds up the supply.
 package audit
 
@@ -23,7 +23,11 @@ var ErrViolation = errors.New("audit failed")
 
 // Report is the result of an audit that passed. Held + InFlight - CreditedLater + NetExported equals Supply.
 type Report struct {
-	Shards []ShardReport `json:"shards"`
+	Network     protocol.NetworkID `json:"network"`
+	NetworkName string             `json:"network_name"`
+	Shards      []ShardReport      `json:"shards"`
+	// Unchecked describes what the audited data did not allow to verify.
+	Unchecked []string `json:"unchecked"`
 	// IsComplete is set if every shard of the network was audited.
 	IsComplete bool   `json:"complete"`
 	Supply     uint64 `json:"supply,string"` // Of the audited shards at the genesis.
@@ -117,8 +121,17 @@ func checkConfigs(sorted []chain.Config) error {
 
 func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
 	genesis := auditors[0].config.Genesis
-	report := &Report{IsComplete: len(auditors) == len(genesis.Shards)}
+	report := &Report{
+		Network: genesis.ComputeNetworkID(), NetworkName: genesis.Name, Unchecked: []string{},
+		IsComplete: len(auditors) == len(genesis.Shards),
+	}
+	for shard := range protocol.ShardID(len(genesis.Shards)) {
+		if !slices.ContainsFunc(auditors, func(auditor *shardAuditor) bool { return auditor.config.Shard == shard }) {
+			report.Unchecked = append(report.Unchecked, fmt.Sprintf("shard %d: everything, because none of its nodes was given", shard))
+		}
+	}
 	for _, auditor := range auditors {
+		report.Unchecked = append(report.Unchecked, auditor.listUnchecked()...)
 		report.Shards = append(report.Shards, auditor.report)
 		report.Supply += genesis.Shards[auditor.config.Shard].Supply
 		report.Held += auditor.report.Held

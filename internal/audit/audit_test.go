@@ -68,6 +68,9 @@ func TestShardsAddUpAtAnyPairOfHeights(t *testing.T) {
 		report, err := auditNodes(t, storeChain(t, destination, test.destinationHeight, 0), storeChain(t, source, test.sourceHeight, 0))
 		require.NoError(t, err)
 		require.Equal(t, &audit.Report{
+			Network:       source.Network.ID,
+			NetworkName:   source.Network.Genesis.Name,
+			Unchecked:     []string{},
 			Shards:        report.Shards,
 			IsComplete:    true,
 			Supply:        2 * supplyPerShard,
@@ -85,6 +88,7 @@ func TestSingleShardIsNotComplete(t *testing.T) {
 	report, err := auditNodes(t, storeChain(t, destination, 2, 0))
 	require.NoError(t, err)
 	require.False(t, report.IsComplete)
+	require.Equal(t, []string{"shard 0: everything, because none of its nodes was given"}, report.Unchecked)
 	require.EqualValues(t, -21, report.NetExported)
 	require.EqualValues(t, supplyPerShard+21, report.Held)
 }
@@ -97,6 +101,10 @@ func TestPrunedShardIsExecutedFromCheckpoint(t *testing.T) {
 	require.EqualValues(t, 4, report.Shards[0].ExecutedFrom)
 	require.EqualValues(t, 4, report.Shards[0].BlockCount)
 	require.EqualValues(t, 300, report.InFlight)
+	require.Equal(t, []string{
+		"shard 0: blocks 1 to 1, which retention has deleted",
+		"shard 0: the execution of blocks 1 to 4; a certificate proves the state after them",
+	}, report.Unchecked)
 
 	_, err = auditNodes(t, pruned, storeChain(t, destination, 1, 0))
 	require.ErrorContains(t, err, "cannot compare the channel from shard 0 to shard 1")
@@ -142,4 +150,5 @@ func TestDamageAndBadArgumentsAreReported(t *testing.T) {
 	node.Disk.FailAfter(0)
 	_, err = auditNodes(t, node)
 	require.ErrorIs(t, err, store.ErrDamaged)
+	require.ErrorContains(t, err, "the block at height 1")
 }

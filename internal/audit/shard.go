@@ -5,15 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
-const runBytes = 1 << 20
+const (
+	// signatureBatchCount is the number of transactions whose signatures one job verifies.
+	signatureBatchCount = 4096
+	// maxListedRecords bounds the damaged records that an error names.
+	maxListedRecords = 10
+)
 
 // shardAuditor holds the progress of one shard's audit.
 type shardAuditor struct {
@@ -33,7 +40,7 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 		return nil, err
 	}
 	tip := opened.GetCommitted()
-	if tip.Header.Height == 0 {
+	if tip.Header.Height == 0 && opened.GetHealth().DamagedRecords == 0 {
 		return nil, errors.Join(fmt.Errorf("%s holds no finalized block", config.Directory), opened.Close())
 	}
 	return &shardAuditor{
@@ -44,8 +51,16 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 }
 
 func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(blockCount uint64)) error {
+	if err := a.checkDamage(ctx); err != nil {
+		return err
+	}
 	documents, err := a.verifyEpochs()
 	if err != nil {
+		return err
+	}
+	if err := a.chain.VerifyAncestry(ctx); errors.Is(err, chain.ErrConflict) {
+		return fmt.Errorf("%w: %w", ErrViolation, err)
+	} else if err != nil {
 		return err
 	}
 	if a.state, err = a.chain.LoadOldestState(); err != nil {
@@ -76,6 +91,43 @@ func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(block
 	return a.checkHoldings()
 }
 
+// checkDamage reads every record of the chain.
+func (a *shardAuditor) checkDamage(ctx context.Context) error {
+	firstIDs, err := a.chain.Scrub(ctx)
+	if err != nil || len(firstIDs) == 0 {
+		return err
+	}
+	var names []string
+	for _, id := range firstIDs[:min(len(firstIDs), maxListedRecords)] {
+		names = append(names, id.String())
+	}
+	return fmt.Errorf("%w (record count %d): %s. A running node repairs them from any copy; "+
+		"those that its status keeps counting as missing_records are lost on every node that it can reach",
+		store.ErrDamaged, a.chain.GetHealth().DamagedRecords, strings.Join(names, ", "))
+}
+
+// listUnchecked describes what the stored data did not allow the audit to verify.
+func (a *shardAuditor) listUnchecked() (unchecked []string) {
+	describe := func(format string, arguments ...any) {
+		unchecked = append(unchecked, fmt.Sprintf("shard %d: ", a.config.Shard)+fmt.Sprintf(format, arguments...))
+	}
+	if firstHeight := a.chain.GetFirstHeight(); firstHeight > 1 {
+		describe("blocks 1 to %d, which retention has deleted", firstHeight-1)
+	}
+	for _, gap := range a.chain.ListGaps() {
+		if gap.NextBlock < gap.End {
+			describe("blocks %d to %d, which have not been backfilled", gap.NextBlock, gap.End-1)
+		}
+		if gap.NextHash < gap.End {
+			describe("that the blocks below %d are ancestors of the tip, because header hashes have not been backfilled", gap.NextHash)
+		}
+	}
+	if a.report.ExecutedFrom > 0 {
+		describe("the execution of blocks 1 to %d; a certificate proves the state after them", a.report.ExecutedFrom)
+	}
+	return unchecked
+}
+
 // verifyEpochs follows the stake documents from the genesis to the tip, and returns them by epoch.
 func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 	documents := []*protocol.StakeDocument{&a.config.Genesis.BuildCommittee(a.config.Shard).Document}
@@ -96,6 +148,7 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 func (a *shardAuditor) verifyBlocks(
 	ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64),
 ) error {
+	var transactions []*protocol.Transaction
 	for height := a.chain.FindStoredHeight(1); height <= a.tip.Header.Height; height = a.chain.FindStoredHeight(height) {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -104,31 +157,35 @@ func (a *shardAuditor) verifyBlocks(
 		if err != nil {
 			return fmt.Errorf("blocks from height %d: %w", height, err)
 		}
-		var transactions []*protocol.Transaction
 		for _, block := range blocks {
 			if err := a.executeBlock(block); err != nil {
 				return err
 			}
 			transactions = append(transactions, block.Body.Transactions...)
+			a.report.TransactionCount += uint64(len(block.Body.Transactions))
 		}
-		signatures.Go(func() error {
-			if invalidIndexes := protocol.FindInvalidSignatures(transactions); len(invalidIndexes) > 0 {
-				return fmt.Errorf("%w: %w of the finalized transaction %s",
-					ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
-			}
-			return nil
-		})
+		if batch := transactions; len(batch) >= signatureBatchCount {
+			signatures.Go(func() error { return verifySignatures(batch) })
+			transactions = nil
+		}
 		height += uint64(len(blocks))
 		a.report.BlockCount += uint64(len(blocks))
-		a.report.TransactionCount += uint64(len(transactions))
 		reportProgress(uint64(len(blocks)))
+	}
+	return verifySignatures(transactions)
+}
+
+func verifySignatures(transactions []*protocol.Transaction) error {
+	if invalidIndexes := protocol.FindInvalidSignatures(transactions); len(invalidIndexes) > 0 {
+		return fmt.Errorf("%w: %w of the finalized transaction %s",
+			ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
 	}
 	return nil
 }
 
-// readBlocks returns certified blocks from height on.
+// readBlocks returns the blocks from height up to the next certificate, which it verifies.
 func (a *shardAuditor) readBlocks(height uint64, documents []*protocol.StakeDocument) ([]*protocol.Block, error) {
-	run, err := a.chain.ReadRun(height, runBytes)
+	run, err := a.chain.ReadRun(height, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func (c *Chain) ListGaps() []Gap { return c.manifest.Load().gaps }
 // block. It is safe off the loop.
 func (c *Chain) IsHistoryComplete() bool {
 	stored := c.manifest.Load()
-	return len(stored.gaps) == 0 && stored.replayEnd == 0
+	return len(stored.gaps) == 0 && len(stored.replays) == 0
 }
 
 // ReadHashRun returns header hashes from firstHeight on, proved in the tree of the first treeSize
@@ -52,19 +52,12 @@ func (c *Chain) ReadHashRun(firstHeight, treeSize uint64) (*HashRun, error) {
 	if firstHeight >= treeSize || treeSize > c.GetCommitted().Header.Height+1 {
 		return nil, fmt.Errorf("%w: header hashes from height %d to %d", ErrUnavailable, firstHeight, treeSize)
 	}
-	isComplete := c.manifest.Load().hasAllHeaderHashes()
-	run, end := new(HashRun), min(firstHeight+hashesPerRun, treeSize)
-	hashes, err := c.files.history.buildProof(func(readNode protocol.NodeReader) (leaves protocol.Proof) {
-		for height := firstHeight; height < end; height++ {
-			leaves = append(leaves, readNode(0, height))
-		}
-		return leaves
-	})
-	run.Hashes = hashes
-	if err == nil {
-		run.Remainder, err = c.files.history.proveRange(end, treeSize)
+	run, end, history := new(HashRun), min(firstHeight+hashesPerRun, treeSize), c.getAccumulator(kindHistoryNode)
+	var err error
+	if run.Hashes, err = history.readNodes(0, firstHeight, end); err == nil {
+		run.Remainder, err = history.proveRange(end, treeSize)
 	}
-	return run, c.checkRowRead(err, isComplete)
+	return run, err
 }
 
 // BackfillHashes verifies and stores the result of ReadHashRun(gap.NextHash, gap.End) off the loop,
@@ -82,22 +75,22 @@ func (c *Chain) storeHashes(gap Gap, run *HashRun) error {
 	if expected := min(gap.End-gap.NextHash, hashesPerRun); uint64(len(run.Hashes)) != expected {
 		return fmt.Errorf("%w: %d header hashes, expected %d", protocol.ErrInvalidProof, len(run.Hashes), expected)
 	}
-	prefix, err := c.files.history.readFrontier(gap.NextHash)
+	prefix, err := c.getAccumulator(kindHistoryNode).readFrontier(gap.NextHash)
 	if err != nil {
-		return c.checkRowRead(err, true)
+		return err
 	}
-	trusted, err := c.files.history.readFrontier(gap.End)
+	trusted, err := c.getAccumulator(kindHistoryNode).readFrontier(gap.End)
 	if err != nil {
-		return c.checkRowRead(err, true)
+		return err
 	}
 	extended := prefix.Extend(run.Hashes...)
 	if err := extended.VerifyPrefix(trusted.ComputeTree(), run.Remainder); err != nil {
 		return err
 	}
 	for _, hash := range run.Hashes {
-		c.files.history.appendLeaf(&prefix, hash)
+		c.getAccumulator(kindHistoryNode).appendLeaf(&prefix, hash)
 	}
-	return c.files.history.table.Sync()
+	return c.files.history.Sync()
 }
 
 // BackfillBlocks verifies and stores consecutive runs that start at gap.NextBlock off the loop, and then calls
@@ -163,25 +156,32 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 		if index == len(blocks)-1 && run.Last.Ancestor == nil {
 			record.certificate = &run.Last.Certified.Certificate
 		}
-		if record.blockPosition, err = c.files.backfill.Append(rawRecord(run.Blocks[index])); err != nil {
+		if err := c.appendBackfill(rawRecord(run.Blocks[index]), &record); err != nil {
 			return 0, 0, err
 		}
-		position, err := c.files.backfill.Append(&record)
-		if err != nil {
-			return 0, 0, err
-		}
-		c.files.heightIndex.Put(block.Header.Height, location{position: position, isBackfilled: true}.encodeRow())
 	}
 	return firstHeight, min(firstHeight+uint64(len(blocks)), gap.End), nil
 }
 
+// appendBackfill writes block and its commit record to the backfill log, and points the height index to them.
+func (c *Chain) appendBackfill(block codec.Value, record *commitRecord) (err error) {
+	if record.blockPosition, err = c.files.backfill.Append(block); err != nil {
+		return err
+	}
+	position, err := c.files.backfill.Append(record)
+	if err == nil {
+		c.files.heightIndex.Put(record.header.Height, location{position: position, isBackfilled: true}.encodeRow())
+	}
+	return err
+}
+
 func (c *Chain) checkHeaderHash(header *protocol.Header) error {
-	if tipHeight := c.GetCommitted().Header.Height; header.Height > tipHeight { // Its missing row is no damage.
+	if tipHeight := c.GetCommitted().Header.Height; header.Height > tipHeight {
 		return fmt.Errorf("%w: header hash at height %d, the tip is at %d", ErrUnavailable, header.Height, tipHeight)
 	}
-	hash, err := c.files.history.table.Get(computeNodeRow(0, header.Height))
+	hash, err := c.readNode(kindHistoryNode + RecordID(computeNodeRow(0, header.Height)))
 	if err != nil {
-		return c.checkRowRead(err, c.manifest.Load().hasAllHeaderHashes())
+		return err
 	}
 	if hash != protocol.HashValue(header) {
 		return fmt.Errorf("%w: height %d", ErrConflict, header.Height)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/chain/chaintest"
+	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -39,4 +41,44 @@ func TestBackfillRefusesFalseHeightFromRetiredQuorum(t *testing.T) {
 			node.RequireHistory()
 		})
 	}
+}
+
+// The first gap, heights 1 to 4, cannot be filled. The node has a checkpoint below the second gap, heights 13 to 16, and all its blocks.
+func TestSecondGapIsReplayedWhileFirstGapIsOpen(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
+	for range 20 {
+		chaintest.AppendTransfers(reference, 0, 1)
+	}
+	var replayedHeights []uint64
+	source := chaintest.NewNode(t, reference, chain.Config{})
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits: chain.Limits{CheckpointBlocks: 4},
+		OnBackfill: func(result *ledger.Result) error {
+			replayedHeights = append(replayedHeights, result.Version.Header.Height)
+			return nil
+		},
+	})
+	source.AdvanceTo(4)
+	require.NoError(t, restoreFrom(t, node, source))
+	node.AdvanceTo(12)
+	source.AdvanceTo(16)
+	require.NoError(t, restoreFrom(t, node, source))
+
+	requireSuccess := func(_ time.Time, err error) { require.NoError(t, err) }
+	for len(node.ListGaps()) > 1 {
+		if gap := node.ListGaps()[1]; gap.NextHash < gap.End {
+			run, err := source.ReadHashRun(gap.NextHash, gap.End)
+			require.NoError(t, err)
+			node.BackfillHashes(gap, run, requireSuccess)
+		} else {
+			run, err := source.ReadRun(gap.NextBlock, 1)
+			require.NoError(t, err)
+			node.BackfillBlocks(gap, []chain.Run{*run}, requireSuccess)
+		}
+		node.RunJobs()
+	}
+	node.AdvanceToTip()
+	_, err := node.ReadBlock(13)
+	require.NoError(t, err)
+	require.Subset(t, replayedHeights, []uint64{13, 14, 15, 16})
 }

@@ -25,23 +25,30 @@ type Chain struct {
 	pending     map[protocol.Hash]*pendingBlock
 	history     protocol.Frontier // Of the hashes of all finalized headers.
 	documents   protocol.Frontier
-	listeners   []func(time.Time, []*ledger.Result, *protocol.CertifiedHeader)
-	maintenance maintenance
-	replayer    replayer
-	served      []*servedSnapshot // Oldest first.
+	// finalPosition is the position in the block log of the block that was finalized last, or zero.
+	finalPosition store.Position
+	stranded      strandedCommits
+	scrubber      scrubber
+	listeners     []func(time.Time, []*ledger.Result, *protocol.CertifiedHeader)
+	maintenance   maintenance
+	replayer      replayer
+	served        []*servedSnapshot // Oldest first.
 
 	view     atomic.Pointer[view]
 	manifest atomic.Pointer[manifest] // The newest manifest, which may not be saved yet.
 
 	saveMutex     sync.Mutex // Serializes saveManifest.
 	savedRevision atomic.Uint64
+	saved         [manifestCount]atomic.Pointer[manifest] // The manifests on disk.
 
 	jobMutex sync.RWMutex // Held for reading by background jobs, so that Close can wait for them.
 	isClosed atomic.Bool
 
 	wasSynced atomic.Bool // Set by Sync, so that Maintain adds no fsync of its own on a validator.
 
-	syncErr, damageErr atomic.Pointer[error]
+	syncErr          atomic.Pointer[error]
+	failedWriteCount atomic.Uint64
+	damage           damageRegistry
 }
 
 // view is the immutable state of the chain at one finalization.
@@ -66,14 +73,10 @@ func (c *Chain) OnCommit(listener func(now time.Time, results []*ledger.Result, 
 	c.listeners = append(c.listeners, listener)
 }
 
-// Err returns the reason why the node must not vote, and is safe off the loop. An error that wraps
-// store.ErrDamaged is permanent, and the next Open discards the data. Any other is the result of the
-// last Sync, and ends with the first Sync that succeeds.
+// Err returns the result of the last Sync: the node must not vote until one succeeds. It is safe off the loop.
 func (c *Chain) Err() error {
-	for _, err := range [...]*error{c.damageErr.Load(), c.syncErr.Load()} {
-		if err != nil {
-			return *err
-		}
+	if err := c.syncErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }
@@ -82,7 +85,11 @@ func (c *Chain) Err() error {
 // again after an error.
 func (c *Chain) Sync() error {
 	c.wasSynced.Store(true)
-	return c.runGuarded(c.syncBlocks)
+	err := c.runGuarded(c.syncBlocks)
+	if err != nil {
+		c.failedWriteCount.Add(1)
+	}
+	return err
 }
 
 func (c *Chain) syncBlocks() error {
@@ -95,7 +102,7 @@ func (c *Chain) syncBlocks() error {
 		return err
 	}
 	c.syncErr.Store(nil)
-	return c.Err()
+	return nil
 }
 
 // Close syncs the block log, waits for running jobs and releases all files.
@@ -130,18 +137,4 @@ func (c *Chain) startJob(work func() error, done func(now time.Time, err error))
 			done(now, err)
 		}
 	})
-}
-
-// checkRead translates the error of a read, and records damage so that the node stops voting.
-func (c *Chain) checkRead(err error) error {
-	switch {
-	case errors.Is(err, store.ErrDamaged):
-		if c.damageErr.CompareAndSwap(nil, &err) && c.lock != nil {
-			c.config.Logger.Error("stored data is damaged; this node must resynchronize",
-				"error", err, "marker_error", c.files.markDamaged())
-		}
-	case errors.Is(err, store.ErrNotFound):
-		return errors.Join(ErrUnavailable, err)
-	}
-	return err
 }

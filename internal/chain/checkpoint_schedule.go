@@ -14,8 +14,16 @@ type unfinishedCheckpoint struct {
 func (c *Chain) isCheckpointDue() bool {
 	previous := &c.manifest.Load().restart
 	blockCount := c.GetCommitted().Header.Height - previous.header.Height
-	// A checkpoint starts only once the previous one is in effect, so at most two exist at a time.
-	if blockCount == 0 || c.savedRevision.Load() < c.maintenance.dueRevision {
+	// A checkpoint starts only once the previous one is in effect, so at most three exist at a time.
+	if c.Tip() == nil || c.savedRevision.Load() < c.maintenance.dueRevision {
+		return false
+	}
+	// The state in memory is intact, so a new checkpoint replaces whatever a restart could not read.
+	if c.damage.state.Load().maxHeight > previous.header.Height || c.damage.isDamaged(kindCheckpoint+RecordID(previous.id)) ||
+		c.damage.isDamaged(kindCheckpoint+RecordID(c.saved[fallbackManifest].Load().restart.id)) {
+		return true
+	}
+	if blockCount == 0 {
 		return false
 	}
 	limits := &c.config.Limits
@@ -58,7 +66,7 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 		}
 		m.unfinished = nil
 		c.releaseID(job.id)
-		if err == nil && job.result.header.Height > c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
+		if err == nil && job.result.header.Height >= c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
 			job.point.checkpoint = *job.result
 			c.updateManifest(true, func(next *manifest) {
 				next.restart = job.point

@@ -32,7 +32,7 @@ type Config struct {
 
 	// OnReplay receives each finalized block that Open replays after the checkpoint.
 	OnReplay func(*ledger.Result)
-	// OnBackfill receives the blocks that a snapshot skipped, off the loop, in ascending order and at
+	// OnBackfill receives the blocks that a snapshot skipped or RequestReplay names, off the loop and at
 	// least once. Setting it makes the chain re-execute them on a second state.
 	OnBackfill func(*ledger.Result) error
 	// BeforeCheckpoint runs off the loop. It must make the effects of all results delivered so far
@@ -50,6 +50,8 @@ type Limits struct {
 	ResidentOutboxPages int
 	// SnapshotAnswerBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
 	SnapshotAnswerBytes uint64
+	// ScrubPause precedes each pass of the scrubber; 10 s.
+	ScrubPause time.Duration
 }
 
 func (c Config) applyDefaults() Config {
@@ -60,6 +62,7 @@ func (c Config) applyDefaults() Config {
 		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
 		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
+		ScrubPause:          cmp.Or(c.Limits.ScrubPause, 10*time.Second),
 	}
 	return c
 }

@@ -6,6 +6,10 @@
 // the block log, is synced only with a checkpoint, and is rebuilt by replay after a crash. The
 // manifest names the newest checkpoint and is the only file that is ever replaced.
 //
+// Damage never stops the chain. A read that fails its checksum registers the record's RecordID and returns
+// ErrUnavailable. A job then recomputes the record, or a Repair verifies a peer's copy against what the chain still
+// holds. A scrubber reads everything in the background.
+//
 // Methods run on the event loop unless they are documented as safe off the loop. The loop writes only
 // to memory; disk writes happen in Sync and in jobs given to the Executor. Readers off the loop work
 // on an immutable view of the newest finalization.

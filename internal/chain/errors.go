@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	// ErrUnavailable reports data that is not finalized yet, not backfilled yet, or deleted.
+	// ErrUnavailable reports data that is not finalized yet, not backfilled yet, deleted, or damaged and not repaired yet.
 	ErrUnavailable = errors.New("not available on this node")
 	// ErrConflict reports a block that does not descend from the newest finalized block.
 	ErrConflict = errors.New("block conflicts with the finalized chain")

@@ -14,32 +14,39 @@ import (
 const (
 	lockName        = "LOCK"
 	dataName        = "current"
-	quarantineName  = "damaged"
-	damageFlagName  = "DAMAGED"
 	checkpointsName = "checkpoints"
 )
+
+// Indexes of the manifests. The fallback is the last one that named the previous checkpoint.
+const (
+	currentManifest = iota
+	fallbackManifest
+	manifestCount
+)
+
+var manifestNames = [manifestCount]string{"manifest", "fallback-manifest"}
 
 // files are the stores in the data directory.
 type files struct {
 	fileSystem vfs.FS
 	directory  string
 
-	manifests *store.Log
+	manifests [manifestCount]*store.Log
 	blocks    *store.Segments // Blocks and commit records, in order of arrival.
-	backfill  *store.Segments // The same, for blocks that a snapshot skipped.
+	backfill  *store.Segments // The same, for blocks that a snapshot skipped and for repaired ones.
 	epochs    *store.Segments // Epoch records; never pruned.
 	outbox    *store.Segments // Pages of unacknowledged outbox entries.
 
 	heightIndex, epochIndex *store.Table
-	history, documents      accumulator
+	history, documents      *store.Table // The nodes of the accumulators.
 }
 
 func newFiles(fileSystem vfs.FS, chainDirectory string) *files {
 	f := &files{fileSystem: fileSystem, directory: fileSystem.PathJoin(chainDirectory, dataName)}
 	f.heightIndex = store.NewTable(fileSystem, f.getPath("heights.table"))
 	f.epochIndex = store.NewTable(fileSystem, f.getPath("epochs.table"))
-	f.history = accumulator{store.NewTable(fileSystem, f.getPath("history.table"))}
-	f.documents = accumulator{store.NewTable(fileSystem, f.getPath("documents.table"))}
+	f.history = store.NewTable(fileSystem, f.getPath("history.table"))
+	f.documents = store.NewTable(fileSystem, f.getPath("documents.table"))
 	return f
 }
 
@@ -62,16 +69,28 @@ func (f *files) listCheckpoints() (ids []uint64, err error) {
 	return ids, err
 }
 
-// openDerivedLogs opens the logs whose records only the manifest makes reachable.
-func (f *files) openDerivedLogs(segmentBytes uint64, ends logEnds) (err error) {
-	if f.backfill, err = store.OpenSegments(f.fileSystem, f.getPath("backfill"), segmentBytes, ends.backfill, nil); err != nil {
-		return err
+// openDerivedLogs opens the logs whose records only the manifest and the indexes make reachable. Reads find their damage.
+func (f *files) openDerivedLogs(segmentBytes uint64, ends logEnds) error {
+	var errs [3]error
+	openLog := func(name string, durableEnd store.Position) (*store.Segments, error) {
+		log, err := store.ListSegments(f.fileSystem, f.getPath(name), segmentBytes)
+		if err != nil {
+			return nil, err
+		}
+		return log, log.Recover(durableEnd, store.Visitor{})
 	}
-	if f.epochs, err = store.OpenSegments(f.fileSystem, f.getPath("epochs"), segmentBytes, ends.epochs, nil); err != nil {
-		return err
+	f.backfill, errs[0] = openLog("backfill", ends.backfill)
+	f.epochs, errs[1] = openLog("epochs", ends.epochs)
+	f.outbox, errs[2] = openLog("outbox", ends.outbox)
+	return errors.Join(errs[:]...)
+}
+
+// getBlockLog returns the log that holds the commit record at found, and its block.
+func (f *files) getBlockLog(found location) *store.Segments {
+	if found.isBackfilled {
+		return f.backfill
 	}
-	f.outbox, err = store.OpenSegments(f.fileSystem, f.getPath("outbox"), segmentBytes, ends.outbox, nil)
-	return err
+	return f.blocks
 }
 
 func (f *files) listLogs() []*store.Segments {
@@ -79,7 +98,7 @@ func (f *files) listLogs() []*store.Segments {
 }
 
 func (f *files) listTables() []*store.Table {
-	return []*store.Table{f.heightIndex, f.epochIndex, f.history.table, f.documents.table}
+	return []*store.Table{f.heightIndex, f.epochIndex, f.history, f.documents}
 }
 
 // syncAll makes everything written so far durable.
@@ -93,15 +112,6 @@ func (f *files) syncAll() (err error) {
 	return err
 }
 
-// markDamaged leaves a flag file that makes the next Open discard the data.
-func (f *files) markDamaged() error {
-	file, err := f.fileSystem.Create(f.getPath(damageFlagName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Close(), store.SyncDirectory(f.fileSystem, f.directory))
-}
-
 // close releases whatever is open.
 func (f *files) close() (err error) {
 	for _, log := range f.listLogs() {
@@ -112,8 +122,10 @@ func (f *files) close() (err error) {
 	for _, table := range f.listTables() {
 		err = errors.Join(err, table.Close())
 	}
-	if f.manifests != nil {
-		err = errors.Join(err, f.manifests.Abandon())
+	for _, log := range f.manifests {
+		if log != nil {
+			err = errors.Join(err, log.Abandon())
+		}
 	}
 	return err
 }

@@ -27,7 +27,15 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 	if err != nil {
 		return err
 	}
-	for index, pending := range path {
+	for index, previousPosition := 0, c.finalPosition; index < len(path); index++ {
+		pending := path[index]
+		// Retention needs the blocks in order of height, and this one may precede a parent that was lost and fetched again.
+		if pending.position < previousPosition {
+			if pending.position, err = c.files.blocks.Append(c.speculative[index].Block); err != nil {
+				return err
+			}
+		}
+		previousPosition = pending.position
 		record := commitRecord{header: pending.header, blockPosition: pending.position}
 		if index == len(path)-1 {
 			record.certificate = certificate
@@ -85,7 +93,7 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 	for index, result := range results {
 		c.state.Commit()
 		c.files.heightIndex.Put(result.Version.Header.Height, location{position: path[index].commitPosition}.encodeRow())
-		c.files.history.appendLeaf(&c.history, result.Version.Hash)
+		c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, result.Version.Hash)
 		for destination, entries := range result.Outbox {
 			next.outboxes[destination].appendEntries(entries, result.OutboxLeaves[destination])
 		}
@@ -94,7 +102,7 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 		next.outboxes[destination].dropAcknowledged(version.Channels[destination].Acknowledged)
 		next.outboxes[destination].spillPages(c.files.outbox, c.config.Limits.ResidentOutboxPages)
 	}
-	c.speculative = slices.Delete(c.speculative, 0, len(path))
+	c.speculative, c.finalPosition = slices.Delete(c.speculative, 0, len(path)), path[len(path)-1].position
 	c.prunePending()
 	c.view.Store(next)
 	return results, nil
@@ -102,11 +110,17 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 
 // storeEpoch stores a verified record, and extends documents by the document that it names.
 func (c *Chain) storeEpoch(record *epochRecord, documents *protocol.Frontier) error {
-	position, err := c.files.epochs.Append(record)
-	if err != nil {
-		return err
+	err := c.appendEpochRecord(record)
+	if err == nil {
+		c.getAccumulator(kindDocumentNode).appendLeaf(documents, protocol.HashValue(&record.change.Next.Document))
 	}
-	c.files.epochIndex.Put(record.change.Closing.Header.Epoch, location{position: position}.encodeRow())
-	c.files.documents.appendLeaf(documents, protocol.HashValue(&record.change.Next.Document))
-	return nil
+	return err
+}
+
+func (c *Chain) appendEpochRecord(record *epochRecord) error {
+	position, err := c.files.epochs.Append(record)
+	if err == nil {
+		c.files.epochIndex.Put(record.change.Closing.Header.Epoch, location{position: position}.encodeRow())
+	}
+	return err
 }

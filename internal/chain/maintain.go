@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/store"
 )
 
@@ -25,14 +26,16 @@ func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t
 
 // maintenance is the state of the background jobs.
 type maintenance struct {
-	flush, checkpoint, save task
-	flushAt                 time.Time
+	flush, checkpoint, save, recompute, reclaim task
+	flushAt                                     time.Time
 	// unfinished is the checkpoint that is being written, or nil.
 	unfinished  *unfinishedCheckpoint
 	dueRevision uint64 // The manifest revision that must be saved.
 	nextID      uint64
 	// reservations protects, for each ID, its checkpoint directory and the outbox log from a position on.
 	reservations map[uint64]store.Position
+	// reclaimedHeights holds, by Gap.End, the height at which startReclaim has last searched.
+	reclaimedHeights map[uint64]uint64
 }
 
 // reserveID returns a new checkpoint ID, which protects files from deletion until releaseID.
@@ -45,17 +48,33 @@ func (c *Chain) reserveID() uint64 {
 
 func (c *Chain) releaseID(id uint64) { delete(c.maintenance.reservations, id) }
 
-// Maintain starts the background jobs that are due. The chain calls it after each finalization; its
-// owner calls it at least every second besides. It is cheap when nothing is due.
-func (c *Chain) Maintain(now time.Time) {
-	if c.damageErr.Load() != nil {
-		return
+// Tick starts the background jobs that are due, and returns when to call it again. It is cheap when nothing is due.
+func (c *Chain) Tick(now time.Time) time.Time {
+	c.Maintain(now)
+	deadline := now.Add(flushInterval)
+	for _, paced := range [...]*task{&c.maintenance.checkpoint, &c.scrubber.task} {
+		if paced.nextAt.After(now) {
+			deadline = peer.PickEarliest(deadline, paced.nextAt)
+		}
 	}
+	return deadline
+}
+
+// Maintain starts the background jobs that are due. The chain calls it after each finalization and each job.
+func (c *Chain) Maintain(now time.Time) {
 	c.startFlush(now)
 	c.advanceCheckpoint(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
-		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {})
+		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {
+			c.damage.updateState(func(next *damageState) { // A damaged checkpoint may have been replaced.
+				next.unexamined = next.addDamaged(next.unexamined, store.Range{Begin: uint64(kindCheckpoint), End: uint64(kindHistoryNode)})
+			})
+		})
 	}
+	c.resumeReplay(now)
+	c.startRecompute(now)
+	c.startReclaim(now)
+	c.startScrub(now)
 	c.startReplay(now)
 	c.expireSnapshots(now)
 }
@@ -67,6 +86,11 @@ func (c *Chain) runTask(running *task, description string, work func() error, do
 		running.isRunning = false
 		if err != nil {
 			running.nextAt = now.Add(retryInterval)
+		}
+		if err != nil && !errors.Is(err, ErrUnavailable) { // checkRead has reported the damage.
+			if !errors.Is(err, store.ErrDamaged) && running != &c.scrubber.task {
+				c.failedWriteCount.Add(1)
+			}
 			c.config.Logger.Error("cannot "+description, "error", err)
 		}
 		done(err)

@@ -20,12 +20,11 @@ type manifest struct {
 	firstHeight   uint64 // Retention has deleted the blocks below it.
 	gaps          []Gap  // In ascending order.
 	backfillEnd   uint64 // The backfill log holds only blocks below it.
-	// The blocks above replayBase and below replayEnd are still owed to Config.OnBackfill.
-	replayBase checkpoint
-	replayEnd  uint64
+	replays       []replay
 
 	// The rest is not stored.
 	revision uint64
+	encoded  []byte // Only of a saved manifest.
 	// requiredRevision must be saved before a vote, because the block log is unreadable without it.
 	requiredRevision uint64
 	garbage          garbage
@@ -67,19 +66,37 @@ func (p *checkpoint) Code(c *codec.Codec) {
 }
 
 func (m *manifest) Code(c *codec.Codec) {
-	c.Tag(tagManifest)
+	// Version 1 holds one replay, whose end is zero if there is none. Version 2 appends the others.
+	var first replay
+	others := m.replays[min(1, len(m.replays)):]
+	if len(m.replays) > 0 {
+		first = m.replays[0]
+	}
+	isExtended := c.ExtensibleTag(tagManifest, len(others) > 0)
 	m.genesisHeader.Code(c)
 	m.restart.Code(c)
 	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
 	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox).Code)
-	m.replayBase.Code(c)
+	first.base.Code(c)
 	for _, field := range [...]*uint64{
 		&m.restart.replayPosition, &m.restart.outboxFloor, &m.ends.backfill, &m.ends.epochs, &m.ends.outbox,
-		&m.firstHeight, &m.backfillEnd, &m.replayEnd,
+		&m.firstHeight, &m.backfillEnd, &first.end,
 	} {
 		c.Varint(field)
 	}
 	codec.List(c, &m.gaps, maxGaps, (*Gap).Code)
+	if isExtended {
+		codec.List(c, &others, maxGaps, func(owed *replay, c *codec.Codec) {
+			owed.base.Code(c)
+			c.Varint(&owed.end)
+		})
+		if len(others) == 0 {
+			c.Failf("a manifest of version 2 has no second replay")
+		}
+	}
+	if c.IsDecoding() && (first != replay{} || isExtended) {
+		m.replays = append([]replay{first}, others...)
+	}
 }
 
 func (m *manifest) findStoredHeight(minHeight uint64) uint64 {
@@ -94,8 +111,13 @@ func (m *manifest) findStoredHeight(minHeight uint64) uint64 {
 
 func (m *manifest) hasBlock(height uint64) bool { return m.findStoredHeight(height) == height }
 
-func (m *manifest) hasAllHeaderHashes() bool {
-	return !slices.ContainsFunc(m.gaps, func(gap Gap) bool { return gap.NextHash < gap.End })
+// listCheckpointIDs returns the checkpoints that m refers to.
+func (m *manifest) listCheckpointIDs() []uint64 {
+	ids := []uint64{m.restart.id}
+	for _, owed := range m.replays {
+		ids = append(ids, owed.base.id)
+	}
+	return ids
 }
 
 // updateManifest publishes a copy of the manifest with the effects of modify. Maintain saves it if
@@ -103,14 +125,14 @@ func (m *manifest) hasAllHeaderHashes() bool {
 func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	next := *c.manifest.Load()
 	next.revision++
-	next.gaps = slices.Clone(next.gaps)
+	next.gaps, next.replays = slices.Clone(next.gaps), slices.Clone(next.replays)
 	modify(&next)
 	next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
 	next.ends = logEnds{backfill: c.files.backfill.GetEnd(), epochs: c.files.epochs.GetEnd(), outbox: c.files.outbox.GetEnd()}
 
 	reservations := c.maintenance.reservations
 	next.garbage.nextCheckpointID = c.maintenance.nextID
-	next.garbage.liveCheckpointIDs = append(slices.Collect(maps.Keys(reservations)), next.restart.id, next.replayBase.id)
+	next.garbage.liveCheckpointIDs = append(slices.Collect(maps.Keys(reservations)), next.listCheckpointIDs()...)
 	next.garbage.outboxFloor = slices.Min(append(slices.Collect(maps.Values(reservations)), next.restart.outboxFloor))
 	if shouldSave {
 		c.maintenance.dueRevision = next.revision
@@ -135,14 +157,42 @@ func (c *Chain) saveManifest() error {
 			return fmt.Errorf("prepare the checkpoint at height %d: %w", newest.restart.header.Height, err)
 		}
 	}
-	if err := c.files.manifests.Rewrite([][]byte{codec.Encode(newest)}); err != nil {
+	if saved := c.saved[currentManifest].Load(); saved.restart.id != newest.restart.id &&
+		!c.damage.isDamaged(kindCheckpoint+RecordID(saved.restart.id)) {
+		if err := c.writeManifest(fallbackManifest, saved); err != nil {
+			return err
+		}
+	}
+	if err := c.writeManifest(currentManifest, newest.newSavedManifest()); err != nil {
 		return err
 	}
 	c.savedRevision.Store(newest.revision)
-	if err := c.files.removeGarbage(newest.garbage); err != nil {
+	unreachable, fallback := newest.garbage, c.saved[fallbackManifest].Load()
+	unreachable.liveCheckpointIDs = append(fallback.listCheckpointIDs(), unreachable.liveCheckpointIDs...)
+	if fallback.restart.id != 0 {
+		unreachable.outboxFloor = min(unreachable.outboxFloor, fallback.restart.outboxFloor)
+		unreachable.blocksFloor = min(unreachable.blocksFloor, fallback.restart.replayPosition)
+	}
+	if err := c.files.removeGarbage(unreachable); err != nil {
 		c.config.Logger.Warn("cannot delete obsolete chain files", "error", err)
 	}
 	return nil
+}
+
+// newSavedManifest returns the entry of Chain.saved for m. It does not keep the outboxes' pages in memory.
+func (m manifest) newSavedManifest() *manifest {
+	m.encoded = codec.Encode(&m)
+	m.restart.outboxes = nil
+	return &m
+}
+
+// writeManifest requires saveMutex.
+func (c *Chain) writeManifest(index uint64, saved *manifest) error {
+	err := c.files.manifests[index].Rewrite([][]byte{saved.encoded})
+	if err == nil {
+		c.saved[index].Store(saved)
+	}
+	return err
 }
 
 func (f *files) removeGarbage(unreachable garbage) error {

@@ -1,10 +1,11 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/store"
@@ -12,8 +13,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Open loads the newest checkpoint and replays the block log after it. If synced data is damaged, it
-// moves all data to the subdirectory "damaged" and starts from the genesis, as with an empty disk.
+// Open loads the newest checkpoint and replays the block log after it. If that checkpoint or its manifest is
+// damaged, it starts from the previous one, or else from the genesis. It discards nothing.
 func Open(config Config) (*Chain, error) {
 	if err := store.MakeDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
@@ -23,12 +24,6 @@ func Open(config Config) (*Chain, error) {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", config.Directory, err)
 	}
 	c, err := load(config)
-	if errors.Is(err, store.ErrDamaged) {
-		config.applyDefaults().Logger.Error("discarding damaged chain data and resynchronizing", "error", err)
-		if err = Quarantine(config); err == nil {
-			c, err = load(config)
-		}
-	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
@@ -37,7 +32,7 @@ func Open(config Config) (*Chain, error) {
 	return c, nil
 }
 
-// OpenReadOnly is Open for tools. It takes no lock, never writes and reports damage as an error, so it
+// OpenReadOnly is Open for tools. It takes no lock and never writes, so it
 // can read the directory of a running node. The result supports only reads and Close.
 func OpenReadOnly(config Config) (*Chain, error) {
 	c, err := load(config)
@@ -47,30 +42,15 @@ func OpenReadOnly(config Config) (*Chain, error) {
 	return c, nil
 }
 
-// Quarantine moves the data of a closed chain, if it has any, to the subdirectory "damaged", where it
-// replaces any earlier copy.
-func Quarantine(config Config) error {
-	source := config.FS.PathJoin(config.Directory, dataName)
-	target := config.FS.PathJoin(config.Directory, quarantineName)
-	if _, err := config.FS.Stat(source); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := config.FS.RemoveAll(target); err != nil {
-		return err
-	}
-	if err := config.FS.Rename(source, target); err != nil {
-		return err
-	}
-	return store.SyncDirectory(config.FS, config.Directory)
-}
-
 // load builds a Chain from the files. It writes nothing.
 func load(config Config) (*Chain, error) {
 	config = config.applyDefaults()
 	c := &Chain{
 		config: config, network: config.Genesis.ComputeNetworkID(), files: newFiles(config.FS, config.Directory),
-		pending: map[protocol.Hash]*pendingBlock{}, maintenance: maintenance{reservations: map[uint64]store.Position{}},
+		pending: map[protocol.Hash]*pendingBlock{}, replayer: replayer{nextHeights: map[uint64]uint64{}},
+		maintenance: maintenance{reservations: map[uint64]store.Position{}, reclaimedHeights: map[uint64]uint64{}},
 	}
+	c.damage.state.Store(new(damageState))
 	if err := c.recoverChain(); err != nil {
 		return nil, errors.Join(err, c.files.close())
 	}
@@ -78,18 +58,9 @@ func load(config Config) (*Chain, error) {
 }
 
 func (c *Chain) recoverChain() error {
-	stored, err := c.readManifest()
+	stored, state, err := c.loadRestartPoint()
 	if err != nil {
 		return err
-	}
-	state, err := c.loadCheckpoint(stored.restart.checkpoint)
-	if err != nil {
-		return err
-	}
-	if version := state.Committed(); stored.restart.id == 0 {
-		stored.genesisHeader, stored.restart.header = version.Header, version.Header
-		stored.restart.outboxes = make([]outbox, len(version.Channels))
-		c.files.documents.putFrontier(version.Documents)
 	}
 	c.manifest.Store(stored)
 	c.installState(state, &stored.restart)
@@ -106,22 +77,64 @@ func (c *Chain) recoverChain() error {
 	if c.files.blocks, err = store.ListSegments(c.config.FS, c.files.getPath("blocks"), segmentBytes); err != nil {
 		return err
 	}
-	return c.files.blocks.Recover(stored.restart.replayPosition, c.recoverRecord)
+	err = c.files.blocks.Recover(stored.restart.replayPosition, store.Visitor{
+		VisitRecord: c.recoverRecord,
+		VisitDamage: func(store.Range) error {
+			c.stranded.isLogDamaged = true
+			return nil
+		},
+	})
+	if c.findStrandedCommit(time.Time{}); c.stranded.lostHeight.Load() != 0 {
+		c.config.Logger.Error("stored data is damaged; fetching the block from peers", "height", c.stranded.lostHeight.Load())
+	}
+	return err
 }
 
-func (c *Chain) readManifest() (*manifest, error) {
-	if _, err := c.config.FS.Stat(c.files.getPath(damageFlagName)); err == nil {
-		return nil, fmt.Errorf("%w: the previous run failed to read it", store.ErrDamaged)
+// loadRestartPoint returns the newest manifest whose checkpoint is intact, and its state. It sets c.saved.
+func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, err error) {
+	var candidates [manifestCount + 1]*manifest // Nil if unreadable.
+	for index := range uint64(manifestCount) {
+		if candidates[index], err = c.readManifest(index); err != nil {
+			return nil, nil, err
+		}
 	}
-	log, records, err := store.OpenLog(c.config.FS, c.files.getPath("manifest"))
-	if err != nil {
+	if candidates[currentManifest] == nil && candidates[fallbackManifest] != nil && candidates[fallbackManifest].restart.id != 0 {
+		_ = c.checkRead(kindManifest+currentManifest, fmt.Errorf("%w: only the fallback manifest exists", store.ErrNotFound))
+	}
+	empty := &manifest{firstHeight: 1}
+	candidates[manifestCount] = empty
+	for index := 0; state == nil; index++ {
+		if stored = candidates[index]; stored == nil {
+			continue
+		}
+		if state, err = c.loadCheckpoint(stored.restart.checkpoint); errors.Is(err, store.ErrDamaged) {
+			_ = c.checkRead(kindCheckpoint+RecordID(stored.restart.id), err)
+			candidates[index] = nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	if version := state.Committed(); stored.restart.id == 0 {
+		stored.genesisHeader, stored.restart.header = version.Header, version.Header
+		stored.restart.outboxes = make([]outbox, len(version.Channels))
+		c.getAccumulator(kindDocumentNode).putFrontier(version.Documents)
+	}
+	empty.genesisHeader = stored.genesisHeader
+	c.saved[currentManifest].Store(stored.newSavedManifest())
+	c.saved[fallbackManifest].Store(cmp.Or(candidates[fallbackManifest], empty).newSavedManifest())
+	return stored, state, nil
+}
+
+// readManifest returns nil if the manifest does not exist or is damaged.
+func (c *Chain) readManifest(index uint64) (*manifest, error) {
+	log, records, err := store.OpenLog(c.config.FS, c.files.getPath(manifestNames[index]))
+	c.files.manifests[index] = log
+	if errors.Is(c.checkRead(kindManifest+RecordID(index), err), store.ErrDamaged) {
+		return nil, nil
+	} else if len(records) == 0 {
 		return nil, err
 	}
-	c.files.manifests = log
-	stored := &manifest{firstHeight: 1}
-	if len(records) == 0 {
-		return stored, nil
-	}
+	stored := new(manifest)
 	if err := codec.Decode(records[0], stored); err != nil {
 		return nil, fmt.Errorf("read the manifest: %w", err)
 	}
@@ -143,8 +156,8 @@ func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	c.speculative = nil
 	c.history = version.History.Clone()
 	c.documents = version.Documents.Clone()
-	c.files.history.putFrontier(c.history)
-	c.files.history.appendLeaf(&c.history, version.Hash)
+	c.getAccumulator(kindHistoryNode).putFrontier(c.history)
+	c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, version.Hash)
 	c.prunePending()
 	next := &view{version: version, outboxes: point.outboxes}
 	if point.certificate != nil {
@@ -162,7 +175,7 @@ func (c *Chain) recoverRecord(position store.Position, record []byte) error {
 	if err := codec.Decode(record, block); err != nil {
 		return fmt.Errorf("read the block at position %d: %w", position, err)
 	}
-	if block.Header.Height > c.state.Committed().Header.Height {
+	if block.Header.Height > c.state.Committed().Header.Height && (len(c.stranded.commits) == 0 || len(c.pending) < maxStrandedBlocks) {
 		c.addPending(protocol.HashValue(&block.Header), block, position)
 	}
 	return c.checkOrigin(&block.Header)
@@ -174,19 +187,27 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 		return fmt.Errorf("read the commit record at position %d: %w", position, err)
 	}
 	hash := protocol.HashValue(&record.header)
-	if c.pending[hash] == nil {
+	pending := c.pending[hash]
+	if pending == nil && !c.stranded.isLogDamaged {
 		return nil // The checkpoint covers the block.
 	}
-	c.pending[hash].commitPosition = position
-	if record.certificate == nil {
+	if pending != nil {
+		pending.commitPosition = position
+		c.files.heightIndex.Put(record.header.Height, location{position: position}.encodeRow())
+	}
+	if record.certificate == nil || record.header.Height <= c.state.Committed().Header.Height {
 		return nil
 	}
-	path, err := c.executePath(hash, c.state.ReplayStored)
-	if _, isMissing := errors.AsType[*MissingBlockError](err); isMissing {
-		// The block follows a snapshot whose manifest was never saved, so no vote depends on it.
-		delete(c.pending, hash)
+	path, err := c.findPath(hash)
+	if err != nil || record.header.Epoch != c.state.Committed().Committee.Document.Epoch ||
+		slices.ContainsFunc(path, func(block *pendingBlock) bool { return block.commitPosition == 0 }) {
+		if len(c.stranded.commits) < maxStrandedBlocks {
+			certified := &protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+			c.stranded.commits = append(c.stranded.commits, certified)
+		}
 		return nil
-	} else if err != nil {
+	}
+	if path, err = c.executePath(hash, c.state.ReplayStored); err != nil {
 		return err
 	}
 	results, err := c.commitPath(path, record.certificate)

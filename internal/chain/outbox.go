@@ -121,16 +121,14 @@ func (o *outbox) getPageRoot(pageOffset int) protocol.Hash {
 	return o.resident[pageOffset-len(o.spilled)].root
 }
 
+// pageReader reads a spilled page.
+type pageReader func(pageNumber uint64, position store.Position) (*outboxPage, error)
+
 // loadPage returns the page that holds the retained entry at index.
-func (o *outbox) loadPage(log *store.Segments, index uint64) (*outboxPage, error) {
+func (o *outbox) loadPage(readPage pageReader, index uint64) (*outboxPage, error) {
 	switch pageOffset := int((index - o.base.Size) >> outboxPageLevel); {
 	case pageOffset < len(o.spilled):
-		page := new(outboxPage)
-		err := log.Decode(o.spilled[pageOffset].position, page)
-		if err == nil && len(page.entries) != outboxPageEntries {
-			err = fmt.Errorf("%w: the outbox page of entry %d has %d entries", store.ErrDamaged, index, len(page.entries))
-		}
-		return page, err
+		return readPage(index>>outboxPageLevel, o.spilled[pageOffset].position)
 	case pageOffset < len(o.spilled)+len(o.resident):
 		return o.resident[pageOffset-len(o.spilled)], nil
 	}
@@ -139,7 +137,7 @@ func (o *outbox) loadPage(log *store.Segments, index uint64) (*outboxPage, error
 
 // readRange returns up to maxEntries entries from firstIndex, and the proof of the rest of the first size entries.
 func (o *outbox) readRange(
-	log *store.Segments, firstIndex uint64, maxEntries int, size uint64,
+	readPage pageReader, firstIndex uint64, maxEntries int, size uint64,
 ) ([]protocol.OutboxEntry, protocol.Proof, error) {
 	if firstIndex < o.base.Size || firstIndex > size {
 		return nil, nil, fmt.Errorf("%w: outbox entry %d is outside the range from %d to %d", ErrUnavailable, firstIndex, o.base.Size, size)
@@ -150,18 +148,18 @@ func (o *outbox) readRange(
 		entries = make([]protocol.OutboxEntry, 0, end-firstIndex)
 	}
 	for index := firstIndex; index < end; index = firstIndex + uint64(len(entries)) {
-		page, err := o.loadPage(log, index)
+		page, err := o.loadPage(readPage, index)
 		if err != nil {
 			return nil, nil, err
 		}
 		unread := page.entries[index%outboxPageEntries:]
 		entries = append(entries, unread[:min(uint64(len(unread)), end-index)]...)
 	}
-	remainder, err := o.proveRange(log, end, size)
+	remainder, err := o.proveRange(readPage, end, size)
 	return entries, remainder, err
 }
 
-func (o *outbox) proveRange(log *store.Segments, begin, end uint64) (proof protocol.Proof, err error) {
+func (o *outbox) proveRange(readPage pageReader, begin, end uint64) (proof protocol.Proof, err error) {
 	var page *outboxPage
 	var pageNumber uint64
 	for level, index := range protocol.CoverRange(begin, end) {
@@ -175,7 +173,7 @@ func (o *outbox) proveRange(log *store.Segments, begin, end uint64) (proof proto
 			continue
 		}
 		if page == nil || pageNumber != firstIndex>>outboxPageLevel {
-			if page, err = o.loadPage(log, firstIndex); err != nil {
+			if page, err = o.loadPage(readPage, firstIndex); err != nil {
 				return nil, err
 			}
 			pageNumber = firstIndex >> outboxPageLevel

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -161,8 +162,15 @@ func (c *Chain) loadBlock(pending *pendingBlock) (*protocol.Block, error) {
 		return pending.block, nil
 	}
 	block := new(protocol.Block)
-	if err := c.files.blocks.Decode(pending.position, block); err != nil {
-		return nil, c.checkRead(err)
+	err := c.files.blocks.Decode(pending.position, block)
+	if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+		// It is fetched again like any block that the node lacks.
+		c.config.Logger.Error("an unfinalized block is damaged; dropping it", "hash", pending.hash, "error", err)
+		delete(c.pending, pending.hash)
+		err = &MissingBlockError{pending.hash}
+	}
+	if err != nil {
+		return nil, err
 	}
 	return block, nil
 }

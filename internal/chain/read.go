@@ -1,26 +1,25 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Every method in this file is safe off the loop.
 
 // ReadBlock returns the finalized block at height, which is at least 1.
 func (c *Chain) ReadBlock(height uint64) (*protocol.Block, error) {
-	record, log, err := c.readCommitRecord(height)
+	_, encoded, err := c.readEncodedBlock(height)
 	if err != nil {
 		return nil, err
 	}
 	block := new(protocol.Block)
-	if err := log.Decode(record.blockPosition, block); err != nil {
-		return nil, c.checkRead(err)
-	}
-	return block, nil
+	return block, codec.Decode(encoded, block)
 }
 
 // ReadHeader returns the finalized header at height.
@@ -56,9 +55,7 @@ func (c *Chain) ProveHistory(height, treeSize uint64) (protocol.Proof, error) {
 	if tipHeight := c.GetCommitted().Header.Height; height >= treeSize || treeSize > tipHeight {
 		return nil, fmt.Errorf("%w: header %d in a history of size %d at height %d", ErrUnavailable, height, treeSize, tipHeight)
 	}
-	isComplete := c.manifest.Load().hasAllHeaderHashes()
-	proof, err := c.files.history.proveLeaves(treeSize, []uint64{height})
-	return proof, c.checkRowRead(err, isComplete)
+	return c.getAccumulator(kindHistoryNode).proveLeaves(treeSize, []uint64{height})
 }
 
 // ReadEpochChange returns the record that closes epoch.
@@ -96,8 +93,7 @@ func (c *Chain) ProveDocuments(epochs []uint64, treeSize uint64) (protocol.Proof
 			return nil, fmt.Errorf("epoch %d is out of order or not below the tree size %d", epoch, treeSize)
 		}
 	}
-	proof, err := c.files.documents.proveLeaves(treeSize, epochs)
-	return proof, c.checkRowRead(err, true)
+	return c.getAccumulator(kindDocumentNode).proveLeaves(treeSize, epochs)
 }
 
 // GetFirstHeight returns the lowest height that retention has not deleted.
@@ -107,41 +103,100 @@ func (c *Chain) readEpochRecord(epoch uint64) (*epochRecord, error) {
 	if epoch >= c.GetCommitted().Committee.Document.Epoch {
 		return nil, fmt.Errorf("%w: epoch %d has not closed", ErrUnavailable, epoch)
 	}
-	row, err := c.files.epochIndex.Get(epoch)
-	if err != nil {
-		return nil, c.checkRowRead(err, true)
-	}
 	record := new(epochRecord)
-	return record, c.checkRead(c.files.epochs.Decode(decodeLocation(row).position, record))
+	row, err := c.files.epochIndex.Get(epoch)
+	if err == nil {
+		isExpected := func() bool { return record.change.Closing.Header.Epoch == epoch }
+		err = decodeRecord(c.files.epochs, decodeLocation(row).position, record, isExpected)
+	}
+	return record, c.checkRead(kindEpoch+RecordID(epoch), err)
 }
 
-// locateCommitRecord returns the row of the height index for height.
-func (c *Chain) locateCommitRecord(height uint64) (location, error) {
+// decodeRecord reads the record at position into value. If a log has lost its end, another record can have taken
+// that position, which isExpected or the decoder detects.
+func decodeRecord(log *store.Segments, position store.Position, value codec.Value, isExpected func() bool) error {
+	err := log.Decode(position, value)
+	if (err == nil && !isExpected()) || (errors.Is(err, codec.ErrMalformed) && !errors.Is(err, codec.ErrUnsupportedVersion)) {
+		return fmt.Errorf("%w: position %d holds another record", store.ErrDamaged, position)
+	}
+	return err
+}
+
+// checkBlockStored fails unless the node must have the block at height.
+func (c *Chain) checkBlockStored(height uint64) error {
 	// The view is loaded first because a snapshot publishes its gap before its view.
 	if height > c.GetCommitted().Header.Height || !c.manifest.Load().hasBlock(height) {
-		return location{}, fmt.Errorf("%w: block at height %d", ErrUnavailable, height)
+		return fmt.Errorf("%w: block at height %d", ErrUnavailable, height)
 	}
-	row, err := c.files.heightIndex.Get(height)
-	return decodeLocation(row), c.checkRowRead(err, true)
+	return nil
+}
+
+// checkBlockRead is checkRead for a block, which retention may have deleted during the read.
+func (c *Chain) checkBlockRead(height uint64, err error) error {
+	if err == nil {
+		return nil
+	}
+	if err := c.checkBlockStored(height); err != nil {
+		return err
+	}
+	return c.checkRead(kindBlock+RecordID(height), err)
 }
 
 // readCommitRecord returns the commit record of height, and the log that holds it and its block.
 func (c *Chain) readCommitRecord(height uint64) (*commitRecord, *store.Segments, error) {
-	found, err := c.locateCommitRecord(height)
+	if err := c.checkBlockStored(height); err != nil {
+		return nil, nil, err
+	}
+	record, log, err := c.decodeCommitRecord(height)
+	return record, log, c.checkBlockRead(height, err)
+}
+
+// decodeCommitRecord follows the height index. It reports no damage.
+func (c *Chain) decodeCommitRecord(height uint64) (*commitRecord, *store.Segments, error) {
+	row, err := c.files.heightIndex.Get(height)
 	if err != nil {
 		return nil, nil, err
 	}
-	log, record := c.files.blocks, new(commitRecord)
-	if found.isBackfilled {
-		log = c.files.backfill
-	}
-	return record, log, c.checkRead(log.Decode(found.position, record))
+	found, record := decodeLocation(row), new(commitRecord)
+	log := c.files.getBlockLog(found)
+	return record, log, decodeRecord(log, found.position, record, func() bool { return record.header.Height == height })
 }
 
-// checkRowRead is checkRead for table rows. A missing row is damage if isExpected.
-func (c *Chain) checkRowRead(err error, isExpected bool) error {
-	if isExpected && errors.Is(err, store.ErrNotFound) {
-		err = fmt.Errorf("%w: %w", store.ErrDamaged, err)
+func (c *Chain) readEncodedBlock(height uint64) (*commitRecord, []byte, error) {
+	record, log, err := c.readCommitRecord(height)
+	if err != nil {
+		return nil, nil, err
 	}
-	return c.checkRead(err)
+	block, err := readBlockOf(record, log)
+	return record, block, c.checkBlockRead(height, err)
+}
+
+// readBlockOf returns the encoded block that record commits.
+func readBlockOf(record *commitRecord, log *store.Segments) ([]byte, error) {
+	block, err := log.Read(record.blockPosition)
+	if err == nil && !bytes.HasPrefix(block, codec.Encode(&record.header)) {
+		err = fmt.Errorf("%w: position %d holds another block", store.ErrDamaged, record.blockPosition)
+	}
+	return block, err
+}
+
+// newPageReader returns the reader of the spilled pages of the outbox for destination.
+func (c *Chain) newPageReader(destination protocol.ShardID) pageReader {
+	return func(pageNumber uint64, position store.Position) (*outboxPage, error) {
+		page := new(outboxPage)
+		err := decodeRecord(c.files.outbox, position, page, func() bool { return len(page.entries) == outboxPageEntries })
+		return page, c.checkRead(newPageID(destination, pageNumber), err)
+	}
+}
+
+// readOutboxPage returns a full page that has unacknowledged entries.
+func (c *Chain) readOutboxPage(id RecordID) (*outboxPage, error) {
+	destination, pageNumber := id.splitPageID()
+	if outboxes := c.view.Load().outboxes; int(destination) < len(outboxes) {
+		box, firstIndex := &outboxes[destination], pageNumber<<outboxPageLevel
+		if box.base.Size <= firstIndex && firstIndex+outboxPageEntries <= box.getSize() {
+			return box.loadPage(c.newPageReader(destination), firstIndex)
+		}
+	}
+	return nil, fmt.Errorf("%s is %w", id, ErrUnavailable)
 }

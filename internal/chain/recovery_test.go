@@ -8,7 +8,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -53,7 +52,7 @@ func TestCrashAtEveryOperationLosesNoSyncedBlock(t *testing.T) {
 		for _, unsyncedPercent := range []int{0, 50, 100} {
 			restarted := node.OpenDisk(node.Disk.Crash(unsyncedPercent, uint64(writeCount)))
 			require.GreaterOrEqual(t, restarted.GetHeight(), syncedHeight, "crash after %d operations", writeCount)
-			require.Empty(t, storetest.ListFiles(t, restarted.Disk, chaintest.Directory+"/damaged"))
+			requireIntact(t, restarted)
 			advanceUntilFailure(restarted)
 			restarted.RequireHistory()
 			requireSlice(t, restarted, 1, 0, 2000)
@@ -98,7 +97,7 @@ func TestRestartReplaysOnlyBlocksAfterCheckpoint(t *testing.T) {
 	require.NoError(t, node.Sync())
 	node.LosePower().RequireHistory()
 	require.Equal(t, []uint64{21, 22}, replayed)
-	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 2, "the newest and its fallback")
 }
 
 func TestLargeCheckpointIsWrittenInStepsWhileBlocksCommit(t *testing.T) {
@@ -137,9 +136,10 @@ func TestNewerFormatVersionIsRefusedAndNotDiscarded(t *testing.T) {
 		config := original.Config
 		config.FS = original.Disk.Crash(100, 0)
 		raiseVersions(t, config.FS, chaintest.Directory+"/current/"+directory, tag)
+		paths := storetest.ListFiles(t, config.FS, chaintest.Directory+"/current")
 		_, err := chain.Open(config)
 		require.ErrorContains(t, err, "format "+tag+" has unsupported version 3")
-		require.Empty(t, storetest.ListFiles(t, config.FS, chaintest.Directory+"/damaged"))
+		require.Equal(t, paths, storetest.ListFiles(t, config.FS, chaintest.Directory+"/current"))
 	}
 }
 
@@ -167,45 +167,6 @@ func raiseVersions(t *testing.T, fileSystem vfs.FS, directory, tag string) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, errors.Join(segments.Sync(), segments.Close()))
-}
-
-// readEverything returns the first error of all reads that stored data serves.
-func readEverything(node *chaintest.Node) (err error) {
-	for height := uint64(1); height <= node.GetHeight() && err == nil; height++ {
-		if _, err = node.ReadBlock(height); err == nil {
-			_, err = node.ProveHistory(height-1, node.GetHeight())
-		}
-	}
-	for epoch := uint64(0); epoch < node.GetCommitted().Committee.Document.Epoch && err == nil; epoch++ {
-		if _, err = node.BuildSlice(1, epoch, 0, 10000); err == nil {
-			_, err = node.ProveDocuments([]uint64{epoch}, node.GetCommitted().Header.Documents.Size)
-		}
-	}
-	return err
-}
-
-func TestDamageToAnyFileStopsVotesAndResetsChain(t *testing.T) {
-	original := chaintest.NewNode(t, buildReference(t, 2, 200), chain.Config{Limits: smallLimits})
-	original.AdvanceToTip()
-	require.NoError(t, original.Close())
-	for _, path := range storetest.ListFiles(t, original.Disk, chaintest.Directory+"/current") {
-		if strings.Contains(path, "/outbox/") && !strings.HasSuffix(path, "0000000000000000.v1") {
-			continue // The slices of closed epochs do not reach the last pages.
-		}
-		disk := original.Disk.Crash(100, 0)
-		storetest.FlipBit(t, disk, path, 40)
-		node := original.OpenDisk(disk)
-		if node.GetHeight() > 0 { // Opening does not read this file.
-			require.ErrorIs(t, readEverything(node), store.ErrDamaged, path)
-			require.ErrorIs(t, node.Err(), store.ErrDamaged)
-			require.ErrorIs(t, node.Sync(), store.ErrDamaged)
-			node = node.LosePower()
-		}
-		require.Zero(t, node.GetHeight(), path)
-		require.NotEmpty(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/damaged"))
-		node.AdvanceToTip()
-		node.RequireHistory()
-	}
 }
 
 func TestRetentionKeepsWhatChannelsAndWalletsNeed(t *testing.T) {

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"errors"
+	"slices"
 	"sort"
 
 	"github.com/nalora/nalora/internal/store"
@@ -32,9 +34,11 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 		if err != nil || height >= newest.Height {
 			return true
 		}
-		var record *commitRecord
-		var log *store.Segments
-		if record, log, err = c.readCommitRecord(height); err != nil || !c.isExpired(&record.header, newest) {
+		record, log, readErr := c.readCommitRecord(height)
+		if !errors.Is(readErr, ErrUnavailable) { // A damaged block only moves the boundary down.
+			err = readErr
+		}
+		if readErr != nil || !c.isExpired(&record.header, newest) {
 			return true
 		}
 		boundary = retentionBoundary{height: height}
@@ -49,10 +53,13 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 // applyRetention makes the blocks below boundary unreachable in next.
 func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
 	// Blocks that are owed to Config.OnBackfill stay until all of them have expired.
-	if boundary.height <= next.firstHeight || boundary.height < next.replayEnd {
+	if boundary.height <= next.firstHeight || slices.ContainsFunc(next.replays, func(owed replay) bool {
+		return owed.base.header.Height < boundary.height && boundary.height < owed.end
+	}) {
 		return
 	}
-	next.firstHeight, next.replayBase, next.replayEnd = boundary.height, checkpoint{}, 0
+	next.firstHeight = boundary.height
+	next.replays = slices.DeleteFunc(next.replays, func(owed replay) bool { return owed.end <= boundary.height })
 	for index := range next.gaps {
 		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
 	}

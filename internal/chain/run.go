@@ -88,15 +88,11 @@ func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocumen
 func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
 	run, totalBytes, certifiedCount := new(Run), 0, 0
 	for height := firstHeight; len(run.Blocks) < MaxRunBlocks; height++ {
-		record, log, err := c.readCommitRecord(height)
+		record, block, err := c.readEncodedBlock(height)
 		if errors.Is(err, ErrUnavailable) && height > firstHeight {
 			break
 		} else if err != nil {
 			return nil, err
-		}
-		block, err := log.Read(record.blockPosition)
-		if err != nil {
-			return nil, c.checkRead(err)
 		}
 		totalBytes += len(block)
 		if totalBytes > MaxRunBytes && height > firstHeight {
@@ -140,8 +136,9 @@ func (c *Chain) proveInEpoch(height uint64) (protocol.HeaderProof, error) {
 // EstimateBytesFrom returns the approximate size of the blocks from height to the tip, or zero if the
 // block at height is not in the block log. It is safe off the loop.
 func (c *Chain) EstimateBytesFrom(height uint64) uint64 {
-	found, err := c.locateCommitRecord(height)
-	if err != nil || found.isBackfilled {
+	row, err := c.files.heightIndex.Get(height)
+	found := decodeLocation(row)
+	if err != nil || c.checkBlockStored(height) != nil || found.isBackfilled {
 		return 0
 	}
 	return c.files.blocks.GetEnd() - found.position

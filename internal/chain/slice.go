@@ -25,10 +25,10 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 		source, channels, next = &record.change.Closing, &record.channels, &record.change.Next
 	}
 	size := channels.Channels[destination].Outbox.Size
-	entries, remainder, err := current.outboxes[destination].readRange(c.files.outbox,
+	entries, remainder, err := current.outboxes[destination].readRange(c.newPageReader(destination),
 		firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
 	if err != nil {
-		return nil, c.checkRead(err)
+		return nil, err
 	}
 	slice := &protocol.Slice{
 		Source:     *source,

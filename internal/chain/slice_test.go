@@ -67,7 +67,7 @@ func TestOnlyAcknowledgedEntriesAreDropped(t *testing.T) {
 	node.AdvanceToTip()
 	acknowledge := func() {
 		reference.ReceiveFrom(destination)
-		for range smallLimits.CheckpointBlocks {
+		for range 2 * smallLimits.CheckpointBlocks { // The fallback checkpoint keeps its pages.
 			reference.AppendTransactions()
 		}
 		node.AdvanceToTip()

@@ -165,6 +165,10 @@ func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protoco
 	if err := r.change.Verify(network, document); err != nil {
 		return err
 	}
+	return r.verifyChannels()
+}
+
+func (r *epochRecord) verifyChannels() error {
 	if r.channels.ComputeTree() != r.change.Closing.Header.Channels {
 		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
 	}
@@ -243,10 +247,7 @@ func (r *Restore) installSnapshot(now time.Time) {
 	c.releaseID(r.id)
 	c.updateManifest(true, func(next *manifest) {
 		if c.config.OnBackfill != nil {
-			if next.replayEnd == 0 {
-				next.replayBase = next.restart.checkpoint
-			}
-			next.replayEnd = header.Height + 1
+			next.setReplay(replay{base: next.restart.checkpoint, end: header.Height + 1})
 		}
 		next.restart, next.requiredRevision, next.backfillEnd = point, next.revision, header.Height+1
 		next.gaps = append(next.gaps, Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})

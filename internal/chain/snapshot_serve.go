@@ -154,8 +154,9 @@ func (c *Chain) encodeOutboxPart(snapshot *servedSnapshot, id PartID) (encoded [
 	}
 	box := &snapshot.outboxes[id.Destination]
 	part := outboxPart{base: box.base}
-	if part.entries, part.remainder, err = box.readRange(c.files.outbox, id.Index, outboxEntriesPerPart, box.getSize()); err != nil {
-		return nil, c.checkRead(err)
+	part.entries, part.remainder, err = box.readRange(c.newPageReader(id.Destination), id.Index, outboxEntriesPerPart, box.getSize())
+	if err != nil {
+		return nil, err
 	}
 	return codec.Encode(&part), nil
 }

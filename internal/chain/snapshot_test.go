@@ -335,7 +335,7 @@ func TestRetentionGivesUpOnceAllOwedBlocksHaveExpired(t *testing.T) {
 	node.AdvanceToTip()
 	require.True(t, node.IsHistoryComplete())
 	require.Greater(t, node.GetFirstHeight(), uint64(6))
-	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 1)
+	require.Len(t, storetest.ListFiles(t, node.Disk, chaintest.Directory+"/current/checkpoints"), 2, "the newest and its fallback")
 	node.LosePower().RequireHistory()
 }
 

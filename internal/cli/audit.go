@@ -13,32 +13,45 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/genesis"
 	"github.com/nalora/nalora/internal/node"
+	"github.com/nalora/nalora/protocol"
 )
 
 func newAuditCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "audit CONFIG...",
 		Short: "Re-execute stored blocks and prove that the shards add up to the supply",
 		Long: "Takes the configuration file of one validator or gateway per shard, and verifies every certificate, signature and\n" +
-			"state root in its data directory. It only reads, so the nodes can keep running. With every shard given, it proves\n" +
-			"that balances, bonds and money in flight add up to the supply.",
+			"state root in its data directory. It trusts only the genesis that your own --network file names. It only reads, so\n" +
+			"the nodes can keep running. With every shard given, it proves that balances, bonds and money in flight add up to the supply.",
 		Args: cobra.MinimumNArgs(1),
-		RunE: runAudit,
 	}
+	flags := &networkFlags{}
+	flags.addNetworkFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		network, err := flags.loadNetwork()
+		if err != nil {
+			return err
+		}
+		return runAudit(command, network.Genesis, paths)
+	}
+	return command
 }
 
-func runAudit(command *cobra.Command, paths []string) error {
+func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string) error {
 	var configs []chain.Config
 	for _, path := range paths {
 		settings, err := config.Load(path)
 		if err != nil {
 			return err
 		}
-		loaded, err := genesis.Load(settings.Genesis)
+		claimed, err := genesis.Load(settings.Genesis)
 		if err != nil {
 			return fmt.Errorf(`%s: key "genesis": %w`, path, err)
 		}
-		configs = append(configs, node.NewChainConfig(settings, loaded))
+		if id, expected := claimed.ComputeNetworkID(), trusted.ComputeNetworkID(); id != expected {
+			return fmt.Errorf("%s: %w: the node belongs to %s, and --network names %s", path, protocol.ErrWrongNetwork, id, expected)
+		}
+		configs = append(configs, node.NewChainConfig(settings, trusted))
 	}
 	bar := newProgressBar(command, 1, "Verifying blocks")
 	var setTotal sync.Once
@@ -55,6 +68,7 @@ func runAudit(command *cobra.Command, paths []string) error {
 
 func formatAuditReport(report *audit.Report) string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "Network %s, named %q\n", report.Network, report.NetworkName)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "shard\theight\tepoch\tblocks\ttransactions\texecuted from\theld\t")
 	for _, shard := range report.Shards {
@@ -62,6 +76,9 @@ func formatAuditReport(report *audit.Report) string {
 			shard.Shard, shard.Height, shard.Epoch, shard.BlockCount, shard.TransactionCount, shard.ExecutedFrom, shard.Held)
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
+	for _, unchecked := range report.Unchecked {
+		fmt.Fprintf(&text, "Not checked in %s.\n", unchecked)
+	}
 	fmt.Fprintf(&text, "\nheld %d + in flight %d", report.Held, report.InFlight)
 	if report.CreditedLater > 0 {
 		fmt.Fprintf(&text, " - credited after the source's last block %d", report.CreditedLater)

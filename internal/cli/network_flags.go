@@ -20,11 +20,14 @@ type networkFlags struct {
 	isStrict    bool
 }
 
-func (f *networkFlags) addFlags(command *cobra.Command) {
-	flags := command.PersistentFlags()
-	flags.StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName),
+func (f *networkFlags) addNetworkFlag(command *cobra.Command) {
+	command.PersistentFlags().StringVar(&f.networkPath, "network", cmp.Or(os.Getenv("NALORA_NETWORK"), provision.ClientConfigFileName),
 		"`file` that lists the genesis and the gateways ($NALORA_NETWORK)")
-	flags.BoolVar(&f.isStrict, "strict", false, "verify every stake document instead of hops")
+}
+
+func (f *networkFlags) addFlags(command *cobra.Command) {
+	f.addNetworkFlag(command)
+	command.PersistentFlags().BoolVar(&f.isStrict, "strict", false, "verify every stake document instead of hops")
 }
 
 func (f *networkFlags) loadNetwork() (*client.Network, error) {

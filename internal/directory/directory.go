@@ -167,6 +167,9 @@ func (d *Directory) SetConfiguredPeers(followers []peer.ID, seeds []Contact) {
 	d.poller.resetInterval()
 }
 
+// ListFollowers returns the configured followers. The caller must not modify them.
+func (d *Directory) ListFollowers() []peer.ID { return d.config.Followers }
+
 // IsFollower reports whether id is a configured follower.
 func (d *Directory) IsFollower(id peer.ID) bool { return slices.Contains(d.config.Followers, id) }
 

@@ -19,7 +19,6 @@ import (
 type component struct {
 	process   *node.Node
 	data      *storage
-	stop      context.CancelCauseFunc
 	upstreams []peer.ID
 	directory *directory.Directory
 	syncer    *statesync.Syncer
@@ -29,14 +28,14 @@ type component struct {
 func newComponent(
 	now time.Time, process *node.Node, data *storage, stop context.CancelCauseFunc, maxCatchUpBytes uint64,
 ) (_ *component, err error) {
-	c := &component{process: process, data: data, stop: stop, upstreams: process.Config.ListUpstreamKeys()}
+	c := &component{process: process, data: data, upstreams: process.Config.ListUpstreamKeys()}
 	if c.directory, err = process.OpenDirectory(data.chain); err != nil {
 		return nil, err
 	}
 	c.syncer = statesync.New(statesync.Config{
 		Chain: data.chain, Network: process.Network, Executor: process.Loop, Random: process.Random, Logger: process.Logger,
 		MaxCatchUpBytes: maxCatchUpBytes, ListSources: c.listSources, ListFormerSources: c.listFormerSources,
-		MayServe: c.mayReadChain,
+		MayServe: c.mayReadChain, ListFollowers: c.directory.ListFollowers,
 	})
 	c.syncer.SetFollowing(true)
 	c.follower = follower.New(now, follower.Config{
@@ -113,8 +112,5 @@ func (c *component) Handle(now time.Time, from peer.ID, topic peer.Topic, payloa
 
 // Tick implements peer.Component.
 func (c *component) Tick(now time.Time) time.Time {
-	if err := c.data.checkDamage(); err != nil {
-		c.stop(err)
-	}
-	return peer.PickEarliest(c.syncer.Tick(now), c.directory.Tick(now), c.follower.Tick(now))
+	return peer.PickEarliest(c.data.tick(now), c.syncer.Tick(now), c.directory.Tick(now), c.follower.Tick(now))
 }

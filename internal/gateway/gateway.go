@@ -16,13 +16,12 @@ import (
 	"github.com/nalora/nalora/internal/node"
 )
 
-// Run runs the gateway until ctx ends. When stored data turns out to be damaged, it starts again without
-// that data and syncs from its peers.
+// Run runs the gateway until ctx ends.
 func Run(ctx context.Context, settings *config.Node) error { return runGateway(ctx, settings, 0) }
 
 // runGateway is Run with a statesync.Config.MaxCatchUpBytes.
 func runGateway(ctx context.Context, settings *config.Node, maxCatchUpBytes uint64) error {
-	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) error {
+	return node.OpenAndRun(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) error {
 		data, err := openStorage(process.NewChainConfig())
 		if err != nil {
 			return err
@@ -59,7 +58,7 @@ func runComponents(ctx context.Context, process *node.Node, data *storage, loop 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return process.Run(ctx, newRole(loop, server.certificates)) })
 	group.Go(func() error { return server.serveUntilDone(ctx) })
-	data.archive.Maintain(ctx, process.Logger)
+	data.archive.Maintain(ctx)
 	return group.Wait()
 }
 

@@ -9,19 +9,21 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/node"
+	"github.com/nalora/nalora/internal/store"
 )
 
 const metricPrefix = "nalora_gateway_"
 
 // adminStatus is the body of GET /status on the admin endpoint.
 type adminStatus struct {
-	Role              string    `json:"role"`
-	IsCaughtUp        bool      `json:"is_caught_up"`
-	Height            uint64    `json:"height"`
-	Epoch             uint64    `json:"epoch"`
-	BlockTime         time.Time `json:"block_time"`
-	IsHistoryComplete bool      `json:"is_history_complete"`
-	PoolTransactions  int       `json:"pool_transactions"`
+	Role              string       `json:"role"`
+	IsCaughtUp        bool         `json:"is_caught_up"`
+	Height            uint64       `json:"height"`
+	Epoch             uint64       `json:"epoch"`
+	BlockTime         time.Time    `json:"block_time"`
+	IsHistoryComplete bool         `json:"is_history_complete"`
+	PoolTransactions  int          `json:"pool_transactions"`
+	Storage           store.Health `json:"storage"`
 	health.Summary
 }
 
@@ -37,14 +39,14 @@ func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 // newRole returns the gateway as its node runs it. certificates is nil without TLS.
 func newRole(loop *component, certificates *certificateStore) node.Role {
 	return node.Role{
-		Name: "gateway", Component: loop, Directory: loop.directory,
+		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth,
 		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates) },
 		BuildStatus: func(_ time.Time, summary *health.Summary) any {
 			header := &loop.data.chain.GetCommitted().Header
 			return adminStatus{
 				Role: "gateway", IsCaughtUp: loop.follower.GetView() != nil, Height: header.Height, Epoch: header.Epoch,
 				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.archive.FindMissingHeight(1) > header.Height,
-				PoolTransactions: loop.follower.GetPoolStats().Size, Summary: *summary,
+				PoolTransactions: loop.follower.GetPoolStats().Size, Storage: loop.data.getHealth(), Summary: *summary,
 			}
 		},
 	}

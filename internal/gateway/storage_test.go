@@ -16,29 +16,49 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+func openTestStorage(t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, executor *peertest.Executor) *storage {
+	opened, err := openStorage(chain.Config{
+		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
+		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
+		Limits:          chain.Limits{CheckpointBlocks: 4},
+	})
+	require.NoError(t, err)
+	opened.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		require.NoError(t, follower.ArchiveResult(opened.archive, results[0]))
+	})
+	return opened
+}
+
+func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
+	network, fileSystem, executor := ledgertest.NewNetwork(ledgertest.Options{}), vfs.NewMem(), &peertest.Executor{}
+	source, now := network.NewChain(t, 0), network.Genesis.Time.Time()
+	running := openTestStorage(t, network, fileSystem, executor)
+	for amount := range uint64(14) {
+		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, amount+1))
+		require.NoError(t, running.chain.Import(added.Block))
+		require.NoError(t, running.chain.Finalize(now, &source.CertifyTip().Certificate))
+		executor.RunAll(now)
+	}
+	require.NoError(t, fileSystem.RemoveAll("data/archive/receipts/0000000000000000.v1"))
+	require.NoError(t, running.archive.Scrub(func(int) error { return nil }))
+	require.Positive(t, running.getHealth().DamagedRecords)
+	running.tick(now)
+	executor.RunAll(now)
+	require.Zero(t, running.getHealth().DamagedRecords)
+	for _, result := range source.Results[1:] {
+		match, err := running.archive.NewReader(14).FindByID(result.Receipts[0].TransactionID)
+		require.NoError(t, err)
+		require.Equal(t, result.Receipts[0], *match.Receipt)
+	}
+}
+
 // Only checkpoints sync the archive here, so every receipt after the last one must come from the chain's replay.
 func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{})
 	source := network.NewChain(t, 0)
 	fileSystem := vfs.NewCrashableMem()
 	executor := &peertest.Executor{}
-	open := func(fileSystem vfs.FS) *storage {
-		opened, err := openStorage(chain.Config{
-			FS:              fileSystem,
-			Directory:       "data",
-			Genesis:         network.Genesis,
-			Executor:        executor,
-			Logger:          slog.New(slog.DiscardHandler),
-			LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
-			Limits:          chain.Limits{CheckpointBlocks: 4},
-		})
-		require.NoError(t, err)
-		return opened
-	}
-	running, now := open(fileSystem), network.Genesis.Time.Time()
-	running.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
-		require.NoError(t, follower.ArchiveResult(running.archive, results[0]))
-	})
+	running, now := openTestStorage(t, network, fileSystem, executor), network.Genesis.Time.Time()
 	for height := uint64(1); height <= 14; height++ {
 		now = now.Add(time.Minute)
 		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, height))
@@ -48,7 +68,7 @@ func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 		executor.RunAll(now)
 		require.NoError(t, running.chain.Sync())
 
-		restarted := open(fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		restarted := openTestStorage(t, network, fileSystem.CrashClone(vfs.CrashCloneCfg{}), executor)
 		require.Equal(t, height, restarted.chain.GetCommitted().Header.Height)
 		for _, result := range source.Results[1:] {
 			match, err := restarted.archive.NewReader(height).FindByID(result.Receipts[0].TransactionID)

@@ -46,8 +46,10 @@ var (
 		"Correct the file if it is invalid. Keys other than followers and seeds need a restart.")
 	CodeWriteFailed = defineCode("write_failed", SeverityError, "a write to the disk failed",
 		"Free space or repair the disk. The node resumes by itself.")
-	CodeDataDamaged = defineCode("data_damaged", SeverityError, "stored data is damaged",
-		"Check the disk. The node fetches the data from its peers.")
+	CodeDataDamaged = defineCode("data_damaged", SeverityWarning, "stored data is damaged",
+		"Check the disk. The node recomputes the data or fetches it from its peers.")
+	CodeDataLost = defineCode("data_lost", SeverityWarning, "no reachable node has a copy of damaged data",
+		"Start a node of the shard that stores it. The node keeps asking.")
 	CodeHistoryMissing = defineCode("history_missing", SeverityWarning, "old blocks or receipts are missing",
 		"The node fetches them from its peers. If that makes no progress, start a node that stores them.")
 )

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -21,9 +19,7 @@ const (
 
 // listChainConditions returns the conditions that validators and gateways share.
 func listChainConditions(observed *chain.Chain) (conditions []health.Condition) {
-	if err := observed.Err(); errors.Is(err, store.ErrDamaged) {
-		conditions = append(conditions, health.CodeDataDamaged.NewCondition("%v", err))
-	} else if err != nil {
+	if err := observed.Err(); err != nil {
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
 	}
 	if !observed.IsHistoryComplete() {

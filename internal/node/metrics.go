@@ -66,7 +66,7 @@ func newChainMetrics(registerer prometheus.Registerer, getCommitted func() *ledg
 	})
 	addGauge("nalora_chain_tip_age_seconds", "Age of the newest finalized block: the sync lag, or the length of a stall.", nil,
 		func() float64 { return computeAgeSeconds(getCommitted().Header.Time) })
-	addGauge("nalora_chain_disk_error", "1 if the last write of the block log failed or stored data is damaged.", nil, func() float64 {
+	addGauge("nalora_chain_disk_error", "1 if the last write of the block log failed.", nil, func() float64 {
 		return ConvertBool(getError() != nil)
 	})
 	for destination := range m.backlogMarks {

@@ -78,7 +78,8 @@ func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.
 	go func() {
 		defer close(result)
 		result <- errors.Join(n.Run(ctx, Role{
-			Name: "gateway", Component: component, Directory: component, ListConditions: listConditions,
+			GetStorageHealth: n.observed.GetHealth,
+			Name:             "gateway", Component: component, Directory: component, ListConditions: listConditions,
 			BuildStatus: func(_ time.Time, summary *health.Summary) any { return summary },
 		}), blocks.Close())
 	}()

@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -21,6 +23,8 @@ type Role struct {
 	ListConditions func(now time.Time) []health.Condition
 	// GetVote returns the position of a validator's newest notarize vote. It is nil for a gateway.
 	GetVote func() health.Position
+	// GetStorageHealth must be safe off the loop.
+	GetStorageHealth func() store.Health
 	// BuildStatus returns the value that GET /status serves as JSON.
 	BuildStatus func(now time.Time, summary *health.Summary) any
 }
@@ -69,13 +73,15 @@ func (n *Node) startMonitor(role Role) peer.Component {
 		n.monitor.ObserveCommit(now, tip)
 	})
 	n.Metrics.MustRegister(newHealthCollector(role.Name, n.GetHealth))
+	registerStorageMetrics(n.Metrics, role.GetStorageHealth)
 	return monitoredComponent{role: role.Component, monitor: n.monitor}
 }
 
 func (n *Node) getLocalHealth(now time.Time) health.Local {
 	local := health.Local{
 		Committee: n.role.Directory.GetCommittee(n.Config.Shard), Recipients: n.role.Directory.ListObservers(),
-		Conditions: append(listChainConditions(n.observed), n.role.ListConditions(now)...),
+		Conditions: slices.Concat(listChainConditions(n.observed), listStorageConditions(n.role.GetStorageHealth()),
+			n.role.ListConditions(now)),
 	}
 	if n.role.GetVote != nil {
 		local.Vote = n.role.GetVote()

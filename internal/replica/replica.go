@@ -98,7 +98,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	r.pool = mempool.New(mempool.Config{Executor: config.Compute, VerifierCount: max(1, config.ComputeWorkers), IsMajority: r.isMajority})
 	r.syncer = statesync.New(statesync.Config{
 		Chain: r.chain, Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
-		ListSources: r.listSyncSources, ListFormerSources: r.listFormerSources,
+		ListSources: r.listSyncSources, ListFormerSources: r.listFormerSources, ListFollowers: r.directory.ListFollowers,
 		MayServe: r.mayReadChain, ListUnverified: r.pool.ListUnverified, MaxCatchUpBytes: config.MaxCatchUpBytes,
 	})
 	r.relay = relay.New(relay.Config{
@@ -221,7 +221,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.applyRetirement(now)
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
-		engineAt, r.application.tickAt, r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
+		engineAt, r.application.tickAt, r.chain.Tick(now), r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
 		r.announceReady(now, &status), r.notices.tick(now, leaders.Online),
 		r.announceWaitingBatches(now, &status, leaders.Online), r.spreadWaitingCredits(now, &status, leaders.Online),
 	)

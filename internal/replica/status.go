@@ -7,6 +7,7 @@ import (
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -39,6 +40,7 @@ type Status struct {
 	BlockTime       time.Time        `json:"block_time"`
 	IsLogComplete   bool             `json:"is_vote_log_complete"`
 	IsHistoryStored bool             `json:"is_history_stored"` // False while a backfill runs.
+	Storage         store.Health     `json:"storage"`
 
 	OwnStake uint64 `json:"own_stake,string"`
 	// Currency is that of the stakes, which count minor units.
@@ -73,6 +75,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		BlockTime:          committed.Header.Time.Time(),
 		IsLogComplete:      engine.IsLogComplete,
 		IsHistoryStored:    r.chain.IsHistoryComplete(),
+		Storage:            r.chain.GetHealth(),
 		OwnStake:           engine.OwnStake,
 		Currency:           committed.Registry.Currency,
 		Registration:       committed.Registry.FindValidator(r.self),

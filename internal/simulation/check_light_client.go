@@ -20,7 +20,7 @@ type wallet struct {
 
 func (s *shard) checkLightClient() {
 	server := drawElement(s.random, s.drawValidator(), s.gateways[0])
-	if s.random.IntN(checksPerRead) > 0 || server.process == nil || server.disk.wasDamaged {
+	if s.random.IntN(checksPerRead) > 0 || server.process == nil {
 		return
 	}
 	stored, checkpoint := server.process.replica.Chain(), &s.wallet.checkpoint

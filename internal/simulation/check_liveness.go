@@ -142,10 +142,10 @@ func (s *shard) findLaggingNode() (tag Tag, reason string) {
 	if len(s.turnover.joining) > 0 && !s.turnover.isRemoving {
 		return TagLiveness, fmt.Sprintf("shard %d has not registered %v", s.id, s.turnover.joining)
 	}
-	// Leavers are stopped without regard to their status, so they can take old blocks with them.
+	// Leavers are stopped without regard to their status, so they can take old blocks with them. Bit rot can destroy the last copy too.
 	isHistoryServed := slices.ContainsFunc(s.hosts, func(h *host) bool {
 		return h.shard == s && (s.isMember(h) || h.isGateway()) && !h.isByzantine() &&
-			h.process != nil && h.process.replica.Chain().IsHistoryComplete()
+			h.process != nil && h.process.replica.Chain().IsHistoryComplete() && h.process.replica.Chain().GetHealth().MissingRecords == 0
 	})
 	for _, h := range s.hosts {
 		if h.shard != s || !s.needsToFollow(h) {
@@ -162,5 +162,5 @@ func (s *shard) findLaggingNode() (tag Tag, reason string) {
 				h, status.Phase, status.Height, s.progress.targetHeight, status.IsHistoryStored, status.Error)
 		}
 	}
-	return "", ""
+	return TagFinality, s.findUnrepairedRecord()
 }

@@ -170,14 +170,17 @@ func (h *host) loseDisk(loss diskLoss) {
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
 	case diskDamaged:
-		h.flipStoredBit()
+		h.flipStoredBit(dataDirectory, signerDirectory+"/"+consensus.LogFileName)
 	}
 }
 
-// flipStoredBit damages a random file of the data directory or the vote log, if there is one.
-func (h *host) flipStoredBit() {
+// flipStoredBit damages a random file under directories, if there is one.
+func (h *host) flipStoredBit(directories ...string) {
 	s, memory := h.shard, h.disk.memory
-	paths := append(listFiles(memory, dataDirectory), listFiles(memory, signerDirectory+"/"+consensus.LogFileName)...)
+	var paths []string
+	for _, directory := range directories {
+		paths = append(paths, listFiles(memory, directory)...)
+	}
 	if len(paths) == 0 {
 		return
 	}

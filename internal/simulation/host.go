@@ -176,7 +176,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
 			Limits: chain.Limits{
 				SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
-				SnapshotAnswerBytes: s.plan.snapshotResponseBytes,
+				SnapshotAnswerBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
 		},
 		Directory: directory.Config{
@@ -205,6 +205,7 @@ func (h *host) killProcess() {
 	if h.process != nil {
 		h.shard.logEvent("%s stops", h)
 		h.process.countByzantineMessages()
+		h.process.countRepairs()
 		h.process.isDead, h.process = true, nil
 	}
 }

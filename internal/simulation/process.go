@@ -7,7 +7,6 @@ import (
 	"github.com/nalora/nalora/internal/byzantine"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/replica"
-	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -86,11 +85,6 @@ func (p *process) scheduleTick(delay time.Duration) {
 
 func (p *process) runTick(now time.Time) {
 	p.tickAt = 0
-	if errors.Is(p.replica.Chain().Err(), store.ErrDamaged) && p.host.disk.wasDamaged {
-		p.host.disk.isIntact = false
-		p.host.restartProcess(time.Millisecond)
-		return
-	}
 	delay := maxTickInterval
 	if deadline := p.component.Tick(now); !deadline.IsZero() {
 		delay = min(delay, deadline.Sub(now))

@@ -35,6 +35,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, tag := range []Tag{TagFinality, TagExactlyOnce, TagLiveness, TagThreshold, TagLightClient, TagIsolation} {
 		assert.Positive(t, counts[string(tag)], tag)
 	}
+	assert.Positive(t, counts["repaired record"])
 }
 
 func TestSeedDeterminesTheTrace(t *testing.T) {

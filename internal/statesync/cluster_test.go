@@ -53,6 +53,11 @@ type testNode struct {
 	log                   bytes.Buffer
 }
 
+// Tick is that of a node's event loop.
+func (n *testNode) Tick(now time.Time) time.Time {
+	return peer.PickEarliest(n.Node.Tick(now), n.Syncer.Tick(now))
+}
+
 func newCluster(t testing.TB, sourceCount int, seed uint64) *cluster {
 	return newClusterWithAccounts(t, sourceCount, seed, 0)
 }

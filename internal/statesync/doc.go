@@ -2,7 +2,8 @@
 //
 // A follower subscribes to one source, which pushes each finalized block. Every node polls the sources for their
 // heights, and pulls runs of blocks from those that claim a greater one. If they respond that a snapshot is smaller,
-// it downloads that, and backfills the skipped blocks afterwards.
+// it downloads that, and backfills the skipped blocks afterwards. It also fetches copies of the records that the chain
+// has found damaged.
 //
 // Invariants:
 //   - Everything that changes the chain is verified against the committee that the local chain names, before any

@@ -29,6 +29,7 @@ const (
 	KindGetBackfill   // A RangeRequest for a RunList, which starts at the source's first block if that is later.
 	KindGetHashes     // A RangeRequest for a chain.HashRun.
 	KindGetParts      // A chain.PartRequest.
+	KindGetRecords    // A chain.RecordRequest.
 	KindData          // The answer to a request.
 	KindRefusal       // The source lacks the data, or a snapshot is smaller than the blocks.
 )

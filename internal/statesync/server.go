@@ -54,6 +54,8 @@ func (s *Syncer) handleRequest(now time.Time, from peer.ID, header Envelope, bod
 		return nil
 	case KindGetParts:
 		return s.serveParts(now, from, header, body)
+	case KindGetRecords:
+		return s.serveCopies(now, from, header, body)
 	default:
 		return s.serveRange(now, from, header, body)
 	}
@@ -82,23 +84,29 @@ func (s *Syncer) serveRange(now time.Time, from peer.ID, header Envelope, body [
 	if err := codec.Decode(body, &query); err != nil {
 		return err
 	}
-	added := &job{requester: from, requestID: header.RequestID}
+	extraBytes := 0
 	if header.Kind == KindGetHashes {
-		added.extraBytes = 2 * targetRunBytes // Each hash is a separate read.
+		extraBytes = 2 * targetRunBytes // Each hash is a separate read.
 	}
+	s.enqueueRead(now, from, header, extraBytes, func() (codec.Value, error) { return s.readRange(header.Kind, query) })
+	return nil
+}
+
+// enqueueRead responds to the request with the result of readData, which runs off the loop.
+func (s *Syncer) enqueueRead(now time.Time, from peer.ID, header Envelope, extraBytes int, readData func() (codec.Value, error)) {
+	added := &job{requester: from, requestID: header.RequestID, extraBytes: extraBytes}
 	added.run = func(_ time.Time, done func(time.Time, []byte, error)) {
 		var response []byte
 		var err error
 		responseHeader := s.newEnvelope(KindData, header.RequestID)
 		s.config.Executor.Go(func() {
 			var data codec.Value
-			if data, err = s.readRange(header.Kind, query); err == nil {
+			if data, err = readData(); err == nil {
 				response = responseHeader.EncodeMessage(data)
 			}
 		}, func(now time.Time) { done(now, response, err) })
 	}
 	s.enqueueJob(now, added)
-	return nil
 }
 
 // readRange runs off the loop.

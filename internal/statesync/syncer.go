@@ -33,6 +33,8 @@ type Config struct {
 	ListSources func() []peer.ID
 	// ListFormerSources optionally returns further nodes that may hold old blocks, such as the previous committee.
 	ListFormerSources func() []peer.ID
+	// ListFollowers optionally returns further nodes to ask for damaged records. They are reachable only while they have a connection open.
+	ListFollowers func() []peer.ID
 	// MayServe reports whether a peer may read blocks and snapshots.
 	MayServe func(peer.ID) bool
 	// ListUnverified returns the transactions of a received block whose signatures must be verified. If
@@ -55,6 +57,7 @@ type Syncer struct {
 	download download
 	snapshot snapshotDownload
 	backfill backfill
+	repair   repair
 	handover handover
 }
 
@@ -67,8 +70,10 @@ func New(config Config) *Syncer {
 			config.MaxCatchUpBytes = defaultCatchUpBytesWithSignatures
 		}
 	}
-	if config.ListFormerSources == nil {
-		config.ListFormerSources = func() []peer.ID { return nil }
+	for _, listPeers := range [...]*func() []peer.ID{&config.ListFormerSources, &config.ListFollowers} {
+		if *listPeers == nil {
+			*listPeers = func() []peer.ID { return nil }
+		}
 	}
 	s := &Syncer{config: config, chain: config.Chain, network: config.Chain.GetCommitted().Header.Network}
 	s.follower.polls, s.backfill.requester = newRequester(config.Random, pollFanout), newRequester(config.Random, 1)
@@ -109,6 +114,8 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 			s.handleParts(now, header, body)
 		case s.backfill.acceptResponse(from, header):
 			return s.handleBackfill(now, from, header, body)
+		case s.repair.acceptResponse(from, header):
+			s.handleCopies(now, from, header, body)
 		}
 	default:
 		return s.handleRequest(now, from, header, body)
@@ -116,11 +123,10 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 	return nil
 }
 
-// Tick implements peer.Component. It is due at least every statusInterval, as the chain's background jobs need.
+// Tick implements peer.Component.
 func (s *Syncer) Tick(now time.Time) time.Time {
-	s.chain.Maintain(now)
 	return peer.PickEarliest(
 		now.Add(statusInterval), s.tickSnapshot(now), s.tickDownload(now), s.tickSubscription(now), s.tickPolling(now),
-		s.tickBackfill(now), s.tickHandover(now), s.startJobs(now),
+		s.tickBackfill(now), s.tickRepair(now), s.tickHandover(now), s.startJobs(now),
 	)
 }

@@ -7,7 +7,8 @@
 // goroutine, and its file operations depend only on the calls made to it.
 //
 // After each fsync, Segments writes a sync marker. An invalid record that no marker follows is a torn
-// tail and is dropped; one that a marker follows was durable, and is reported as ErrDamaged.
+// tail and is dropped; one that a marker follows was durable, and is reported as damage. A scan can
+// continue after damage, so that the owner loses only the damaged records.
 package store
 
 import "errors"

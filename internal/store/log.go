@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +20,7 @@ var tagLogEntry = codec.Tag{Domain: "WL", Version: 1}
 type logEntry struct {
 	isRewrite bool // The records replace all earlier ones.
 	records   [][]byte
+	isDamaged bool // Not stored: an entry after the newest rewrite is unreadable.
 }
 
 func (e *logEntry) Code(c *codec.Codec) {
@@ -47,8 +47,8 @@ type Log struct {
 	segments *Segments
 }
 
-// OpenLog returns the log in the directory at path, and its records. It writes nothing: the first
-// Sync creates the directory. It drops a torn tail, and fails with ErrDamaged if synced data is invalid.
+// OpenLog returns the log in the directory at path, and its records. It writes nothing: the first Sync creates the
+// directory. It drops a torn tail. If a current record is lost, it returns ErrDamaged with a log that must be rewritten.
 func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	segments, err := ListSegments(fileSystem, path, logSegmentBytes)
 	if err != nil {
@@ -56,29 +56,17 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	}
 	// A crash can undo any subset of the removals of a Rewrite, so segments before the newest
 	// rewrite may be followed by gaps. Only that rewrite and what follows it must be intact.
-	var groups [][][]byte // The records of each segment, newest first.
-	for index, base := range slices.Backward(segments.bases) {
-		var group logEntry
-		var err error
-		if index == len(segments.bases)-1 {
-			err = segments.Recover(base, group.mergeEntry)
-		} else {
-			older := &Segments{fileOpener: segments.fileOpener, bases: segments.bases, open: buffer{begin: base}}
-			err = older.recoverSegment(index, group.mergeEntry)
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("read %s: %w", path, err)
-		}
-		groups = append(groups, group.records)
-		if group.isRewrite || base == 0 {
-			slices.Reverse(groups)
-			return &Log{segments}, slices.Concat(groups...), nil
-		}
+	var merged logEntry
+	if err := segments.Recover(0, Visitor{VisitRecord: merged.mergeEntry, VisitDamage: func(Range) error {
+		merged.isDamaged = true
+		return nil
+	}}); err != nil {
+		return nil, nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	if len(segments.bases) > 0 {
-		return nil, nil, fmt.Errorf("%w: the first segment of %s is missing", ErrDamaged, path)
+	if merged.isDamaged {
+		return &Log{segments}, nil, fmt.Errorf("%w: %s has an invalid record or lacks a segment", ErrDamaged, path)
 	}
-	return &Log{segments}, nil, nil
+	return &Log{segments}, merged.records, nil
 }
 
 // Append buffers a copy of record. It performs no I/O.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"syscall"
 )
 
 // A record is its payload's length, a checksum and the payload. A sync marker is a record header with
@@ -13,6 +14,8 @@ import (
 const (
 	recordHeaderBytes = 8
 	markerLength      = 'N'<<24 | 'S'<<16 | 'M'<<8 | 1
+	// markerSearchBytes is one page, so that a bad sector hides few markers.
+	markerSearchBytes = 4096
 )
 
 // MaxRecordBytes bounds the payload of one record.
@@ -54,11 +57,14 @@ func (e extent) readBytes(position Position, length uint64) ([]byte, error) {
 	}
 	data := make([]byte, length)
 	_, err := e.reader.ReadAt(data, int64(position-e.begin))
-	if errors.Is(err, io.EOF) {
+	if IsUnreadable(err) {
 		return nil, errInvalidRecord
 	}
 	return data, err
 }
+
+// IsUnreadable reports whether err is that of a read beyond the end of a file, or of a bad sector.
+func IsUnreadable(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) }
 
 // readRecord returns the payload at position, which is nil for a marker, or errInvalidRecord.
 func (e extent) readRecord(position Position) ([]byte, error) {
@@ -77,20 +83,37 @@ func (e extent) readRecord(position Position) ([]byte, error) {
 	return payload, err
 }
 
-// hasMarkerAfter reports whether a valid sync marker starts after position.
-func (e extent) hasMarkerAfter(position Position) (bool, error) {
-	if position >= e.end {
-		return false, nil
-	}
-	data, err := e.readBytes(position, e.end-position)
-	if err != nil {
-		return false, err
-	}
-	for offset := 1; offset+recordHeaderBytes <= len(data); offset++ {
-		if binary.BigEndian.Uint32(data[offset:]) == markerLength &&
-			bytes.HasPrefix(data[offset:], appendMarker(nil, position+uint64(offset))) {
-			return true, nil
+// skipDamage returns the position of a valid record or marker after the invalid record at position, or e.end. It
+// follows the record's length if it can, and otherwise searches for a marker.
+func (e extent) skipDamage(position Position) (Position, error) {
+	if header, err := e.readBytes(position, recordHeaderBytes); err == nil {
+		for _, length := range [...]uint32{binary.BigEndian.Uint32(header), 0} { // A marker has no payload.
+			next := position + recordHeaderBytes + uint64(length)
+			if _, err := e.readRecord(next); err == nil {
+				return next, nil
+			}
 		}
 	}
-	return false, nil
+	return e.findMarkerAfter(position)
+}
+
+// findMarkerAfter returns the position of the first valid sync marker after position, or e.end.
+func (e extent) findMarkerAfter(position Position) (Position, error) {
+	var page [markerSearchBytes + recordHeaderBytes - 1]byte
+	for begin := position + 1; begin < e.end; begin += markerSearchBytes {
+		byteCount, err := e.reader.ReadAt(page[:min(uint64(len(page)), e.end-begin)], int64(begin-e.begin))
+		if err != nil && !IsUnreadable(err) {
+			return 0, err
+		}
+		for offset := 0; offset+recordHeaderBytes <= byteCount; offset++ {
+			if binary.BigEndian.Uint32(page[offset:]) == markerLength &&
+				bytes.HasPrefix(page[offset:], appendMarker(nil, begin+uint64(offset))) {
+				return begin + uint64(offset), nil
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			break
+		}
+	}
+	return e.end, nil
 }

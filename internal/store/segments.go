@@ -1,9 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,10 +35,12 @@ type Segments struct {
 	file      vfs.File   // The newest segment, opened by the first Sync.
 	// needsSegment is set if the newest segment is torn or full, or if there is none.
 	needsSegment bool
-	// hasRecoveredData is set until the records found at opening, which a crashed process may have
-	// left in the page cache, have been synced.
-	hasRecoveredData bool
-	spare            []byte
+	// recovered holds what opening found from the last marker on, until Sync has written it again. It may exist only in
+	// the page cache, and after a failed fsync Linux marks its pages clean, so that another fsync alone would skip them.
+	recovered buffer
+	spare     []byte
+
+	isNewestMissing atomic.Bool // A read has found that the newest segment was deleted.
 }
 
 // buffer holds framed records that are not yet durable.
@@ -80,6 +85,17 @@ func (s *Segments) GetEnd() Position {
 	return s.open.getEnd()
 }
 
+// GetBounds returns the position of the first segment, and the end of the durable records.
+func (s *Segments) GetBounds() Range {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	bounds := Range{End: s.open.begin - uint64(len(s.sealed.data))}
+	if len(s.bases) > 0 {
+		bounds.Begin = s.bases[0]
+	}
+	return bounds
+}
+
 // CountBufferedBytes returns the size of the records that are not yet durable.
 func (s *Segments) CountBufferedBytes() int {
 	s.mutex.Lock()
@@ -97,7 +113,7 @@ func (s *Segments) RemoveBefore(position Position) error {
 		return nil
 	}
 	for _, base := range obsolete {
-		if err := s.fileSystem.Remove(s.getPath(base)); err != nil {
+		if err := s.fileSystem.Remove(s.getPath(base)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -63,18 +63,32 @@ func (r *segmentReader) readRecord(position Position) ([]byte, error) {
 			return extent{reader: bytes.NewReader(buffered.data), begin: buffered.begin, end: buffered.getEnd()}.readRecord(position)
 		}
 	}
-	bases, index, end := s.bases, s.findSegment(position), s.open.begin
 	s.mutex.Unlock()
-	if index < 0 {
-		return nil, fmt.Errorf("%w: position %d of %s", ErrNotFound, position, s.directory)
-	}
-	if index+1 < len(bases) {
-		end = bases[index+1]
-	}
-	if err := r.openFile(bases[index]); err != nil {
+	segment, err := r.openSegment(position)
+	if err != nil {
 		return nil, err
 	}
-	return extent{reader: r.file, begin: r.base, end: end}.readRecord(position)
+	return segment.readRecord(position)
+}
+
+// openSegment returns the segment that holds position. With ErrNotFound it returns only the end of the missing range.
+func (r *segmentReader) openSegment(position Position) (segment extent, err error) {
+	s := r.segments
+	s.mutex.Lock()
+	bases, index := s.bases, s.findSegment(position)
+	segment.end = s.open.begin
+	s.mutex.Unlock()
+	if index+1 < len(bases) {
+		segment.end = bases[index+1]
+	}
+	if index < 0 {
+		return segment, fmt.Errorf("%w: position %d of %s", ErrNotFound, position, s.directory)
+	}
+	if err = r.openFile(bases[index]); errors.Is(err, ErrNotFound) && index+1 == len(bases) {
+		s.isNewestMissing.Store(true)
+	}
+	segment.reader, segment.begin = r.file, bases[index]
+	return segment, err
 }
 
 func (r *segmentReader) openFile(base Position) error {

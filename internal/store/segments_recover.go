@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// OpenSegments is ListSegments followed by Recover.
+// OpenSegments is ListSegments followed by Recover, and fails with ErrDamaged if synced data is invalid.
 func OpenSegments(
 	fileSystem vfs.FS, directory string, segmentBytes uint64, start Position, visit func(Position, []byte) error,
 ) (*Segments, error) {
@@ -15,7 +15,9 @@ func OpenSegments(
 	if err != nil {
 		return nil, err
 	}
-	return s, s.Recover(start, visit)
+	return s, s.Recover(start, Visitor{VisitRecord: visit, VisitDamage: func(damaged Range) error {
+		return fmt.Errorf("%w: %s has no valid record at position %d", ErrDamaged, directory, damaged.Begin)
+	}})
 }
 
 // ListSegments finds the segments in directory, which need not exist. Recover must be called next. A
@@ -33,29 +35,19 @@ func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Se
 	return s, err
 }
 
-// Recover finds the end of the valid records, and writes nothing. The caller guarantees that those
-// before start are durable. Unless visit is nil, it receives each later one, and may retain it and Read
-// earlier ones.
-func (s *Segments) Recover(start Position, visit func(Position, []byte) error) error {
+// Recover finds the end of the valid records, and writes nothing. The caller guarantees that those before start are
+// durable. visitor receives what follows, and may Read earlier records. Without VisitRecord only the newest segment is read.
+func (s *Segments) Recover(start Position, visitor Visitor) (err error) {
 	s.open.begin = start
-	if len(s.bases) == 0 && start == 0 {
-		return nil
+	if len(s.bases) == 0 {
+		return visitor.reportDamage(0, start)
 	}
-	firstIndex := s.findSegment(start)
-	if firstIndex < 0 {
-		return fmt.Errorf("%w: %s has no segment for position %d", ErrDamaged, s.directory, start)
-	}
-	for index := firstIndex; index < len(s.bases); index++ {
-		if err := s.recoverSegment(index, visit); err != nil {
+	base := s.getNewestBase()
+	if s.open.begin = max(start, base); visitor.VisitRecord != nil {
+		if _, err := s.Scan(start, base, visitor); err != nil {
 			return err
 		}
 	}
-	s.hasRecoveredData = true
-	return nil
-}
-
-func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error) (err error) {
-	base := s.bases[index]
 	file, err := s.fileSystem.Open(s.getPath(base))
 	if err != nil {
 		return err
@@ -65,47 +57,26 @@ func (s *Segments) recoverSegment(index int, visit func(Position, []byte) error)
 	if err != nil {
 		return err
 	}
-	segment := extent{reader: file, begin: base, end: base + uint64(information.Size())}
-	isNewest := index == len(s.bases)-1
-	if !isNewest {
-		segment.end = s.bases[index+1]
-	}
+	return s.recoverNewest(extent{reader: file, begin: base, end: base + uint64(information.Size())}, visitor)
+}
+
+func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 	start := s.open.begin
+	// A start position can follow a marker that was lost, but never a lost record.
+	if start > segment.end+recordHeaderBytes {
+		return visitor.reportDamage(segment.end, start)
+	}
 	s.open.begin = segment.end // Read takes it as the end of the newest segment.
-	position, err := segment.scanRecords(start, visit)
+	s.recovered.begin = start
+	visitor.visitMarker = func(position Position) { s.recovered.begin = position }
+	end, err := segment.scanRecords(start, segment.end, true, visitor)
 	if err != nil {
 		return err
 	}
-	s.open.begin = position
-	s.needsSegment = position != segment.end || position-base >= s.segmentBytes
-	if position == segment.end {
-		return nil
-	}
-	// A start position can follow a marker that was lost, but never a lost record.
-	isDamaged := !isNewest || position > segment.end+recordHeaderBytes
-	if !isDamaged {
-		isDamaged, err = segment.hasMarkerAfter(position)
-	}
-	if isDamaged {
-		return fmt.Errorf("%w: %s has no valid record at offset %d", ErrDamaged, s.getPath(base), position-base)
+	s.open.begin = end
+	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes
+	if end > s.recovered.begin {
+		s.recovered.data, err = segment.readBytes(s.recovered.begin, end-s.recovered.begin)
 	}
 	return err
-}
-
-// scanRecords visits the records from position on, and returns the end of the last valid one.
-func (e extent) scanRecords(position Position, visit func(Position, []byte) error) (Position, error) {
-	for position < e.end {
-		payload, err := e.readRecord(position)
-		if errors.Is(err, errInvalidRecord) {
-			break
-		}
-		if err == nil && payload != nil && visit != nil {
-			err = visit(position, payload)
-		}
-		if err != nil {
-			return 0, err
-		}
-		position += recordHeaderBytes + uint64(len(payload))
-	}
-	return position, nil
 }

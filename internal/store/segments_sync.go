@@ -1,6 +1,14 @@
 package store
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
 
 // maxSpareBytes bounds the write buffer that is kept for reuse.
 const maxSpareBytes = 8 << 20
@@ -17,20 +25,49 @@ func (s *Segments) Sync() error {
 }
 
 func (s *Segments) writeBuffers() error {
-	if s.hasRecoveredData {
+	if s.isNewestMissing.Swap(false) {
+		s.needsSegment, s.recovered = true, buffer{}
+	}
+	if len(s.recovered.data) > 0 {
 		if err := s.openNewestSegment(); err != nil {
 			return err
 		}
-		if err := s.file.SyncData(); err != nil {
+		if err := writeDurably(s.file, s.recovered.data, s.recovered.begin-s.getNewestBase()); err != nil {
 			return err
 		}
-		s.hasRecoveredData = false
+		s.recovered = buffer{}
 	}
 	if err := s.writeSealed(); err != nil {
 		return err
 	}
 	s.sealBuffer()
 	return s.writeSealed()
+}
+
+func writeDurably(file vfs.File, data []byte, offset uint64) error {
+	if _, err := file.WriteAt(data, int64(offset)); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// Rewrite durably replaces the damaged record at position. value must encode to the record's original payload.
+func (s *Segments) Rewrite(position Position, value codec.Value) error {
+	record := codec.Append(make([]byte, recordHeaderBytes), value)
+	sealRecord(record, position)
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	s.mutex.Lock()
+	if s.findSegment(position) < 0 { // The oldest segments are missing.
+		s.bases = slices.Concat([]Position{position}, s.bases)
+	}
+	base := s.bases[s.findSegment(position)]
+	s.mutex.Unlock()
+	file, err := s.openDurable(s.getPath(base), false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeDurably(file, record, position-base), file.Close())
 }
 
 // sealBuffer ends the open buffer with a sync marker and hands it to writeSealed.
@@ -52,10 +89,7 @@ func (s *Segments) writeSealed() error {
 	}
 	offset := s.sealed.begin - s.getNewestBase()
 	markerOffset := len(s.sealed.data) - recordHeaderBytes
-	if _, err := s.file.WriteAt(s.sealed.data[:markerOffset], int64(offset)); err != nil {
-		return err
-	}
-	if err := s.file.SyncData(); err != nil {
+	if err := writeDurably(s.file, s.sealed.data[:markerOffset], offset); err != nil {
 		return err
 	}
 	// The marker follows the fsync, so it never vouches for data that is not durable.

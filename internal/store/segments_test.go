@@ -131,3 +131,45 @@ func TestReadReportsDamageAndRemoval(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestRecoveryContinuesAfterAnyDamagedByte(t *testing.T) {
+	disk := storetest.NewDisk()
+	segments, err := store.OpenSegments(disk, "/blocks", 100, 0, nil)
+	require.NoError(t, err)
+	expected := map[store.Position][]byte{}
+	for _, record := range buildRecords(8, 20) {
+		position, err := segments.Append(rawValue(record))
+		require.NoError(t, err)
+		require.NoError(t, segments.Sync())
+		expected[position] = record
+	}
+	for _, path := range storetest.ListFiles(t, disk, "/blocks") {
+		for offset := range storetest.ReadFile(t, disk, path) {
+			damagedDisk := disk.Crash(100, 0)
+			storetest.FlipBit(t, damagedDisk, path, offset)
+			reopened, err := store.ListSegments(damagedDisk, "/blocks", 100)
+			require.NoError(t, err)
+			recordCount := 0
+			require.NoError(t, reopened.Recover(0, store.Visitor{
+				VisitRecord: func(position store.Position, record []byte) error {
+					require.Equal(t, expected[position], record)
+					recordCount++
+					return nil
+				},
+				VisitDamage: func(damaged store.Range) error {
+					if record := expected[damaged.Begin]; record != nil { // Otherwise a marker is damaged.
+						recordCount++
+						return reopened.Rewrite(damaged.Begin, rawValue(record))
+					}
+					return nil
+				},
+			}))
+			require.Len(t, expected, recordCount, "byte %d of %s", offset, path)
+			for position, record := range expected {
+				actual, err := reopened.Read(position)
+				require.NoError(t, err)
+				require.Equal(t, record, actual)
+			}
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -31,7 +30,8 @@ type Table struct {
 	open   map[uint64]Row // Newer rows.
 	reader vfs.File       // Opened by the first read that needs it.
 
-	syncMutex sync.Mutex
+	readerMutex sync.RWMutex // Shared by reads, and exclusive while reader is closed.
+	syncMutex   sync.Mutex
 }
 
 // NewTable returns the table in the file at path, which the first Sync creates. The path names the
@@ -53,6 +53,8 @@ func (t *Table) Put(index uint64, row Row) {
 // Get returns the row at index. A row that was never written, or is damaged, gives ErrNotFound: only
 // the caller can tell the two apart.
 func (t *Table) Get(index uint64) (Row, error) {
+	t.readerMutex.RLock()
+	defer t.readerMutex.RUnlock()
 	row, reader, err := t.locateRow(index)
 	if reader == nil && err == nil {
 		return row, nil
@@ -61,10 +63,11 @@ func (t *Table) Get(index uint64) (Row, error) {
 	if err == nil {
 		_, err = reader.ReadAt(stored[:], int64(index)*int64(storedRowBytes))
 	}
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !IsUnreadable(err) && !errors.Is(err, fs.ErrNotExist) {
 		return Row{}, err
 	}
-	if stored == [storedRowBytes]byte{} || binary.BigEndian.Uint32(stored[len(row):]) != computeChecksum(index, stored[:len(row)]) {
+	if err != nil || stored == [storedRowBytes]byte{} ||
+		binary.BigEndian.Uint32(stored[len(row):]) != computeChecksum(index, stored[:len(row)]) {
 		return Row{}, fmt.Errorf("%w: row %d of %s", ErrNotFound, index, t.path)
 	}
 	return Row(stored[:]), nil
@@ -97,7 +100,8 @@ func (t *Table) Sync() error {
 	}
 	t.open = nil
 	t.mutex.Unlock()
-	if err := t.writeSealed(); err != nil {
+	// Closing makes later reads follow the path, at which the write creates a new file if the old one was deleted.
+	if err := errors.Join(t.writeSealed(), t.Close()); err != nil {
 		return fmt.Errorf("write to %s: %w", t.path, err)
 	}
 	t.mutex.Lock()
@@ -131,8 +135,10 @@ func (t *Table) writeSealed() (err error) {
 	return file.SyncData()
 }
 
-// Close releases the open file. It discards buffered rows.
+// Close releases the open file. It writes no buffered row.
 func (t *Table) Close() error {
+	t.readerMutex.Lock()
+	defer t.readerMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return closeOptional(&t.reader)

@@ -14,7 +14,6 @@ import (
 	"github.com/nalora/nalora/internal/keys"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/replica"
-	"github.com/nalora/nalora/internal/store"
 )
 
 // Options are the settings of one start.
@@ -31,10 +30,9 @@ type Status struct {
 	CanPause bool `json:"can_pause"`
 }
 
-// Run runs the validator until ctx ends. When stored data turns out to be damaged, it starts again
-// without that data and syncs from its peers.
+// Run runs the validator until ctx ends.
 func Run(ctx context.Context, settings *config.Node, options Options) error {
-	return node.RunWithRestarts(ctx, settings, func(ctx context.Context, process *node.Node, stop context.CancelCauseFunc) (err error) {
+	return node.OpenAndRun(ctx, settings, func(ctx context.Context, process *node.Node, _ context.CancelCauseFunc) (err error) {
 		validator, err := openReplica(process, options)
 		if err != nil {
 			return err
@@ -45,27 +43,14 @@ func Run(ctx context.Context, settings *config.Node, options Options) error {
 		}
 		registerMetrics(process, validator)
 		return process.Run(ctx, node.Role{
-			Name: "validator", Component: damageMonitor{Replica: validator, stop: stop}, Directory: validator.Directory(),
-			ListConditions: validator.ListConditions, GetVote: validator.GetNewestVote,
+			Name: "validator", Component: validator, Directory: validator.Directory(),
+			ListConditions: validator.ListConditions, GetVote: validator.GetNewestVote, GetStorageHealth: validator.Chain().GetHealth,
 			BuildStatus: func(now time.Time, summary *health.Summary) any {
 				status := validator.GetStatus(now)
 				return Status{Status: status, Summary: *summary, CanPause: summary.CanPause(status.NodeKey, health.Position{})}
 			},
 		})
 	})
-}
-
-// damageMonitor stops the event loop when the chain reports damaged data.
-type damageMonitor struct {
-	*replica.Replica
-	stop context.CancelCauseFunc
-}
-
-func (m damageMonitor) Tick(now time.Time) time.Time {
-	if err := m.Chain().Err(); errors.Is(err, store.ErrDamaged) {
-		m.stop(err)
-	}
-	return m.Replica.Tick(now)
 }
 
 func openReplica(process *node.Node, options Options) (*replica.Replica, error) {

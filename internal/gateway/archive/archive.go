@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -24,6 +26,8 @@ const (
 	defaultSegmentBytes = 256 << 20
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
 	defaultFlushEntries = 1 << 18
+	// maxRecoveredEntries bounds the memory of an Open that rebuilds the index.
+	maxRecoveredEntries = 4 * defaultFlushEntries
 )
 
 // Config holds the settings of an Archive.
@@ -35,16 +39,17 @@ type Config struct {
 	SegmentBytes uint64 // The size of a log file. 0 selects the default.
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
+	Logger         *slog.Logger // Optional.
 }
 
 // Archive is safe for concurrent use. Add never waits for the disk.
 type Archive struct {
-	log     *store.Segments
-	index   *index.Index
-	keys    *keyLog
-	config  Config
-	heights atomic.Pointer[heightSet]
-	damage  atomic.Pointer[error]
+	log      *store.Segments
+	index    *index.Index
+	keys     *keyLog
+	config   Config
+	coverage atomic.Pointer[coverage] // Changed under storeMutex.
+	repair   repairState
 
 	syncMutex sync.Mutex
 
@@ -59,40 +64,70 @@ type Archive struct {
 
 // Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
 func Open(config Config) (*Archive, error) {
-	opened, encodedPoint, err := index.Open(config.FS, config.FS.PathJoin(config.Directory, receiptIndexDirectory))
-	if err != nil {
-		return nil, err
-	}
 	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
-	a := &Archive{index: opened, config: config, queued: make(chan struct{}, 1)}
-	var point recoveryPoint
-	if encodedPoint != nil {
-		err = codec.Decode(encodedPoint, &point)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	a, point := &Archive{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
+	var err error
+	if a.index, err = a.openIndex(receiptIndexDirectory, point); err != nil {
+		return nil, fmt.Errorf("open archive %s: %w", config.Directory, err)
 	}
-	a.heights.Store(&point.heights)
-	if err == nil {
-		a.keys, err = openKeyLog(config.FS, config.Directory, config.SegmentBytes)
-		err = markKeyLogError(err)
-	}
-	if err == nil {
-		replayer := logReplayer{archive: a}
-		a.log, err = store.OpenSegments(config.FS, config.FS.PathJoin(config.Directory, receiptLogDirectory),
-			config.SegmentBytes, point.position, replayer.replayRecord)
-		if err != nil {
+	a.coverage.Store(&point.coverage)
+	if a.keys, err = a.openKeyLog(); err == nil {
+		if err = a.recoverLog(point.position); err != nil {
 			err = errors.Join(err, a.keys.close())
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), opened.Close())
+		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), a.index.Close())
 	}
 	return a, nil
+}
+
+// openIndex decodes the index's recovery point into point. It replaces an index that cannot be opened by an empty one.
+func (a *Archive) openIndex(name string, point codec.Value) (*index.Index, error) {
+	directory := a.config.FS.PathJoin(a.config.Directory, name)
+	opened, encodedPoint, err := index.Open(a.config.FS, directory)
+	if errors.Is(err, store.ErrDamaged) {
+		a.config.Logger.Error("an index is damaged; rebuilding it from its log", "error", err)
+		a.repair.repairedCount.Add(1)
+		if err = a.config.FS.RemoveAll(directory); err == nil {
+			opened, encodedPoint, err = index.Open(a.config.FS, directory)
+		}
+	}
+	if err == nil && encodedPoint != nil {
+		if err = codec.Decode(encodedPoint, point); err != nil {
+			err = errors.Join(err, opened.Close())
+		}
+	}
+	return opened, err
+}
+
+func (a *Archive) recoverLog(start store.Position) (err error) {
+	directory := a.config.FS.PathJoin(a.config.Directory, receiptLogDirectory)
+	if a.log, err = store.ListSegments(a.config.FS, directory, a.config.SegmentBytes); err != nil {
+		return err
+	}
+	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
+		if a.unflushedCount >= maxRecoveredEntries {
+			if err := a.flushIndex(a.freezeIndex(block.position, 0), 0); err != nil {
+				return err
+			}
+			a.unflushedCount = 0
+		}
+		entries, err := block.decodeEntries(a.keys.addKeys)
+		a.publishBlock(block.height, block.position, entries)
+		return err
+	}}
+	err = a.log.Recover(start, scanner.newVisitor())
+	a.repair.isDamaged.Store(len(scanner.holes) > 0)
+	return err
 }
 
 // storeBlock appends block to the log and the index, unless they have it. The caller holds storeMutex.
 func (a *Archive) storeBlock(block queuedBlock) error {
 	height, receipts := block.height, block.receipts
-	if a.heights.Load().findMissing(height) != height {
+	if a.coverage.Load().heights.Contains(height) {
 		return nil
 	}
 	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))
@@ -100,58 +135,43 @@ func (a *Archive) storeBlock(block queuedBlock) error {
 		return err
 	}
 	entries := make([]index.Entry, 0, 2*len(receipts)+chunkReceipts)
-	chunk := chunkRecord{blockPosition: blockPosition, height: height}
-	var encoder codec.Codec
-	for group := range slices.Chunk(receipts, chunkReceipts) {
-		chunk.setReceipts(group, &encoder)
-		position, err := a.log.Append(&chunk)
-		if err != nil {
-			return err
-		}
-		entries = appendIndexEntries(entries, position, group)
-		chunk.chunkIndex++
+	if entries, err = a.appendChunks(entries, chunkRecord{blockPosition: blockPosition, height: height}, receipts); err != nil {
+		return err
 	}
 	a.keys.addKeys(receipts)
 	a.publishBlock(height, blockPosition, entries)
 	return nil
 }
 
-func (a *Archive) publishBlock(height uint64, position store.Position, entries []index.Entry) {
-	heights := a.heights.Load().addHeight(height)
-	if heights[len(heights)-1].end == height+1 {
-		entries = append(entries, index.Entry{Key: blockListKey, Ordinal: height, Value: position << chunkLevel})
+// appendChunks writes receipts in chunks that continue from chunk, and appends their index entries to entries.
+func (a *Archive) appendChunks(entries []index.Entry, chunk chunkRecord, receipts []protocol.Receipt) ([]index.Entry, error) {
+	var encoder codec.Codec
+	for group := range slices.Chunk(receipts, chunkReceipts) {
+		chunk.setReceipts(group, &encoder)
+		position, err := a.log.Append(&chunk)
+		if err != nil {
+			return nil, err
+		}
+		entries = appendIndexEntries(entries, position, group, chunk.height == anchorHeight)
+		chunk.chunkIndex++
 	}
+	return entries, nil
+}
+
+func (a *Archive) publishBlock(height uint64, position store.Position, entries []index.Entry) {
+	next := *a.coverage.Load()
+	entries = appendBlockEntry(entries, height, position, next.heights.FindNextRange(height+1).End == 0)
+	if height != anchorHeight {
+		next.heights = next.heights.AddRange(height, height+1)
+	}
+	if next.lost.Contains(height) {
+		next.lost = next.lost.RemoveRange(height, height+1)
+		a.repair.repairedCount.Add(1)
+	}
+	next.needsExpiredKeys = next.needsExpiredKeys && next.heights.FindMissing(1) < next.firstHeight
 	a.unflushedCount += max(1, len(entries))
 	a.index.Add(entries)
-	a.heights.Store(&heights)
-}
-
-// recordDamage returns err, and keeps it for CheckDamage if it wraps store.ErrDamaged.
-func (a *Archive) recordDamage(err error) error {
-	if errors.Is(err, store.ErrDamaged) {
-		a.damage.CompareAndSwap(nil, new(err))
-	}
-	return err
-}
-
-// CheckDamage returns the first failure that showed stored data to be damaged, or nil.
-func (a *Archive) CheckDamage() error {
-	if err := a.damage.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// Discard deletes the closed archive in which damage was found. It keeps an intact key log, because the blocks of its
-// keys may no longer exist.
-func Discard(config Config, damage error) (err error) {
-	if errors.Is(damage, errKeyLog) {
-		return config.FS.RemoveAll(config.Directory)
-	}
-	for _, name := range []string{receiptIndexDirectory, receiptLogDirectory} {
-		err = errors.Join(err, config.FS.RemoveAll(config.FS.PathJoin(config.Directory, name)))
-	}
-	return err
+	a.coverage.Store(&next)
 }
 
 // Close syncs and releases the archive.

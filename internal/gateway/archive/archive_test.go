@@ -150,7 +150,8 @@ func TestRetentionDeletesOldReceiptsAndNeverNewerOnes(t *testing.T) {
 	requireResults(t, target.NewReader(7), source.Results[5:]...)
 	_, err = target.NewReader(7).FindByID(source.Results[4].Receipts[0].TransactionID)
 	require.ErrorIs(t, err, ErrIncomplete)
-	for directory, expectedCount := range map[string]int{"archive/receipts": 3, "archive/index": 3 + 1} {
+	// Besides the files of three heights, there are a segment of anchors and the index's manifest.
+	for directory, expectedCount := range map[string]int{"archive/receipts": 3 + 1, "archive/index": 3 + 1} {
 		names, err := config.FS.List(directory)
 		require.NoError(t, err)
 		require.Len(t, names, expectedCount)
@@ -181,23 +182,6 @@ func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 }
 
-func TestDamagedChunkIsReported(t *testing.T) {
-	source, fileSystem := buildChain(t, 100), vfs.NewMem()
-	target := openArchive(t, fileSystem)
-	addResults(t, target, source.Results[1])
-	require.NoError(t, target.Sync())
-	names, err := fileSystem.List("archive/receipts")
-	require.NoError(t, err)
-	file, err := fileSystem.OpenReadWrite("archive/receipts/"+names[0], vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("damage"), 2000)
-	require.NoError(t, err)
-	require.NoError(t, target.CheckDamage())
-	_, err = target.NewReader(1).FindByID(source.Results[1].Receipts[0].TransactionID)
-	require.ErrorIs(t, err, store.ErrDamaged)
-	require.ErrorIs(t, target.CheckDamage(), store.ErrDamaged)
-}
-
 func TestCommittedSampleOpens(t *testing.T) {
 	const directory = "testdata/version1"
 	source := buildChain(t, 25, 0, 2)
@@ -225,7 +209,8 @@ func FuzzChunkRecord(f *testing.F) {
 }
 
 func FuzzRecoveryPoint(f *testing.F) {
-	codectest.Fuzz(f, &recoveryPoint{position: 9, heights: heightSet{{1, 4}, {7, 8}}})
+	codectest.Fuzz(f, &recoveryPoint{position: 9, coverage: coverage{heights: store.RangeSet{{Begin: 1, End: 4}, {Begin: 7, End: 8}}}},
+		&recoveryPoint{coverage: coverage{unusable: store.RangeSet{{End: 20}}, firstHeight: 3}})
 }
 
 // generateBlock returns the receipts of same-shard transfers between random accounts. Account 0 receives every hundredth.

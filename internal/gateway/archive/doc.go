@@ -7,4 +7,7 @@
 // that a caller can tell a receipt that does not exist from one that is not stored.
 //
 // A second log lists each account's payment keys in order. It outlives the receipts that retention deletes.
+//
+// A scrub rebuilds a damaged index from its log, and drops only the blocks that have lost a record. The owner
+// recomputes those.
 package archive

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
@@ -24,16 +22,6 @@ var (
 	tagKeyRecord     = codec.Tag{Domain: "XK", Version: 1}
 	tagKeyLogSummary = codec.Tag{Domain: "XL", Version: 1}
 )
-
-// errKeyLog marks a failure of the key log, for Discard.
-var errKeyLog = errors.New("key log")
-
-func markKeyLogError(err error) error {
-	if errors.Is(err, store.ErrDamaged) {
-		return fmt.Errorf("%w: %w", errKeyLog, err)
-	}
-	return err
-}
 
 // keyRecord holds consecutive payment keys of one account. Its index entry has firstNumber as the ordinal.
 type keyRecord struct {
@@ -52,15 +40,24 @@ func (r *keyRecord) Code(c *codec.Codec) {
 
 func (r *keyRecord) countKeys() uint64 { return uint64(len(r.keys) / paymentKeyBytes) }
 
+func (r *keyRecord) newIndexEntry(position store.Position) index.Entry {
+	return index.Entry{Key: computeAccountKey(&r.account), Ordinal: r.firstNumber, Value: position}
+}
+
 // keyLogSummary is the recovery point of the key log's index.
 type keyLogSummary struct {
-	end store.Position
+	end   store.Position
+	holes store.RangeSet
 }
 
 // Code implements codec.Value.
 func (s *keyLogSummary) Code(c *codec.Codec) {
-	c.Tag(tagKeyLogSummary)
-	c.Varint(&s.end)
+	isExtended := c.ExtensibleTag(tagKeyLogSummary, len(s.holes) > 0)
+	if c.Varint(&s.end); isExtended {
+		if s.holes.Code(c); len(s.holes) == 0 {
+			c.Failf("a key log summary of version 2 has no hole")
+		}
+	}
 }
 
 // numberedKey is the key of a receipt with its Receipt.GetKeyNumber.
@@ -76,27 +73,33 @@ type keyLog struct {
 	log   *store.Segments
 	index *index.Index
 
-	mutex  sync.RWMutex
-	active map[protocol.Address][]numberedKey
-	frozen map[protocol.Address][]numberedKey // Only the flushing goroutine changes it.
+	indexMutex sync.Mutex // Serializes flushEntries, and guards summary.
+	summary    keyLogSummary
+
+	mutex       sync.RWMutex
+	active      map[protocol.Address][]numberedKey
+	frozen      map[protocol.Address][]numberedKey // Only the flushing goroutine changes it.
+	holes       store.RangeSet                     // The damaged positions of log whose keys have been added again.
+	hasNewHoles bool                               // The stored summary lacks some of holes.
 }
 
-func openKeyLog(fileSystem vfs.FS, directory string, segmentBytes uint64) (*keyLog, error) {
-	opened, encodedSummary, err := index.Open(fileSystem, fileSystem.PathJoin(directory, keyIndexDirectory))
+// openKeyLog indexes the records that the stored index lacks. The scrubber finds their damage.
+func (a *Archive) openKeyLog() (*keyLog, error) {
+	var summary keyLogSummary
+	opened, err := a.openIndex(keyIndexDirectory, &summary)
 	if err != nil {
 		return nil, err
 	}
-	k := &keyLog{index: opened, active: map[protocol.Address][]numberedKey{}}
-	var summary keyLogSummary
-	if encodedSummary != nil {
-		err = codec.Decode(encodedSummary, &summary)
-	}
-	if err == nil {
-		k.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, keyLogDirectory), segmentBytes, summary.end, nil)
+	k := &keyLog{index: opened, active: map[protocol.Address][]numberedKey{}, holes: summary.holes, summary: summary}
+	indexer := keyIndexer{keys: k}
+	directory := a.config.FS.PathJoin(a.config.Directory, keyLogDirectory)
+	if k.log, err = store.ListSegments(a.config.FS, directory, a.config.SegmentBytes); err == nil {
+		err = k.log.Recover(summary.end, store.Visitor{VisitRecord: indexer.visitRecord})
 	}
 	if err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
+	k.index.Add(indexer.entries)
 	return k, nil
 }
 
@@ -118,8 +121,9 @@ func (k *keyLog) flush() error {
 		k.active[account] = append(keys, k.active[account]...)
 	}
 	k.frozen, k.active = k.active, make(map[protocol.Address][]numberedKey, len(k.active))
+	hasNewHoles, holes := k.hasNewHoles, k.holes
 	k.mutex.Unlock()
-	if len(k.frozen) == 0 {
+	if len(k.frozen) == 0 && !hasNewHoles {
 		return nil
 	}
 	// After a failure, this keeps repeated records from filling the log's buffer.
@@ -130,15 +134,25 @@ func (k *keyLog) flush() error {
 	if err = errors.Join(err, k.log.Sync()); err != nil {
 		return err
 	}
-	k.index.Add(entries)
-	k.index.Freeze()
-	if err := k.index.Flush(codec.Encode(&keyLogSummary{end: k.log.GetEnd()}), 0); err != nil {
+	if err := k.flushEntries(entries, keyLogSummary{end: k.log.GetEnd(), holes: holes}); err != nil {
 		return err
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.frozen = nil
+	k.frozen, k.hasNewHoles = nil, !slices.Equal(k.holes, holes)
 	return nil
+}
+
+// flushEntries adds entries to the index, and makes it durable with summary. A zero summary keeps the stored one.
+func (k *keyLog) flushEntries(entries []index.Entry, summary keyLogSummary) error {
+	k.indexMutex.Lock()
+	defer k.indexMutex.Unlock()
+	if summary.end != 0 {
+		k.summary = summary
+	}
+	k.index.Add(entries)
+	k.index.Freeze()
+	return k.index.Flush(codec.Encode(&k.summary), 0)
 }
 
 // appendFrozen appends the frozen keys to the log, and returns the index entries of their records.
@@ -159,7 +173,7 @@ func (k *keyLog) appendFrozen() ([]index.Entry, error) {
 			if err != nil {
 				return nil, err
 			}
-			entries = append(entries, index.Entry{Key: computeAccountKey(&account), Ordinal: record.firstNumber, Value: position})
+			entries = append(entries, record.newIndexEntry(position))
 		}
 	}
 	return entries, nil
@@ -211,9 +225,12 @@ func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count in
 // readRecords adds the stored keys of account up to lastNumber to page.
 func (k *keyLog) readRecords(account protocol.Address, page *keyPage, lastNumber uint64) error {
 	var entries []index.Entry
+	holes := k.getHoles()
 	lowestNumber := page.firstNumber - min(page.firstNumber, maxRecordKeys-1)
 	if err := k.index.Scan(computeAccountKey(&account), lowestNumber, lastNumber, func(entry index.Entry) bool {
-		entries = append(entries, entry)
+		if !holes.Contains(entry.Value) {
+			entries = append(entries, entry)
+		}
 		return true
 	}); err != nil {
 		return err

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/merkle"
-	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
@@ -165,32 +164,6 @@ func TestKeysOutliveTheReceiptsThatRetentionDeletes(t *testing.T) {
 	_, err = target.NewReader(4).FindByKey(blocks[0][0].Account, blocks[0][0].PaymentKey)
 	require.ErrorIs(t, err, ErrIncomplete)
 	blocks.requireKeys(t, target)
-}
-
-func TestDiscardKeepsTheKeysUnlessTheyAreDamaged(t *testing.T) {
-	for _, damagedDirectory := range []string{receiptLogDirectory, keyLogDirectory} {
-		blocks, fileSystem := generateKeyedBlocks(100), vfs.NewMem()
-		target := openArchive(t, fileSystem)
-		blocks.addHeights(t, target, 1)
-		require.NoError(t, target.Sync())
-		file, err := fileSystem.OpenReadWrite(fmt.Sprintf("archive/%s/%016x.v1", damagedDirectory, 0), vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), 800)
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-		_, _ = target.NewReader(1).FindByID(blocks[0][0].TransactionID)
-		_, _ = target.NewReader(1).ListKeys(protocol.Address{}, 0, 1)
-		require.ErrorIs(t, target.CheckDamage(), store.ErrDamaged)
-		require.NoError(t, target.Close())
-		require.NoError(t, Discard(target.config, target.CheckDamage()))
-
-		target = openArchive(t, fileSystem)
-		require.Equal(t, uint64(1), target.FindMissingHeight(1))
-		if damagedDirectory == keyLogDirectory {
-			blocks.addHeights(t, target, 1)
-		}
-		blocks.requireKeys(t, target)
-	}
 }
 
 func TestCommittedSampleWithKeysOpens(t *testing.T) {

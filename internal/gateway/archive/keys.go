@@ -42,15 +42,25 @@ func IsRemoteCredit(receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard != receipt.Account.Shard
 }
 
+// appendBlockEntry appends the entry of blockListKey for a block that is the highest so far.
+func appendBlockEntry(entries []index.Entry, height uint64, position store.Position, isHighest bool) []index.Entry {
+	if !isHighest || height == anchorHeight {
+		return entries
+	}
+	return append(entries, index.Entry{Key: blockListKey, Ordinal: height, Value: position << chunkLevel})
+}
+
 // appendIndexEntries appends the entries of the chunk at position. Their value is position and slot in one integer.
-func appendIndexEntries(entries []index.Entry, position store.Position, receipts []protocol.Receipt) []index.Entry {
+func appendIndexEntries(entries []index.Entry, position store.Position, receipts []protocol.Receipt, isAnchor bool) []index.Entry {
 	for slot := range receipts {
 		receipt, location := &receipts[slot], position<<chunkLevel|uint64(slot)
 		accountKey := computeAccountKey(&receipt.Account)
 		addToList := func(list, ordinal uint64) {
 			entries = append(entries, index.Entry{Key: accountKey + list, Ordinal: ordinal, Value: location})
 		}
-		addToList(listEntries, receipt.Sequence)
+		if addToList(listEntries, receipt.Sequence); isAnchor {
+			continue
+		}
 		if receipt.UsesNonce() {
 			addToList(listNonces, receipt.Nonce)
 		}

@@ -3,13 +3,11 @@ package archive
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -25,30 +23,34 @@ const (
 func (a *Archive) Sync() error {
 	a.syncMutex.Lock()
 	defer a.syncMutex.Unlock()
-	if err := a.storeQueued(); err != nil {
-		return errors.Join(err, a.log.Sync()) // The sync makes room for the next attempt.
+	// If storing fails, the sync makes room for the next attempt.
+	err := errors.Join(a.storeQueued(), a.log.Sync())
+	if err == nil && a.isFlushDue() {
+		err = a.flushWithRetention()
 	}
-	if !a.isFlushDue() {
-		return a.log.Sync()
-	}
-	firstHeight, floor, err := a.findRetentionBoundary()
 	if err != nil {
-		return a.recordDamage(err)
+		a.repair.failedWriteCount.Add(1)
+	}
+	return err
+}
+
+func (a *Archive) flushWithRetention() error {
+	firstHeight, floor, err := a.findRetentionBoundary()
+	if err == nil {
+		floor, err = a.keepAnchors(floor)
+	}
+	if errors.Is(a.checkRead(err), store.ErrDamaged) { // Its repair needs this flush.
+		firstHeight, floor = 0, 0
+	} else if err != nil {
+		return err
 	}
 	a.storeMutex.Lock()
-	a.index.Freeze()
-	point := &recoveryPoint{position: a.log.GetEnd(), heights: a.heights.Load().removeBelow(firstHeight)}
-	frozenCount := a.unflushedCount
-	a.heights.Store(&point.heights)
+	point, frozenCount := a.freezeIndex(a.log.GetEnd(), firstHeight), a.unflushedCount
 	a.storeMutex.Unlock()
 	if err := a.log.Sync(); err != nil {
 		return err
 	}
-	// The keys must be durable before the recovery point passes their receipts.
-	if err := a.keys.flush(); err != nil {
-		return err
-	}
-	if err := a.index.Flush(codec.Encode(point), floor<<chunkLevel); err != nil {
+	if err := a.flushIndex(point, floor); err != nil {
 		return err
 	}
 	a.storeMutex.Lock()
@@ -57,34 +59,44 @@ func (a *Archive) Sync() error {
 	return a.log.RemoveBefore(floor)
 }
 
+// freezeIndex gives up the heights below firstHeight, and returns the recovery point of an index that is complete
+// up to position. The caller holds storeMutex.
+func (a *Archive) freezeIndex(position store.Position, firstHeight uint64) *recoveryPoint {
+	a.index.Freeze()
+	point := &recoveryPoint{position: position, coverage: *a.coverage.Load()}
+	if firstHeight > 1 {
+		point.heights, point.lost = point.heights.RemoveRange(0, firstHeight), point.lost.RemoveRange(0, firstHeight)
+		point.firstHeight, point.unusable = max(point.firstHeight, firstHeight), point.unusable.RemoveRange(0, a.getFloor())
+	}
+	a.coverage.Store(&point.coverage)
+	return point
+}
+
+func (a *Archive) flushIndex(point *recoveryPoint, floor store.Position) error {
+	// The keys must be durable before the recovery point passes their receipts.
+	if err := a.keys.flush(); err != nil {
+		return err
+	}
+	return a.index.Flush(codec.Encode(point), floor<<chunkLevel)
+}
+
 func (a *Archive) isFlushDue() bool {
 	a.storeMutex.Lock()
 	defer a.storeMutex.Unlock()
 	return a.unflushedCount >= a.config.FlushEntries
 }
 
-// findRetentionBoundary returns the first height to keep and its position, or zeros if nothing can be deleted.
-func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Position, err error) {
-	if a.config.GetFirstHeight != nil {
-		height := a.config.GetFirstHeight()
-		err = a.index.Scan(blockListKey, height, height, func(entry index.Entry) bool {
-			firstHeight, floor = height, entry.Value>>chunkLevel
-			return false
-		})
-	}
-	return firstHeight, floor, err
-}
-
-// Maintain stores queued blocks, syncs the archive and compacts its index until ctx ends. It logs failures and tries again.
-func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
+// Maintain stores queued blocks, syncs and scrubs the archive, and compacts its indexes until ctx ends. It logs failures and tries again.
+func (a *Archive) Maintain(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	reportError := func(err error) {
 		if err != nil && ctx.Err() == nil {
-			errorLog.Do(func() { logger.Error("cannot write the receipt archive", "error", err) })
+			errorLog.Do(func() { a.config.Logger.Error("cannot maintain the receipt archive", "error", err) })
 		}
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { a.scrubUntilDone(ctx, reportError) })
 	tasks.Go(func() {
 		for {
 			select {
@@ -103,8 +115,8 @@ func (a *Archive) Maintain(ctx context.Context, logger *slog.Logger) {
 			reportError(a.Sync())
 		case <-compactTicks:
 			// A compaction with nothing to claim returns at once, so at most one per level is running.
-			tasks.Go(func() { reportError(a.recordDamage(a.index.Compact(ctx))) })
-			tasks.Go(func() { reportError(a.recordDamage(markKeyLogError(a.keys.index.Compact(ctx)))) })
+			tasks.Go(func() { reportError(a.checkRead(a.index.Compact(ctx))) })
+			tasks.Go(func() { reportError(a.checkRead(a.keys.index.Compact(ctx))) })
 		}
 	}
 }

@@ -63,8 +63,8 @@ func (a *Archive) storeQueued() error {
 func (a *Archive) FindMissingHeight(first uint64) uint64 {
 	// A block leaves the queue after it is stored, so reading in this order misses none.
 	queue := a.listQueued()
-	for heights := a.heights.Load(); ; first++ {
-		first = heights.findMissing(first)
+	for heights := a.coverage.Load().heights; ; first++ {
+		first = heights.FindMissing(first)
 		if !slices.ContainsFunc(queue, func(block queuedBlock) bool { return block.height == first }) {
 			return first
 		}

@@ -28,11 +28,15 @@ type Match struct {
 	chunk   *chunkRecord
 }
 
+// IsAnchor reports whether the receipt has expired, so that only the hash in its successor or its account proves it.
+func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
+
 // Reader answers the lookups of one request as of one height. It keeps every chunk that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
 	archive    *Archive
 	height     uint64
+	unusable   store.RangeSet
 	missingErr error // The result of a lookup without a match.
 	chunks     map[store.Position]*chunkRecord
 }
@@ -42,8 +46,11 @@ func (a *Archive) NewReader(height uint64) *Reader {
 	if slices.ContainsFunc(a.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
 		_ = a.storeQueued() // After a failure, which Maintain reports, heights are missing.
 	}
-	reader := &Reader{archive: a, height: height, missingErr: ErrNotFound, chunks: map[store.Position]*chunkRecord{}}
-	if missingHeight := a.heights.Load().findMissing(1); missingHeight <= height {
+	stored := a.coverage.Load()
+	reader := &Reader{
+		archive: a, height: height, unusable: stored.unusable, missingErr: ErrNotFound, chunks: map[store.Position]*chunkRecord{},
+	}
+	if missingHeight := stored.heights.FindMissing(1); missingHeight <= height {
 		reader.missingErr = fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
 	}
 	return reader
@@ -102,13 +109,15 @@ func (r *Reader) scanMatches(key, first, last uint64, groupSize int, visit func(
 		return readErr == nil
 	}
 	err := r.archive.index.Scan(key, first, last, func(entry index.Entry) bool {
-		locations = append(locations, entry.Value)
+		if !r.unusable.Contains(entry.Value >> chunkLevel) {
+			locations = append(locations, entry.Value)
+		}
 		return len(locations) < groupSize || visitGroup()
 	})
 	if len(locations) > 0 {
 		visitGroup()
 	}
-	return r.archive.recordDamage(errors.Join(err, readErr))
+	return r.archive.checkRead(errors.Join(err, readErr))
 }
 
 func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receipt) bool) (found Match, err error) {
@@ -145,7 +154,7 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 // The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
 	keys, err := r.archive.keys.listKeys(account, afterCount+1, count)
-	return keys, r.archive.recordDamage(markKeyLogError(err))
+	return keys, r.archive.checkRead(err)
 }
 
 // FindByNonce returns the receipt that used or voided a nonce of sender.
@@ -164,7 +173,7 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 		lowest = min(lowest, entry.Ordinal)
 		return true
 	}); err != nil {
-		return Match{}, r.archive.recordDamage(err)
+		return Match{}, r.archive.checkRead(err)
 	}
 	return r.findMatch(key, lowest, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.Voided.Contains(nonce)
@@ -172,18 +181,20 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 }
 
 // ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing.
+// It returns an anchor only for an expired entry.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, missingCount := make([]Match, count), count
 	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence,
 		firstSequence+uint64(count)-1, count, func(match Match) bool {
 			offset := match.Receipt.Sequence - firstSequence
-			if match.Receipt.Account == account && offset < uint64(count) && matches[offset].Receipt == nil {
-				matches[offset] = match
-				missingCount--
+			if match.Receipt.Account == account && offset < uint64(count) && matches[offset].IsAnchor() { // So is an empty Match.
+				if matches[offset] = match; !match.IsAnchor() {
+					missingCount--
+				}
 			}
 			return missingCount > 0
 		})
-	if err == nil && missingCount > 0 {
+	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
 		err = r.missingErr
 	}
 	return matches, err
@@ -193,8 +204,11 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 // any of matches, which must all be in that block.
 func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeReader, err error) {
 	var block blockRecord
+	if matches[0].IsAnchor() {
+		return 0, nil, fmt.Errorf("%w: the block of entry %d has expired", ErrIncomplete, matches[0].Receipt.Sequence)
+	}
 	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
-		return 0, nil, r.archive.recordDamage(err)
+		return 0, nil, r.archive.checkRead(err)
 	}
 	leavesByChunk := map[uint64][]protocol.Hash{uint64(len(block.chunkRoots)): block.tailLeaves}
 	for _, match := range matches {

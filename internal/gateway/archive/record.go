@@ -84,15 +84,36 @@ func (r *chunkRecord) decodeReceipts() (receipts []protocol.Receipt, err error) 
 	return receipts, err
 }
 
-// recoveryPoint states that the flushed index covers the log up to position, which holds heights.
+// coverage describes what the log holds. It is immutable once published.
+type coverage struct {
+	heights store.RangeSet
+	// unusable holds the positions of the blocks that have lost a record. Lookups skip their index entries.
+	unusable store.RangeSet
+	// firstHeight is the height below which retention has deleted the receipts, or zero.
+	firstHeight uint64
+	// needsExpiredKeys means that the key log has lost keys whose receipts may have been deleted.
+	needsExpiredKeys bool
+	lost             store.RangeSet // Not stored: the heights that damage has removed.
+}
+
+// recoveryPoint states that the flushed index covers the log up to position.
 type recoveryPoint struct {
 	position store.Position
-	heights  heightSet
+	coverage
 }
 
 // Code implements codec.Value.
 func (p *recoveryPoint) Code(c *codec.Codec) {
-	c.Tag(tagRecoveryPoint)
+	needsVersion2 := func() bool { return len(p.unusable) > 0 || p.firstHeight > 0 || p.needsExpiredKeys }
+	isExtended := c.ExtensibleTag(tagRecoveryPoint, needsVersion2())
 	c.Varint(&p.position)
 	p.heights.Code(c)
+	if isExtended {
+		p.unusable.Code(c)
+		c.Varint(&p.firstHeight)
+		c.Bool(&p.needsExpiredKeys)
+		if !needsVersion2() {
+			c.Failf("a recovery point of version 2 uses none of its fields")
+		}
+	}
 }

@@ -36,6 +36,9 @@ func (x *Index) claimInputs() []*runFile {
 	isMerging := func(run *runFile) bool { return run.isMerging }
 	runsByLevel := map[uint64][]*runFile{}
 	for _, run := range x.files {
+		if run.isReplaced {
+			continue
+		}
 		runsByLevel[run.level] = append(runsByLevel[run.level], run)
 		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, isMerging) {
 			for _, input := range inputs {
@@ -53,7 +56,7 @@ func (x *Index) replaceRuns(inputs []*runFile, merged *runFile) error {
 	files := slices.Clone(x.files)
 	files[slices.Index(files, inputs[0])] = merged
 	files = slices.DeleteFunc(files, func(run *runFile) bool { return slices.Contains(inputs, run) })
-	return x.installRuns(files, merged, x.stored, func() {})
+	return x.installRuns(files, x.stored, func() {})
 }
 
 // cursor reads one run in order.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,8 +44,8 @@ func (p *page) getEntry(slot uint64) Entry {
 // runFile is an immutable sorted run on disk.
 type runFile struct {
 	runRecord
-	file      vfs.File
-	isMerging bool // Guarded by Index.manifestMutex.
+	file                  vfs.File
+	isMerging, isReplaced bool // Guarded by Index.manifestMutex.
 	// pivots caches the last entries of the pages that the first steps of a binary search visit. The
 	// step after pivots[i] uses pivots[2*i] or pivots[2*i+1].
 	pivots [cachedPivots]atomic.Pointer[Entry]
@@ -56,8 +55,8 @@ func (r *runFile) countPages() uint64 { return (r.entryCount + pageEntries - 1) 
 
 // readPage fills buffer and returns the number of its entries.
 func (r *runFile) readPage(pageNumber uint64, buffer *page) (uint64, error) {
-	if _, err := r.file.ReadAt(buffer[:], int64(pageNumber*pageBytes)); errors.Is(err, io.EOF) {
-		return 0, fmt.Errorf("%w: index run %d ends before page %d", store.ErrDamaged, r.id, pageNumber)
+	if _, err := r.file.ReadAt(buffer[:], int64(pageNumber*pageBytes)); store.IsUnreadable(err) {
+		return 0, fmt.Errorf("%w: page %d of index run %d: %w", store.ErrDamaged, pageNumber, r.id, err)
 	} else if err != nil {
 		return 0, fmt.Errorf("read page %d of index run %d: %w", pageNumber, r.id, err)
 	}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -87,12 +88,13 @@ func (x *Index) Scan(key, first, last uint64, visit func(Entry) bool) error {
 		}
 	}
 	buffer := new(page)
+	var firstErr error // A damaged run must not hide the entries of the others.
 	for _, run := range slices.Backward(files) {
-		if err := run.scanPages(&q, buffer); err != nil || q.isStopped {
-			return err
+		if firstErr = cmp.Or(firstErr, run.scanPages(&q, buffer)); q.isStopped {
+			return nil
 		}
 	}
-	return nil
+	return firstErr
 }
 
 // Freeze selects the entries so far for the next Flush.
@@ -122,7 +124,7 @@ func (x *Index) Flush(recoveryPoint []byte, minValue uint64) error {
 	defer x.manifestMutex.Unlock()
 	next := manifest{minValue: max(minValue, x.stored.minValue), recoveryPoint: recoveryPoint}
 	files := slices.DeleteFunc(slices.Clone(x.files), func(old *runFile) bool { return old.maxValue < next.minValue && !old.isMerging })
-	return x.installRuns(append(files, run), run, next, func() { x.frozen = nil })
+	return x.installRuns(append(files, run), next, func() { x.frozen = nil })
 }
 
 // Close releases the files. It discards the entries that are not flushed.

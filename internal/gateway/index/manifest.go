@@ -108,13 +108,18 @@ func (x *Index) createRun(level uint64, writeEntries func(*runWriter) error) (*r
 // installRuns durably replaces the run files by files and the state by next, calls finish atomically with
 // that, and deletes the runs that it dropped. The caller holds manifestMutex. If writing fails, either manifest
 // may be on disk, so the new run stays until the next Open.
-func (x *Index) installRuns(files []*runFile, added *runFile, next manifest, finish func()) (err error) {
+func (x *Index) installRuns(files []*runFile, next manifest, finish func()) (err error) {
 	next.runs = nil
 	for _, run := range files {
 		next.runs = append(next.runs, run.runRecord)
 	}
 	if err := x.log.Rewrite([][]byte{codec.Encode(&next)}); err != nil {
-		return errors.Join(err, added.file.Close())
+		for _, run := range files {
+			if !slices.Contains(x.files, run) {
+				err = errors.Join(err, run.file.Close())
+			}
+		}
+		return err
 	}
 	x.mutex.Lock()
 	dropped := slices.DeleteFunc(slices.Clone(x.files), func(run *runFile) bool { return slices.Contains(files, run) })

@@ -90,8 +90,8 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	}
 	return e.service.historyLane.runWork(ctx, func() (err error) {
 		reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
-		// An entry that is not stored counts as earlier, so a recent period needs no older history. If the
-		// search ends next to such an entry, the first page fails.
+		// An entry that is not stored counts as earlier, so a recent period needs no older history. The archive keeps
+		// each account's newest expired entry. If the search ends next to another missing one, the first page fails.
 		earlierCount := sort.Search(int(entryCount-e.sentSequence), func(offset int) bool {
 			matches, readErr := reader.ListEntries(e.token.Address, e.sentSequence+1+uint64(offset), 1)
 			if !errors.Is(readErr, archive.ErrIncomplete) {
@@ -110,7 +110,7 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 	for entryCount := countEntries(state); e.sentSequence < entryCount; {
 		var page *api.StreamEntriesResponse
 		if err := e.service.historyLane.runWork(ctx, func() (err error) {
-			page, hasEnded, err = e.readPage(ctx, state.View, int(min(pageEntries, entryCount-e.sentSequence)))
+			page, hasEnded, err = e.readPage(ctx, state, int(min(pageEntries, entryCount-e.sentSequence)))
 			return err
 		}); err != nil {
 			return false, err
@@ -133,9 +133,9 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 }
 
 func (e *entryStream) readPage(
-	ctx context.Context, view *follower.View, count int,
+	ctx context.Context, state *follower.AccountState, count int,
 ) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
-	reader := e.service.config.Archive.NewReader(view.Tip.Header.Height)
+	reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
 	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
 	if err != nil {
 		return nil, false, err
@@ -144,8 +144,11 @@ func (e *entryStream) readPage(
 	if last := slices.IndexFunc(matches, isAfterPeriod); last >= 0 {
 		matches, hasEnded = matches[:last+1], true
 	}
+	if last := matches[0]; last.IsAnchor() && last.Receipt.Sequence == countEntries(state) {
+		return e.proveAnchor(ctx, state, last)
+	}
 	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}
-	if page.ReceiptProof, err = e.service.proveMatch(view, reader, matches[len(matches)-1]); err != nil {
+	if page.ReceiptProof, err = e.service.proveMatch(state.View, reader, matches[len(matches)-1]); err != nil {
 		return nil, false, err
 	}
 	byteCount := len(page.GetReceiptProof())
@@ -156,6 +159,16 @@ func (e *entryStream) readPage(
 	}
 	e.sentSequence += uint64(len(matches))
 	return page, hasEnded, httplimit.ChargeResponse(ctx, byteCount)
+}
+
+// proveAnchor returns the page of an account whose newest entry has expired. The account's hash of it replaces its receipt proof.
+func (e *entryStream) proveAnchor(
+	ctx context.Context, state *follower.AccountState, anchor archive.Match,
+) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
+	page = &api.StreamEntriesResponse{Receipts: [][]byte{slices.Clone(anchor.Encoded)}}
+	page.AccountView, err = e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})
+	e.sentSequence++
+	return page, e.endTime != 0 && anchor.Receipt.Time >= e.endTime, err
 }
 
 // waitForState returns the account's state when it has new entries or a heartbeat is due. It checks the token

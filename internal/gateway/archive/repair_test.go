@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/protocol"
+)
+
+func scrubArchive(t *testing.T, target *Archive) {
+	require.NoError(t, target.Scrub(func(int) error { return nil }))
+}
+
+func openSmallArchive(t *testing.T, fileSystem vfs.FS, firstHeight *uint64) *Archive {
+	opened, err := Open(Config{
+		FS: fileSystem, Directory: "archive", FlushEntries: 1, SegmentBytes: 1, GetFirstHeight: func() uint64 { return *firstHeight },
+	})
+	require.NoError(t, err)
+	return opened
+}
+
+// forEachDamage calls check with an archive for each file of original that has lost a bit or is gone.
+func forEachDamage(t *testing.T, original *storetest.Disk, firstHeight uint64, check func(t *testing.T, path string, target *Archive)) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, path := range storetest.ListFiles(t, original, "archive") {
+		for _, fault := range []string{"bit", "bit", "bit", "deletion"} {
+			t.Run(fault+"/"+path, func(t *testing.T) {
+				disk := original.Crash(100, 0)
+				if fault == "bit" {
+					storetest.FlipBit(t, disk, path, random.IntN(len(storetest.ReadFile(t, disk, path))-8))
+				} else {
+					require.NoError(t, disk.Remove(path))
+				}
+				target := openSmallArchive(t, disk, &firstHeight)
+				scrubArchive(t, target)
+				check(t, path, target)
+				require.Zero(t, target.GetHealth().DamagedRecords)
+				require.NoError(t, target.Close())
+
+				target = openSmallArchive(t, disk, &firstHeight)
+				check(t, "", target)
+				scrubArchive(t, target)
+				require.Zero(t, target.GetHealth(), "the repair is durable")
+			})
+		}
+	}
+}
+
+func TestDamageCostsOnlyTheReceiptsOfItsBlock(t *testing.T) {
+	source, disk := buildChain(t, 20, 40, 1, 20), storetest.NewDisk()
+	original := openSmallArchive(t, disk, new(uint64(1)))
+	for _, result := range source.Results[1:] {
+		addResults(t, original, result)
+		require.NoError(t, original.Sync())
+	}
+	forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
+		missing := target.ListMissingHeights(1, 4)
+		if !strings.Contains(path, "/receipts/") {
+			require.Empty(t, missing)
+		} else {
+			require.EqualValues(t, 1, missing.CountMembers())
+			lost := source.Results[missing[0].Begin]
+			_, err := target.NewReader(4).FindByID(lost.Receipts[0].TransactionID)
+			require.ErrorIs(t, err, ErrIncomplete)
+			addResults(t, target, lost)
+		}
+		requireResults(t, target.NewReader(4), source.Results...)
+	})
+}
+
+func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
+	source, disk := buildChain(t, 20, 20), storetest.NewDisk()
+	target := openSmallArchive(t, disk, new(uint64(1)))
+	for _, result := range source.Results[1:] {
+		addResults(t, target, result)
+		require.NoError(t, target.Sync())
+	}
+	require.NoError(t, disk.Remove(storetest.ListFiles(t, disk, "archive/receipts")[0]))
+	_, err := target.NewReader(2).FindByID(source.Results[1].Receipts[0].TransactionID)
+	require.ErrorIs(t, err, ErrIncomplete)
+	require.ErrorIs(t, err, store.ErrDamaged)
+	require.Equal(t, store.Health{DamagedRecords: 1}, target.GetHealth())
+	requireResults(t, target.NewReader(2), source.Results[2])
+	scrubArchive(t, target)
+	addResults(t, target, source.Results[1])
+	require.NoError(t, target.Sync())
+	require.Equal(t, store.Health{RepairedRecords: 1}, target.GetHealth())
+}
+
+func TestLostKeysAreRestoredEvenIfTheirReceiptsHaveExpired(t *testing.T) {
+	for _, firstHeight := range []uint64{1, 3} {
+		blocks, disk := generateKeyedBlocks(10, 10, 10, 10), storetest.NewDisk()
+		original := openSmallArchive(t, disk, &firstHeight)
+		for height := range uint64(4) {
+			blocks.addHeights(t, original, height+1)
+			require.NoError(t, original.Sync())
+		}
+		forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
+			for _, missing := range target.ListMissingHeights(firstHeight, 4) {
+				require.True(t, strings.Contains(path, "/receipts/") || (firstHeight > 1 && strings.Contains(path, "/keys/")))
+				for height := missing.Begin; height < missing.End; height++ {
+					blocks.addHeights(t, target, height)
+				}
+			}
+			require.NoError(t, target.Sync())
+			blocks.requireKeys(t, target)
+		})
+	}
+}
+
+func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
+	source, firstHeight := buildChain(t, 30, 2, 1, 0, 3, 1, 0, 0, 2, 1, 0, 0), uint64(0)
+	fileSystem := vfs.NewMem()
+	newestExpired := map[protocol.Address]protocol.Receipt{}
+	for _, result := range source.Results[1:] {
+		target := openSmallArchive(t, fileSystem, &firstHeight)
+		addResults(t, target, result)
+		firstHeight = max(result.Version.Header.Height, 3) - 2
+		require.NoError(t, target.Sync())
+		for _, receipt := range source.Results[firstHeight-1].Receipts {
+			newestExpired[receipt.Account] = receipt
+		}
+		reader := target.NewReader(result.Version.Header.Height)
+		for account, expected := range newestExpired {
+			matches, err := reader.ListEntries(account, expected.Sequence, 1)
+			require.NoError(t, err)
+			require.True(t, matches[0].IsAnchor())
+			require.Equal(t, expected, *matches[0].Receipt)
+		}
+		require.NoError(t, target.Close())
+	}
+	superseded := source.Results[1].Receipts[0]
+	_, err := openSmallArchive(t, fileSystem, &firstHeight).NewReader(12).ListEntries(superseded.Account, superseded.Sequence, 1)
+	require.ErrorIs(t, err, ErrIncomplete)
+}

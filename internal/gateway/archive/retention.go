@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// An anchor is a copy of an account's newest expired entry, without the proof of its block. The hash in the next entry,
+// or in the account, proves it. Its time shows a statement that no entry of the period has been left out.
+const anchorHeight = 0
+
+// maxExpiredBytes bounds the part of the log that one flush deletes. It is more than the log grows between two.
+const maxExpiredBytes = 64 << 20
+
+var errStepFinished = errors.New("the step has reached maxExpiredBytes")
+
+// getFloor returns the position below which retention has deleted the log.
+func (a *Archive) getFloor() store.Position { return a.index.GetMinValue() >> chunkLevel }
+
+// findRetentionBoundary returns the first height to keep and its position, or zeros if nothing can be deleted.
+func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Position, err error) {
+	if a.config.GetFirstHeight != nil {
+		height := a.config.GetFirstHeight()
+		err = a.index.Scan(blockListKey, height, height, func(entry index.Entry) bool {
+			firstHeight, floor = height, entry.Value>>chunkLevel
+			return false
+		})
+	}
+	return firstHeight, floor, err
+}
+
+// keepAnchors copies the anchors out of the log below floor, and returns the position up to which it has done so.
+func (a *Archive) keepAnchors(floor store.Position) (store.Position, error) {
+	begin, newest := a.getFloor(), map[protocol.Address]Match{}
+	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
+		if block.position >= begin+maxExpiredBytes {
+			floor = block.position
+			return errStepFinished
+		}
+		for _, chunk := range block.chunks {
+			for _, encoded := range chunk.receipts {
+				match := Match{Receipt: new(protocol.Receipt), Encoded: encoded, Height: block.height}
+				if err := codec.Decode(encoded, match.Receipt); err != nil {
+					return err
+				}
+				if other := newest[match.Receipt.Account].Receipt; other == nil || other.Sequence < match.Receipt.Sequence {
+					newest[match.Receipt.Account] = match
+				}
+			}
+		}
+		return nil
+	}}
+	floor = min(floor, a.log.GetBounds().End)
+	if _, err := a.log.Scan(begin, floor, scanner.newVisitor()); err != nil && !errors.Is(err, errStepFinished) {
+		return 0, err
+	}
+	var anchors []protocol.Receipt
+	for _, match := range slices.SortedFunc(maps.Values(newest), func(left, right Match) int {
+		return cmp.Compare(left.Receipt.Time, right.Receipt.Time)
+	}) {
+		if !match.IsAnchor() || !a.isSuperseded(match.Receipt) {
+			anchors = append(anchors, *match.Receipt)
+		}
+	}
+	return floor, a.storeAnchors(anchors)
+}
+
+// isSuperseded reports whether a later entry of the anchor's account has expired.
+func (a *Archive) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
+	reader := a.NewReader(math.MaxUint64)
+	if next, err := reader.ListEntries(anchor.Account, anchor.Sequence+1, 1); err == nil {
+		return next[0].IsAnchor()
+	}
+	// After a read error, which schedules a repair, the anchor stays.
+	_ = reader.scanMatches(computeAccountKey(&anchor.Account)+listEntries, anchor.Sequence+1, math.MaxUint64, 1, func(later Match) bool {
+		isSuperseded = later.Receipt.Account == anchor.Account
+		return !isSuperseded
+	})
+	return isSuperseded
+}
+
+func (a *Archive) storeAnchors(anchors []protocol.Receipt) error {
+	a.storeMutex.Lock()
+	defer a.storeMutex.Unlock()
+	entries, err := a.appendChunks(nil, chunkRecord{height: anchorHeight}, anchors)
+	a.index.Add(entries)
+	return err
+}
