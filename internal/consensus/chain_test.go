@@ -17,7 +17,8 @@ const (
 	testFetchDelay    = 20 * time.Millisecond
 )
 
-// testChain is an Application. A payload is a block time, which is odd for a block without work, and fetching copies from the source's memory.
+// testChain is an Application. A payload is a block time, which is odd for a block without work,
+// and fetching copies from the source's memory.
 type testChain struct {
 	node           *testNode
 	headers        map[protocol.Hash]*protocol.Header

@@ -30,13 +30,14 @@ func TestIntervalsKeepTheirRelations(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 10 * time.Millisecond, promisedRoundTrip, 200 * time.Millisecond, time.Second} {
 		intervals := timing{roundTrip: roundTrip}
 		viewTimeout := intervals.getViewTimeout()
-		assert.Greater(t, intervals.getTurnAllowance(), roundTrip*3/2+processingAllowance, "an honest turn has three hops and a pacing delay")
+		assert.Greater(t, intervals.getTurnAllowance(), roundTrip*3/2+processingAllowance, "an honest turn has three hops")
 		assert.Less(t, intervals.getTurnAllowance(), viewTimeout, "a timeout always demotes")
 		assert.Greater(t, intervals.getCollectorWait(), roundTrip, "a collector has time to respond")
 		assert.Less(t, intervals.getCollectorWait()+roundTrip/2, viewTimeout, "a faulty collector costs less than a timeout")
 		assert.Greater(t, intervals.getGracePeriod(), roundTrip, "a finalization arrives before the next block is due")
 		assert.GreaterOrEqual(t, intervals.getOverdueDelay(promisedLeaderCount), viewTimeout, "a due block has a whole view")
-		assert.Greater(t, intervals.getSilenceTimeout(leaderHeartbeatInterval), 2*leaderHeartbeatInterval+roundTrip/2, "one heartbeat may be lost")
+		assert.Greater(t, intervals.getSilenceTimeout(leaderHeartbeatInterval), 2*leaderHeartbeatInterval+roundTrip/2,
+			"one heartbeat may be lost")
 	}
 	assert.Less(t, periodicInterval, leaderHeartbeatInterval, "a pause that could look like silence delays the periodic work")
 	assert.Less(t, BaseGracePeriod+promisedRoundTrip, warmWait/2, "a probe is repeated within the wait for active responders")

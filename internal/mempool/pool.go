@@ -150,7 +150,8 @@ func (p *Pool) Consume(now time.Time, ids []protocol.Hash) {
 	}
 	gateways := p.listGateways()
 	for _, queue := range gateways {
-		if cost := consumedCosts[queue]; cost > 0 && len(queue.entries) > 0 && cost+queue.entries[0].getCost() > MaxBatchCost/len(gateways) {
+		cost := consumedCosts[queue]
+		if cost > 0 && len(queue.entries) > 0 && cost+queue.entries[0].getCost() > MaxBatchCost/len(gateways) {
 			queue.servedAt = now
 		}
 	}

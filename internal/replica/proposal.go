@@ -35,8 +35,8 @@ func (p *Proposal) Code(c *codec.Codec) {
 
 // listPendingBatchIDs returns the batches of the head and its unfinalized ancestors.
 func (a *application) listPendingBatchIDs() map[protocol.Hash]bool {
-	ids := map[protocol.Hash]bool{}
-	for block := a.chain.GetPendingBlock(a.chain.State().Head().Hash); block != nil; block = a.chain.GetPendingBlock(block.Header.ParentHash) {
+	ids, head := map[protocol.Hash]bool{}, a.chain.State().Head()
+	for block := a.chain.GetPendingBlock(head.Hash); block != nil; block = a.chain.GetPendingBlock(block.Header.ParentHash) {
 		for _, id := range block.Body.BatchIDs {
 			ids[id] = true
 		}
@@ -80,7 +80,9 @@ func (a *application) decodeProposal(now time.Time, payload []byte) (*Proposal, 
 }
 
 // ExecuteProposal implements consensus.Application.
-func (a *application) ExecuteProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte) (consensus.Execution, error) {
+func (a *application) ExecuteProposal(
+	now time.Time, leader peer.ID, parentHash protocol.Hash, payload []byte,
+) (consensus.Execution, error) {
 	proposed, err := a.decodeProposal(now, payload)
 	if err != nil {
 		return consensus.Execution{}, err

@@ -119,7 +119,8 @@ func (m *model) applyDeliver(s *state, a action) bool {
 
 func (m *model) applyPropose(s *state, a action) bool {
 	v, view, canSign := m.getCurrentView(s, a.actor)
-	if !canSign || !v.isActive() || m.getLeader(view) != a.actor || hasBit(v.proposed, view) || !m.addProposal(s, v.epoch, view, a.argument) {
+	if !canSign || !v.isActive() || m.getLeader(view) != a.actor || hasBit(v.proposed, view) ||
+		!m.addProposal(s, v.epoch, view, a.argument) {
 		return false
 	}
 	v.proposed |= 1 << view
