@@ -106,6 +106,29 @@ func TestStatementCatchesEveryOmittedEntry(t *testing.T) {
 	})
 }
 
+func TestStatementAcceptsExpiredEntryOnlyIfItIsTheNewestAndPrecedesThePeriod(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1))
+		times := payEachSecond(t, n, account, 3)
+		keepEntries := func(count int) {
+			for _, gateway := range n.shards[0].gateways {
+				gateway.fault.Store(&gatewayFault{
+					hasExpiredEntries: true, selectEntries: func(entries []receiptLocation) []receiptLocation { return entries[:count] },
+				})
+			}
+		}
+		keepEntries(3)
+		amounts, err := readAmounts(t, account, client.Period{Start: times[2].Add(time.Millisecond)})
+		require.NoError(t, err)
+		require.Empty(t, amounts)
+		_, err = readAmounts(t, account, client.Period{Start: times[1]})
+		require.ErrorIs(t, err, lightclient.ErrIncomplete)
+		keepEntries(2)
+		_, err = readAmounts(t, account, client.Period{Start: times[2]})
+		require.ErrorContains(t, err, "the newest entry of")
+	})
+}
+
 func TestGatewayThatSendsEntriesSlowlyIsReplaced(t *testing.T) {
 	const entryCount, entryDelay = 30, 3900 * time.Millisecond
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {

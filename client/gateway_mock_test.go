@@ -22,17 +22,18 @@ const mockPageEntries = 7
 
 // gatewayFault is the misbehaviour of a mockGateway. The zero value is none.
 type gatewayFault struct {
-	isPaused      bool                  // Answers nothing.
-	isWithholding bool                  // Sends only heartbeats on result streams, and no entries on a feed.
-	refusal       *api.Refusal          // Answers each element of a result stream.
-	laggingView   *protocol.AccountView // Answers GetAccount.
-	submitBody    []byte                // Is the whole body of each response to Submit.
-	entryDelay    time.Duration         // Precedes each page, which then has one entry.
-	keyDelay      time.Duration         // Precedes each page of payment keys.
-	lacksKeys     bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
-	alterKeys     func([]byte) []byte
-	alterProof    func(*api.ProvenReceipts)
-	selectEntries func([]receiptLocation) []receiptLocation
+	hasExpiredEntries bool                  // A page is only its last entry, with the account in place of a receipt proof.
+	isPaused          bool                  // Answers nothing.
+	isWithholding     bool                  // Sends only heartbeats on result streams, and no entries on a feed.
+	refusal           *api.Refusal          // Answers each element of a result stream.
+	laggingView       *protocol.AccountView // Answers GetAccount.
+	submitBody        []byte                // Is the whole body of each response to Submit.
+	entryDelay        time.Duration         // Precedes each page, which then has one entry.
+	keyDelay          time.Duration         // Precedes each page of payment keys.
+	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
+	alterKeys         func([]byte) []byte
+	alterProof        func(*api.ProvenReceipts)
+	selectEntries     func([]receiptLocation) []receiptLocation
 }
 
 type mockGateway struct {
@@ -289,6 +290,13 @@ func (g *mockGateway) StreamEntries(
 		}
 		var page *api.StreamEntriesResponse
 		g.runLocked(ctx, func() { page = g.buildPage(token.Address, &sequence, protocol.Timestamp(request.GetStartTimeUs())) })
+		if page != nil && g.getFault().hasExpiredEntries {
+			var proof protocol.ReceiptProof
+			if err := codec.Decode(page.GetReceiptProof(), &proof); err != nil {
+				return err
+			}
+			page = &api.StreamEntriesResponse{Receipts: [][]byte{codec.Encode(&proof.Receipts[0])}, AccountView: codec.Encode(view)}
+		}
 		if page != nil {
 			time.Sleep(g.getFault().entryDelay)
 			err = stream.Send(page)

@@ -118,3 +118,16 @@ func BenchmarkOpen(b *testing.B) {
 		node.reopen()
 	}
 }
+
+// BenchmarkScrub reads a chain of 400,000 transfers at full speed.
+func BenchmarkScrub(b *testing.B) {
+	node := newDiskNode(b, ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}))
+	node.sendTransfers(400_000)
+	require.NoError(b, node.Sync())
+	b.SetBytes(int64(node.EstimateBytesFrom(1)))
+	for b.Loop() {
+		damaged, err := node.Scrub(b.Context())
+		require.NoError(b, err)
+		require.Empty(b, damaged)
+	}
+}

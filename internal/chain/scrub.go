@@ -57,7 +57,8 @@ func (c *Chain) startScrub(now time.Time) {
 func (c *Chain) listStoredRecords() (ids store.RangeSet) {
 	current, stored := c.view.Load(), c.manifest.Load()
 	addRecords := func(first RecordID, count uint64) { ids = ids.AddRange(uint64(first), uint64(first)+count) }
-	for index := range c.saved {
+	// Under a read-only chain, the owner of the directory replaces the manifests and checkpoints at any time.
+	for index := 0; index < manifestCount && c.lock != nil; index++ {
 		addRecords(kindManifest+RecordID(index), 1)
 		addRecords(kindCheckpoint+RecordID(c.saved[index].Load().restart.id), 1)
 	}
@@ -126,9 +127,6 @@ func (c *Chain) verifyRecord(id RecordID) (byteCount int, err error) {
 
 // verifyManifest compares a manifest on disk with its copy in memory.
 func (c *Chain) verifyManifest(id RecordID) error {
-	if c.lock == nil { // The node that owns the directory replaces it at any time.
-		return nil
-	}
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	expected := c.saved[id.getIndex()].Load()

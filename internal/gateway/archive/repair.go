@@ -15,7 +15,9 @@ import (
 
 const (
 	scrubBytesPerSecond = 4 << 20
-	scrubPause          = 10 * time.Second
+	// scrubReadBytes is added to the size of each read, for its system calls.
+	scrubReadBytes = 1024
+	scrubPause     = 10 * time.Second
 	// repairPause keeps a repair that fails from reading the whole archive continuously.
 	repairPause = time.Second
 )
@@ -69,7 +71,7 @@ func (a *Archive) scrubUntilDone(ctx context.Context, reportError func(error)) {
 		if a.repair.isDamaged.Load() {
 			return ctx.Err()
 		}
-		return limiter.WaitN(ctx, min(byteCount, scrubBytesPerSecond))
+		return limiter.WaitN(ctx, min(byteCount+scrubReadBytes, scrubBytesPerSecond))
 	}
 	for {
 		select {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -138,4 +139,24 @@ func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
 	superseded := source.Results[1].Receipts[0]
 	_, err := openSmallArchive(t, fileSystem, &firstHeight).NewReader(12).ListEntries(superseded.Account, superseded.Sequence, 1)
 	require.ErrorIs(t, err, ErrIncomplete)
+}
+
+// BenchmarkMaintenance reads the receipts of 200,000 transfers at full speed.
+func BenchmarkMaintenance(b *testing.B) {
+	target, _ := fillArchive(b, 50, nil)
+	end := target.log.GetEnd()
+	for name, run := range map[string]func() error{
+		"Scrub": func() error { return target.Scrub(func(int) error { return nil }) },
+		"Anchors": func() error {
+			_, err := target.keepAnchors(end)
+			return errors.Join(err, target.log.Sync())
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(end))
+			for b.Loop() {
+				require.NoError(b, run())
+			}
+		})
+	}
 }
