@@ -15,6 +15,8 @@ const (
 	replayBlockCost = 64
 	// replayCheckpointCost is the work after which the progress is saved.
 	replayCheckpointCost = 1 << 22
+	// About one of replayBaseSpacing checkpoints stays as a replay base.
+	replayBaseSpacing = 64
 )
 
 // replay is the blocks above base and below end, which are still owed to Config.OnBackfill. Its end identifies it.
@@ -55,14 +57,29 @@ func (c *Chain) RequestReplay(heights store.Range) {
 	}) {
 		return
 	}
-	var base checkpoint
-	for index := range c.saved {
-		saved := c.saved[index].Load().restart.checkpoint
-		if base.header.Height < saved.header.Height && saved.header.Height < heights.Begin {
-			base = saved
+	c.restartReplay(replay{base: c.findReplayBase(heights.Begin), end: heights.End})
+}
+
+// keepReplayBase keeps the checkpoint of point if the chain has passed a multiple of replayBaseSpacing intervals since the last one.
+func (c *Chain) keepReplayBase(next *manifest, point *restartPoint) {
+	limits, previous := &c.config.Limits, &next.restart
+	blockSpacing, byteSpacing := replayBaseSpacing*limits.CheckpointBlocks, replayBaseSpacing*max(limits.CheckpointBytes, point.bytes)
+	if c.config.OnBackfill != nil && (point.header.Height/blockSpacing > previous.header.Height/blockSpacing ||
+		point.replayPosition/byteSpacing > previous.replayPosition/byteSpacing) {
+		next.replayBases = append(next.replayBases, point.checkpoint)
+	}
+}
+
+// findReplayBase returns the newest checkpoint below height whose successor retention has not deleted, or else the genesis.
+func (c *Chain) findReplayBase(height uint64) (found checkpoint) {
+	stored := c.manifest.Load()
+	recent := []checkpoint{c.saved[fallbackManifest].Load().restart.checkpoint, stored.restart.checkpoint}
+	for _, base := range slices.Concat(stored.replayBases, recent) {
+		if baseHeight := base.header.Height; found.header.Height < baseHeight && baseHeight < height && baseHeight+1 >= stored.firstHeight {
+			found = base
 		}
 	}
-	c.restartReplay(replay{base: base, end: heights.End})
+	return found
 }
 
 // restartReplay begins owed at its base. If that is the genesis, the backfill fetches the blocks that retention has deleted.
@@ -130,7 +147,7 @@ func (c *Chain) startReplay(now time.Time) {
 		switch {
 		case !slices.Contains(c.manifest.Load().replays, r.active):
 		case r.state == nil && errors.Is(err, store.ErrDamaged):
-			c.restartReplay(replay{end: owed.end})
+			c.restartReplay(replay{base: c.findReplayBase(owed.base.header.Height), end: owed.end})
 		case err != nil:
 		case r.nextHeights[owed.end] >= owed.end:
 			delete(r.nextHeights, owed.end)

@@ -69,6 +69,7 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 		if err == nil && job.result.header.Height >= c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
 			job.point.checkpoint = *job.result
 			c.updateManifest(true, func(next *manifest) {
+				c.keepReplayBase(next, &job.point)
 				next.restart = job.point
 				c.applyRetention(next, job.retained)
 			})

@@ -43,7 +43,7 @@ func FuzzPartList(f *testing.F) { codectest.Fuzz(f, &PartList{{1}, {2, 3}}) }
 func FuzzManifest(f *testing.F) {
 	box := outbox{spilled: []spilledPage{{position: 7}}, tail: outboxPage{entries: make([]protocol.OutboxEntry, 2)}}
 	codectest.Fuzz(f, &manifest{restart: restartPoint{certificate: &sampleCertificate, outboxes: []outbox{box}}, gaps: []Gap{{1, 2, 3}}},
-		&manifest{replays: []replay{{end: 4}, {base: checkpoint{id: 2}, end: 9}}})
+		&manifest{replays: []replay{{end: 4}, {base: checkpoint{id: 2}, end: 9}}}, &manifest{replayBases: []checkpoint{{id: 3}}})
 }
 
 func FuzzRecordRequest(f *testing.F) {

@@ -21,6 +21,8 @@ type manifest struct {
 	gaps          []Gap  // In ascending order.
 	backfillEnd   uint64 // The backfill log holds only blocks below it.
 	replays       []replay
+	// replayBases are old checkpoints, in ascending order, that bound the work of RequestReplay.
+	replayBases []checkpoint
 
 	// The rest is not stored.
 	revision uint64
@@ -66,13 +68,13 @@ func (p *checkpoint) Code(c *codec.Codec) {
 }
 
 func (m *manifest) Code(c *codec.Codec) {
-	// Version 1 holds one replay, whose end is zero if there is none. Version 2 appends the others.
+	// Version 1 holds one replay, whose end is zero if there is none. Version 2 appends the others, and replayBases.
 	var first replay
 	others := m.replays[min(1, len(m.replays)):]
 	if len(m.replays) > 0 {
 		first = m.replays[0]
 	}
-	isExtended := c.ExtensibleTag(tagManifest, len(others) > 0)
+	isExtended := c.ExtensibleTag(tagManifest, len(others)+len(m.replayBases) > 0)
 	m.genesisHeader.Code(c)
 	m.restart.Code(c)
 	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
@@ -90,11 +92,11 @@ func (m *manifest) Code(c *codec.Codec) {
 			owed.base.Code(c)
 			c.Varint(&owed.end)
 		})
-		if len(others) == 0 {
-			c.Failf("a manifest of version 2 has no second replay")
+		if codec.List(c, &m.replayBases, maxGaps, (*checkpoint).Code); len(others)+len(m.replayBases) == 0 {
+			c.Failf("a manifest of version 2 uses none of its fields")
 		}
 	}
-	if c.IsDecoding() && (first != replay{} || isExtended) {
+	if c.IsDecoding() && (first != replay{} || len(others) > 0) {
 		m.replays = append([]replay{first}, others...)
 	}
 }
@@ -117,6 +119,9 @@ func (m *manifest) listCheckpointIDs() []uint64 {
 	for _, owed := range m.replays {
 		ids = append(ids, owed.base.id)
 	}
+	for _, base := range m.replayBases {
+		ids = append(ids, base.id)
+	}
 	return ids
 }
 
@@ -125,7 +130,7 @@ func (m *manifest) listCheckpointIDs() []uint64 {
 func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	next := *c.manifest.Load()
 	next.revision++
-	next.gaps, next.replays = slices.Clone(next.gaps), slices.Clone(next.replays)
+	next.gaps, next.replays, next.replayBases = slices.Clone(next.gaps), slices.Clone(next.replays), slices.Clone(next.replayBases)
 	modify(&next)
 	next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
 	next.ends = logEnds{backfill: c.files.backfill.GetEnd(), epochs: c.files.epochs.GetEnd(), outbox: c.files.outbox.GetEnd()}

@@ -213,3 +213,33 @@ func TestRequestReplayFetchesExpiredBlocksAgain(t *testing.T) {
 	require.Len(t, replayed, 10)
 	require.True(t, node.IsHistoryComplete())
 }
+
+func TestRequestReplayStartsAtTheNewestIntactBase(t *testing.T) {
+	reference := newReference(t)
+	for range 200 {
+		reference.AppendTransactions()
+	}
+	var replayed []uint64
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits: chain.Limits{CheckpointBlocks: 1},
+		OnBackfill: func(result *ledger.Result) error {
+			replayed = append(replayed, result.Version.Header.Height)
+			return nil
+		},
+	})
+	node.AdvanceToTip()
+	require.Len(t, storetest.ListFiles(t, node.Disk, dataDirectory+"/checkpoints"), 5, "heights 64, 128, 192, 199 and 200")
+	node = node.LosePower()
+	node.RequestReplay(store.Range{Begin: 130, End: 131})
+	node.RunJobs()
+	require.Equal(t, []uint64{129, 130}, replayed)
+
+	storetest.FlipBit(t, node.Disk, dataDirectory+"/checkpoints/128/0000000000000000.v1", 100)
+	replayed = nil
+	node.RequestReplay(store.Range{Begin: 130, End: 131})
+	node.RunJobs()
+	node.Now = node.Now.Add(time.Second)
+	node.RunJobs()
+	require.Len(t, replayed, 130-64)
+	require.True(t, node.IsHistoryComplete())
+}

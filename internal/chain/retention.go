@@ -60,6 +60,7 @@ func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
 	}
 	next.firstHeight = boundary.height
 	next.replays = slices.DeleteFunc(next.replays, func(owed replay) bool { return owed.end <= boundary.height })
+	next.replayBases = slices.DeleteFunc(next.replayBases, func(base checkpoint) bool { return base.header.Height+1 < boundary.height })
 	for index := range next.gaps {
 		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
 	}

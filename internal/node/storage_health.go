@@ -29,7 +29,7 @@ func listStorageConditions(counts store.Health) (conditions []health.Condition) 
 		conditions = append(conditions, health.CodeDataDamaged.NewCondition("damaged_records is %d", counts.DamagedRecords))
 	}
 	if counts.MissingRecords > 0 {
-		conditions = append(conditions, health.CodeDataLost.NewCondition("missing_records is %d; the log names them", counts.MissingRecords))
+		conditions = append(conditions, health.CodeDataLost.NewCondition("missing_records is %d", counts.MissingRecords))
 	}
 	return conditions
 }

@@ -98,6 +98,7 @@ func (s *Syncer) serveCopies(now time.Time, from peer.ID, header Envelope, body 
 	if err := codec.Decode(body, &request); err != nil {
 		return err
 	}
-	s.enqueueRead(now, from, header, int(request.Count)*recordReadBytes, func() (codec.Value, error) { return s.chain.ReadCopies(request), nil })
+	extraBytes := int(request.Count) * recordReadBytes
+	s.enqueueRead(now, from, header, extraBytes, func() (codec.Value, error) { return s.chain.ReadCopies(request), nil })
 	return nil
 }

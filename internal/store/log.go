@@ -91,6 +91,7 @@ func (l *Log) Rewrite(records [][]byte) error {
 	if err := l.Sync(); err != nil {
 		return err
 	}
+	l.segments.releaseBuffers() // They have the size of the whole log, and rewrites are rare.
 	return l.segments.RemoveBefore(position)
 }
 

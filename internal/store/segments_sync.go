@@ -112,6 +112,13 @@ func (s *Segments) writeSealed() error {
 	return nil
 }
 
+// releaseBuffers frees the memory that is kept for later records.
+func (s *Segments) releaseBuffers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spare, s.open.data = nil, append([]byte(nil), s.open.data...)
+}
+
 func (s *Segments) getNewestBase() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
