@@ -1,5 +1,7 @@
 # Consensus: routing, leaders and timeouts
 
+The rules for timeouts and demotion below were replaced; see [Three seconds with faulty leaders and gateways](byzantine-liveness.md).
+
 ## Problem
 
 A message costs about 0.25 ms of CPU at each end on the fleet's machines, so an all-to-all round among 25 costs each of them 12 ms. A shard must also keep its

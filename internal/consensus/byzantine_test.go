@@ -130,6 +130,7 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 // Only the rotation can help: the faulty leaders finalize quickly, and nobody notices that their blocks are empty.
 func TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[1])
 	c.nodes[1].isCensoring, c.nodes[2].isCensoring = true, true
 	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes...)
 	gap, _ := c.measureWorkGap(5 * time.Second)
@@ -302,4 +303,16 @@ func TestFalseEpochClaimsHideNoHonestOne(t *testing.T) {
 	}
 	c.RunFor(periodicInterval)
 	assert.Equal(t, []peer.ID{c.nodes[3].id, c.nodes[1].id}, node.catchUpSources)
+}
+
+func TestNewEpochDoesNotGiveFaultyLeadersASecondTurn(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.waitForTurn(c.nodes[0])
+	for _, leader := range c.nodes[:faultyCount-1] {
+		leader.isStuck = true
+	}
+	c.nodes[faultyCount-1].isCensoring = true // It closes the epoch.
+	c.epochDuration = c.Now() + 1100*time.Millisecond
+	gap, _ := c.measureWorkGap(3 * time.Second)
+	assert.Less(t, gap, 2*time.Second)
 }

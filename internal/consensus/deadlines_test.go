@@ -45,9 +45,8 @@ func TestTimeoutsFollowSlowDisks(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.syncDelay = 400 * time.Millisecond
 	c.RunFor(3 * time.Second)
-	nullifiedViewCount := c.nodes[0].getStatus().NullifiedViewCount
+	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), roundTripsPerView*c.syncDelay)
 	c.requireBlocks(3, 5*time.Second)
-	assert.LessOrEqual(t, c.nodes[0].getStatus().NullifiedViewCount, nullifiedViewCount+1)
 }
 
 // Pings do not show a delay that only proposals have, as on a link with little bandwidth.
@@ -98,6 +97,8 @@ func TestSkippedViewsDoNotShortenTheViewOfAnHonestLeader(t *testing.T) {
 	c.killNodes(c.nodes[:faultyCount]...)
 	c.requireBlocks(3, 3*time.Second)
 	c.waitForTurn(c.nodes[faultyCount])
+	c.nodes[24].undeliveredAt = c.getTime().Add(-BaseGracePeriod)
+	c.nodes[24].engine.followTip(c.getTime())
 	assert.Greater(t, c.nodes[24].getStatus().ViewDuration, BaseGracePeriod+minViewTimeout)
 }
 

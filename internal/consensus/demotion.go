@@ -30,11 +30,11 @@ type reputation struct {
 	goodTurnCount int  // Its quick turns since the last demotion.
 }
 
-// inheritReputations keeps a demoted leader from costing another timeout in a new epoch.
+// inheritReputations keeps a leader that is demoted, or has just had its turn, from costing another timeout in a new epoch.
 func (s *epochState) inheritReputations(previous *epochState) {
 	for _, old := range previous.members {
 		if index, isMember := s.memberIndexes[old.id]; isMember {
-			s.members[index].reputation = old.reputation
+			s.members[index].reputation, s.members[index].lastTurnAt = old.reputation, old.lastTurnAt
 		}
 	}
 }
@@ -147,7 +147,11 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 	if vote.View != epoch.view || !e.isActiveIn(vote.View) { // This validator has not observed that view.
 		return
 	}
-	if leader := &epoch.members[epoch.getLeaderIndex(vote.View)]; leader.id != e.config.Self {
+	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
+	if isNotarized || epoch.timedOutAt.After(epoch.round.enteredAt) {
+		leader.lastTurnAt = epoch.round.enteredAt
+	}
+	if leader.id != e.config.Self {
 		e.recordTurn(now, leader, isNotarized)
 	}
 	if isNotarized {

@@ -97,6 +97,7 @@ func TestDemotionIsForgottenAfterTheProbation(t *testing.T) {
 
 func TestLeaderWithFewerDemotionsLeadsIfAllAreDemoted(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.waitForTurn(c.nodes[0])
 	c.nodes[0].isStuck = true
 	demoteEverywhere(c.nodes[0], 2, longDemotionTurns, c.nodes...)
 	demoteEverywhere(c.nodes[1], 1, longDemotionTurns, c.nodes...)
@@ -125,8 +126,9 @@ func TestDemotionOutlivesTheEpoch(t *testing.T) {
 
 func TestProposalOfASkippedLeaderIsNotExecuted(t *testing.T) {
 	c := startDistantCluster(t, stallStakes, 10*time.Millisecond)
+	c.waitForTurn(c.nodes[1])
 	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes...)
-	c.nodes[0].proposalDelay = -testBlockInterval
+	c.nodes[0].proposalDelay, c.nodes[0].isCensoring, c.detectsOmission = -testBlockInterval, true, true
 	c.requireBlocks(2, time.Second)
 	c.nodes[6].executionCount = 0
 	c.requireBlocks(20, 5*time.Second)

@@ -32,7 +32,8 @@
 //   - The leaders hold at least a third of the stake, so every rotation has an honest one.
 //   - A view ends within one view timeout and one hop after a block is due, whatever its leader sends.
 //   - Only progress for the waiting work moves the time at which a block is due.
-//   - While a block is overdue, no demotion and no other member's vote makes an active validator skip an online leader.
+//   - While a block is overdue, no demotion and no other member's vote makes an active validator skip an online leader
+//     that has not had its turn.
 //   - Members with less than a third of the stake can raise neither the round trip above honest values, nor the back-off.
 //
 // timing.go adds up the resulting bound, and package recoverymodel checks the rules of recovery.

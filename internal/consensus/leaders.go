@@ -9,7 +9,11 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const unusableRank = 2*maxDemotionLevel + 1
+// These ranks are worse than that of any demoted leader.
+const (
+	repeatedTurnRank = 2*maxDemotionLevel + 1 + iota
+	unusableRank
+)
 
 // ListLeaderIndexes returns the indexes of the heaviest third of the members, by descending stake and then
 // ascending index. View v is led by element (v-1) modulo their count. They hold at least a third of the
@@ -39,6 +43,13 @@ func (e *Engine) canLead(now time.Time, memberIndex int, view uint64) bool {
 	return status.CanPropose && status.isActiveIn(view) && e.isOnline(now, memberIndex)
 }
 
+// isRepeatedTurn reports whether the leader of view has had a turn in the previous epoch since the next block became due. An
+// epoch restarts the rotation, which would otherwise put the same faulty leaders before an honest one again.
+func (e *Engine) isRepeatedTurn(view uint64) bool {
+	epoch := e.epoch
+	return view <= uint64(len(epoch.leaderIndexes)) && epoch.members[epoch.getLeaderIndex(view)].lastTurnAt.After(e.getDueTime())
+}
+
 // rankLeader returns 0 for a leader of view that this validator has no reason to skip, the rank of its reputation for a demoted
 // one, and unusableRank for one that cannot lead. Demotions do not count while a block is overdue, so nothing that a
 // faulty member controls can keep an honest leader from its turn for longer.
@@ -47,6 +58,8 @@ func (e *Engine) rankLeader(now time.Time, view uint64) int {
 	switch reputation := &e.epoch.members[index].reputation; {
 	case !e.canLead(now, index, view):
 		return unusableRank
+	case e.isRepeatedTurn(view):
+		return repeatedTurnRank
 	case reputation.remainingTurns > 0 && !e.isOverdue(now):
 		return reputation.getRank()
 	}

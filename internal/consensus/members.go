@@ -15,6 +15,7 @@ type memberState struct {
 	answeredAt time.Time   // When it was last sent requested certificates.
 	newestVote *SignedVote // Not verified.
 	reputation reputation
+	lastTurnAt time.Time // The start of its last view that was notarized or timed out.
 
 	hasWithheldNullify bool
 }

@@ -26,8 +26,12 @@ func TestCensoringLeadersCannotIdleWhileWorkWaits(t *testing.T) {
 			copy(censored.behaviors, slices.Repeat([]byzantine.Name{"censor"}, test.censorCount))
 			w := newWorld(p, nil)
 			sender := w.shards[test.senderShard]
-			for submittedAt := 3 * time.Second; submittedAt < p.faultPeriod; submittedAt += 5 * time.Second {
-				w.RunAt(submittedAt, func() { sender.submitBatch(sender.drawTransaction(), sender.drawTransaction()) })
+			for submittedAt := 3 * time.Second; submittedAt < p.faultPeriod; submittedAt += 6 * time.Second {
+				w.RunAt(submittedAt, func() {
+					for range 8 {
+						sender.submitBatch(sender.drawTransaction())
+					}
+				})
 			}
 			w.runScenario()
 			require.Nil(t, w.violation)
