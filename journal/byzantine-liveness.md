@@ -4,7 +4,7 @@
 
 `LIVENESS` is about transfers, and one party inside the fault model could break it at commit 1753165. A leader with 10% of the stake got every honest leader demoted by looking fast. A late
 proposal restarted the timeout, so five faulty leaders took 14 s. 1,024 empty batches stalled a shard for 32 s. Eight leaders that died 0.3 to 0.4 s apart left gaps of 3.4 s.
-Consensus and the replica also had about 30 durations and several tests of whether a member is alive. They now have 16 and one.
+Consensus and the replica also had 25 durations and several tests of whether a member is alive. They now have 16 and one.
 
 Eight of nine leaders can be faulty and look alive, and no deterministic protocol avoids giving each a turn. So a turn must cost at most about 250 ms, against 750 ms twice.
 
@@ -59,13 +59,13 @@ The median at saturation is 8% lower, within the earlier commit's range, and the
 
 - The count of overdue views was reset only at the end of a view. A finalization within a view left it running, so the back-off rose under attack and the gap was 3.8 s.
 - An overdue rotation first raised the back-off even if it had finalized blocks. A gateway could then lengthen every faulty leader's turn.
-- Each epoch restarted the rotation. With 2 s epochs, eight censors never let the ninth leader have a turn (simulator seed 329).
+- Each epoch restarted the rotation. With 2 s epochs, eight censors kept the ninth leader from its turn for over 3 s (simulator seed 329).
 - Three rules were written and then deleted, because their tests passed without them: suspending demotions after two rotations without a block, a ping after a demotion, and sending the closing certificate to an earlier epoch.
 
 ## Known limits
 
 - At 31,000/s on one-core machines, 62% of their capacity, `withhold_certificates` settled 18,323/s. Under `partial_blocks`, `censor`, `empty_blocks` and `late_blocks` the rate held, but p99 was 1.5 to 6.3 s in the 15 s from the onset.
-- Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit took about 3.3 s in the simulator.
+- Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit missed the 3 s in the simulator.
 - Any finalized credit ends the wait of all channels. Censorship of one channel, while the only honest leader is demoted, lasts until that demotion ends.
 
 ## The recovery model
