@@ -208,7 +208,7 @@ func TestHostsRunSeparatelyAndMerge(t *testing.T) {
 	const portsPerHost = 32
 	directory, ports := t.TempDir(), &devnet.Network{}
 	defer ports.Close()
-	inventory := "version = 1\nsetup_duration = \"10s\"\nbalance_duration = \"4s\"\n"
+	inventory := "version = 1\nsetup_duration = \"30s\"\nbalance_duration = \"8s\"\n"
 	for shard := range 2 {
 		firstPort, err := ports.ReservePorts(portsPerHost)
 		require.NoError(t, err)
@@ -232,7 +232,8 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 		}
 		return executeCommand(t, append(common, arguments...)...)
 	}
-	start := time.Now().Add(6 * time.Second).Format(time.RFC3339)
+	// Hosts cannot wait for each other, so the start leaves time for a setup on two cores that other tests also use.
+	start := time.Now().Add(30 * time.Second).Format(time.RFC3339)
 	historyPath := filepath.Join(directory, "history.bin")
 	require.NoError(t, execute("history", "--start", start, "--output", historyPath))
 	var hosts errgroup.Group
