@@ -47,3 +47,9 @@ With real processes the check failed `faults-small` at once, and the ledger was 
   scenario would have turned the check off for whole runs. Instead a reference queue serves each shard at 25,000 per second, the peak of the whole network, and a wait counts from when that queue is
   empty. At 1,560 per second this moves the bound by less than a millisecond. In a run above that rate only the certificates' gaps and `ISOLATION` remain.
 - **The download** of the second exception is estimated at 1 Gbit/s, which is 0.1 s for 187,500 accounts. The simulator allows nothing for it.
+
+## Capacity under each behavior
+
+The simulator passed every behavior for 24 seeds on the new engine, and real processes at 1,560 per second kept the 3 s. At 62% of the fault-free capacity on separate
+machines, [16 of 30 behaviors](../docs/operate/fleet.md#byzantine-nodes) broke the 1 s, most of them by far. Most of those make the faulty leaders' views fail or useless. The cause is not established.
+The simulator cannot show it, because work takes no virtual time there. One run with `"all"` would have hidden it too: after the first turns the faulty leaders are already demoted.
