@@ -104,10 +104,16 @@ func connectAPI(node *devnet.Node) api.GatewayServiceClient {
 }
 
 func (c *cluster) waitForStatus(node *devnet.Node, isExpected func(*api.GetStatusResponse) bool) {
-	require.Eventually(c.t, func() bool {
-		status, err := connectAPI(node).GetStatus(c.ctx, &api.GetStatusRequest{})
-		return err == nil && isExpected(status)
+	require.EventuallyWithT(c.t, func(attempt *assert.CollectT) {
+		status, err := connectAPI(node).GetStatus(context.WithoutCancel(c.ctx), &api.GetStatusRequest{})
+		require.NoError(attempt, err)
+		require.True(attempt, isExpected(status), "%s has the conditions %v", node.Name, status.GetConditions())
 	}, testTimeout, pollInterval)
+}
+
+// waitForAllVotes waits until node counts every member. One that is still recovering cannot finish during a stall.
+func (c *cluster) waitForAllVotes(node *devnet.Node) {
+	c.waitForStatus(node, func(status *api.GetStatusResponse) bool { return status.GetOnlineStake() == status.GetTotalStake() })
 }
 
 // openAccount returns the first account of shard 0, through a client that knows only one gateway.

@@ -138,6 +138,7 @@ func TestGatewayThatStartsDuringAStallServesAnExplicitStaleResult(t *testing.T) 
 	c := newCluster(t, func(*cluster) {})
 	c.startNodes(c.gateways[0])
 	c.settlePayment(c.openAccount(c.gateways[0], client.Options{}))
+	c.waitForAllVotes(c.gateways[0])
 	stopped := c.ListNodes(devnet.RoleValidator)[:2]
 	c.stopNodes(stopped...)
 	c.startNodes(c.gateways[1])

@@ -57,7 +57,7 @@ func TestCurlExamplesOfTheReference(t *testing.T) {
 	tokenText, err := token.MarshalText()
 	require.NoError(t, err)
 
-	c.waitForStatus(c.gateways[0], func(status *api.GetStatusResponse) bool { return status.GetOnlineStake() == status.GetTotalStake() })
+	c.waitForAllVotes(c.gateways[0])
 	reference := readReference(t)
 	examples := regexp.MustCompile("(?s)```sh\n(.*?)```\n\n```json\n(.*?)```").FindAllStringSubmatch(reference, -1)
 	require.Len(t, examples, strings.Count(reference, "curl -s"))
