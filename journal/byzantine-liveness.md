@@ -36,8 +36,9 @@ Each row is one run.
 | The same | The last leader may have more debt; a quick turn ends a demotion | 3.0 s | 4.0 s | `sync_flood` again. Eight skipped views used up the honest leader's grace period. |
 | The same | A total budget for sync; the grace period survives skips; failed ranks below slow | 2.3 s | 2.9 s | Under `duplicate_batches` the honest leader was the slowest, and stayed demoted for 1,024 turns. |
 | One, otherwise idle, at 726bd3c | Only failures lengthen a demotion | 0.64 s, 0.62 s | 0.90 s, 0.92 s | |
+| 25 with one core, at 726bd3c | None | 1.2 s, 1.5 s | 2.3 s, 2.7 s | Not examined |
 
-The last change was not run on separate machines, so the last two rows do not show what it gains. Changes within a row were not measured separately.
+Changes within a row were not measured separately.
 
 In the virtual cluster, with 50 ms round trips, eight faulty leaders in a row cost at most 2.26 s. In 200 trials that killed or paused eight leaders at spacings of 0 to 1 s, the longest gap was 2.04 s at
 10 ms and 2.33 s at 50 ms.
@@ -60,11 +61,13 @@ The median at saturation is 8% lower, within the earlier commit's range, and the
 - The count of overdue views was reset only at the end of a view. A finalization within a view left it running, so the back-off rose under attack and the gap was 3.8 s.
 - An overdue rotation first raised the back-off even if it had finalized blocks. A gateway could then lengthen every faulty leader's turn.
 - Each epoch restarted the rotation. With 2 s epochs, eight censors kept the ninth leader from its turn for over 3 s (simulator seed 329).
+- The certificate of a view first went only to the next leader. Leaders that showed it to a minority then kept the others a request behind in every view, and 2 of 14,219 seeds missed the bound.
 - Three rules were written and then deleted, because their tests passed without them: suspending demotions after two rotations without a block, a ping after a demotion, and sending the closing certificate to an earlier epoch.
 
 ## Known limits
 
-- At 31,000/s on one-core machines, 62% of their capacity, `withhold_certificates` settled 18,323/s. Under `partial_blocks`, `censor`, `empty_blocks` and `late_blocks` the rate held, but p99 was 1.5 to 6.3 s in the 15 s from the onset.
+- At 726bd3c on one-core machines, at 31,000/s or 62% of their capacity, p99 stayed within 1 s under only 14 of 30 behaviors in the 15 s from the onset. The rate fell furthest under `corrupt_messages` (13,698/s),
+  `withhold_certificates` (18,323/s) and `sync_flood` (21,967/s). The cause is not established.
 - Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit missed the 3 s in the simulator.
 - Any finalized credit ends the wait of all channels. Censorship of one channel, while the only honest leader is demoted, lasts until that demotion ends.
 
@@ -85,7 +88,8 @@ Rules that went without a replacement: responsiveness by reported view, collecti
 | Only the first timeout includes the grace period | `TestOnlyTheFirstTimeoutIncludesTheGracePeriod` |
 | Waiting work makes a block due | `TestWaitingWorkEndsTheIdleWaitOfAFaultyLeader` |
 | An unfinalized block makes a block due | `TestIdleLeaderExtendsABlockThatCannotBeFinalized` |
-| The certificate is forwarded to the leader | `TestLeaderCannotKeepItsSuccessorOutOfTheView` |
+| The certificate is forwarded to the leader | `TestLeaderCannotKeepOtherMembersOutOfTheView` |
+| And to all members if a block was due | `TestLeaderCannotKeepOtherMembersOutOfTheView` |
 | Demotions are suspended while overdue | `TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue` |
 | A new epoch skips repeated turns | `TestNewEpochDoesNotGiveFaultyLeadersASecondTurn` |
 | The overdue delay uses the spare budget | `TestShortPauseGivesDemotedLeadersNoTurn` |

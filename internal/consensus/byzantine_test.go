@@ -187,16 +187,19 @@ func TestFastLookingLeaderGetsNoHonestLeaderDemoted(t *testing.T) {
 }
 
 // The faulty leader shows its notarization to node 3 alone, whose timeout would then end before the next leader's view begins.
-func TestLeaderCannotKeepItsSuccessorOutOfTheView(t *testing.T) {
+func TestLeaderCannotKeepOtherMembersOutOfTheView(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
 	c.waitForTurn(c.nodes[0])
 	view := c.nodes[3].getStatus().View
+	c.nodes[1].isStuck = true // Its proposal would carry the certificate.
 	c.nodes[3].undeliveredAt = c.getTime().Add(-BaseGracePeriod)
 	c.dropMessages(func(from, to *testNode, message *Message) bool {
 		return from.index == 0 && to.index != 3 && message.Sender.View > view
 	})
 	require.True(t, c.RunUntil(time.Second, func() bool { return c.nodes[3].getStatus().View > view }))
-	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool { return c.nodes[1].getStatus().View > view }))
+	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool {
+		return min(c.nodes[1].getStatus().View, c.nodes[2].getStatus().View) > view
+	}))
 }
 
 func TestFalseFenceDisablesNeitherDemotionNorTheCollector(t *testing.T) {

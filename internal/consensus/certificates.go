@@ -29,7 +29,7 @@ type roundState struct {
 	nullifiedAt  time.Time // Zero until the nullify vote is signed.
 	isRejected   bool      // The proposal is invalid, or this leader failed to build one.
 	execution    Execution // The result of the proposal.
-	isForwarded  bool      // The leader has been sent the certificate that opened the view.
+	isForwarded  bool      // The certificate that opened the view has been passed on.
 	// nullifyCollector is the only first recipient of the nullify vote. If it is nil, all members are.
 	nullifyCollector *memberState
 	nullifyVotes     []SignedVote // The nullify vote, once it is durable.

@@ -43,17 +43,20 @@ func (e *Engine) requestNewerCertificates(now time.Time) {
 	}
 }
 
-// forwardCertificate sends the certificate that opened the view to its leader when the view timeout starts. Otherwise
-// the previous leader could start that timeout while it keeps its successor out of the view.
+// forwardCertificate sends the certificate that opened the view to its leader when the view timeout starts, and to all
+// members if a block was already due. Otherwise the previous leader could start that timeout while it keeps them out of the view.
 func (e *Engine) forwardCertificate(now time.Time) {
-	epoch, round := e.epoch, &e.epoch.round
-	leader := &epoch.members[epoch.getLeaderIndex(epoch.view)]
-	if round.isForwarded || !round.nullifiedAt.IsZero() || leader.id == e.config.Self || leader.status.View >= epoch.view {
+	epoch, round, dueAt := e.epoch, &e.epoch.round, e.getDueTime()
+	if round.isForwarded || !round.nullifiedAt.IsZero() || !e.pollDeadline(now, dueAt) {
 		return
 	}
-	if e.pollDeadline(now, e.getDueTime()) {
-		round.isForwarded = true
-		e.sendMessage(leader.id, &Message{Certificates: epoch.appendCertificates(nil, epoch.view-1)})
+	round.isForwarded = true
+	payload := e.encodeMessage(&Message{Certificates: epoch.appendCertificates(nil, epoch.view-1)})
+	for index := range epoch.members {
+		isRecipient := index == epoch.getLeaderIndex(epoch.view) || round.enteredAt.After(dueAt)
+		if member := &epoch.members[index]; isRecipient && index != epoch.selfIndex && member.status.View < epoch.view {
+			e.config.Network.Send(member.id, peer.TopicConsensus, payload)
+		}
 	}
 }
 
