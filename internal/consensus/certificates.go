@@ -118,6 +118,7 @@ func (e *Engine) addCertificate(now time.Time, certificate *protocol.Certificate
 		return
 	}
 	state.certificates[vote.Kind] = certificate
+	e.detectForgottenVote(certificate)
 	e.log.addCertificate(certificate)
 	if vote.View >= epoch.view {
 		e.recordViewOutcome(now, vote)

@@ -49,6 +49,7 @@ func newTestChain(node *testNode) testChain {
 
 func (h *testChain) GetTip() Tip              { return h.tip }
 func (h *testChain) IsValidator(peer.ID) bool { return true }
+func (h *testChain) InquireWitnesses() bool   { return !h.node.cluster.hasSilentWitness }
 func (h *testChain) SyncBlocks() error        { return nil }
 
 // GetWaitingSince models an endless backlog, which every block serves unless its leader censors. The leaders

@@ -33,10 +33,11 @@ type testCluster struct {
 	random        *rand.Rand
 
 	// getDelay returns the delay of a message, or a negative value to drop it.
-	getDelay        func(from, to *testNode, message *Message) time.Duration
-	hasWork         bool
-	syncDelay       time.Duration
-	detectsOmission bool // Members notice a block without work.
+	getDelay         func(from, to *testNode, message *Message) time.Duration
+	hasWork          bool
+	hasSilentWitness bool
+	syncDelay        time.Duration
+	detectsOmission  bool // Members notice a block without work.
 	// postponeExecution returns the error, if any, by which node postpones a proposal.
 	postponeExecution func(node *testNode, payload []byte) error
 

@@ -66,6 +66,9 @@ type Application interface {
 	Finalize(now time.Time, finalization *protocol.Certificate, source peer.ID)
 	// CatchUp reports that source claims to be in a later epoch. The claim is not verified.
 	CatchUp(now time.Time, source peer.ID)
+	// InquireWitnesses asks gateways and other shards for their newest finalization of the tip's epoch, and reports whether
+	// all have responded. It is polled in every Tick of a probe that may end cold. See Engine.AddWitnessedFinalization.
+	InquireWitnesses() (isComplete bool)
 	// ReportEvidence receives conflicting votes whose signatures have been verified.
 	ReportEvidence(now time.Time, evidence *protocol.Evidence)
 	// SyncBlocks runs off the loop, and makes all blocks stored so far durable.

@@ -35,6 +35,7 @@ type Engine struct {
 	laterEpochSources []peer.ID // Have claimed a later epoch since the last periodic work.
 	// audibleSince is the time since which this validator has been probing and has heard a quorum, or zero.
 	audibleSince       time.Time
+	witnessDeadline    time.Time // Zero until the wait for witnesses begins.
 	startedAt          time.Time
 	nextPingAt         time.Time
 	nextPeriodicAt     time.Time

@@ -47,6 +47,8 @@ type epochState struct {
 	committedView             uint64    // Of the application's tip.
 	committedAt               time.Time // When the tip last was the newest finalized block.
 	isLagging                 bool      // committedAt is so long ago that this validator should not lead.
+	isBehindWitness           bool      // A witness has shown a finalization that this validator lacked.
+	hasSuccessor              bool      // This validator has signed in a later epoch, of which its disk knows nothing.
 	closingTally              *delayedTally
 
 	ownProposalVote *SignedVote    // The notarize vote for this validator's newest proposal.
@@ -114,12 +116,18 @@ func (e *Engine) followTip(now time.Time) {
 
 func (e *Engine) startEpoch(now time.Time, tip Tip) {
 	previous := e.epoch
-	e.epoch, e.laterEpochSources = newEpochState(now, e.config.Self, tip), nil
 	e.previousClosing = nil
 	if tip.Certified != nil && tip.Certified.Header.IsClosing() {
 		e.previousClosing = &tip.Certified.Certificate
+		if previous != nil && e.belongsToEpoch(&e.previousClosing.Vote) {
+			e.detectForgottenVote(e.previousClosing)
+		}
 	}
+	e.epoch, e.laterEpochSources = newEpochState(now, e.config.Self, tip), nil
 	if previous != nil {
+		if previous.isBehindWitness {
+			e.witnessDeadline = time.Time{}
+		}
 		e.previousCommittee = previous.committee
 		e.epoch.inheritReputations(previous)
 		if !previous.isMember() { // It has received no heartbeats.

@@ -62,12 +62,11 @@ func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 
 // addProbeReply runs after the certificates of message have been applied.
 func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
-	probe, reply := e.recovery.probe, message.ProbeReply
-	if e.recovery.phase < PhaseActive && reply.ProberVote != nil && e.epoch.isMember() &&
-		e.log.isMissingVote(&reply.ProberVote.Vote) && e.verifyVote(e.epoch.selfIndex, reply.ProberVote) {
-		e.config.Logger.Warn("the vote log lacks a vote of this validator, so it is an old copy", "view", reply.ProberVote.Vote.View)
-		e.log.setComplete(false)
+	reply := message.ProbeReply
+	if vote := reply.ProberVote; vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
+		e.distrustLog(&vote.Vote)
 	}
+	probe := e.recovery.probe
 	if probe == nil || reply.Nonce != probe.nonce {
 		return
 	}

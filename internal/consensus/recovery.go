@@ -19,8 +19,10 @@ type recoveryState struct {
 	hasCaughtUp bool   // The tip has reached catchUpView.
 	caughtUpAt  time.Time
 	isCold      bool // The outcome of the newest probe.
-	probe       *probeRound
-	nextProbeAt time.Time
+	// lacksCompleteLogs means that a quorum has replied to the current probe, with complete logs below a third of the stake.
+	lacksCompleteLogs bool
+	probe             *probeRound
+	nextProbeAt       time.Time
 }
 
 func (e *Engine) advanceRecovery(now time.Time) {
@@ -76,16 +78,18 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		return epoch.sumStake(func(index int) bool { return probe.responders[index] >= lowest })
 	}
 	isWarm := protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
+	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
+	recovery.lacksCompleteLogs = hasQuorum && !protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
 	if !isWarm {
-		hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
-		if !protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake) || !hasCompleteThird {
+		isWitnessed := hasQuorum && e.awaitWitnesses(now)
+		if !hasQuorum || recovery.lacksCompleteLogs {
 			probe.coldSince = time.Time{}
 			return
 		}
 		if probe.coldSince.IsZero() {
 			probe.coldSince = now
 		}
-		if e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait)) {
+		if !isWitnessed || (e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait))) {
 			return
 		}
 	}

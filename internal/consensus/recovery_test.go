@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -239,4 +240,44 @@ func TestFencedMemberFetchesTheNextParent(t *testing.T) {
 	c.nodes[0].withholdsVotes, c.nodes[1].withholdsVotes = true, true
 	require.True(t, c.RunUntil(time.Second, func() bool { return node.headers[parentHash] != nil }))
 	assert.Equal(t, PhaseFenced, node.getStatus().Phase)
+}
+
+func TestSilentWitnessDelaysAColdStartOnce(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasSilentWitness = true
+	c.killNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	c.requireStall(warmWait - 150*time.Millisecond)
+	c.requireBlocks(1, 500*time.Millisecond)
+}
+
+func TestSilentWitnessDoesNotDelayAWarmStart(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasSilentWitness = true
+	c.startNodes(c.nodes[6])
+	c.requireRecovery(warmWait/2, c.nodes[6])
+}
+
+func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	var restores []func()
+	for _, node := range c.nodes {
+		restores = append(restores, node.backUpDisk())
+	}
+	c.requireBlocks(10, time.Second)
+	c.killNodes(c.nodes...)
+	for index, node := range c.nodes {
+		restores[index]()
+		node.sentVotes = nil
+	}
+	c.hasSilentWitness = true
+	c.startNodes(c.nodes...)
+	c.RunFor(warmWait / 4)
+	c.nodes[6].engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
+	c.requireStall(10 * time.Second)
+	for _, node := range c.nodes {
+		assert.Empty(t, node.sentVotes)
+		assert.True(t, node.getStatus().LacksFinalizedBlock)
+		assert.True(t, node.getStatus().LacksCompleteLogs)
+	}
 }

@@ -38,6 +38,10 @@ type Status struct {
 	OwnStake      uint64
 	// NullifiedViewCount counts the views that have ended in a nullification since the start.
 	NullifiedViewCount uint64
+	// LacksCompleteLogs means that a quorum has restarted, and that too few of its vote logs are complete to go on.
+	LacksCompleteLogs bool
+	// LacksFinalizedBlock means that too few members are active to certify, and that a certified block is overdue.
+	LacksFinalizedBlock bool
 	// Err is the failure that currently prevents voting.
 	Err error
 	// IsKeyMissing means that Err is the lack of this epoch's consensus key.
@@ -52,6 +56,10 @@ func (e *Engine) GetStatus() Status {
 		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete,
 		ViewDuration: e.getViewDuration(), GracePeriod: e.timing.getGracePeriod(), WriteLatency: e.log.writeLatency,
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr), IsKeyMissing: epoch.keyErr != nil,
+	}
+	if recovery := &e.recovery; recovery.phase < PhaseActive {
+		status.LacksCompleteLogs = recovery.lacksCompleteLogs
+		status.LacksFinalizedBlock = (recovery.isCold || recovery.lacksCompleteLogs) && (epoch.isLagging || epoch.hasSuccessor)
 	}
 	if epoch.isMember() {
 		status.OwnStake = epoch.members[epoch.selfIndex].stake

@@ -108,9 +108,9 @@ func (l *voteLog) setComplete(isComplete bool) {
 	}
 }
 
-// isMissingVote reports whether the log claims to be complete although it lacks vote.
-func (l *voteLog) isMissingVote(vote *protocol.Vote) bool {
-	return l.signer.IsComplete && vote.Epoch == l.signer.Epoch && vote.View >= l.signer.View && !l.signer.hasSigned(vote.View, vote.Kind)
+// lacksVote reports whether the log would have to record vote, and does not.
+func (l *voteLog) lacksVote(vote *protocol.Vote) bool {
+	return vote.Epoch == l.signer.Epoch && vote.View >= l.signer.View && !l.signer.hasSigned(vote.View, vote.Kind)
 }
 
 // recordVote reports whether a vote is consistent with all earlier ones, and if so records it. A nullify

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/pool"
@@ -12,6 +14,7 @@ import (
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/statesync"
+	"github.com/nalora/nalora/internal/witness"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -22,6 +25,7 @@ type component struct {
 	upstreams []peer.ID
 	directory *directory.Directory
 	syncer    *statesync.Syncer
+	witness   *witness.Witness
 	follower  *follower.Follower
 }
 
@@ -30,6 +34,13 @@ func newComponent(
 ) (_ *component, err error) {
 	c := &component{process: process, data: data, upstreams: process.Config.ListUpstreamKeys()}
 	if c.directory, err = process.OpenDirectory(data.chain); err != nil {
+		return nil, err
+	}
+	if c.witness, err = witness.Open(witness.Config{
+		Self: process.Key.PublicKey(), Chain: data.chain, Directory: c.directory, Network: process.Network, Executor: process.Loop,
+		Random: process.Random, Logger: process.Logger, FS: vfs.Default, SignerDirectory: process.Config.SignerDirectory,
+		ListSources: c.listSources,
+	}); err != nil {
 		return nil, err
 	}
 	c.syncer = statesync.New(statesync.Config{
@@ -99,12 +110,16 @@ func (c *component) findEpochChange(ctx context.Context, shard protocol.ShardID,
 
 // Handle implements peer.Component.
 func (c *component) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
-	switch topic {
-	case peer.TopicDirectory:
+	switch {
+	case topic == peer.TopicDirectory && witness.IsMessage(payload):
+		return c.witness.Handle(now, from, payload)
+	case topic == peer.TopicDirectory:
 		return c.directory.Handle(now, from, topic, payload)
-	case peer.TopicFeed, peer.TopicSync:
+	case c.witness.IsHalted():
+		return nil
+	case topic == peer.TopicFeed || topic == peer.TopicSync:
 		return c.syncer.Handle(now, from, topic, payload)
-	case peer.TopicBatch:
+	case topic == peer.TopicBatch:
 		return c.follower.Handle(now, from, topic, payload)
 	}
 	return fmt.Errorf("a gateway accepts no message on the topic %s", topic)
@@ -112,5 +127,5 @@ func (c *component) Handle(now time.Time, from peer.ID, topic peer.Topic, payloa
 
 // Tick implements peer.Component.
 func (c *component) Tick(now time.Time) time.Time {
-	return peer.PickEarliest(c.data.tick(now), c.syncer.Tick(now), c.directory.Tick(now), c.follower.Tick(now))
+	return peer.PickEarliest(c.data.tick(now), c.syncer.Tick(now), c.directory.Tick(now), c.witness.Tick(now), c.follower.Tick(now))
 }

@@ -53,6 +53,7 @@ func newRole(loop *component, certificates *certificateStore) node.Role {
 }
 
 func listConditions(now time.Time, loop *component, certificates *certificateStore) (conditions []health.Condition) {
+	conditions = loop.witness.ListConditions()
 	blocks := loop.data.chain
 	height := blocks.GetCommitted().Header.Height
 	if loop.follower.GetView() == nil {

@@ -92,6 +92,9 @@ func (a *application) retryFinalizations(now time.Time) {
 // CatchUp implements consensus.Application.
 func (a *application) CatchUp(now time.Time, source peer.ID) { a.syncer.CatchUp(now, source) }
 
+// InquireWitnesses implements consensus.Application.
+func (a *application) InquireWitnesses() bool { return a.witness.Inquire() }
+
 // ReportEvidence implements consensus.Application.
 func (a *application) ReportEvidence(_ time.Time, evidence *protocol.Evidence) {
 	a.config.Logger.Warn("observed conflicting votes", "epoch", evidence.First.Vote.Epoch, "view", evidence.First.Vote.View)

@@ -14,6 +14,9 @@ func (r *Replica) GetNewestVote() health.Position {
 
 // ListConditions returns what keeps this validator from voting, apart from the conditions of its chain. It runs on the event loop.
 func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) {
+	if r.witness.IsHalted() {
+		return r.witness.ListConditions()
+	}
 	engine := r.engine.GetStatus()
 	if r.ejection.isEjected {
 		conditions = append(conditions, health.CodeEjected.GetDefinition())
@@ -28,6 +31,13 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	if engine.Phase != consensus.PhaseRecovered {
 		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
 			engine.Phase, engine.View, engine.IsLogComplete))
+	}
+	if engine.LacksFinalizedBlock {
+		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
+			engine.Epoch, r.chain.GetCommitted().Header.Height))
+	}
+	if engine.LacksCompleteLogs {
+		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
 	}
 	// A validator that is catching up has erased the keys of past epochs.
 	if engine.IsKeyMissing && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {

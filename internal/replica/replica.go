@@ -21,6 +21,7 @@ import (
 	"github.com/nalora/nalora/internal/relay"
 	"github.com/nalora/nalora/internal/statesync"
 	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/witness"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/signature"
 )
@@ -60,6 +61,7 @@ type Replica struct {
 	syncer      *statesync.Syncer
 	pool        *mempool.Pool
 	relay       *relay.Relay
+	witness     *witness.Witness
 	engine      *consensus.Engine
 	application application
 	fetcher     fetcher
@@ -109,6 +111,9 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 		Executor:  config.Chain.Executor,
 		Logger:    config.Logger,
 	})
+	if r.witness, err = r.openWitness(); err != nil {
+		return nil, err
+	}
 	r.applyMembership(r.chain.State().Committed())
 	r.chain.OnCommit(r.handleCommit)
 	records, err := r.openVoteLog()
@@ -169,10 +174,14 @@ func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *proto
 // Handle implements peer.Component.
 func (r *Replica) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
 	switch {
-	case topic == peer.TopicConsensus:
-		return r.engine.Handle(now, from, topic, payload)
+	case topic == peer.TopicDirectory && witness.IsMessage(payload):
+		return r.witness.Handle(now, from, payload)
 	case topic == peer.TopicDirectory:
 		return r.directory.Handle(now, from, topic, payload)
+	case r.witness.IsHalted():
+		return nil
+	case topic == peer.TopicConsensus:
+		return r.engine.Handle(now, from, topic, payload)
 	case topic == peer.TopicFeed || topic == peer.TopicSync:
 		return r.syncer.Handle(now, from, topic, payload)
 	case topic == peer.TopicRelay:
@@ -202,6 +211,9 @@ func (r *Replica) handleGatewayMessage(now time.Time, gateway peer.ID, payload [
 
 // Tick implements peer.Component.
 func (r *Replica) Tick(now time.Time) time.Time {
+	if r.witness.IsHalted() {
+		return peer.PickEarliest(r.directory.Tick(now), r.witness.Tick(now))
+	}
 	r.application.tickAt = time.Time{}
 	if r.application.isExecuting {
 		r.fetcher.postponeBlocks(now)
@@ -222,6 +234,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	leaders := r.describeLeaders(now, &status)
 	return peer.PickEarliest(
 		engineAt, r.application.tickAt, r.chain.Tick(now), r.syncer.Tick(now), r.directory.Tick(now), r.relay.Tick(now, leaders),
+		r.witness.Tick(now),
 		r.announceReady(now, &status), r.notices.tick(now, leaders.Online),
 		r.announceWaitingBatches(now, &status, leaders.Online), r.spreadWaitingCredits(now, &status, leaders.Online),
 	)

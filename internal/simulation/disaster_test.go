@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/byzantine"
+	"github.com/nalora/nalora/internal/health"
+)
+
+const disasterPeriod = time.Minute
+
+// startQuietWorld runs two shards of four validators and one gateway under load, without faults, and returns the first.
+func startQuietWorld(t *testing.T, seed uint64, epochDuration time.Duration) *shard {
+	t.Helper()
+	p := drawPlan(seed)
+	p.faultPeriod, p.epochDuration, p.meanBatchGap, p.maxClockSkew = disasterPeriod, epochDuration, 100*time.Millisecond, 0
+	p.shards = slices.Repeat([]shardPlan{{
+		profile: profileByzantine, stakes: []uint64{25, 25, 25, 25}, behaviors: make([]byzantine.Name, 4),
+		gatewayBehaviors: make([]byzantine.Name, 1), mayLoseDisk: make([]bool, 4),
+	}}, 2)
+	w := newWorld(p, nil)
+	for _, h := range w.hosts {
+		h.installSigner(true)
+		h.startProcess()
+	}
+	for _, s := range w.shards {
+		s.startLoad()
+	}
+	w.RunFor(3 * time.Second)
+	require.Nil(t, w.violation)
+	return w.shards[0]
+}
+
+// rollBackAfter takes a snapshot of every validator's disk, and restarts all from it, undeclared, after duration.
+func (s *shard) rollBackAfter(duration time.Duration) {
+	for _, h := range s.validators {
+		h.disk.backup = cloneDisk(h.disk.memory, false)
+	}
+	s.RunFor(duration)
+	for _, h := range s.validators {
+		h.restartProcess(time.Second)
+		h.loseDisk(diskOld)
+	}
+}
+
+func (s *shard) cutOffHost(h *host, duration time.Duration) {
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from == h || to == h {
+			return dropMessage
+		}
+		return 0
+	})
+}
+
+func (h *host) listConditionCodes() (codes []health.Code) {
+	for _, condition := range h.process.replica.ListConditions(h.getTime()) {
+		codes = append(codes, condition.Code)
+	}
+	return codes
+}
+
+func (h *host) getHeight() uint64 { return h.process.replica.Chain().GetCommitted().Header.Height }
+
+// requireNoVotes runs for duration, and expects that the validators' current processes have signed nothing.
+func (s *shard) requireNoVotes(t *testing.T, duration time.Duration) {
+	t.Helper()
+	s.RunFor(duration)
+	require.Nil(t, s.violation)
+	for _, h := range s.validators {
+		require.Zero(t, h.process.newestVotes, h)
+	}
+}
+
+func TestRolledBackShardRecoversItsBlocksFromAGatewayAndSignsNothing(t *testing.T) {
+	for _, epochDuration := range []time.Duration{2 * time.Second, 24 * time.Hour} {
+		s := startQuietWorld(t, 1, epochDuration)
+		s.injectIsolation(disasterPeriod)
+		s.rollBackAfter(5 * time.Second)
+		s.requireNoVotes(t, 10*time.Second)
+		for _, h := range s.validators {
+			assert.Equal(t, s.gateways[0].getHeight(), h.getHeight())
+			assert.Equal(t, []health.Code{health.CodeRecovering, health.CodeVoteLogsLost}, h.listConditionCodes())
+		}
+	}
+}
+
+func TestRolledBackShardHaltsAtTheCertificateOfAnotherShard(t *testing.T) {
+	for _, epochDuration := range []time.Duration{2 * time.Second, 24 * time.Hour} {
+		s := startQuietWorld(t, 2, epochDuration)
+		s.rollBackAfter(5 * time.Second)
+		s.cutOffHost(s.gateways[0], disasterPeriod)
+		s.RunFor(500 * time.Millisecond)
+		for _, h := range s.shards[1].validators { // They find the certificate in their stored blocks.
+			h.restartProcess(time.Millisecond)
+		}
+		s.requireNoVotes(t, 10*time.Second)
+		lacksBlocks := func(index int) bool {
+			return slices.Contains(s.validators[index].listConditionCodes(), health.CodeBlocksMissing)
+		}
+		assert.True(t, hasQuorum(&s.getCommittee().Document, lacksBlocks), "all signers of the certificate report it")
+	}
+}
+
+func TestEveryNodeThatLearnsOfAForkHalts(t *testing.T) {
+	for name, gatewayOutage := range map[string]time.Duration{"gateway": 4 * time.Second, "other shard": disasterPeriod} {
+		t.Run(name, func(t *testing.T) {
+			s := startQuietWorld(t, 3, 24*time.Hour)
+			s.rollBackAfter(1500 * time.Millisecond)
+			s.cutOffHost(s.gateways[0], gatewayOutage)
+			halting := s.validators
+			if gatewayOutage < disasterPeriod {
+				s.injectIsolation(disasterPeriod)
+				halting = slices.Concat(s.validators, s.gateways)
+			} else {
+				s.injectIsolation(30 * time.Second) // The new branch is in a later view than the old one by then.
+			}
+			s.RunFor(40 * time.Second)
+			require.Equal(t, TagFinality, s.violation.Tag, "no witness was reachable")
+			s.validators[0].cutPower(time.Millisecond)
+			s.validators[0].loseDisk(diskEmptyData)
+			s.cutOffHost(s.validators[0], disasterPeriod)
+			height := s.validators[1].getHeight()
+			s.RunFor(3 * time.Second)
+			assert.Equal(t, height, s.validators[1].getHeight())
+			for _, h := range halting {
+				assert.Equal(t, []health.Code{health.CodeFork}, h.listConditionCodes(), h)
+			}
+		})
+	}
+}
+
+func TestShardThatHasForkedStopsAtALaterCertificateOfTheOldBranch(t *testing.T) {
+	s := startQuietWorld(t, 4, 24*time.Hour)
+	s.rollBackAfter(10 * time.Second)
+	s.cutOffHost(s.gateways[0], disasterPeriod)
+	s.injectIsolation(5 * time.Second)
+	s.RunFor(10 * time.Second)
+	height := s.validators[0].getHeight()
+	s.RunFor(5 * time.Second)
+	assert.Equal(t, height, s.validators[0].getHeight())
+	assert.Contains(t, s.validators[0].listConditionCodes(), health.CodeBlocksMissing)
+}

@@ -1,0 +1,130 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/fetch"
+	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// responsesPerShard is the number of another shard's members whose responses one validator awaits. Validators begin at
+// different members, and pass on what they are shown, so a committee together hears from most of that shard.
+const responsesPerShard = 2
+
+// inquiry asks the followers and the other shards for the newest header of one epoch.
+type inquiry struct {
+	isStarted    bool
+	epoch        uint64
+	responders   []peer.ID
+	remoteCounts []int // The number of responders, by shard.
+	attemptCount int
+	sendAt       time.Time
+	// cursorsSince is the earliest block time of a cursor that counts, or zero if no cursors are needed.
+	cursorsSince protocol.Timestamp
+	cursors      []*protocol.Channel // By shard; verified.
+}
+
+// Inquire starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
+// cheap to repeat. A witness that stays silent is asked again at growing intervals until the epoch ends.
+func (w *Witness) Inquire() (isComplete bool) {
+	i := &w.inquiry
+	if epoch := w.getDocument().Epoch; !i.isStarted || i.epoch != epoch {
+		*i = inquiry{
+			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(w.credited)),
+			cursorsSince: i.cursorsSince, cursors: make([]*protocol.Channel, len(w.credited)),
+		}
+	}
+	return len(w.listAwaitedPeers()) == 0
+}
+
+// RequireCursors makes the inquiry go on until each other shard has proved its channel at a block time of since or later.
+func (w *Witness) RequireCursors(since protocol.Timestamp) { w.inquiry.cursorsSince = since }
+
+// GetCursor returns the proved record that shard keeps of its channel with this shard, or nil. See RequireCursors.
+func (w *Witness) GetCursor(shard protocol.ShardID) *protocol.Channel {
+	if !w.inquiry.isStarted {
+		return nil
+	}
+	return w.inquiry.cursors[shard]
+}
+
+// listAwaitedPeers returns the recipients of the next attempt.
+func (w *Witness) listAwaitedPeers() []peer.ID {
+	i := &w.inquiry
+	hasResponded := func(id peer.ID) bool { return slices.Contains(i.responders, id) }
+	awaited := slices.DeleteFunc(slices.Clone(w.config.Directory.ListFollowers()), hasResponded)
+	selfIndex := max(0, slices.Index(w.config.Chain.GetCommitted().Committee.Directory.NodeKeys, w.config.Self))
+	for index, responseCount := range i.remoteCounts {
+		members := w.config.Directory.GetCommittee(protocol.ShardID(index)).Directory.NodeKeys
+		needsCursor := i.cursorsSince != 0 && i.cursors[index] == nil
+		if protocol.ShardID(index) == w.shard || (responseCount >= min(responsesPerShard, len(members)) && !needsCursor) {
+			continue
+		}
+		for offset := range min(responsesPerShard, len(members)) {
+			awaited = append(awaited, members[((selfIndex+i.attemptCount)*responsesPerShard+offset)%len(members)])
+		}
+	}
+	return awaited
+}
+
+func (w *Witness) tickInquiry(now time.Time) time.Time {
+	i := &w.inquiry
+	if !i.isStarted || i.epoch != w.getDocument().Epoch || w.evidence != nil {
+		return time.Time{}
+	}
+	if now.Before(i.sendAt) {
+		return i.sendAt
+	}
+	for _, id := range w.listAwaitedPeers() {
+		w.sendRequest(id)
+	}
+	i.attemptCount++
+	i.sendAt = now.Add(min(fetch.MinTimeout*time.Duration(max(2, i.attemptCount-2)), fetch.MaxTimeout))
+	return i.sendAt
+}
+
+func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
+	i, document := &w.inquiry, w.getDocument()
+	w.compareHeader(from, response.header)
+	if !i.isStarted || response.epoch != document.Epoch || i.epoch != document.Epoch {
+		return nil
+	}
+	if err := w.recordCursor(shard, response.cursor); err != nil {
+		return err
+	}
+	if slices.Contains(i.responders, from) {
+		return nil
+	}
+	switch header := response.header; {
+	case header == nil:
+	case header.Header.Epoch > document.Epoch:
+		w.config.ObserveLaterCertificate(&header.Certificate)
+	case header.Header.Epoch == document.Epoch && header.Header.Height > w.config.Chain.GetCommitted().Header.Height:
+		if err := header.Verify(w.network, document); err != nil {
+			return err
+		}
+		w.aheadHeader = pickHigher(w.aheadHeader, header)
+		w.config.ObserveHeader(now, header, from)
+	}
+	i.responders = append(i.responders, from)
+	i.remoteCounts[shard]++
+	return nil
+}
+
+func (w *Witness) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
+	i, document := &w.inquiry, &w.config.Directory.GetCommittee(shard).Document
+	if i.cursorsSince == 0 || cursor == nil || shard == w.shard || i.cursors[shard] != nil ||
+		cursor.Tip.Header.Time < i.cursorsSince || cursor.Tip.Header.Epoch != document.Epoch {
+		return nil
+	}
+	if err := cursor.Channel.Verify(&cursor.Tip.Header, w.shard); err != nil {
+		return err
+	}
+	if err := cursor.Tip.Verify(w.network, document); err != nil {
+		return err
+	}
+	i.cursors[shard] = &cursor.Channel.Channel
+	return nil
+}
