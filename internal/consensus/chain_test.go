@@ -27,6 +27,7 @@ type testChain struct {
 	catchUpSources []peer.ID
 	dismissalCount int
 	executionCount int
+	blockSyncCount int
 	servedAt       time.Time     // When the last block with work was committed.
 	undeliveredAt  time.Time     // Unless zero, work that no honest leader has is waiting since then.
 	proposalDelay  time.Duration // Added to testBlockInterval.
@@ -50,7 +51,11 @@ func newTestChain(node *testNode) testChain {
 func (h *testChain) GetTip() Tip              { return h.tip }
 func (h *testChain) IsValidator(peer.ID) bool { return true }
 func (h *testChain) InquireWitnesses() bool   { return !h.node.cluster.hasSilentWitness }
-func (h *testChain) SyncBlocks() error        { return nil }
+
+func (h *testChain) SyncBlocks() error {
+	h.blockSyncCount++
+	return nil
+}
 
 // GetWaitingSince models an endless backlog, which every block serves unless its leader censors. The leaders
 // confirm it once it is due.
@@ -137,7 +142,9 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	}
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
-	return Execution{Header: header, OmitsWork: !holdsWork(header) && c.detectsOmission, BusySince: h.servedAt}, nil
+	return Execution{
+		Header: header, Block: &protocol.Block{Header: *header}, OmitsWork: !holdsWork(header) && c.detectsOmission, BusySince: h.servedAt,
+	}, nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

@@ -23,6 +23,8 @@ var (
 // Execution is the result of a valid proposal.
 type Execution struct {
 	Header *protocol.Header
+	// Block goes into the vote log. If it is nil, the vote waits for SyncBlocks instead.
+	Block *protocol.Block
 	// OmitsWork means that the block leaves out work that its leader should have had, although there was room for it.
 	OmitsWork bool
 	// BusySince is the time since which the leader should have had work, or zero.

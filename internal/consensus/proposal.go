@@ -175,6 +175,7 @@ func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error
 	if header == nil {
 		return ErrNotReady
 	}
+	var block *protocol.Block
 	if !epoch.closesEpoch(header) {
 		leader := epoch.members[epoch.getLeaderIndex(proposal.view)].id
 		execution, err := e.config.Application.ExecuteProposal(now, leader, hash, proposal.Payload)
@@ -184,11 +185,11 @@ func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error
 		if err != nil {
 			return err
 		}
-		header, hash = execution.Header, protocol.HashValue(execution.Header)
+		header, hash, block = execution.Header, protocol.HashValue(execution.Header), execution.Block
 	}
 	epoch.ensureView(proposal.view).isClosing = header.IsClosing()
-	if proposal.view == epoch.view && e.isActiveIn(proposal.view) {
-		e.castVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash)
+	if proposal.view == epoch.view && e.isActiveIn(proposal.view) && e.castVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash) {
+		e.log.addBlock(hash, block)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"bytes"
+
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -21,6 +23,11 @@ type signerState struct {
 
 func (s *signerState) hasSigned(view uint64, kind protocol.VoteKind) bool {
 	return s.View == view && s.KindMask>>kind&1 == 1
+}
+
+// isSignerRecord tells a record from the other kind of entry, which is an encoded protocol.Block.
+func isSignerRecord(encoded []byte) bool {
+	return bytes.HasPrefix(encoded, []byte("N"+tagRecord.Domain))
 }
 
 // record is one entry of the vote log: the signer state, which replaces that of earlier records, and the

@@ -66,6 +66,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	}
 	e.updateAudibleSince(now)
 	if e.log.isAheadOf(epoch.number) {
+		e.config.Application.InquireWitnesses() // If no member has the blocks either, a gateway may.
 		return
 	}
 	if epoch.isMember() {

@@ -281,3 +281,29 @@ func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
 		assert.True(t, node.getStatus().LacksCompleteLogs)
 	}
 }
+
+func TestVoteLogKeepsItsNewestBlocksAcrossRewrites(t *testing.T) {
+	c := startTestCluster(t, []uint64{1})
+	node := c.nodes[0]
+	c.requireBlocks(3*maxRetainedBlocks, time.Minute)
+	c.killNodes(node)
+	node.start(true)
+	node.start(false)
+	blocks := node.engine.TakeVotedBlocks()
+	require.Len(t, blocks, maxRetainedBlocks)
+	assert.GreaterOrEqual(t, blocks[len(blocks)-1].Header.Height, node.tip.Certified.Header.Height)
+}
+
+func TestVoteWaitsForTheBlockLogOnlyAfterAGap(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.requireBlocks(3, time.Second)
+	node := c.nodes[3]
+	node.blockSyncCount = 0
+	c.requireBlocks(20, 3*time.Second)
+	require.Zero(t, node.blockSyncCount)
+	c.dropMessages(func(_, to *testNode, message *Message) bool { return to == node && message.Proposal != nil })
+	c.requireBlocks(2, time.Second)
+	c.getDelay = fixDelay(time.Millisecond)
+	c.requireBlocks(10, 3*time.Second)
+	assert.Positive(t, node.blockSyncCount)
+}

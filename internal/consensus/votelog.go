@@ -18,15 +18,19 @@ const (
 // voteLog decides whether a vote may be signed, and holds it back until it is durable. One write runs at
 // a time, and covers everything recorded before it began.
 type voteLog struct {
-	config *Config
-	signer signerState
-	loaded []*protocol.Certificate // From disk, until the application reaches signer.Epoch.
+	config       *Config
+	signer       signerState
+	loaded       []*protocol.Certificate // From disk, until the application reaches signer.Epoch.
+	loadedBlocks []*protocol.Block       // From disk, until the application takes them.
 
-	certificates   []*protocol.Certificate // Not yet written.
-	heldVotes      []heldVote
-	isDirty        bool
-	needsRewrite   bool
-	needsBlockSync bool
+	certificates    []*protocol.Certificate // Not yet written.
+	blocks          []*protocol.Block       // Not yet written.
+	newestBlockHash protocol.Hash           // The last block that this process has added.
+	retained        retainedBlocks
+	heldVotes       []heldVote
+	isDirty         bool
+	needsRewrite    bool
+	needsBlockSync  bool
 
 	isWriting       bool
 	writeLatency    time.Duration    // A moving average.
@@ -45,12 +49,9 @@ type heldVote struct {
 func (l *voteLog) load(config *Config) error {
 	l.config = config
 	for index, encoded := range config.Records {
-		var entry record
-		if err := codec.Decode(encoded, &entry); err != nil {
+		if err := l.loadRecord(encoded); err != nil {
 			return fmt.Errorf("vote log record %d: %w", index, err)
 		}
-		l.signer = entry.Signer
-		l.loaded = append(l.loaded, entry.Certificates...)
 	}
 	config.Records = nil
 	for _, certificate := range l.loaded {
@@ -62,10 +63,23 @@ func (l *voteLog) load(config *Config) error {
 		return nil
 	}
 	l.signer.IsComplete = false
-	if err := config.Log.Rewrite(encodeRecords(l.signer, l.loaded)); err != nil {
+	if err := config.Log.Rewrite(slices.Concat(l.retained.records, encodeRecords(l.signer, l.loaded))); err != nil {
 		return fmt.Errorf("mark the vote log as restored: %w", err)
 	}
 	return nil
+}
+
+func (l *voteLog) loadRecord(encoded []byte) error {
+	if !isSignerRecord(encoded) {
+		block := new(protocol.Block)
+		l.loadedBlocks = append(l.loadedBlocks, block)
+		l.retained.addRecords(encoded)
+		return codec.Decode(encoded, block)
+	}
+	var entry record
+	err := codec.Decode(encoded, &entry)
+	l.signer, l.loaded = entry.Signer, append(l.loaded, entry.Certificates...)
+	return err
 }
 
 // getRecentLatency returns the current duration of a write. One stalled write does not raise it.
@@ -86,11 +100,10 @@ func (l *voteLog) startEpoch(epoch uint64) (certificates []*protocol.Certificate
 	if l.signer.Epoch < epoch {
 		l.signer = signerState{IsComplete: l.signer.IsComplete, Epoch: epoch}
 	}
-	// Once the log is in the new epoch, a restart must find the chain there too.
+	// Once the log is in the new epoch, a restart must find the chain there too. A rewrite syncs it.
 	l.loaded = nil
 	l.certificates = nil
 	l.needsRewrite = true
-	l.needsBlockSync = true
 	return certificates
 }
 
@@ -127,7 +140,6 @@ func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
 	}
 	signer.KindMask |= 1 << kind
 	l.isDirty = true
-	l.needsBlockSync = l.needsBlockSync || kind == protocol.VoteNotarize
 	return true
 }
 
@@ -141,24 +153,25 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 	if !l.isDirty || l.isWriting || now.Before(l.retryAt) {
 		return
 	}
-	isRewrite := l.needsRewrite || l.appendedBytes > maxLogBytes
-	needsBlockSync := l.needsBlockSync
-	heldVotes := l.heldVotes
-	if isRewrite {
+	write := logWrite{isRewrite: l.needsRewrite || l.appendedBytes > maxLogBytes+rewriteRatio*l.retained.byteCount}
+	write.needsBlockSync = l.needsBlockSync || write.isRewrite // A rewrite drops blocks.
+	blocks, heldVotes := l.blocks, l.heldVotes
+	if write.isRewrite {
 		l.certificates, l.appendedBytes = listRetained(), 0
+		write.records = slices.Clone(l.retained.records)
 	}
-	records := encodeRecords(l.signer, l.certificates)
-	if !isRewrite {
-		l.appendedBytes += len(records[0])
-	}
-	l.certificates, l.heldVotes = nil, nil
+	signerRecords := encodeRecords(l.signer, l.certificates)
+	l.certificates, l.blocks, l.heldVotes = nil, nil, nil
 	l.isWriting = true
 	l.isDirty = false
 	l.needsRewrite = false
 	l.needsBlockSync = false
+	var blockRecords [][]byte
 	var err error
 	l.config.Executor.Go(func() {
-		if err = writeRecords(l.config, records, isRewrite, needsBlockSync); err != nil {
+		blockRecords = encodeBlocks(blocks)
+		write.records = slices.Concat(write.records, blockRecords, signerRecords)
+		if err = write.writeRecords(l.config); err != nil {
 			return
 		}
 		// Sending from here keeps a vote from waiting for the execution of the next block.
@@ -170,6 +183,12 @@ func (l *voteLog) flush(now time.Time, listRetained func() []*protocol.Certifica
 	}, func(finishedAt time.Time) {
 		l.writeLatency += (min(finishedAt.Sub(now), maxWriteLatencySample) - l.writeLatency) / writeLatencyWeight
 		l.recentLatencies = [2]time.Duration{finishedAt.Sub(now), l.recentLatencies[0]}
+		l.retained.addRecords(blockRecords...)
+		if !write.isRewrite {
+			for _, appended := range write.records {
+				l.appendedBytes += len(appended)
+			}
+		}
 		l.finishWrite(finishedAt, heldVotes, err)
 	})
 }
@@ -185,7 +204,7 @@ func (l *voteLog) finishWrite(now time.Time, heldVotes []heldVote, err error) {
 	if err != nil {
 		l.heldVotes = append(heldVotes, l.heldVotes...)
 		l.retryAt = now.Add(periodicInterval)
-		l.isDirty, l.needsRewrite, l.needsBlockSync = true, true, true
+		l.isDirty, l.needsRewrite = true, true
 		return
 	}
 	for _, vote := range heldVotes {
@@ -204,20 +223,35 @@ func encodeRecords(signer signerState, certificates []*protocol.Certificate) (re
 	return records
 }
 
-// writeRecords runs off the loop. Unless isRewrite is set, there is exactly one record.
-func writeRecords(config *Config, records [][]byte, isRewrite, needsBlockSync bool) (err error) {
-	if needsBlockSync {
+// logWrite is one durable change of the vote log.
+type logWrite struct {
+	records                   [][]byte
+	isRewrite, needsBlockSync bool
+}
+
+// writeRecords runs off the loop.
+func (w *logWrite) writeRecords(config *Config) (err error) {
+	if w.needsBlockSync {
 		if err = config.Application.SyncBlocks(); err != nil {
 			return fmt.Errorf("sync the block log: %w", err)
 		}
 	}
-	if isRewrite {
-		err = config.Log.Rewrite(records)
-	} else if err = config.Log.Append(records[0]); err == nil {
-		err = config.Log.Sync()
+	if w.isRewrite {
+		err = config.Log.Rewrite(w.records)
+	} else {
+		err = appendRecords(config.Log, w.records)
 	}
 	if err != nil {
 		return fmt.Errorf("write the vote log: %w", err)
 	}
 	return nil
+}
+
+func appendRecords(log Log, records [][]byte) error {
+	for _, appended := range records {
+		if err := log.Append(appended); err != nil {
+			return err
+		}
+	}
+	return log.Sync()
 }

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/fetch"
 	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
@@ -38,6 +40,16 @@ type orphan struct {
 // for lack of CPU, downloading and verifying the same blocks again would put it further behind.
 func (f *fetcher) postponeBlocks(now time.Time) { f.blocksAllowedAt = now.Add(fetch.MinTimeout) }
 
+// findOrphan returns the fetched or voted block with hash that waits for its parent, or nil.
+func (f *fetcher) findOrphan(hash protocol.Hash) *protocol.Block {
+	for _, orphans := range [...][]orphan{f.orphans, f.votedBlocks} {
+		if index := slices.IndexFunc(orphans, func(waiting orphan) bool { return waiting.hash == hash }); index >= 0 {
+			return orphans[index].block
+		}
+	}
+	return nil
+}
+
 // requireBlock requests the block, or its oldest missing ancestor, when due. The first request goes to
 // source, and later ones to the other members in turn. It returns the time of the next attempt.
 func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID) (retryAt time.Time) {
@@ -45,10 +57,8 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 		return time.Time{} // Sync delivers the finalized blocks first.
 	}
 	delay := fetchDelay
-	for _, waiting := range f.orphans {
-		if waiting.hash == hash {
-			hash, delay = waiting.block.Header.ParentHash, 0
-		}
+	for waiting := f.findOrphan(hash); waiting != nil; waiting = f.findOrphan(hash) {
+		hash, delay = waiting.Header.ParentHash, 0
 	}
 	// A validator that falls behind requires a new block in every view, so the delay counts from the first.
 	for _, state := range f.blocks {
@@ -100,8 +110,7 @@ func (f *fetcher) handleBlocks(now time.Time, from peer.ID, hash protocol.Hash, 
 	}
 	var missing []orphan
 	for _, block := range blocks {
-		isOrphan := slices.ContainsFunc(f.orphans, func(waiting orphan) bool { return waiting.hash == hash })
-		if isOrphan || block.Header.Height <= f.chain.GetCommitted().Header.Height || f.chain.HasPendingBlock(hash) {
+		if f.findOrphan(hash) != nil || block.Header.Height <= f.chain.GetCommitted().Header.Height || f.chain.HasPendingBlock(hash) {
 			break
 		}
 		if protocol.HashValue(&block.Header) != hash || block.Body.ComputeHash() != block.Header.BodyHash {
@@ -143,15 +152,25 @@ func (f *fetcher) verifyBlocks(fetched []orphan) {
 // importOrphans imports the orphans whose parent is now stored.
 func (f *fetcher) importOrphans() {
 	for index := len(f.orphans) - 1; index >= 0; index-- {
-		committed, header := f.chain.State().Committed(), &f.orphans[index].block.Header
-		if header.Height > committed.Header.Height {
-			if header.ParentHash != committed.Hash && f.chain.GetPendingBlock(header.ParentHash) == nil {
-				continue
-			}
-			if err := f.chain.Import(f.orphans[index].block); err != nil {
-				f.config.Logger.Error("cannot import a certified block", "height", header.Height, "error", err)
-			}
+		if f.importOrphan(f.orphans[index].block) {
+			f.orphans = slices.Delete(f.orphans, index, index+1)
 		}
-		f.orphans = slices.Delete(f.orphans, index, index+1)
 	}
+}
+
+// importOrphan reports false if block must go on waiting for its parent. It drops a block of an abandoned branch.
+func (f *fetcher) importOrphan(block *protocol.Block) (isDone bool) {
+	committed, header := f.chain.State().Committed(), &block.Header
+	if header.Height <= committed.Header.Height {
+		return true
+	}
+	if header.ParentHash != committed.Hash && !f.chain.HasPendingBlock(header.ParentHash) {
+		return false
+	}
+	if err := f.chain.Import(block); err != nil && !errors.Is(err, chain.ErrConflict) {
+		if _, isAbandoned := errors.AsType[*chain.MissingBlockError](err); !isAbandoned {
+			f.config.Logger.Error("cannot import a block", "height", header.Height, "error", err)
+		}
+	}
+	return true
 }

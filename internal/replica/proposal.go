@@ -103,7 +103,8 @@ func (a *application) ExecuteProposal(
 	// The leader's block limit may be lower than this validator's.
 	spareCost := max(a.blockLimit.getCostLimit()/maxBlockGrowth, mempool.MaxBatchCost) - cost
 	return consensus.Execution{
-		Header: &result.Block.Header, OmitsWork: a.pool.OmitsMostGateways(a.decodedAt, a.listPendingBatchIDs(), spareCost),
+		Header: &result.Block.Header, Block: result.Block,
+		OmitsWork: a.pool.OmitsMostGateways(a.decodedAt, a.listPendingBatchIDs(), spareCost),
 		BusySince: a.addPacingExtension(a.pool.GetBusySince()),
 	}, nil
 }

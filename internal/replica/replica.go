@@ -69,6 +69,7 @@ type Replica struct {
 	blockLimit  blockLimit
 	creditWait  creditWait
 
+	votedBlocks        []orphan // From the vote log, oldest first. They wait for their parents.
 	appliedRegistry    *protocol.Registry
 	batchesAnnouncedAt time.Time
 	readyAttemptAt     time.Time
@@ -129,6 +130,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	if err != nil {
 		return nil, err
 	}
+	r.restoreVotedBlocks()
 	return r, nil
 }
 
@@ -222,6 +224,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.pool.SetLagging(r.syncer.IsStreaming())
 	r.pool.Tick(now)
 	r.fetcher.tick(now)
+	r.importVotedBlocks()
 	r.application.retryFinalizations(now)
 	// A message may have ended the view, and the engine's Tick may propose in the next one.
 	status := r.engine.GetStatus()

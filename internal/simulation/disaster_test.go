@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/nalora/nalora/internal/health"
 )
 
-const disasterPeriod = time.Minute
+const disasterPeriod = 2 * time.Minute
 
 // startQuietWorld runs two shards of four validators and one gateway under load, without faults, and returns the first.
 func startQuietWorld(t *testing.T, seed uint64, epochDuration time.Duration) *shard {
@@ -144,4 +145,26 @@ func TestShardThatHasForkedStopsAtALaterCertificateOfTheOldBranch(t *testing.T) 
 	s.RunFor(5 * time.Second)
 	assert.Equal(t, height, s.validators[0].getHeight())
 	assert.Contains(t, s.validators[0].listConditionCodes(), health.CodeBlocksMissing)
+}
+
+func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, seed, []time.Duration{2 * time.Second, 24 * time.Hour}[seed%2])
+			for trial := range 25 {
+				s.RunFor(drawDuration(s.random, 200*time.Millisecond, time.Second))
+				s.cutOffHost(s.gateways[0], 200*time.Millisecond) // The gateway lacks the last blocks.
+				s.RunFor(drawDuration(s.random, time.Millisecond, 200*time.Millisecond))
+				for _, h := range s.validators {
+					h.restartProcess(100 * time.Millisecond)
+					h.loseDisk(diskEmptyData)
+				}
+				height := uint64(len(s.history)) + 2 // Above any block that was notarized before.
+				hasResumed := s.RunUntil(100*time.Millisecond+certificationLimit, func() bool { return s.gateways[0].getHeight() > height })
+				require.Nil(t, s.violation)
+				require.True(t, hasResumed, "trial %d", trial)
+			}
+		})
+	}
 }

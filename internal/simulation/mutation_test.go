@@ -34,8 +34,9 @@ var mutations = []mutation{
 	},
 	{"no fence", TagFinality, "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
 	{"fence one view too low", TagFinality, "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
-	{"no fsync of the vote log", TagFinality, "internal/consensus/votelog.go", "err = config.Log.Sync()", "err = nil"},
-	{"no fsync of the block", TagFinality, "internal/consensus/votelog.go", " || kind == protocol.VoteNotarize\n", "\n"},
+	{"no fsync of the vote log", TagFinality, "internal/consensus/votelog.go", "return log.Sync()", "return nil"},
+	{"vote without its block", TagFinality, "internal/consensus/proposal.go", "e.log.addBlock(hash, block)", "_ = block"},
+	{"no fsync of a fetched parent", TagFinality, "internal/consensus/voted_blocks.go", "l.needsBlockSync = true", ""},
 	{
 		"finalize after nullify", TagFinality, "internal/consensus/votelog.go",
 		"kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false",

@@ -18,7 +18,8 @@ type inquiry struct {
 	isStarted    bool
 	epoch        uint64
 	responders   []peer.ID
-	remoteCounts []int // The number of responders, by shard.
+	aheadSources []peer.ID // The responders that have shown a header above the tip.
+	remoteCounts []int     // The number of responders, by shard.
 	attemptCount int
 	sendAt       time.Time
 	// cursorsSince is the earliest block time of a cursor that counts, or zero if no cursors are needed.
@@ -80,6 +81,11 @@ func (w *Witness) tickInquiry(now time.Time) time.Time {
 	for _, id := range w.listAwaitedPeers() {
 		w.sendRequest(id)
 	}
+	if w.aheadHeader != nil { // A download can end early, as after a snapshot.
+		for _, source := range i.aheadSources {
+			w.config.ObserveHeader(now, w.aheadHeader, source)
+		}
+	}
 	i.attemptCount++
 	i.sendAt = now.Add(min(fetch.MinTimeout*time.Duration(max(2, i.attemptCount-2)), fetch.MaxTimeout))
 	return i.sendAt
@@ -106,6 +112,7 @@ func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 			return err
 		}
 		w.aheadHeader = pickHigher(w.aheadHeader, header)
+		i.aheadSources = append(i.aheadSources, from)
 		w.config.ObserveHeader(now, header, from)
 	}
 	i.responders = append(i.responders, from)

@@ -39,8 +39,8 @@ type Config struct {
 	SignerDirectory string
 	// ListSources returns the nodes that this one syncs from.
 	ListSources func() []peer.ID
-	// ObserveHeader receives each verified header above the tip while the node is asking, and a peer that showed it.
-	// Only validators ask.
+	// ObserveHeader receives each verified header above the tip while the node is asking, and a peer that is ahead.
+	// The call is repeated until the tip has reached it. Only validators ask.
 	ObserveHeader func(now time.Time, header *protocol.CertifiedHeader, source peer.ID)
 	// ObserveLaterCertificate receives each unverified certificate of a later epoch, from a witness that lacks the closing header.
 	ObserveLaterCertificate func(certificate *protocol.Certificate)
