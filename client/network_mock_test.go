@@ -67,7 +67,7 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 			protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
 			return
 		}
-		result := chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), body)
+		result := chain.AppendBlockAt(max(protocol.NewTimestamp(time.Now()), head.Header.Time+1), body)
 		for index := range result.Receipts {
 			location := receiptLocation{&result.Receipts[index], result.Version.Header.Height, uint64(index)}
 			s.entries[location.Account] = append(s.entries[location.Account], location)

@@ -331,3 +331,15 @@ func TestPayeeFindsNoTransactionThatPaidNothing(t *testing.T) {
 		require.EqualValues(t, 2, statement.EntryCount)
 	})
 }
+
+func TestPaymentSettlesWhileBlockTimeIsADayAhead(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		running := n.openHost()
+		requirePayment(t, running, n.newPayment("before", 1), client.StatusSettled)
+		n.shards[0].Update(func(chain *ledgertest.Chain) {
+			chain.AppendBlockAt(protocol.NewTimestamp(time.Now().Add(24*time.Hour)), protocol.Body{})
+		})
+		requirePayment(t, running, n.newPayment("running host", 1), client.StatusSettled)
+		requirePayment(t, n.openHost(), n.newPayment("new host", 1), client.StatusSettled)
+	})
+}

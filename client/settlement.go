@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +94,10 @@ func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, 
 		}
 	}
 	if s.content.ValidUntil == 0 {
-		s.content.ValidUntil = protocol.NewTimestamp(cmp.Or(s.payment.ValidUntil, time.Now().Add(DefaultValidity)))
+		s.content.ValidUntil = s.account.client.estimateBlockTime(s.content.Sender.Shard).Add(DefaultValidity)
+		if !s.payment.ValidUntil.IsZero() {
+			s.content.ValidUntil = protocol.NewTimestamp(s.payment.ValidUntil)
+		}
 	}
 	signed, err := signMessage(ctx, s.account.config.Signer, codec.Encode(&s.content))
 	if err != nil {
@@ -184,16 +186,28 @@ func (s *settlement) handleResult(result Result) {
 		s.reportResult(s.callbacks.OnResult, result)
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && !s.content.PaymentKey.IsZero():
 		s.signAgain(result, func(ctx context.Context) error { return s.renewPoint(ctx, result.Err) })
-	case refusalCode == api.RefusalCode_REFUSAL_CODE_EXPIRED && s.payment.ValidUntil.IsZero() && s.callerContext.Err() == nil &&
-		protocol.NewTimestamp(time.Now()) > s.content.ValidUntil:
-		s.content.ValidUntil = 0
-		s.signAgain(result, nil)
+	case refusalCode == api.RefusalCode_REFUSAL_CODE_EXPIRED && s.payment.ValidUntil.IsZero() && s.callerContext.Err() == nil:
+		s.signAgain(result, func(ctx context.Context) error { return s.renewValidity(ctx, result.Err) })
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT:
 		s.account.client.forgetTariff(s.content.Sender.Shard)
 		fallthrough
 	default:
 		s.reportResult(s.callbacks.OnResult, result)
 	}
+}
+
+// renewValidity makes the next signing choose a new expiry. It returns refusal if neither the clock nor a verified block time
+// has passed the current one.
+func (s *settlement) renewValidity(ctx context.Context, refusal error) error {
+	client, shard := s.account.client, s.content.Sender.Shard
+	if client.estimateBlockTime(shard) <= s.content.ValidUntil {
+		client.forgetTariff(shard)
+		if _, err := client.GetTariff(ctx, shard); err != nil || client.estimateBlockTime(shard) <= s.content.ValidUntil {
+			return refusal
+		}
+	}
+	s.content.ValidUntil = 0
+	return nil
 }
 
 // renewPoint brings the index up to date. It returns refusal if all gateways call a point stale that is current.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
@@ -14,7 +15,8 @@ import (
 // epochTariff is a verified tariff with the epoch in which it applies. A tariff changes only between epochs.
 type epochTariff struct {
 	protocol.Tariff
-	epoch uint64
+	epoch     uint64
+	blockTime protocol.Timestamp // The time of the header that proved it.
 }
 
 // GetTariff returns the verified fee and currency of shard. It reads them once per epoch.
@@ -51,7 +53,7 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 		if err := proof.VerifyInclusion(len(c.shards)); err != nil {
 			return nil, err
 		}
-		tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch}
+		tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch, blockTime: proof.Header.Header.Time}
 		if proof.Header.Header.IsClosing() {
 			tariff.epoch++
 		}
@@ -64,5 +66,14 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 	return tariff, err
 }
 
-// forgetTariff makes the next payment read the fee again, after a refusal suggests that it has changed.
+// forgetTariff makes the next payment read the fee again, after a refusal suggests that it or the block time has changed.
 func (c *Client) forgetTariff(shard protocol.ShardID) { c.tariffs[shard].Store(nil) }
+
+// estimateBlockTime returns the local time, or a verified block time of shard if that is later. Expiry is measured in block time.
+func (c *Client) estimateBlockTime(shard protocol.ShardID) protocol.Timestamp {
+	now := protocol.NewTimestamp(time.Now())
+	if cached := c.tariffs[shard].Load(); cached != nil {
+		return max(now, cached.blockTime)
+	}
+	return now
+}

@@ -17,7 +17,7 @@ const (
 	MaxBlockSlices      = 2 * MaxShards
 	MaxBlockBatches     = 1024
 	MaxBlockNotices     = 2 * MaxCommitteeSize
-	MaxClockDrift       = time.Second // A validator votes for no block time further ahead of its clock.
+	MaxClockDrift       = time.Second // A block time further ahead of a validator's clock must be its parent's plus 1 µs.
 	MaxBlockTime        = 1 << 62     // Leaves room to add an epoch duration or a validity period without overflow.
 	maxProofHashes      = 1 << 20
 	maxReceiptsPerProof = 4 * MaxBlockTransfers

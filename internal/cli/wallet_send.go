@@ -105,7 +105,10 @@ func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Pa
 	addDurationFlag(command, &validity, "valid-for", client.DefaultValidity,
 		"time after which this signing can no longer execute, at most 24h")
 	return func(arguments []string) (_ client.Payment, err error) {
-		payment.Reference, payment.ValidUntil = []byte(*reference), time.Now().Add(validity)
+		payment.Reference = []byte(*reference)
+		if command.Flags().Changed("valid-for") {
+			payment.ValidUntil = time.Now().Add(validity)
+		}
 		if command.Flags().Changed("max-fee") {
 			payment.MaxFee = maxFee
 		}

@@ -15,10 +15,12 @@ const (
 	// conditionLogDelay keeps the conditions of a normal start out of the log.
 	conditionLogDelay    = 5 * time.Second
 	conditionLogInterval = time.Minute
+	// maxBlockTimeLead leaves smaller differences to the conditions about clocks.
+	maxBlockTimeLead = 10 * protocol.MaxClockDrift
 )
 
 // listChainConditions returns the conditions that validators and gateways share.
-func listChainConditions(observed *chain.Chain) (conditions []health.Condition) {
+func listChainConditions(now time.Time, observed *chain.Chain) (conditions []health.Condition) {
 	if err := observed.Err(); err != nil {
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
 	}
@@ -27,6 +29,9 @@ func listChainConditions(observed *chain.Chain) (conditions []health.Condition) 
 	}
 	const versionFormat = "protocol version %d is required, and it supports %d"
 	committed := observed.GetCommitted()
+	if lead := committed.Header.Time.Time().Sub(now); lead > maxBlockTimeLead {
+		conditions = append(conditions, health.CodeBlockTimeAhead.NewCondition("by %s", lead.Round(time.Second)))
+	}
 	if required := committed.Committee.Document.ProtocolVersion; required > protocol.Version {
 		conditions = append(conditions, health.CodeReleaseOutdated.NewCondition(versionFormat, required, protocol.Version))
 	} else if target := committed.Registry.TargetVersion; target > protocol.Version {

@@ -80,7 +80,7 @@ func (n *Node) startMonitor(role Role) peer.Component {
 func (n *Node) getLocalHealth(now time.Time) health.Local {
 	local := health.Local{
 		Committee: n.role.Directory.GetCommittee(n.Config.Shard), Recipients: n.role.Directory.ListObservers(),
-		Conditions: slices.Concat(listChainConditions(n.observed), listStorageConditions(n.role.GetStorageHealth()),
+		Conditions: slices.Concat(listChainConditions(now, n.observed), listStorageConditions(n.role.GetStorageHealth()),
 			n.role.ListConditions(now)),
 	}
 	if n.role.GetVote != nil {

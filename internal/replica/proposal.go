@@ -87,7 +87,7 @@ func (a *application) ExecuteProposal(
 	if err != nil {
 		return consensus.Execution{}, err
 	}
-	body, cost, err := a.resolveBody(now, leader, proposed)
+	body, cost, err := a.resolveBody(now, leader, parentHash, proposed)
 	if err != nil {
 		return consensus.Execution{}, err
 	}
@@ -110,8 +110,12 @@ func (a *application) ExecuteProposal(
 }
 
 // resolveBody returns the body of proposed with its transactions, and the cost of its batches.
-func (a *application) resolveBody(now time.Time, leader peer.ID, proposed *Proposal) (_ *protocol.Body, cost int, err error) {
-	if allowedAt := proposed.Time.Time().Add(-protocol.MaxClockDrift); now.Before(allowedAt) {
+func (a *application) resolveBody(
+	now time.Time, leader peer.ID, parentHash protocol.Hash, proposed *Proposal,
+) (_ *protocol.Body, cost int, err error) {
+	// The smallest step is always allowed, so a shard whose block time is ahead certifies while the clocks catch up.
+	isSmallestStep := proposed.Time == a.LoadHeader(now, parentHash, leader).Time+1
+	if allowedAt := proposed.Time.Time().Add(-protocol.MaxClockDrift); now.Before(allowedAt) && !isSmallestStep {
 		a.requestTick(allowedAt)
 		return nil, 0, consensus.ErrNotReady
 	}

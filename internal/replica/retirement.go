@@ -11,7 +11,7 @@ import (
 const maxTipAge = 10 * time.Second
 
 func (r *Replica) isTipRecent(now time.Time) bool {
-	return now.Sub(r.chain.State().Committed().Header.Time.Time()) < maxTipAge
+	return now.Sub(r.chain.State().Committed().Header.Time.Time()).Abs() < maxTipAge // The age of a future block is unknown.
 }
 
 // isRetired reports whether this validator is neither a member nor a candidate, and the committee has

@@ -57,7 +57,8 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 	s.checkFact(TagFinality, len(s.history) == 0 || header.ParentHash == s.getFinalizedVersion().Hash,
 		"block %d of shard %d does not extend the finalized block before it", header.Height, s.id)
 	latestTime := startTime.Add(s.Now() + s.plan.maxClockSkew + protocol.MaxClockDrift)
-	s.checkFact(TagFinality, !header.Time.Time().After(latestTime), "block %d of shard %d is %s ahead of what any clock allows",
+	isSmallestStep := len(s.history) > 0 && header.Time == s.getFinalizedVersion().Header.Time+1
+	s.checkFact(TagFinality, isSmallestStep || !header.Time.Time().After(latestTime), "block %d of shard %d is %s ahead of what any clock allows",
 		header.Height, s.id, header.Time.Time().Sub(latestTime))
 	s.history = append(s.history, result)
 	s.progress.committedAt = s.Now()

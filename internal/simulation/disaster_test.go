@@ -168,3 +168,26 @@ func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestShardKeepsSettlingAfterItsClocksWereAhead(t *testing.T) {
+	const offset = 30 * time.Minute // The simulated transfers are valid for an hour.
+	s := startQuietWorld(t, 5, 2*time.Second)
+	s.plan.maxClockSkew = offset
+	for _, clockOffset := range []time.Duration{offset, 0} {
+		for _, h := range s.validators[:3] {
+			h.restartProcess(time.Millisecond)
+			h.clockOffset = clockOffset
+		}
+		s.RunFor(5 * time.Second)
+	}
+	s.plan.maxClockSkew = 0
+	require.Greater(t, s.getFinalizedVersion().Header.Time.Time().Sub(s.gateways[0].getTime()), offset-time.Minute)
+	for range 100 {
+		s.RunFor(checkInterval)
+		s.checkLiveness()
+		s.checkTransferWaits()
+		s.shards[1].checkTransferWaits()
+	}
+	require.Nil(t, s.violation)
+	assert.Less(t, s.Now()-s.progress.committedAt, time.Second)
+}
