@@ -16,6 +16,8 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
+const testInstanceID = 1
+
 var (
 	testNetworkID = protocol.NetworkID{1}
 	testStart     = time.Unix(1_800_000_000, 0)
@@ -211,7 +213,7 @@ func (n *testNode) start(isRestored bool) {
 		NetworkID: testNetworkID, Self: n.id, Application: &n.testChain, Network: n, Executor: n, Log: n,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		GetConsensusKey:       func(*protocol.StakeDocument) *protocol.PrivateKey { return n.key },
-		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored,
+		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored, InstanceID: testInstanceID,
 	})
 	require.NoError(c.t, err)
 	n.engine, n.wakeAt = engine, 0

@@ -87,8 +87,11 @@ type Log interface {
 
 // Config holds the dependencies of an Engine.
 type Config struct {
-	NetworkID   protocol.NetworkID
-	Self        peer.ID
+	NetworkID protocol.NetworkID
+	Self      peer.ID
+	// InstanceID differs between two processes that can run at once with this validator's keys. A restart that keeps it
+	// need not wait until the members have missed the previous process.
+	InstanceID  uint64
 	Application Application
 	Network     peer.Network
 	Executor    peer.Executor

@@ -35,6 +35,7 @@ type Engine struct {
 	laterEpochSources []peer.ID // Have claimed a later epoch since the last periodic work.
 	// audibleSince is the time since which this validator has been probing and has heard a quorum, or zero.
 	audibleSince       time.Time
+	isDuplicate        bool      // A third of the stake has recently refused this instance.
 	witnessDeadline    time.Time // Zero until the wait for witnesses begins.
 	startedAt          time.Time
 	nextPingAt         time.Time
@@ -79,7 +80,13 @@ func (e *Engine) handlePayload(now time.Time, from peer.ID, payload []byte) erro
 	if err := codec.Decode(payload, message); err != nil {
 		return err
 	}
+	if !e.admitInstance(now, from, message) {
+		return nil
+	}
 	e.detector.recordMessage(now, from)
+	if refusedID := message.RefusedInstanceID; refusedID != 0 && refusedID == e.config.InstanceID {
+		e.recordRefusal(now, from)
+	}
 	if message.Sender.Epoch != e.epoch.number {
 		e.handleOtherEpoch(from, message, len(payload))
 		return nil
@@ -179,6 +186,7 @@ func (e *Engine) runPeriodicWork(now time.Time) {
 		e.detector.resumedAt = now
 	}
 	e.nextPeriodicAt = now.Add(periodicInterval)
+	e.updateIsDuplicate(now)
 	for _, source := range e.laterEpochSources {
 		e.config.Application.CatchUp(now, source)
 	}

@@ -21,6 +21,8 @@ type Message struct {
 	ProbeReply  *ProbeReply
 	PingTime    uint64 // Unless zero, requests a Pong. Only the sender interprets it.
 	Pong        *Pong
+	// RefusedInstanceID, unless zero, names an instance of the recipient that the sender ignores in favor of another.
+	RefusedInstanceID uint64
 }
 
 // Code implements codec.Value.
@@ -35,6 +37,7 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.ProbeReply, (*ProbeReply).code)
 	c.Varint(&m.PingTime)
 	codec.Optional(c, &m.Pong, (*Pong).code)
+	c.Varint(&m.RefusedInstanceID)
 }
 
 // SenderStatus is what a validator claims about itself in every message.
@@ -45,6 +48,7 @@ type SenderStatus struct {
 	// FirstActiveView is the view after the sender's fence, or zero while it signs nothing.
 	FirstActiveView uint64
 	CanPropose      bool
+	InstanceID      uint64 // See Config.InstanceID.
 }
 
 func (s *SenderStatus) code(c *codec.Codec) {
@@ -53,6 +57,7 @@ func (s *SenderStatus) code(c *codec.Codec) {
 	c.Varint(&s.FinalizedView)
 	c.Varint(&s.FirstActiveView)
 	c.Bool(&s.CanPropose)
+	c.Varint(&s.InstanceID)
 }
 
 func (s *SenderStatus) isActiveIn(view uint64) bool {

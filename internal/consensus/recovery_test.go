@@ -307,3 +307,15 @@ func TestVoteWaitsForTheBlockLogOnlyAfterAGap(t *testing.T) {
 	c.requireBlocks(10, 3*time.Second)
 	assert.Positive(t, node.blockSyncCount)
 }
+
+func TestRefusalsOfLessThanAThirdDoNotStopAValidator(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	refuseInstance := func(message *Message) { message.RefusedInstanceID = testInstanceID }
+	c.nodes[0].modifyMessage = refuseInstance
+	c.requireBlocks(20, 3*time.Second)
+	require.Equal(t, PhaseRecovered, c.nodes[6].getStatus().Phase)
+	c.nodes[1].modifyMessage = refuseInstance
+	c.RunFor(time.Second)
+	assert.True(t, c.nodes[6].getStatus().IsDuplicate)
+	assert.Equal(t, PhaseProbing, c.nodes[6].getStatus().Phase)
+}

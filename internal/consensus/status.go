@@ -42,6 +42,8 @@ type Status struct {
 	LacksCompleteLogs bool
 	// LacksFinalizedBlock means that too few members are active to certify, and that a certified block is overdue.
 	LacksFinalizedBlock bool
+	// IsDuplicate means that a third of the stake listens to another process with this validator's keys.
+	IsDuplicate bool
 	// Err is the failure that currently prevents voting.
 	Err error
 	// IsKeyMissing means that Err is the lack of this epoch's consensus key.
@@ -53,7 +55,7 @@ func (e *Engine) GetStatus() Status {
 	epoch := e.epoch
 	status := Status{
 		Phase: e.recovery.phase, Epoch: epoch.number, View: epoch.view, FinalizedView: epoch.finalizedView,
-		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete,
+		IsMember: epoch.isMember(), IsLogComplete: e.log.signer.IsComplete, IsDuplicate: e.isDuplicate,
 		ViewDuration: e.getViewDuration(), GracePeriod: e.timing.getGracePeriod(), WriteLatency: e.log.writeLatency,
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr), IsKeyMissing: epoch.keyErr != nil,
 	}

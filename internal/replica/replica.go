@@ -38,6 +38,7 @@ type Config struct {
 	Signer          *keys.Signer
 	SignerDirectory string // Holds the vote log.
 	IsRestored      bool   // Declares that the vote log may be an old copy.
+	InstanceID      uint64 // See consensus.Config.
 
 	Network        peer.Network
 	Compute        peer.Executor // For CPU-bound work.
@@ -125,7 +126,7 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 		NetworkID: r.chain.State().Committed().Header.Network, Self: r.self, Application: &r.application,
 		Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
 		GetConsensusKey: r.getConsensusKey, Log: r.voteLog, Records: records, IsRestored: config.IsRestored,
-		FindInvalidSignatures: config.FindInvalidSignatures,
+		FindInvalidSignatures: config.FindInvalidSignatures, InstanceID: config.InstanceID,
 	})
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ type host struct {
 	nodeKey      *protocol.PrivateKey
 	consensusKey *protocol.PrivateKey   // Nil for a gateway.
 	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
+	instanceID   uint64                 // Twins share it, so that they are not detected and do equivocate.
 	clockOffset  time.Duration
 	behavior     byzantine.Name
 	mayLoseDisk  bool
@@ -64,6 +65,7 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 		id:           nodeKey.PublicKey(),
 		signedViews:  map[uint64]uint64{},
 		nodeKey:      nodeKey,
+		instanceID:   1,
 		consensusKey: consensusKey,
 		clockOffset:  time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
@@ -196,7 +198,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
-		MaxCatchUpBytes: s.plan.maxCatchUpBytes,
+		MaxCatchUpBytes: s.plan.maxCatchUpBytes, InstanceID: h.instanceID,
 	})
 }
 

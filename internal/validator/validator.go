@@ -59,12 +59,17 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 	if err != nil {
 		return nil, fmt.Errorf(`key "signer_directory": %w`, err)
 	}
+	instanceID, err := computeInstanceID(settings)
+	if err != nil {
+		return nil, err
+	}
 	return replica.Open(time.Now(), replica.Config{
 		Chain:           process.NewChainConfig(),
 		Directory:       process.NewDirectoryConfig(nil),
 		Signer:          signer,
 		SignerDirectory: settings.SignerDirectory,
 		IsRestored:      options.Restored,
+		InstanceID:      instanceID,
 		Network:         process.Network,
 		Compute:         process.Compute,
 		ComputeWorkers:  process.ComputeWorkers,
