@@ -121,6 +121,8 @@ func (e *Engine) startEpoch(now time.Time, tip Tip) {
 		e.previousClosing = &tip.Certified.Certificate
 		if previous != nil && e.belongsToEpoch(&e.previousClosing.Vote) {
 			e.detectForgottenVote(e.previousClosing)
+		} else if previous != nil { // A snapshot has skipped epochs.
+			e.InspectLaterCertificate(e.previousClosing)
 		}
 	}
 	e.epoch, e.laterEpochSources = newEpochState(now, e.config.Self, tip), nil

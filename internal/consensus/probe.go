@@ -63,7 +63,8 @@ func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 // addProbeReply runs after the certificates of message have been applied.
 func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
 	reply := message.ProbeReply
-	if vote := reply.ProberVote; vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
+	vote := reply.ProberVote
+	if vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
 		e.distrustLog(&vote.Vote)
 	}
 	probe := e.recovery.probe

@@ -188,7 +188,8 @@ func (e *Engine) executeProposal(now time.Time, proposal *pendingProposal) error
 		header, hash, block = execution.Header, protocol.HashValue(execution.Header), execution.Block
 	}
 	epoch.ensureView(proposal.view).isClosing = header.IsClosing()
-	if proposal.view == epoch.view && e.isActiveIn(proposal.view) && e.castVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash) {
+	if proposal.view == epoch.view && e.isActiveIn(proposal.view) &&
+		e.castVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash) {
 		e.log.addBlock(hash, block)
 	}
 	return nil

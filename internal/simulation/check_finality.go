@@ -58,8 +58,8 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 		"block %d of shard %d does not extend the finalized block before it", header.Height, s.id)
 	latestTime := startTime.Add(s.Now() + s.plan.maxClockSkew + protocol.MaxClockDrift)
 	isSmallestStep := len(s.history) > 0 && header.Time == s.getFinalizedVersion().Header.Time+1
-	s.checkFact(TagFinality, isSmallestStep || !header.Time.Time().After(latestTime), "block %d of shard %d is %s ahead of what any clock allows",
-		header.Height, s.id, header.Time.Time().Sub(latestTime))
+	s.checkFact(TagFinality, isSmallestStep || !header.Time.Time().After(latestTime),
+		"block %d of shard %d is %s ahead of what any clock allows", header.Height, s.id, header.Time.Time().Sub(latestTime))
 	s.history = append(s.history, result)
 	s.progress.committedAt = s.Now()
 	if len(result.Receipts) > 0 || s.isFaultPeriod() {

@@ -58,7 +58,8 @@ func (w *Witness) saveEvidence() error {
 // they conflict. A higher header of a later view proves nothing here, so its holder makes the comparison.
 func (w *Witness) compareHeader(source peer.ID, shown *protocol.CertifiedHeader) {
 	tip, document := w.config.Chain.Tip(), w.getDocument()
-	if shown == nil || tip == nil || shown.Header.Epoch != document.Epoch || tip.Header.Epoch != document.Epoch || shown.Header == tip.Header {
+	if shown == nil || tip == nil || shown.Header.Epoch != document.Epoch || tip.Header.Epoch != document.Epoch ||
+		shown.Header == tip.Header {
 		return
 	}
 	evidence, isFork := &Evidence{Second: protocol.HeaderProof{Certified: *shown}}, false

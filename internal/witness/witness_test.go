@@ -117,7 +117,8 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 	f.Reference.CloseEpoch()
 	chaintest.AppendTransfers(f.Reference, 0, 1)
 	f.AdvanceToTip()
-	own, other := protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(2)}, protocol.HeaderProof{Certified: *f.branch.CertifyHeight(2)}
+	own := protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(2)}
+	other := protocol.HeaderProof{Certified: *f.branch.CertifyHeight(2)}
 	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{own, other}}))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, epoch: 1, header: &other.Certified}))
 	assert.False(t, f.witness.IsHalted())
