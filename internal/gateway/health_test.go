@@ -93,8 +93,10 @@ func TestGatewaysOfBothTiersExplainAStallAndStayReady(t *testing.T) {
 		}
 	})
 	c.startNodes(c.gateways[:2]...)
-	c.waitForAdmin(c.gateways[1], "/metrics", `nalora_member_is_voting\{member="validator-0-0",[^}]*} 1`)
-	c.waitForAdmin(c.gateways[1], "/metrics", `nalora_member_is_voting\{member="validator-0-1",[^}]*} 1`)
+	for _, node := range c.ListNodes(devnet.RoleValidator)[:4] { // One that is still recovering would be named too.
+		c.waitForAdmin(node, "/readyz", "^200")
+		c.waitForAdmin(c.gateways[1], "/metrics", `nalora_member_is_voting\{member="`+node.Name+`",[^}]*} 1`)
+	}
 	c.stopNodes(c.ListNodes(devnet.RoleValidator)[:2]...)
 	for _, node := range c.gateways[:2] {
 		c.waitForStatus(node, func(status *api.GetStatusResponse) bool {
