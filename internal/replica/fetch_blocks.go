@@ -57,6 +57,9 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 		return time.Time{} // Sync delivers the finalized blocks first.
 	}
 	delay := fetchDelay
+	if len(f.orphans) == maxOrphans && f.findOrphan(hash) == nil { // It may be evicted, and would be again until those are imported.
+		hash = f.orphans[maxOrphans-1].hash
+	}
 	for waiting := f.findOrphan(hash); waiting != nil; waiting = f.findOrphan(hash) {
 		hash, delay = waiting.Header.ParentHash, 0
 	}

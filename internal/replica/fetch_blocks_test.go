@@ -113,3 +113,18 @@ func TestEmptyReplyStartsSyncWhichThenSuspendsRequests(t *testing.T) {
 	f.node.RunJobs()
 	require.Empty(t, f.requireFor(fetch.MaxTimeout/2, protocol.Hash{1}))
 }
+
+func TestFetchContinuesBelowAFullListOfOrphans(t *testing.T) {
+	reference := newReference(t)
+	for range 3 * maxOrphans {
+		reference.AppendBlock(protocol.Body{})
+	}
+	f := newBlockFetchTest(t, reference)
+	for height := 2 * maxOrphans; height > maxOrphans; height-- {
+		f.orphans = append(f.orphans, orphan{reference.Results[height].Version.Hash, reference.Results[height].Block})
+	}
+	f.requireBlock(f.now, reference.State.Head().Hash, f.members[0])
+	var request FetchMessage
+	require.NoError(t, codec.Decode(f.mailbox.TakeAll()[0].Payload, &request))
+	require.Equal(t, reference.Results[maxOrphans].Version.Hash, request.Hash)
+}
