@@ -1,6 +1,11 @@
 package relay
 
-import "github.com/nalora/nalora/protocol"
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
 
 // GetBufferedHeader returns the header of the newest verified slice from source that no finalized block has credited, or nil.
 func (r *Relay) GetBufferedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
@@ -9,4 +14,9 @@ func (r *Relay) GetBufferedHeader(source protocol.ShardID) *protocol.CertifiedHe
 		return nil
 	}
 	return &segments[len(segments)-1].Source
+}
+
+// HasOverdueDelivery reports whether a standby subscription has just delivered entries. Those were overdue before they arrived.
+func (r *Relay) HasOverdueDelivery(now time.Time) bool {
+	return slices.ContainsFunc(r.importers, func(channel *importer) bool { return channel != nil && now.Before(channel.offersUntil) })
 }

@@ -59,7 +59,7 @@ func (r *Replica) spreadWaitingCredits(now time.Time, status *consensus.Status, 
 		wait.since = now
 	}
 	dueAt := computeDueTime(wait.since, wait.offeredAt, status)
-	if now.Before(dueAt) {
+	if isOverdue := wait.offeredAt.IsZero() && r.relay.HasOverdueDelivery(now); now.Before(dueAt) && !isOverdue {
 		return dueAt
 	}
 	if wait.offeredAt.IsZero() || wait.offeredHeight < committed.Header.Height {
