@@ -66,7 +66,7 @@ linters:
             - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}
         deterministic:
           files:
-            - "**/internal/{chain,consensus,directory,health,ledger,mempool,merkle,relay,replica,statesync,witness}/**"
+            - "**/internal/{ceremony,chain,consensus,directory,fetch,health,ledger,mempool,merkle,relay,replica,statesync,witness}/**"
             - "!$test"
           deny:
             - {pkg: net, desc: use peer.Network}
@@ -119,7 +119,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^(protocol|internal/(chain|consensus|directory|health|ledger|mempool|merkle|relay|replica|statesync|witness))/
+        path-except: ^(protocol|internal/(ceremony|chain|consensus|directory|fetch|health|ledger|mempool|merkle|relay|replica|statesync|witness))/
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [funlen, gocognit]

@@ -112,20 +112,29 @@ func (r *Resolution) Code(c *codec.Codec) {
 
 // Approve adds the signature of key, and replaces an earlier one by the same key.
 func (r *Resolution) Approve(key *PrivateKey) {
-	r.Approvals = slices.DeleteFunc(r.Approvals, func(approval Approval) bool { return approval.Key == key.PublicKey() })
-	r.Approvals = append(r.Approvals, Approval{key.PublicKey(), key.Sign(codec.Encode(&r.ResolutionContent))})
+	r.Approvals = AddApproval(r.Approvals, key, &r.ResolutionContent)
 }
 
-// VerifyApprovals checks that at least union.Threshold distinct keys of union approved, and that every
-// approval is valid. Errors wrap ErrInvalidSignature.
+// AddApproval returns approvals with the signature of content by key, in place of an earlier one by the same key.
+func AddApproval(approvals []Approval, key *PrivateKey, content codec.Value) []Approval {
+	approvals = slices.DeleteFunc(approvals, func(approval Approval) bool { return approval.Key == key.PublicKey() })
+	return append(approvals, Approval{key.PublicKey(), key.Sign(codec.Encode(content))})
+}
+
+// VerifyApprovals is Union.VerifyApprovals for r.
 func (r *Resolution) VerifyApprovals(union *Union) error {
-	if uint64(len(r.Approvals)) < union.Threshold {
-		return fmt.Errorf("%w: resolution has %d approvals, the union's threshold is %d",
-			ErrInvalidSignature, len(r.Approvals), union.Threshold)
+	return union.VerifyApprovals(r.Approvals, &r.ResolutionContent)
+}
+
+// VerifyApprovals checks that at least u.Threshold distinct keys of u approved content, and that every
+// approval is valid. Errors wrap ErrInvalidSignature.
+func (u *Union) VerifyApprovals(approvals []Approval, content codec.Value) error {
+	if uint64(len(approvals)) < u.Threshold {
+		return fmt.Errorf("%w: it has %d approvals, the union's threshold is %d", ErrInvalidSignature, len(approvals), u.Threshold)
 	}
-	message := codec.Encode(&r.ResolutionContent)
-	unusedKeys := slices.Clone(union.Keys)
-	for _, approval := range r.Approvals {
+	message := codec.Encode(content)
+	unusedKeys := slices.Clone(u.Keys)
+	for _, approval := range approvals {
 		index := slices.Index(unusedKeys, approval.Key)
 		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {
 			return fmt.Errorf("%w: approval by %s is repeated, not by a union key, or for other content", ErrInvalidSignature, approval.Key)

@@ -124,13 +124,15 @@ func (s *terminal) waitUntil(description string, isDone func() bool) {
 	}
 }
 
+type devnetNode struct {
+	Name string
+	PID  int
+}
+
 type runningDevnet struct {
 	Network, Wallet string
-	Nodes           []struct {
-		Name string
-		PID  int
-	}
-	command *exec.Cmd
+	Nodes           []devnetNode
+	command         *exec.Cmd
 }
 
 // startDevnet starts a devnet in the directory net, and points later commands at it and its wallet.

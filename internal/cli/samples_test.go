@@ -14,6 +14,10 @@ func TestVersion1SamplesVerify(t *testing.T) {
 	require.Len(t, resolution.Approvals, 1)
 	require.EqualValues(t, 5, resolution.Parameters.Fee)
 
+	order, err := loadRestartOrder("testdata/restart-order-v1.json")
+	require.NoError(t, err)
+	require.Len(t, order.Approvals, 1)
+
 	owner, err := protocol.ParseAddress("nal1qqqq0kwp2w2lj9njrg667r7jnran42t3ravs23wzw9")
 	require.NoError(t, err)
 	request := stakingRequest{proofPath: "testdata/key-proof-v1.json", owner: owner}

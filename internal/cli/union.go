@@ -27,7 +27,8 @@ type resolutionFile struct {
 
 func newUnionCommand() *cobra.Command {
 	return newCommandGroup("union", "Propose, approve offline and submit the union's resolutions",
-		newUnionKeyCommand(), newUnionProposeCommand(), newUnionShowCommand(), newUnionApproveCommand(), newUnionSubmitCommand())
+		newUnionKeyCommand(), newUnionProposeCommand(), newUnionShowCommand(), newUnionApproveCommand(), newUnionSubmitCommand(),
+		newApproveRestartCommand())
 }
 
 func loadResolution(path string) (*protocol.Resolution, error) {
@@ -38,14 +39,18 @@ func loadResolution(path string) (*protocol.Resolution, error) {
 	if err := file.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	message := codec.Encode(&file.ResolutionContent)
-	for _, approval := range file.Approvals {
+	return &file.Resolution, checkApprovals(path, file.Approvals, &file.ResolutionContent)
+}
+
+// checkApprovals verifies the signatures in the file at path, whoever has made them.
+func checkApprovals(path string, approvals []protocol.Approval, content codec.Value) error {
+	message := codec.Encode(content)
+	for _, approval := range approvals {
 		if !approval.Key.Verify(message, &approval.Signature) {
-			return nil, fmt.Errorf("%s: %w: the resolution was edited after %s approved it",
-				path, protocol.ErrInvalidSignature, approval.Key)
+			return fmt.Errorf("%s: %w: the file was edited after %s approved it", path, protocol.ErrInvalidSignature, approval.Key)
 		}
 	}
-	return &file.Resolution, nil
+	return nil
 }
 
 func saveResolution(command *cobra.Command, path string, resolution *protocol.Resolution, currency protocol.Currency) error {

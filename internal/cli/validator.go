@@ -17,7 +17,7 @@ type keyProofFile struct {
 
 func newValidatorCommand() *cobra.Command {
 	command := newCommandGroup("validator", "Create a validator, check it, and change its stake or keys",
-		newInitCommand(true), newValidatorStatusCommand(), newProveKeysCommand())
+		newInitCommand(true), newValidatorStatusCommand(), newProveKeysCommand(), newProposeRestartCommand())
 	for _, action := range stakingActions {
 		command.AddCommand(newStakingCommand(action))
 	}

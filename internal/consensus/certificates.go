@@ -95,7 +95,7 @@ func (e *Engine) verifyAndAddCertificate(now time.Time, certificate *protocol.Ce
 			return nil
 		}
 	}
-	if vote.View < epoch.finalizedView || (known != nil && known.Vote == *vote) {
+	if vote.View < epoch.finalizedView || e.isAbandonedView(vote.View) || (known != nil && known.Vote == *vote) {
 		return nil
 	}
 	items, err := certificate.AppendBatchItems(nil, e.config.NetworkID, &epoch.committee.Document)

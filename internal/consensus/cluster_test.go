@@ -197,6 +197,7 @@ type testNode struct {
 	wakeAt                   time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
 	pausedUntil              time.Duration // Its events wait until then.
+	restart                  *Restart
 	withholdsVotes           bool
 	modifyMessage            func(message *Message) // Unless nil, changes what it sends.
 	sentVotes                []protocol.Vote
@@ -213,7 +214,7 @@ func (n *testNode) start(isRestored bool) {
 		NetworkID: testNetworkID, Self: n.id, Application: &n.testChain, Network: n, Executor: n, Log: n,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		GetConsensusKey:       func(*protocol.StakeDocument) *protocol.PrivateKey { return n.key },
-		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored, InstanceID: testInstanceID,
+		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored, InstanceID: testInstanceID, Restart: n.restart,
 	})
 	require.NoError(c.t, err)
 	n.engine, n.wakeAt = engine, 0

@@ -71,6 +71,8 @@ type Application interface {
 	// InquireWitnesses asks gateways and other shards for their newest finalization of the tip's epoch, and reports whether
 	// all have responded. It is polled in every Tick of a probe that may end cold. See Engine.AddWitnessedFinalization.
 	InquireWitnesses() (isComplete bool)
+	// CheckRestart returns why Config.Restart may not be signed yet, or nil. LoadHeader has just returned its block.
+	CheckRestart() error
 	// ReportEvidence receives conflicting votes whose signatures have been verified.
 	ReportEvidence(now time.Time, evidence *protocol.Evidence)
 	// SyncBlocks runs off the loop, and makes all blocks stored so far durable.
@@ -109,4 +111,6 @@ type Config struct {
 	Records [][]byte
 	// IsRestored declares that Log may be an old copy.
 	IsRestored bool
+	// Restart is nil unless the validator takes part in a restart ceremony.
+	Restart *Restart
 }

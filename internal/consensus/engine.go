@@ -26,6 +26,7 @@ type Engine struct {
 	timing    timing
 	detector  failureDetector
 	recovery  recoveryState
+	restart   restartState
 	offenders fetch.Penalties // Have sent something provably invalid.
 	epoch     *epochState
 
@@ -163,6 +164,7 @@ func (e *Engine) Tick(now time.Time) time.Time {
 		e.runPeriodicWork(now)
 	}
 	e.nextTickAt = e.nextPeriodicAt
+	e.advanceRestart(now)
 	e.advanceRecovery(now)
 	// Execution can take long, so finalize votes go to disk before it starts.
 	e.log.flush(now, e.listRetainedCertificates)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 type responderState uint8
@@ -56,7 +57,10 @@ func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 	if index, isMember := epoch.memberIndexes[prober]; isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}
-	certificates := epoch.appendCertificates(epoch.appendCertificates(nil, epoch.finalizedView), epoch.view-1)
+	var certificates []*protocol.Certificate
+	for _, view := range [...]uint64{epoch.finalizedView, epoch.notarizedView, epoch.view - 1} {
+		certificates = epoch.appendCertificates(certificates, view)
+	}
 	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.nullifyVotes, ProbeReply: reply})
 }
 

@@ -21,6 +21,7 @@ type recoveryState struct {
 	isCold      bool // The outcome of the newest probe.
 	// lacksCompleteLogs means that a quorum has replied to the current probe, with complete logs below a third of the stake.
 	lacksCompleteLogs bool
+	isWitnessed       bool // A quorum has replied to the current probe, and the wait for witnesses has ended.
 	probe             *probeRound
 	nextProbeAt       time.Time
 }
@@ -82,7 +83,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
 	recovery.lacksCompleteLogs = hasQuorum && !protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
 	if !isWarm {
-		isWitnessed := hasQuorum && e.awaitWitnesses(now)
+		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
 		if !hasQuorum || recovery.lacksCompleteLogs {
 			probe.coldSince = time.Time{}
 			return
@@ -90,7 +91,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		if probe.coldSince.IsZero() {
 			probe.coldSince = now
 		}
-		if !isWitnessed || (e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait))) {
+		if !recovery.isWitnessed || (e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait))) {
 			return
 		}
 	}
@@ -99,6 +100,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	recovery.nextProbeAt = now.Add(e.timing.getGracePeriod())
 	if recovery.phase == PhaseProbing {
 		recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
+		recovery.fence = max(recovery.fence, e.log.signer.View) // A restart vote skips views.
 		e.setPhase(PhaseFenced)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // backUpDisk returns a function that restores the current content of the node's disk.
@@ -318,4 +319,29 @@ func TestRefusalsOfLessThanAThirdDoNotStopAValidator(t *testing.T) {
 	c.RunFor(time.Second)
 	assert.True(t, c.nodes[6].getStatus().IsDuplicate)
 	assert.Equal(t, PhaseProbing, c.nodes[6].getStatus().Phase)
+}
+
+func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.start(true)
+	}
+	c.requireStall(time.Second)
+	status := c.nodes[0].getStatus()
+	order := &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+	for _, node := range c.nodes {
+		node.restart = order
+	}
+	c.startNodes(c.nodes...)
+	engine := c.nodes[0].engine
+	require.True(t, c.RunUntil(time.Second, func() bool { return engine.epoch.view > order.View }))
+	late := &protocol.Certificate{Vote: protocol.Vote{Network: testNetworkID, View: order.BlockView + 1, Kind: protocol.VoteFinalize}}
+	for index, node := range c.nodes {
+		late.AddSignature(index, node.key.Sign(codec.Encode(&late.Vote)))
+	}
+	engine.AddWitnessedFinalization(c.getTime(), late, peer.ID{1})
+	require.NoError(t, engine.verifyAndAddCertificate(c.getTime(), late, peer.ID{1}))
+	require.LessOrEqual(t, engine.epoch.finalizedView, order.BlockView)
+	c.requireRecovery(time.Second, c.nodes...)
 }

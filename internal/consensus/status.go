@@ -26,6 +26,11 @@ type Status struct {
 	Epoch         uint64
 	View          uint64
 	FinalizedView uint64
+	// NotarizedView and NotarizedHash name the highest certified block.
+	NotarizedView uint64
+	NotarizedHash protocol.Hash
+	// RestartErr is why Config.Restart is not certified yet.
+	RestartErr error
 	// ViewDuration is the time from entering View to its timeout, without an idle leader's wait.
 	ViewDuration time.Duration
 	// GracePeriod is the time after which waiting work makes a block due.
@@ -59,6 +64,8 @@ func (e *Engine) GetStatus() Status {
 		ViewDuration: e.getViewDuration(), GracePeriod: e.timing.getGracePeriod(), WriteLatency: e.log.writeLatency,
 		NullifiedViewCount: e.nullifiedViewCount, Err: errors.Join(e.log.err, epoch.keyErr), IsKeyMissing: epoch.keyErr != nil,
 	}
+	status.NotarizedView, status.RestartErr = epoch.notarizedView, e.restart.err
+	status.NotarizedHash, _ = epoch.getBlockHash(epoch.notarizedView)
 	if recovery := &e.recovery; recovery.phase < PhaseActive {
 		status.LacksCompleteLogs = recovery.lacksCompleteLogs
 		status.LacksFinalizedBlock = (recovery.isCold || recovery.lacksCompleteLogs) && (epoch.isLagging || epoch.hasSuccessor)

@@ -53,7 +53,7 @@ func (e *Engine) addVote(now time.Time, memberIndex int, signed *SignedVote) {
 	if member.newestVote == nil || vote.View >= member.newestVote.Vote.View {
 		member.newestVote = signed
 	}
-	if !epoch.isInViewWindow(vote.View) {
+	if !epoch.isInViewWindow(vote.View) && !e.isRestartView(vote.View) {
 		return
 	}
 	state := epoch.ensureView(vote.View)

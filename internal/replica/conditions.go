@@ -32,6 +32,9 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
 			engine.Phase, engine.View, engine.IsLogComplete))
 	}
+	if engine.RestartErr != nil {
+		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
+	}
 	if engine.IsDuplicate {
 		conditions = append(conditions, health.CodeDuplicateProcess.GetDefinition())
 	}

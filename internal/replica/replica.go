@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/ceremony"
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/directory"
@@ -36,9 +37,10 @@ type Config struct {
 	// Directory needs no Archive. Its Followers may send batches and read the chain.
 	Directory       directory.Config
 	Signer          *keys.Signer
-	SignerDirectory string // Holds the vote log.
-	IsRestored      bool   // Declares that the vote log may be an old copy.
-	InstanceID      uint64 // See consensus.Config.
+	SignerDirectory string          // Holds the vote log.
+	IsRestored      bool            // Declares that the vote log may be an old copy.
+	RestartOrder    *ceremony.Order // Nil unless the validator takes part in a restart ceremony.
+	InstanceID      uint64          // See consensus.Config.
 
 	Network        peer.Network
 	Compute        peer.Executor // For CPU-bound work.
@@ -118,21 +120,33 @@ func Open(now time.Time, config Config) (_ *Replica, err error) {
 	}
 	r.applyMembership(r.chain.State().Committed())
 	r.chain.OnCommit(r.handleCommit)
+	if err := r.startEngine(now); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Replica) startEngine(now time.Time) error {
+	config := &r.config
+	restart, err := r.prepareRestart()
+	if err != nil {
+		return err
+	}
 	records, err := r.openVoteLog()
 	if err != nil {
-		return nil, fmt.Errorf("open the vote log: %w", err)
+		return fmt.Errorf("open the vote log: %w", err)
 	}
 	r.engine, err = consensus.New(now, consensus.Config{
 		NetworkID: r.chain.State().Committed().Header.Network, Self: r.self, Application: &r.application,
 		Network: config.Network, Executor: config.Chain.Executor, Random: config.Random, Logger: config.Logger,
 		GetConsensusKey: r.getConsensusKey, Log: r.voteLog, Records: records, IsRestored: config.IsRestored,
-		FindInvalidSignatures: config.FindInvalidSignatures, InstanceID: config.InstanceID,
+		FindInvalidSignatures: config.FindInvalidSignatures, InstanceID: config.InstanceID, Restart: restart,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.restoreVotedBlocks()
-	return r, nil
+	return nil
 }
 
 // openVoteLog replaces a damaged log by an empty one, which restart recovery treats as incomplete.

@@ -29,18 +29,21 @@ type ChannelStatus struct {
 
 // Status is what a validator reports to its operator.
 type Status struct {
-	NodeKey         peer.ID          `json:"node_key"`
-	Shard           protocol.ShardID `json:"shard"`
-	Role            Role             `json:"role"`
-	Phase           string           `json:"phase"` // Of restart recovery.
-	Epoch           uint64           `json:"epoch"`
-	EpochEndsAt     time.Time        `json:"epoch_ends_at"`
-	View            uint64           `json:"view"`
-	Height          uint64           `json:"height"`
-	BlockTime       time.Time        `json:"block_time"`
-	IsLogComplete   bool             `json:"is_vote_log_complete"`
-	IsHistoryStored bool             `json:"is_history_stored"` // False while a backfill runs.
-	Storage         store.Health     `json:"storage"`
+	Network         protocol.NetworkID `json:"network"`
+	NodeKey         peer.ID            `json:"node_key"`
+	Shard           protocol.ShardID   `json:"shard"`
+	Role            Role               `json:"role"`
+	Phase           string             `json:"phase"` // Of restart recovery.
+	Epoch           uint64             `json:"epoch"`
+	EpochEndsAt     time.Time          `json:"epoch_ends_at"`
+	View            uint64             `json:"view"`
+	NotarizedView   uint64             `json:"notarized_view"`
+	NotarizedHash   protocol.Hash      `json:"notarized_hash"`
+	Height          uint64             `json:"height"`
+	BlockTime       time.Time          `json:"block_time"`
+	IsLogComplete   bool               `json:"is_vote_log_complete"`
+	IsHistoryStored bool               `json:"is_history_stored"` // False while a backfill runs.
+	Storage         store.Health       `json:"storage"`
 
 	OwnStake uint64 `json:"own_stake,string"`
 	// Currency is that of the stakes, which count minor units.
@@ -64,6 +67,7 @@ type Status struct {
 func (r *Replica) GetStatus(now time.Time) Status {
 	committed, engine := r.chain.State().Committed(), r.engine.GetStatus()
 	status := Status{
+		Network:            committed.Header.Network,
 		NodeKey:            r.self,
 		Shard:              committed.Header.Shard,
 		Role:               r.getRole(now, &engine),
@@ -71,6 +75,8 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		Epoch:              engine.Epoch,
 		EpochEndsAt:        committed.Committee.Document.EndsAt.Time(),
 		View:               engine.View,
+		NotarizedView:      engine.NotarizedView,
+		NotarizedHash:      engine.NotarizedHash,
 		Height:             committed.Header.Height,
 		BlockTime:          committed.Header.Time.Time(),
 		IsLogComplete:      engine.IsLogComplete,

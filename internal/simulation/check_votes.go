@@ -99,6 +99,10 @@ func (p *process) observeVote(vote protocol.Vote) {
 		s.checkNullify(h, viewKey{vote.Epoch, vote.View}, memberIndex)
 	}
 	s.votes.addSigner(vote, memberIndex)
+	if order := h.restartOrder; order != nil && vote.View == uint64(order.IssuedAt) {
+		p.newestVotes[vote.Kind] = vote
+		return // It has no certificate below it, and a later process repeats it.
+	}
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify)
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
 		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {

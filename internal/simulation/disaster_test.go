@@ -39,9 +39,7 @@ func startQuietWorld(t *testing.T, seed uint64, epochDuration time.Duration) *sh
 
 // rollBackAfter takes a snapshot of every validator's disk, and restarts all from it, undeclared, after duration.
 func (s *shard) rollBackAfter(duration time.Duration) {
-	for _, h := range s.validators {
-		h.disk.backup = cloneDisk(h.disk.memory, false)
-	}
+	s.backUpDisks()
 	s.RunFor(duration)
 	for _, h := range s.validators {
 		h.restartProcess(time.Second)
@@ -57,15 +55,6 @@ func (s *shard) cutOffHost(h *host, duration time.Duration) {
 		return 0
 	})
 }
-
-func (h *host) listConditionCodes() (codes []health.Code) {
-	for _, condition := range h.process.replica.ListConditions(h.getTime()) {
-		codes = append(codes, condition.Code)
-	}
-	return codes
-}
-
-func (h *host) getHeight() uint64 { return h.process.replica.Chain().GetCommitted().Header.Height }
 
 // requireNoVotes runs for duration, and expects that the validators' current processes have signed nothing.
 func (s *shard) requireNoVotes(t *testing.T, duration time.Duration) {

@@ -49,6 +49,10 @@ var faults = []fault{
 
 func (s *shard) startFaults() {
 	s.startTwins()
+	if s.profile == profileRollback {
+		s.startRollback()
+		return
+	}
 	if s.profile == profileByzantine {
 		if s.random.IntN(2) == 0 {
 			s.RunAfter(drawDuration(s.random, 2*time.Second, s.plan.faultPeriod/2), s.injectHonestRestart)
@@ -92,7 +96,7 @@ func (s *shard) startFaults() {
 
 // allowsCrash reports whether an event may now trigger a crash.
 func (s *shard) allowsCrash() bool {
-	return s.isFaultPeriod() && s.profile != profileStall && s.profile != profileByzantine
+	return s.isFaultPeriod() && s.profile != profileStall && s.profile != profileByzantine && s.profile != profileRollback
 }
 
 // interruptDownload runs after a response with blocks or a part of a snapshot. Sometimes it ends the download there.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/byzantine"
+	"github.com/nalora/nalora/internal/ceremony"
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/directory"
 	"github.com/nalora/nalora/internal/keys"
@@ -33,6 +34,7 @@ type host struct {
 	consensusKey *protocol.PrivateKey   // Nil for a gateway.
 	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
 	instanceID   uint64                 // Twins share it, so that they are not detected and do equivocate.
+	restartOrder *ceremony.Order
 	clockOffset  time.Duration
 	behavior     byzantine.Name
 	mayLoseDisk  bool
@@ -198,7 +200,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
-		MaxCatchUpBytes: s.plan.maxCatchUpBytes, InstanceID: h.instanceID,
+		MaxCatchUpBytes: s.plan.maxCatchUpBytes, InstanceID: h.instanceID, RestartOrder: h.restartOrder,
 	})
 }
 

@@ -35,6 +35,14 @@ var mutations = []mutation{
 	{"no fence", TagFinality, "internal/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
 	{"fence one view too low", TagFinality, "internal/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
 	{"no fsync of the vote log", TagFinality, "internal/consensus/votelog.go", "return log.Sync()", "return nil"},
+	{
+		"forgotten signature ignored", TagFinality, "internal/consensus/witnesses.go",
+		"return e.log.lacksVote(vote) &&", "return false &&",
+	},
+	{
+		"restart without cursors", TagFinality, "internal/replica/restart.go",
+		"case shard == head.Header.Shard:", "case true:",
+	},
 	{"vote without its block", TagFinality, "internal/consensus/proposal.go", "e.log.addBlock(hash, block)", "_ = block"},
 	{"no fsync of a fetched parent", TagFinality, "internal/consensus/voted_blocks.go", "l.needsBlockSync = true", ""},
 	{

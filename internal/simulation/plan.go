@@ -41,6 +41,8 @@ const (
 	// Just under a third of the stake, the first leaders, and a gateway collude in one behavior. The only other
 	// fault is one short restart of an honest validator, so the liveness promise applies almost throughout.
 	profileByzantine profile = "byzantine"
+	// Every validator loses its vote log at once, and the restart ceremony follows. There is no other fault.
+	profileRollback profile = "rollback"
 )
 
 // plan holds the choices that are made before a run starts.
@@ -103,6 +105,9 @@ func drawPlan(seed uint64) *plan {
 	}
 	if seed%longRunInterval == 0 {
 		p.faultPeriod, p.epochDuration = longFaultPeriod, time.Second
+	}
+	if seed%rollbackRunInterval == 3 {
+		p.selectRollback()
 	}
 	if seed%byzantineRunInterval == 1 {
 		p.selectBehavior(drawElement(random, ListBehaviors(byzantine.RoleValidator|byzantine.RoleGateway)...))

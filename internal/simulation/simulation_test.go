@@ -36,6 +36,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 		assert.Positive(t, counts[string(tag)], tag)
 	}
 	assert.Positive(t, counts["repaired record"])
+	assert.Positive(t, counts["restart ceremony"])
 }
 
 func TestSeedDeterminesTheTrace(t *testing.T) {

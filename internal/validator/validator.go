@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/ceremony"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/keys"
@@ -20,6 +21,8 @@ import (
 type Options struct {
 	// Restored declares that the signer directory came from a backup.
 	Restored bool
+	// RestartOrder, unless nil, is an order that the operator consents to.
+	RestartOrder *ceremony.Order
 }
 
 // Status is the body of GET /status on a validator's admin endpoint.
@@ -69,6 +72,7 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 		Signer:          signer,
 		SignerDirectory: settings.SignerDirectory,
 		IsRestored:      options.Restored,
+		RestartOrder:    options.RestartOrder,
 		InstanceID:      instanceID,
 		Network:         process.Network,
 		Compute:         process.Compute,

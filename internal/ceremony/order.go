@@ -1,0 +1,52 @@
+// Package ceremony defines the order by which the union lets a shard restart after its vote logs are lost.
+//
+// An order only names a block. It takes effect when validators with more than 2/3 of the stake notarize that block in the
+// order's view, which is above all views that the lost logs could have covered. See docs/internals/recovery.md.
+package ceremony
+
+import (
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var tagOrder = codec.Tag{Domain: "RO", Version: 1}
+
+// Content is what the union's keys sign.
+type Content struct {
+	Network protocol.NetworkID `json:"network"`
+	Shard   protocol.ShardID   `json:"shard"`
+	Epoch   uint64             `json:"epoch"`
+	// IssuedAt is also the view of the restart. No shard passes one view per microsecond, so a later order has a higher view
+	// than all that followed an earlier one.
+	IssuedAt protocol.Timestamp `json:"issued_at_us"`
+	// BlockView and BlockHash name the highest notarized block. View 0 names the block before the epoch.
+	BlockView uint64        `json:"block_view"`
+	BlockHash protocol.Hash `json:"block_hash"`
+}
+
+// Code implements codec.Value.
+func (o *Content) Code(c *codec.Codec) {
+	c.Tag(tagOrder)
+	o.Network.Code(c)
+	o.Shard.Code(c)
+	c.Varint(&o.Epoch)
+	o.IssuedAt.Code(c)
+	c.Varint(&o.BlockView)
+	o.BlockHash.Code(c)
+}
+
+// Order is a Content with the union's approvals. Its JSON form is the file that signers and operators pass on.
+type Order struct {
+	Content
+	Approvals []protocol.Approval `json:"approvals"`
+}
+
+// Approve adds the signature of key, and replaces an earlier one by the same key.
+func (o *Order) Approve(key *protocol.PrivateKey) {
+	o.Approvals = protocol.AddApproval(o.Approvals, key, &o.Content)
+}
+
+// VerifyApprovals checks that union has approved the order.
+func (o *Order) VerifyApprovals(union *protocol.Union) error {
+	return union.VerifyApprovals(o.Approvals, &o.Content)
+}

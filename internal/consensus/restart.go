@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// Restart is the operator's consent to notarize, in View, the block that is notarized in BlockView. That certificate is the
+// parent of the next proposal, so the views between need no nullification, and the logs need not cover them.
+type Restart struct {
+	Epoch, View, BlockView uint64
+	BlockHash              protocol.Hash
+}
+
+// Reasons for which a validator has not signed its Restart.
+var (
+	errRestartUnneeded     = errors.New("this validator is voting, so the shard needs no restart")
+	errRestartAwaitsQuorum = errors.New("it waits for members with more than 2/3 of the stake to reply")
+	errRestartLacksBlocks  = errors.New("a certified block is missing, and the shard does not continue without it")
+	errRestartSuperseded   = errors.New("this validator has signed a later order")
+	errRestartAwaitsVotes  = errors.New("this validator has signed, and waits until more than 2/3 of the stake has")
+)
+
+type restartState struct {
+	hasVoted bool
+	err      error // Why the restart is not certified yet, or nil.
+	retryAt  time.Time
+}
+
+// advanceRestart signs Config.Restart once it may, and repeats the vote until a quorum has.
+func (e *Engine) advanceRestart(now time.Time) {
+	order, state, epoch := e.config.Restart, &e.restart, e.epoch
+	if order == nil {
+		return
+	}
+	if epoch.number > order.Epoch || (epoch.number == order.Epoch && epoch.view > order.View) {
+		if state.hasVoted && epoch.number == order.Epoch { // Only the views above the order's matter from now on.
+			e.log.setComplete(true)
+		}
+		*state = restartState{}
+		return
+	}
+	if !e.pollDeadline(now, state.retryAt) {
+		return
+	}
+	state.retryAt = now.Add(e.timing.getGracePeriod())
+	if !state.hasVoted {
+		if state.err = e.checkRestart(now); state.err == nil {
+			e.castRestartVote()
+		}
+	} else if view := epoch.views[order.View]; view != nil && view.tallies[protocol.VoteNotarize] != nil {
+		if durable := view.tallies[protocol.VoteNotarize].entries[epoch.selfIndex].vote; durable != nil {
+			e.broadcastMessage(now, &Message{Votes: []SignedVote{*durable}})
+		}
+	}
+}
+
+func (e *Engine) checkRestart(now time.Time) error {
+	order, epoch := e.config.Restart, e.epoch
+	switch hash, _ := epoch.getBlockHash(epoch.notarizedView); {
+	case epoch.number < order.Epoch || e.log.isAheadOf(epoch.number) || epoch.hasSuccessor || epoch.committedView < epoch.finalizedView:
+		return errRestartLacksBlocks
+	case epoch.key == nil:
+		return fmt.Errorf("this validator cannot vote in epoch %d", epoch.number)
+	case e.recovery.phase >= PhaseActive:
+		return errRestartUnneeded
+	case e.recovery.phase == PhaseProbing && !e.recovery.isWitnessed:
+		return errRestartAwaitsQuorum
+	case epoch.notarizedView != order.BlockView || hash != order.BlockHash:
+		return fmt.Errorf("the order names block %s of view %d, but the highest notarized block is %s of view %d",
+			order.BlockHash, order.BlockView, hash, epoch.notarizedView)
+	case order.View <= epoch.view+fenceDistance || order.View < e.log.signer.View:
+		return errRestartSuperseded
+	}
+	if header, _ := e.loadParent(now, order.BlockView); header == nil {
+		return errRestartLacksBlocks
+	}
+	return e.config.Application.CheckRestart()
+}
+
+func (e *Engine) castRestartVote() {
+	order := e.config.Restart
+	if e.log.signer.View == order.View { // An earlier process has signed it, and the order determines the vote.
+		e.log.signer.KindMask = 0
+	}
+	e.config.Logger.Warn("signing the restart order", "epoch", order.Epoch, "view", order.View, "block", order.BlockHash)
+	e.restart.hasVoted, e.restart.err = true, errRestartAwaitsVotes
+	e.recovery.fence = max(e.recovery.fence, order.View) // The block may be final already, so nobody votes finalize in that view.
+	e.castVote(order.View, protocol.VoteNotarize, order.BlockView, order.BlockHash)
+	e.log.addBlock(order.BlockHash, nil)
+}
+
+// isRestartView reports whether view is that of Config.Restart.
+func (e *Engine) isRestartView(view uint64) bool {
+	order := e.config.Restart
+	return order != nil && order.Epoch == e.epoch.number && order.View == view
+}
+
+// isAbandonedView reports whether a certified restart has skipped view.
+func (e *Engine) isAbandonedView(view uint64) bool {
+	order := e.config.Restart
+	return order != nil && order.Epoch == e.epoch.number && order.BlockView < view && view < order.View &&
+		e.epoch.getBlockCertificate(order.View) != nil
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/internal/consensus"
+	"github.com/nalora/nalora/protocol"
+)
+
+// prepareRestart returns the engine's part of Config.RestartOrder, or nil.
+func (r *Replica) prepareRestart() (*consensus.Restart, error) {
+	order, header := r.config.RestartOrder, &r.chain.GetCommitted().Header
+	switch {
+	case order == nil:
+		return nil, nil //nolint:nilnil // Most starts have no order.
+	case order.Network != header.Network || order.Shard != header.Shard:
+		return nil, fmt.Errorf("the restart order is for shard %d of network %s, expected shard %d of network %s",
+			order.Shard, order.Network, header.Shard, header.Network)
+	case order.IssuedAt <= 0 || order.IssuedAt > protocol.MaxBlockTime:
+		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(protocol.MaxBlockTime))
+	}
+	r.witness.RequireCursors(order.IssuedAt)
+	return &consensus.Restart{Epoch: order.Epoch, View: uint64(order.IssuedAt), BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
+}
+
+// CheckRestart implements consensus.Application. It requires the union's approvals, and from every other shard a cursor that is
+// newer than the order and within the order's block.
+func (a *application) CheckRestart() error {
+	order := a.config.RestartOrder
+	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
+		return fmt.Errorf("the union has not approved it: %w", err)
+	}
+	if err := a.chain.MoveHead(order.BlockHash); err != nil {
+		return err
+	}
+	head := a.chain.State().Head()
+	for index, own := range head.Channels {
+		switch shard := protocol.ShardID(index); {
+		case shard == head.Header.Shard:
+		case a.witness.GetCursor(shard) == nil:
+			return fmt.Errorf("it waits for shard %d to prove its cursor in a block that is newer than the order", shard)
+		case isCursorAhead(a.witness.GetCursor(shard), &own, head.Committee.Document.Epoch):
+			return fmt.Errorf("shard %d has accepted a certified block that does not precede the order's; the shard does not continue without it",
+				shard)
+		}
+	}
+	return nil
+}
+
+// isCursorAhead reports whether another shard's record of a channel rests on anything beyond this shard's own record and epoch.
+func isCursorAhead(remote, own *protocol.Channel, epoch uint64) bool {
+	hasOtherEntries := remote.Inbox.Size > own.Outbox.Size || (remote.Inbox.Size == own.Outbox.Size && remote.Inbox != own.Outbox)
+	return hasOtherEntries || remote.Acknowledged > own.Inbox.Size || remote.PeerEpoch > epoch
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/ceremony"
+	"github.com/nalora/nalora/protocol"
+)
+
+// stallByRestoredFlag starts three of four validators once with the declaration of a restore, on intact disks.
+func stallByRestoredFlag(t *testing.T) (*shard, *ceremony.Order) {
+	t.Helper()
+	s := startQuietWorld(t, 8, 24*time.Hour)
+	for index, h := range s.validators {
+		h.restartProcess(time.Millisecond)
+		h.disk.needsRestoredFlag = index < 3
+	}
+	s.requireNoVotes(t, 3*time.Second)
+	return s, s.proposeRestart()
+}
+
+func (h *host) describeConditions() string {
+	return fmt.Sprint(h.process.replica.ListConditions(h.getTime()))
+}
+
+func TestCeremonyNeedsAQuorumAndSurvivesRestarts(t *testing.T) {
+	s, order := stallByRestoredFlag(t)
+	order.Approve(s.unionKey)
+	height := len(s.history)
+	for range 2 {
+		s.restartWithOrder(order, s.validators[:2]...)
+		s.RunFor(4 * time.Second)
+		require.Len(t, s.history, height)
+		require.Contains(t, s.validators[0].describeConditions(), "has signed, and waits")
+	}
+	s.restartWithOrder(order, s.validators[2])
+	s.RunFor(4 * time.Second)
+	require.Nil(t, s.violation)
+	require.Greater(t, len(s.history), height)
+	for _, h := range s.validators {
+		assert.Empty(t, h.listConditionCodes())
+		h.cutPower(time.Millisecond)
+	}
+	height = len(s.history)
+	s.RunFor(certificationLimit)
+	require.Nil(t, s.violation)
+	assert.Greater(t, len(s.history), height+2, "the logs are complete again, and the order does nothing more")
+}
+
+func TestValidatorsRefuseAnOrder(t *testing.T) {
+	for expected, prepareOrder := range map[string]func(s *shard, order *ceremony.Order){
+		"the union has not approved it": func(s *shard, order *ceremony.Order) { order.Approve(s.generateKey()) },
+		"but the highest notarized block is": func(s *shard, order *ceremony.Order) {
+			order.BlockView, order.BlockHash = order.BlockView-1, s.getFinalizedVersion().Header.ParentHash
+			order.Approve(s.unionKey)
+		},
+		"waits for shard 1 to prove its cursor": func(s *shard, order *ceremony.Order) {
+			s.RunFor(time.Millisecond)
+			for _, h := range s.shards[1].validators[:2] { // The others respond, with blocks from before the order.
+				h.killProcess()
+			}
+			order.IssuedAt = order.IssuedAt.Add(time.Second)
+			order.Approve(s.unionKey)
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			s, order := stallByRestoredFlag(t)
+			prepareOrder(s, order)
+			s.restartWithOrder(order, s.validators...)
+			s.requireNoVotes(t, 5*time.Second)
+			assert.Contains(t, s.validators[0].describeConditions(), expected)
+		})
+	}
+}
+
+func TestCeremonyDoesNotContinueWithoutACertifiedBlock(t *testing.T) {
+	s := startQuietWorld(t, 9, 24*time.Hour)
+	s.rollBackAfter(3 * time.Second)
+	s.cutOffHost(s.gateways[0], 15*time.Second)
+	s.RunFor(3 * time.Second)
+	tip := s.validators[0].process.replica.Chain().Tip()
+	order := s.proposeRestart()
+	order.BlockView, order.BlockHash = tip.Certificate.Vote.View, protocol.HashValue(&tip.Header)
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	assert.Contains(t, s.validators[0].describeConditions(), "a certified block is missing")
+}
