@@ -214,7 +214,8 @@ func (n *testNode) start(isRestored bool) {
 		NetworkID: testNetworkID, Self: n.id, Application: &n.testChain, Network: n, Executor: n, Log: n,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		GetConsensusKey:       func(*protocol.StakeDocument) *protocol.PrivateKey { return n.key },
-		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored, InstanceID: testInstanceID, Restart: n.restart,
+		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored,
+		InstanceID: testInstanceID, Restart: n.restart,
 	})
 	require.NoError(c.t, err)
 	n.engine, n.wakeAt = engine, 0

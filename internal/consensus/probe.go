@@ -20,6 +20,7 @@ const (
 type probeRound struct {
 	nonce      uint64
 	responders []responderState // By member index.
+	replyViews []uint64         // The view of each reply, by member index.
 	sentAt     time.Time
 	coldSince  time.Time // Zero unless the replies so far satisfy the cold condition.
 }
@@ -30,7 +31,10 @@ func (e *Engine) sendProbe(now time.Time) {
 		if !e.pollDeadline(now, recovery.nextProbeAt) {
 			return
 		}
-		recovery.probe = &probeRound{nonce: e.config.Random.Uint64() | 1, responders: make([]responderState, len(e.epoch.members))}
+		recovery.probe = &probeRound{
+			nonce:      e.config.Random.Uint64() | 1,
+			responders: make([]responderState, len(e.epoch.members)), replyViews: make([]uint64, len(e.epoch.members)),
+		}
 	}
 	probe := recovery.probe
 	if !e.pollDeadline(now, probe.sentAt.Add(e.timing.getGracePeriod())) {
@@ -75,6 +79,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	if probe == nil || reply.Nonce != probe.nonce {
 		return
 	}
+	probe.replyViews[memberIndex] = message.Sender.View
 	switch {
 	case message.Sender.isActiveIn(message.Sender.View):
 		probe.responders[memberIndex] = responderActive
@@ -85,6 +90,18 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 		probe.responders[memberIndex] = responderComplete
 	default:
 		probe.responders[memberIndex] = responderIncomplete
+	}
+}
+
+// discountOldLogs runs before the replies are counted. A signer of the newest finalization whose reply is not from a later view has
+// forgotten its vote, although it does not know yet.
+func (e *Engine) discountOldLogs() {
+	probe, finalization := e.recovery.probe, e.epoch.getCertificate(e.epoch.finalizedView, protocol.VoteFinalize)
+	for index, state := range probe.responders {
+		if state == responderComplete && finalization != nil && finalization.HasSigner(index) &&
+			probe.replyViews[index] <= finalization.Vote.View {
+			probe.responders[index] = responderIncomplete
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		e.config.Application.InquireWitnesses() // If no member has the blocks either, a gateway may.
 		return
 	}
+	e.discountOldLogs()
 	if epoch.isMember() {
 		probe.responders[epoch.selfIndex] = responderIncomplete
 		if e.log.signer.IsComplete {
@@ -81,7 +82,8 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	}
 	isWarm := protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
 	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
-	recovery.lacksCompleteLogs = hasQuorum && !protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake)
+	hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) && !epoch.hasSuccessor
+	recovery.lacksCompleteLogs = hasQuorum && !isWarm && !hasCompleteThird
 	if !isWarm {
 		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
 		if !hasQuorum || recovery.lacksCompleteLogs {

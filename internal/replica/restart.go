@@ -40,8 +40,7 @@ func (a *application) CheckRestart() error {
 		case a.witness.GetCursor(shard) == nil:
 			return fmt.Errorf("it waits for shard %d to prove its cursor in a block that is newer than the order", shard)
 		case isCursorAhead(a.witness.GetCursor(shard), &own, head.Committee.Document.Epoch):
-			return fmt.Errorf("shard %d has accepted a certified block that does not precede the order's; the shard does not continue without it",
-				shard)
+			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
 		}
 	}
 	return nil

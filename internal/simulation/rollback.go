@@ -73,7 +73,8 @@ func (s *shard) injectRollback() {
 		}
 	}
 	isWaiting := func(h *host) bool {
-		return h.process == nil || h.getHeight() < uint64(len(s.history)) || !slices.Contains(h.listConditionCodes(), health.CodeVoteLogsLost)
+		return h.process == nil || h.getHeight() < uint64(len(s.history)) ||
+			!slices.Contains(h.listConditionCodes(), health.CodeVoteLogsLost)
 	}
 	s.runWhen(func() bool {
 		s.checkNothingIsSigned("before the restart ceremony")
