@@ -75,11 +75,12 @@ linters:
         product:
           files:
             - "**/*.go"
-            - "!**/{cmd/nalora-bench,internal/scenario,internal/simulation}/**"
+            - "!**/{cmd/nalora-bench,internal/byzantine,internal/scenario,internal/simulation}/**"
             - "!$test"
           deny:
             - {pkg: github.com/nalora/nalora/internal/scenario, desc: only nalora-bench links the benchmark}
             - {pkg: github.com/nalora/nalora/internal/simulation, desc: only nalora-bench links the simulator}
+            - {pkg: github.com/nalora/nalora/internal/byzantine, desc: only nalora-bench links Byzantine behaviors}
         consensus:
           files: ["**/internal/consensus/**", "!$test"]
           deny:

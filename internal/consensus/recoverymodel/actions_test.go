@@ -13,12 +13,14 @@ const (
 	decide  // Ends the probe round if it is warm or cold. The first such round sets the fence.
 	reprobe // Discards the replies.
 	backUp
-	restart // Its argument is the kind of disk.
+	restart     // Its argument is the kind of disk.
+	signRestart // Its argument is the view of the block that the order names.
 	actionKindCount
 )
 
 var actionNames = [actionKindCount]string{
 	"commit", "finalize", "deliver", "propose", "notarize", "nullify", "reply", "decide", "reprobe", "backUp", "restart",
+	"signRestart",
 }
 
 const (
@@ -40,6 +42,8 @@ func (m *model) getArgumentRange(kind actionKind) (first, count int8) {
 		return 0, closingFlag + lowestParentFlag + 1
 	case notarize:
 		return 0, int8(len(viewVotes{}.proposals))
+	case signRestart:
+		return 0, m.restartView
 	case reply:
 		return 0, m.countValidators()
 	case restart:
@@ -52,7 +56,7 @@ func (m *model) getArgumentRange(kind actionKind) (first, count int8) {
 var actionFunctions = [actionKindCount]func(*model, *state, action) bool{
 	commit: (*model).applyCommit, finalize: (*model).applyFinalize, deliver: (*model).applyDeliver, propose: (*model).applyPropose,
 	notarize: (*model).applyNotarize, nullify: (*model).applyNullify, reply: (*model).applyReply, decide: (*model).applyDecide,
-	reprobe: (*model).applyReprobe, backUp: (*model).applyBackUp, restart: (*model).applyRestart,
+	reprobe: (*model).applyReprobe, backUp: (*model).applyBackUp, restart: (*model).applyRestart, signRestart: (*model).applySignRestart,
 }
 
 // applyAction reports whether a is enabled. A disabled action leaves s unchanged.
@@ -70,7 +74,8 @@ func (m *model) applyAction(s *state, a action) bool {
 // getCurrentView returns the view of the actor, and whether it can sign anything there.
 func (m *model) getCurrentView(s *state, actor int8) (v *validator, view int8, canSign bool) {
 	v = &s.validators[actor]
-	return v, v.highestView + 1, v.highestView < m.viewLimit && m.stakes[v.epoch][actor] > 0 && v.fence != noFence
+	return v, v.highestView + 1, v.highestView < m.viewLimit && m.stakes[v.epoch][actor] > 0 && v.fence != noFence &&
+		m.isViewOpen(v, v.highestView+1)
 }
 
 func (m *model) applyCommit(s *state, a action) bool {
@@ -95,7 +100,8 @@ func (m *model) applyCommit(s *state, a action) bool {
 
 func (m *model) applyFinalize(s *state, a action) bool {
 	v, view := &s.validators[a.actor], a.argument
-	if v.fence == noFence || view <= v.fence || hasBit(v.nullified|v.finalized, view) || m.stakes[v.epoch][a.actor] == 0 {
+	if v.fence == noFence || view <= v.fence || hasBit(v.nullified|v.finalized, view) || m.stakes[v.epoch][a.actor] == 0 ||
+		!m.isViewOpen(v, view) {
 		return false
 	}
 	index := m.findNotarized(s, v.epoch, view)
@@ -114,6 +120,7 @@ func (m *model) applyDeliver(s *state, a action) bool {
 		return false
 	}
 	v.highestView = view
+	v.isLogComplete = v.isLogComplete || (view == m.restartView && hasBit(v.notarized, view))
 	return true
 }
 

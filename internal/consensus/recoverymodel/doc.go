@@ -1,7 +1,8 @@
 // Package recoverymodel is an abstract model of restart recovery on top of stake-weighted Simplex. Its tests search it
 // for forks and stalls, and are the evidence for the safety table of docs/internals/recovery.md.
 //
-// The model holds only votes, certificates, vote logs and probes. The adversary schedules every step, and Byzantine
+// The model holds only votes, certificates, vote logs, probes and the restart ceremony.
+// The adversary schedules every step, and Byzantine
 // validators sign every vote and reply to probes as active in view 0. A crash is a restart followed by any period
 // without a step. Blocks, and certificates below the highest known one, are assumed to be fetchable. The simulator
 // covers what the model leaves out.

@@ -167,6 +167,10 @@ func (r *randomRun) runStep() {
 	others := ^r.quorum | r.restarted
 	actors := drawElement(r.random, r.quorum, r.quorum, others, others, r.restarted, r.drawSet(), allValidators)
 	view := max(1, min(r.viewLimit, highestView+drawElement[int8](r.random, 1, 1, 1, 0, 0, -1)))
+	if r.restartView != 0 && r.random.IntN(6) == 0 {
+		r.runCeremony(actors)
+		return
+	}
 	switch step := r.random.IntN(12); step {
 	case 0, 1:
 		r.applyToSet(actors, deliver, view-1)
@@ -204,7 +208,8 @@ type searchResult struct {
 	maxViewTimeouts                          int // The most that one continuation needed.
 }
 
-// searchRandomly executes runCount runs, and continues every fourth without faults. drawFaults may be nil.
+// searchRandomly executes runCount runs, and continues every fourth without faults, unless they may hold a ceremony.
+// drawFaults may be nil.
 func (m *model) searchRandomly(runCount int, drawFaults func(*model, *rand.Rand)) (result searchResult) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for runNumber := 1; runNumber <= runCount; runNumber++ {
@@ -222,7 +227,7 @@ func (m *model) searchRandomly(runCount int, drawFaults func(*model, *rand.Rand)
 			if result.forkCount++; result.fork == "" {
 				result.fork = m.describeFailure(run.trace, m.findViolation)
 			}
-		} else if runNumber%4 == 0 {
+		} else if runNumber%4 == 0 && m.restartView == 0 {
 			first, second := run.drawSet(), run.drawSet()
 			result.addContinuation(run, first|second)
 		}

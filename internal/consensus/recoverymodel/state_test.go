@@ -30,6 +30,7 @@ const (
 	withoutEchoThreshold
 	withoutLogCompleteness
 	withoutRepeatedProbe
+	withoutHighestBlock
 )
 
 // What a validator's disk holds when it restarts.
@@ -54,6 +55,7 @@ type model struct {
 	restartLimit      int8
 	viewLimit         int8
 	firstProposalView int8
+	restartView       int8 // The view of the restart ceremony in epoch 0, or zero without one.
 	leaderOffset      int
 	startsProbing     bool // All validators begin as at the genesis, instead of recovered.
 
