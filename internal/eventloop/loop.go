@@ -2,7 +2,8 @@
 //
 // Each iteration first runs the posted callbacks and the messages that a vote may be waiting for, and
 // then the other topics until more urgent input arrives. Each peer has its own bounded queue for each topic, and the
-// queues take turns of equal handler time. So a flood blocks only the connection that carries it.
+// queues take turns of equal handler time. So a flood blocks only the connection that carries it. While this shard's
+// nodes have input, all other peers together get a quarter of the time.
 package eventloop
 
 import (
@@ -40,7 +41,10 @@ type Loop struct {
 	callbacks []func(now time.Time) // Each poster bounds its own outstanding callbacks.
 	queues    map[queueKey]*queue
 	// The queues that have messages, in the order of their next turns.
-	urgentTurns, normalTurns []*queue
+	urgentTurns, normalTurns, remoteTurns []*queue
+	// remoteDebt is the time that waiting local input gets before the next turn of a remote peer. Only the loop's
+	// goroutine uses it.
+	remoteDebt time.Duration
 }
 
 // New returns a loop that accepts input at once and processes it during Run.
@@ -109,10 +113,12 @@ func (l *Loop) processUrgentInput(component peer.Component) (hadInput bool, dura
 	l.callbacks, l.urgentTurns = nil, nil
 	l.hasUrgentInput.Store(false)
 	l.mutex.Unlock()
+	startedAt := time.Now()
 	for _, callback := range callbacks {
 		callback(time.Now())
 	}
-	startedAt := time.Now()
+	l.remoteDebt = max(l.remoteDebt-time.Since(startedAt), 0)
+	startedAt = time.Now()
 	for _, next := range turns {
 		l.runTurn(component, next, func() bool { return false })
 	}

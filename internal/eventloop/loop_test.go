@@ -37,10 +37,12 @@ func (c *recordingComponent) Tick(now time.Time) time.Time {
 	return time.Time{}
 }
 
+var localRoute = peer.Route{IsKnown: true}
+
 func newTestLoop() *Loop { return New(slog.New(slog.DiscardHandler), prometheus.NewRegistry()) }
 
 func deliverText(t *testing.T, loop *Loop, topic peer.Topic, text string) {
-	require.NoError(t, loop.Deliver(t.Context(), peer.ID{}, topic, []byte(text)))
+	require.NoError(t, loop.Deliver(t.Context(), peer.ID{}, localRoute, topic, []byte(text)))
 }
 
 // runFor runs loop for duration of the bubble's clock.
@@ -72,32 +74,56 @@ func TestUrgentInputOvertakesQueuedMessages(t *testing.T) {
 func TestFullQueueBlocksOnlyItsPeerAndTopic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := newTestLoop()
-		require.NoError(t, loop.Deliver(t.Context(), peer.ID{}, peer.TopicSync, make([]byte, peer.MaxPayloadBytes)))
+		require.NoError(t, loop.Deliver(t.Context(), peer.ID{}, localRoute, peer.TopicSync, make([]byte, peer.MaxPayloadBytes)))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		require.ErrorIs(t, loop.Deliver(ctx, peer.ID{}, peer.TopicSync, nil), context.DeadlineExceeded)
+		require.ErrorIs(t, loop.Deliver(ctx, peer.ID{}, localRoute, peer.TopicSync, nil), context.DeadlineExceeded)
 		deliverText(t, loop, peer.TopicConsensus, "vote")
-		require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, peer.TopicSync, nil))
+		require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, localRoute, peer.TopicSync, nil))
 		runFor(t, loop, &recordingComponent{}, time.Second)
 		require.Empty(t, loop.queues)
 		deliverText(t, loop, peer.TopicSync, "chunk")
 	})
 }
 
-// Each handler takes the time that its payload names, on the bubble's clock.
+// newSleepingComponent returns a component whose handler takes the time that its payload names, on the bubble's clock.
+func newSleepingComponent() (component *recordingComponent, lastHandledAfter map[string]time.Duration) {
+	startedAt, lastHandledAfter := time.Now(), map[string]time.Duration{}
+	return &recordingComponent{onHandle: func(payload string) error {
+		duration, err := time.ParseDuration(payload)
+		time.Sleep(duration)
+		lastHandledAfter[payload] = time.Since(startedAt)
+		return err
+	}}, lastHandledAfter
+}
+
+func TestRemotePeersTogetherGetAQuarterOfTheTime(t *testing.T) {
+	for _, route := range []peer.Route{{IsKnown: true, IsRelayOnly: true}, {}} {
+		for _, localTopic := range []peer.Topic{peer.TopicConsensus, peer.TopicBatch} {
+			synctest.Test(t, func(t *testing.T) {
+				loop := newTestLoop()
+				component, lastHandledAfter := newSleepingComponent()
+				for index := range 1200 {
+					require.NoError(t, loop.Deliver(t.Context(), peer.ID{1, byte(index % 120)}, route, peer.TopicDirectory, []byte("1ms")))
+					deliverText(t, loop, localTopic, "500us")
+				}
+				require.NoError(t, loop.Deliver(t.Context(), peer.ID{2}, route, peer.TopicDirectory, []byte("1us")))
+				runFor(t, loop, component, time.Minute)
+				require.Less(t, lastHandledAfter["500us"], 810*time.Millisecond, "4/3 of the 600 ms that the local messages take alone")
+				require.Less(t, lastHandledAfter["1us"], 490*time.Millisecond, "one turn of each other remote peer, at a quarter of the time")
+				require.Less(t, lastHandledAfter["1ms"], 1810*time.Millisecond, "the loop is never idle")
+			})
+		}
+	}
+}
+
 func TestFloodOfExpensiveMessagesTakesOnlyItsShare(t *testing.T) {
 	for _, floodTopic := range []peer.Topic{peer.TopicConsensus, peer.TopicRelay} {
 		synctest.Test(t, func(t *testing.T) {
-			loop, component, startedAt := newTestLoop(), &recordingComponent{}, time.Now()
-			lastHandledAfter := map[string]time.Duration{}
-			component.onHandle = func(payload string) error {
-				duration, err := time.ParseDuration(payload)
-				time.Sleep(duration)
-				lastHandledAfter[payload] = time.Since(startedAt)
-				return err
-			}
+			loop := newTestLoop()
+			component, lastHandledAfter := newSleepingComponent()
 			for range 1000 {
-				require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, floodTopic, []byte("4ms")))
+				require.NoError(t, loop.Deliver(t.Context(), peer.ID{1}, localRoute, floodTopic, []byte("4ms")))
 				deliverText(t, loop, peer.TopicBatch, "100us")
 			}
 			deliverText(t, loop, peer.TopicConsensus, "1us")

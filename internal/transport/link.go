@@ -119,13 +119,13 @@ func (l *link) readFrames() error {
 		l.usedAt.Store(now.UnixNano())
 		t.metrics.receivedMessages[topic].Inc()
 		t.metrics.receivedBytes[topic].Add(float64(length))
-		isPermitted := topic == peer.TopicDirectory || t.getRoute(l.key.id).Permits(topic, length)
-		if !isPermitted {
+		route := t.getRoute(l.key.id)
+		if topic != peer.TopicDirectory && !route.Permits(topic, length) {
 			t.errorLog.Do(func() {
 				t.config.Logger.Warn("message dropped", "peer", l.key.id, "topic", topic.String(), "error", ErrUnknownPeer)
 			})
 		} else if !t.combineFaultRules(now, &l.remote).DropInbound {
-			if err := t.config.Deliver(l.ctx, l.key.id, topic, payload); err != nil {
+			if err := t.config.Deliver(l.ctx, l.key.id, route, topic, payload); err != nil {
 				return err
 			}
 		}
