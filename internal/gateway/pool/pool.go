@@ -18,6 +18,8 @@ const (
 	slotBytes = 512
 	// maxVariants bounds the distinct transactions with one identity.
 	maxVariants = 16
+	// maxDeferredEntries bounds the transactions of one request that are verified despite a provisional refusal.
+	maxDeferredEntries = verifierJobEntries
 	// maxAttempts bounds how often the shard may skip a transaction that the gateway's state accepts.
 	maxAttempts           = 3
 	latencySampleInterval = 8
@@ -70,7 +72,7 @@ func newIdentity(sender *protocol.Address, paymentKey protocol.PaymentKey, nonce
 
 type poolEntry struct {
 	transaction  *protocol.Transaction
-	sender       *senderQueue
+	sender       *senderQueue // Nil while the entry is deferred.
 	nextInQueue  *poolEntry
 	nextVariant  *poolEntry // With the same identity.
 	batch        *batch
@@ -145,13 +147,17 @@ func New(now time.Time, config Config) *Pool {
 // signatures need not be valid. Each gets one outcome in target.
 func (p *Pool) Add(now time.Time, target *subscription.Subscription, transactions []*protocol.Transaction) {
 	reserved := make([]*poolEntry, 0, len(transactions))
-	capacity := max(minCapacity, capacityWindows*p.window.limit)
+	deferredCount := 0
 	for index, transaction := range transactions {
 		if transaction == nil {
 			continue
 		}
 		waiter := subscription.Waiter{Subscription: target, Index: uint32(index)}
-		entry, err := p.reserveEntry(transaction, waiter, capacity)
+		entry, isProvisional, err := p.reserveEntry(transaction, waiter, false)
+		if isProvisional && deferredCount < maxDeferredEntries {
+			entry, err = p.deferEntry(transaction, waiter), nil
+			deferredCount++
+		}
 		if err != nil {
 			p.config.Publisher.Stage(waiter, subscription.Outcome{Err: err})
 		} else if entry != nil {
@@ -164,39 +170,44 @@ func (p *Pool) Add(now time.Time, target *subscription.Subscription, transaction
 	}
 }
 
-// reserveEntry returns nil without an error if the pool already has transaction.
-func (p *Pool) reserveEntry(transaction *protocol.Transaction, waiter subscription.Waiter, capacity int) (*poolEntry, error) {
+// reserveEntry returns nil without an error if the pool already has transaction. A refusal is provisional if unverified
+// entries cause it, which anyone can send in the sender's name. They do not count if isVerified is set.
+func (p *Pool) reserveEntry(
+	transaction *protocol.Transaction, waiter subscription.Waiter, isVerified bool,
+) (_ *poolEntry, isProvisional bool, _ error) {
 	key := newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)
-	firstVariant, variantCount := p.entries[key], 0
+	firstVariant, variantCount, verifiedCount := p.entries[key], 0, 0
 	for entry := firstVariant; entry != nil; entry = entry.nextVariant {
 		if entry.transaction.ID == transaction.ID {
 			entry.addWaiter(waiter)
 			p.releaseWaitersIfUndelivered(entry)
-			return nil, nil
+			return nil, false, nil
 		}
-		variantCount++
+		if variantCount++; entry.isVerified {
+			verifiedCount++
+		}
 	}
 	if err := p.config.CheckTransaction(transaction); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if variantCount >= maxVariants {
-		return nil, ErrVariantLimit
+	freeSlots := max(minCapacity, capacityWindows*p.window.limit) - p.slotCount
+	if verifiedCount >= maxVariants || (variantCount >= maxVariants && !isVerified) {
+		return nil, verifiedCount < maxVariants && freeSlots > 0, ErrVariantLimit
 	}
-	freeSlots := capacity - p.slotCount
 	if freeSlots <= 0 {
-		return nil, ErrFull
+		return nil, false, ErrFull
 	}
 	// A sender may hold no more than what is free. So n busy senders get equal shares, and leave
 	// 1/(n+1) of the pool to all others.
 	sender := p.queue.getSender(key.sender)
-	if sender.slotCount >= freeSlots {
-		return nil, ErrSenderLimit
+	if sender.verifiedSlotCount >= freeSlots || (sender.slotCount >= freeSlots && !isVerified) {
+		return nil, sender.verifiedSlotCount < freeSlots && sender.newestRequest != waiter.Subscription, ErrSenderLimit
 	}
 	entry := &poolEntry{transaction: transaction, sender: sender, nextVariant: firstVariant, firstWaiter: [1]subscription.Waiter{waiter}}
-	entry.waiters, p.entries[key] = entry.firstWaiter[:], entry
+	entry.waiters, p.entries[key], sender.newestRequest = entry.firstWaiter[:], entry, waiter.Subscription
 	sender.slotCount += entry.countSlots()
 	p.slotCount += entry.countSlots()
-	return entry, nil
+	return entry, false, nil
 }
 
 // ResolveReceipt answers the transactions whose nonce or payment key the receipt at receiptIndex of block has used.
@@ -254,6 +265,9 @@ func (p *Pool) removeEntry(entry *poolEntry, outcome subscription.Outcome) {
 	}
 	p.slotCount -= entry.countSlots()
 	entry.sender.slotCount -= entry.countSlots()
+	if entry.isVerified {
+		entry.sender.verifiedSlotCount -= entry.countSlots()
+	}
 	p.queue.releaseSender(entry.sender)
 }
 

@@ -1,14 +1,18 @@
 package pool
 
+import "github.com/nalora/nalora/internal/gateway/subscription"
+
 // senderQuantum is the number of transactions that a sender contributes per turn.
 const senderQuantum = 8
 
 // senderQueue exists while its sender has entries in the pool.
 type senderQueue struct {
-	key         [20]byte
-	slotCount   int
-	first, last *poolEntry   // The entries that wait for a batch.
-	next        *senderQueue // In the rotation.
+	key               [20]byte
+	slotCount         int
+	verifiedSlotCount int
+	newestRequest     *subscription.Subscription // The last one that reserved an entry.
+	first, last       *poolEntry                 // The entries that wait for a batch.
+	next              *senderQueue               // In the rotation.
 }
 
 // fairQueue serves the senders that have waiting entries in round-robin order.

@@ -76,3 +76,34 @@ func TestKeyThatWasRevokedAfterAdmissionGetsNoOtherReceipt(t *testing.T) {
 	f.commitBlock(1)
 	require.Equal(t, []subscription.Outcome{{Err: ErrConsumed}}, revoked.TakeOutcomes())
 }
+
+// Anyone can name a sender and guess its nonce, and a forgery holds its reservation until its signature is checked.
+func TestForgeriesDoNotUseUpTheLimitsOfTheirSender(t *testing.T) {
+	for name, test := range map[string]struct{ forgeryCount, nonceStep int }{"variants": {maxVariants, 0}, "share": {minCapacity / 2, 1}} {
+		t.Run(name, func(t *testing.T) {
+			f, forgeries := newFixture(t), make([]*protocol.Transaction, test.forgeryCount)
+			for index := range forgeries {
+				content := newContent(1, uint64(1+index*test.nonceStep))
+				content.Key, content.Amount = signingKey.PublicKey(), uint64(2+index)
+				forgeries[index] = content.AttachSignature(protocol.Signature{})
+			}
+			f.submit(forgeries...)
+			target := f.submit(newContent(1, 1).Sign(signingKey))
+			f.advanceTime(0)
+			require.Equal(t, []subscription.Outcome{{Block: f.commitBlock(1)}}, target.TakeOutcomes())
+			require.Zero(t, f.GetStats().Size)
+			require.Empty(t, f.queue.senders)
+		})
+	}
+}
+
+func TestVerifiedVariantsStayWithinTheirLimit(t *testing.T) {
+	f, signings := newFixture(t), make([]*protocol.Transaction, maxVariants+1)
+	for index := range signings {
+		signings[index] = f.signPayment(1, time.Duration(index+1)*time.Hour, signingKey)
+	}
+	target := f.submit(signings...)
+	f.advanceTime(0)
+	require.Equal(t, []subscription.Outcome{{Index: maxVariants, Err: ErrVariantLimit}}, target.TakeOutcomes())
+	require.Equal(t, maxVariants, f.GetStats().Size)
+}

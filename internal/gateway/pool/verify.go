@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/gateway/subscription"
@@ -47,16 +48,43 @@ func (p *Pool) takeVerifierJob() (job []*poolEntry) {
 	return job
 }
 
-func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
-	for _, index := range invalidIndexes {
-		p.removeEntry(job[index], subscription.Outcome{Err: protocol.ErrInvalidSignature})
+// deferEntry returns an entry that holds only space. It is reserved for its sender once its signature is checked.
+func (p *Pool) deferEntry(transaction *protocol.Transaction, waiter subscription.Waiter) *poolEntry {
+	entry := &poolEntry{transaction: transaction, firstWaiter: [1]subscription.Waiter{waiter}}
+	p.slotCount += entry.countSlots()
+	return entry
+}
+
+// reserveDeferred returns the entry that replaces deferred, or nil if its waiter has an outcome or another entry.
+func (p *Pool) reserveDeferred(deferred *poolEntry, isValid bool) (entry *poolEntry) {
+	p.slotCount -= deferred.countSlots()
+	waiter, err := deferred.firstWaiter[0], protocol.ErrInvalidSignature
+	if isValid {
+		entry, _, err = p.reserveEntry(deferred.transaction, waiter, true)
 	}
-	for _, entry := range job {
-		if entry.isConsumed {
+	if err != nil {
+		p.config.Publisher.Stage(waiter, subscription.Outcome{Err: err})
+	} else if entry != nil {
+		entry.admittedAt = deferred.admittedAt
+	}
+	return entry
+}
+
+// queueVerified applies the ascending invalidIndexes of job.
+func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
+	for index, entry := range job {
+		_, isInvalid := slices.BinarySearch(invalidIndexes, index)
+		switch {
+		case entry.sender == nil:
+			entry = p.reserveDeferred(entry, !isInvalid)
+		case isInvalid:
+			p.removeEntry(entry, subscription.Outcome{Err: protocol.ErrInvalidSignature})
+		case entry.isConsumed:
 			p.removeEntry(entry, subscription.Outcome{Err: ErrConsumed})
 		}
-		if !entry.isRemoved {
+		if entry != nil && !entry.isRemoved {
 			entry.isVerified = true
+			entry.sender.verifiedSlotCount += entry.countSlots()
 			if entry.isActive = !p.hasActiveVariant(entry); entry.isActive {
 				p.queue.pushEntry(entry)
 			}
