@@ -96,6 +96,23 @@ func TestSelectStartsWithTheGatewayThatHasWaitedLongest(t *testing.T) {
 	require.Equal(t, secondIDs, f.selectBatches(MaxBatchCost))
 }
 
+// A rotation may have a single honest proposal, so a gateway that is left out of it waits for another rotation.
+func TestFullBatchesOfOtherGatewaysKeepNoSmallBatchOutOfAProposal(t *testing.T) {
+	for _, costLimit := range []int{MaxBatchCost, MaxProposalCost / 2, MaxProposalCost} {
+		f := newFixture()
+		for gateway := range byte(MaxProposalCost / MaxBatchCost) {
+			f.addBatches(t, gateway, 1, MaxBatchCost)
+		}
+		smallIDs := f.addBatches(t, 9, 10, 1)
+		f.verifyAll()
+		selected := f.selectBatches(costLimit)
+		require.Subset(t, selected, smallIDs)
+		_, cost, err := f.Resolve(selected)
+		require.NoError(t, err)
+		require.Less(t, cost, costLimit+MaxBatchCost)
+	}
+}
+
 func TestSmallestProposalNamesFewBytes(t *testing.T) {
 	f := newFixture()
 	large := protocol.TransactionContent{Payload: make([]byte, protocol.MaxPayloadBytes)}.Sign(senderKey)

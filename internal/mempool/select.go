@@ -27,9 +27,21 @@ type selectionCursor struct {
 	selectedCost int
 }
 
-// Select returns the IDs of verified batches for a proposal. Their cost is at most costLimit, which must be
-// from MaxBatchCost to MaxProposalCost. It takes each gateway's batches in order, and always from the gateway that has
-// the least cost in the proposal. The gateway that has waited longest is first. It adds the IDs to excludedIDs.
+// getNextCost returns the gateway's cost in the proposal with its next batch.
+func (c *selectionCursor) getNextCost() int { return c.selectedCost + c.entries[0].getCost() }
+
+// dropExcluded passes the batches in excludedIDs, and reports whether no verified batch is next.
+func (c *selectionCursor) dropExcluded(excludedIDs map[protocol.Hash]bool) (isFinished bool) {
+	for len(c.entries) > 0 && excludedIDs[c.entries[0].id] {
+		c.entries = c.entries[1:]
+	}
+	return len(c.entries) == 0 || c.entries[0].state != stateValid
+}
+
+// Select returns the IDs of verified batches for a proposal, and adds them to excludedIDs. It takes each gateway's batches
+// in order: one of the gateway that has waited longest, and then always the one that leaves its gateway with the least cost.
+// costLimit must be from MaxBatchCost to MaxProposalCost. The first batch can fill it, so a gateway's equal share of
+// MaxBatchCost is taken even beyond it.
 func (p *Pool) Select(now time.Time, excludedIDs map[protocol.Hash]bool, costLimit int) (ids []protocol.Hash) {
 	gateways, cost := p.listGateways(), 0
 	slices.SortStableFunc(gateways, func(first, second *source) int {
@@ -41,21 +53,26 @@ func (p *Pool) Select(now time.Time, excludedIDs map[protocol.Hash]bool, costLim
 			cursors = append(cursors, &selectionCursor{entries: queue.entries})
 		}
 	}
-	for len(cursors) > 0 {
-		cursor := slices.MinFunc(cursors, func(first, second *selectionCursor) int { return first.selectedCost - second.selectedCost })
-		for len(cursor.entries) > 0 && excludedIDs[cursor.entries[0].id] {
-			cursor.entries = cursor.entries[1:]
+	for {
+		cursors = slices.DeleteFunc(cursors, func(cursor *selectionCursor) bool {
+			if cursor.dropExcluded(excludedIDs) {
+				return true
+			}
+			totalCost := cost + cursor.entries[0].getCost()
+			return totalCost > MaxProposalCost || (totalCost > costLimit && cursor.getNextCost() > MaxBatchCost/len(gateways))
+		})
+		if len(cursors) == 0 {
+			return ids
 		}
-		if len(cursor.entries) == 0 || cursor.entries[0].state != stateValid || cost+cursor.entries[0].getCost() > costLimit {
-			cursors = slices.DeleteFunc(cursors, func(other *selectionCursor) bool { return other == cursor })
-			continue
+		cursor := cursors[0]
+		if len(ids) > 0 {
+			cursor = slices.MinFunc(cursors, func(first, second *selectionCursor) int { return first.getNextCost() - second.getNextCost() })
 		}
 		next := cursor.entries[0]
 		ids, excludedIDs[next.id] = append(ids, next.id), true
 		cost += next.getCost()
 		cursor.selectedCost += next.getCost()
 	}
-	return ids
 }
 
 // CountBatchTransactions returns the number of transactions in a result of Select.
