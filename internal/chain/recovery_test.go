@@ -148,7 +148,7 @@ type rawRecord []byte
 
 func (r rawRecord) Code(c *codec.Codec) { c.Fixed(r) }
 
-// raiseVersions rewrites the segments in directory, at the same positions, with version 2 of tag.
+// raiseVersions rewrites the segments in directory, at the same positions, with version 3 of tag.
 func raiseVersions(t *testing.T, fileSystem vfs.FS, directory, tag string) {
 	records := map[store.Position][]byte{}
 	_, err := store.OpenSegments(fileSystem, directory, math.MaxUint64, 0, func(position store.Position, record []byte) error {
