@@ -85,8 +85,7 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 		outboxes: slices.Clone(c.view.Load().outboxes),
 	}
 	if version.Header.IsClosing() {
-		record := epochRecord{protocol.EpochChange{Closing: *next.tip, Next: *version.Committee}, *version.BuildChannelTable()}
-		if err := c.storeEpoch(&record, &c.documents); err != nil {
+		if err := c.storeEpoch(next.buildEpochRecord(), &c.documents); err != nil {
 			return nil, err
 		}
 	}
@@ -106,6 +105,11 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 	c.prunePending()
 	c.view.Store(next)
 	return results, nil
+}
+
+// buildEpochRecord requires that the tip is a closing block.
+func (v *view) buildEpochRecord() *epochRecord {
+	return &epochRecord{protocol.EpochChange{Closing: *v.tip, Next: *v.version.Committee}, *v.version.BuildChannelTable()}
 }
 
 // storeEpoch stores a verified record, and extends documents by the document that it names.

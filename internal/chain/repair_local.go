@@ -86,6 +86,12 @@ func (c *Chain) recomputeRecord(id RecordID) error {
 			c.getTable(id).Put(id.getIndex(), node)
 		}
 		return err
+	case kindEpoch:
+		// While the closing block is the tip, no peer may have the record yet, and a snapshot needs it.
+		if current := c.view.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == id.getIndex() {
+			return c.appendEpochRecord(current.buildEpochRecord())
+		}
+		return ErrUnavailable
 	case kindBlock:
 		return c.salvageBlock(id.getIndex())
 	default: // isCheckpointDue replaces a checkpoint.

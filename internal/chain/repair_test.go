@@ -135,6 +135,22 @@ func TestScrubberRecomputesTablesWithoutPeers(t *testing.T) {
 	node.RequireHistory()
 }
 
+func TestOnlyHolderOfClosingBlockServesSnapshotAfterLosingItsEpochRecord(t *testing.T) {
+	reference := buildReference(t, 0, 1)
+	reference.CloseEpoch()
+	holder := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
+	holder.AdvanceToTip()
+	require.NoError(t, holder.Close())
+	holder = holder.LosePower()
+	storetest.FlipBit(t, holder.Disk, storetest.ListFiles(t, holder.Disk, dataDirectory+"/epochs")[0], 40)
+	receiver := chaintest.NewNode(t, reference, chain.Config{})
+	repairFrom(t, holder, receiver, keepCopies)
+	require.Equal(t, store.Health{RepairedRecords: 1}, holder.GetHealth())
+	require.NoError(t, restoreFrom(t, receiver, holder))
+	require.Equal(t, holder.GetHeight(), receiver.GetHeight())
+	receiver.RequireEpochs()
+}
+
 func TestRestartUsesFallbackCheckpointAndThenGenesis(t *testing.T) {
 	var replayed []uint64
 	original := chaintest.NewNode(t, buildReference(t, 2, 1), chain.Config{
