@@ -125,3 +125,14 @@ groups:
         labels: {severity: none}
         annotations:
           summary: "This alert always fires; its absence means that Prometheus or its host is down"
+      - alert: NaloraDataLost
+        expr: nalora_storage_missing_records > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No reachable node has a copy of data that {{ $labels.instance }} has lost"
+      - alert: NaloraDiskUnreliable
+        expr: increase(nalora_storage_repaired_records_total[1h]) > 0 or increase(nalora_storage_failed_writes_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} damaged a record or failed a write in the last hour"

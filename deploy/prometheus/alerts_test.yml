@@ -232,3 +232,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: none}
             exp_annotations: {summary: "This alert always fires; its absence means that Prometheus or its host is down"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_storage_missing_records{instance="failing"}', values: 2+0x30}
+      - {series: 'nalora_storage_missing_records{instance="healthy"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraDataLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations: {summary: "No reachable node has a copy of data that failing has lost"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_storage_repaired_records_total{instance="failing"}', values: 0+0x9 1+0x20}
+      - {series: 'nalora_storage_repaired_records_total{instance="healthy"}', values: 3+0x30}
+      - {series: 'nalora_storage_failed_writes_total{instance="healthy"}', values: 0+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraDiskUnreliable
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing}
+            exp_annotations: {summary: "The disk of failing damaged a record or failed a write in the last hour"}
