@@ -22,6 +22,8 @@ type Content struct {
 	// BlockView and BlockHash name the highest notarized block. View 0 names the block before the epoch.
 	BlockView uint64        `json:"block_view"`
 	BlockHash protocol.Hash `json:"block_hash"`
+	// StalledShards need a restart too, so they can prove no cursor that is newer than the order. Their newest one counts instead.
+	StalledShards []protocol.ShardID `json:"stalled_shards,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -33,6 +35,7 @@ func (o *Content) Code(c *codec.Codec) {
 	o.IssuedAt.Code(c)
 	c.Varint(&o.BlockView)
 	o.BlockHash.Code(c)
+	codec.List(c, &o.StalledShards, protocol.MaxShards, (*protocol.ShardID).Code)
 }
 
 // Order is a Content with the union's approvals. Its JSON form is the file that signers and operators pass on.

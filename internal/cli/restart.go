@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,6 +42,9 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 	var text strings.Builder
 	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n  continue epoch %d after block %s of view %d",
 		order.Shard, order.Network, order.IssuedAt.Time().Format(time.RFC3339), order.Epoch, order.BlockHash, order.BlockView)
+	for _, shard := range order.StalledShards {
+		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)
+	}
 	for _, approval := range order.Approvals {
 		fmt.Fprintf(&text, "\nApproved by %s", approval.Key)
 	}
@@ -49,6 +53,7 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 
 func newProposeRestartCommand() *cobra.Command {
 	var outputPath string
+	var stalledShards []protocol.ShardID
 	command := setNodeAction(&cobra.Command{
 		Use: "propose-restart", Short: "Write the order that restarts a shard whose vote logs are lost",
 		Long: "It names the highest notarized block of the running validator. The union approves it with 'nalora union approve-restart', " +
@@ -68,10 +73,16 @@ func newProposeRestartCommand() *cobra.Command {
 		}
 		return saveRestartOrder(command, outputPath, &ceremony.Order{Content: ceremony.Content{
 			Network: status.Network, Shard: status.Shard, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(time.Now()),
-			BlockView: status.NotarizedView, BlockHash: status.NotarizedHash,
+			BlockView: status.NotarizedView, BlockHash: status.NotarizedHash, StalledShards: stalledShards,
 		}})
 	})
 	command.Flags().StringVar(&outputPath, "output", "restart.json", "write the order to this `file`")
+	command.Flags().Func("stalled-shard", "another `shard` that needs a restart too, so its newest cursor suffices; repeatable",
+		func(text string) error {
+			shard, err := strconv.ParseUint(text, 10, 16)
+			stalledShards = append(stalledShards, protocol.ShardID(shard))
+			return err
+		})
 	return command
 }
 

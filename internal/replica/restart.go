@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/protocol"
@@ -19,12 +20,18 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	case order.IssuedAt <= 0 || order.IssuedAt > protocol.MaxBlockTime:
 		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(protocol.MaxBlockTime))
 	}
-	r.witness.RequireCursors(order.IssuedAt)
+	cursorsSince := make([]protocol.Timestamp, len(r.chain.GetCommitted().Channels))
+	for shard := range cursorsSince {
+		if !slices.Contains(order.StalledShards, protocol.ShardID(shard)) {
+			cursorsSince[shard] = order.IssuedAt
+		}
+	}
+	r.witness.RequireCursors(cursorsSince)
 	return &consensus.Restart{Epoch: order.Epoch, View: uint64(order.IssuedAt), BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
 
 // CheckRestart implements consensus.Application. It requires the union's approvals, and from every other shard a cursor that is
-// newer than the order and within the order's block.
+// within the order's block.
 func (a *application) CheckRestart() error {
 	order := a.config.RestartOrder
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
@@ -39,6 +46,8 @@ func (a *application) CheckRestart() error {
 		case shard == head.Header.Shard:
 		case a.witness.GetCursor(shard) == nil:
 			return fmt.Errorf("it waits for shard %d to prove its cursor in a block that is newer than the order", shard)
+		case own.Inbox.Size > a.witness.GetCursor(shard).Outbox.Size:
+			return fmt.Errorf("it waits for shard %d, which lacks a block whose transfers this shard has credited", shard)
 		case isCursorAhead(a.witness.GetCursor(shard), &own, head.Committee.Document.Epoch):
 			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/ceremony"
+	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/witness"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -91,4 +93,50 @@ func TestCeremonyDoesNotContinueWithoutACertifiedBlock(t *testing.T) {
 	s.restartWithOrder(order, s.validators...)
 	s.requireNoVotes(t, 5*time.Second)
 	assert.Contains(t, s.validators[0].describeConditions(), "a certified block is missing")
+}
+
+func TestTwoShardsThatHaveLostTheirLogsRestartInTurn(t *testing.T) {
+	s := startQuietWorld(t, 10, 2*time.Second)
+	for _, stalled := range s.shards {
+		for _, h := range stalled.validators {
+			h.restartProcess(time.Millisecond)
+			h.disk.needsRestoredFlag = true
+		}
+	}
+	s.requireNoVotes(t, 3*time.Second)
+	for index, stalledShards := range [][]protocol.ShardID{{1}, nil} {
+		restarted := s.shards[index]
+		order, height := restarted.proposeRestart(), len(restarted.history)
+		order.StalledShards = stalledShards
+		order.Approve(s.unionKey)
+		restarted.restartWithOrder(order, restarted.validators...)
+		s.RunFor(4 * time.Second)
+		require.Nil(t, s.violation)
+		require.Greater(t, len(restarted.history), height)
+	}
+}
+
+func TestForkedShardContinuesOnTheBranchThatTheUnionKeeps(t *testing.T) {
+	s := startQuietWorld(t, 11, 24*time.Hour)
+	gateway := s.gateways[0]
+	s.rollBackAfter(3 * time.Second)
+	s.cutOffHost(gateway, 4*time.Second)
+	s.injectIsolation(8 * time.Second)
+	s.RunFor(8 * time.Second)
+	require.Equal(t, []health.Code{health.CodeFork}, gateway.listConditionCodes())
+	keptHeight := gateway.getHeight()
+	for _, h := range s.validators {
+		h.restartProcess(time.Second)
+		h.loseDisk(diskEmpty)
+	}
+	gateway.killProcess()
+	require.NoError(t, gateway.disk.memory.RemoveAll(signerDirectory+"/"+witness.EvidenceFileName))
+	gateway.startProcess()
+	s.RunFor(5 * time.Second)
+	order := s.proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(4 * time.Second)
+	assert.Greater(t, gateway.getHeight(), keptHeight)
+	assert.Empty(t, s.validators[0].listConditionCodes())
 }

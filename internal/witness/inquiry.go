@@ -22,9 +22,7 @@ type inquiry struct {
 	remoteCounts []int     // The number of responders, by shard.
 	attemptCount int
 	sendAt       time.Time
-	// cursorsSince is the earliest block time of a cursor that counts, or zero if no cursors are needed.
-	cursorsSince protocol.Timestamp
-	cursors      []*protocol.Channel // By shard; verified.
+	cursors      []*Cursor // The highest verified one, by shard.
 }
 
 // Inquire starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
@@ -34,21 +32,10 @@ func (w *Witness) Inquire() (isComplete bool) {
 	if epoch := w.getDocument().Epoch; !i.isStarted || i.epoch != epoch {
 		*i = inquiry{
 			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(w.credited)),
-			cursorsSince: i.cursorsSince, cursors: make([]*protocol.Channel, len(w.credited)),
+			cursors: make([]*Cursor, len(w.credited)),
 		}
 	}
 	return len(w.listAwaitedPeers()) == 0
-}
-
-// RequireCursors makes the inquiry go on until each other shard has proved its channel at a block time of since or later.
-func (w *Witness) RequireCursors(since protocol.Timestamp) { w.inquiry.cursorsSince = since }
-
-// GetCursor returns the proved record that shard keeps of its channel with this shard, or nil. See RequireCursors.
-func (w *Witness) GetCursor(shard protocol.ShardID) *protocol.Channel {
-	if !w.inquiry.isStarted {
-		return nil
-	}
-	return w.inquiry.cursors[shard]
 }
 
 // listAwaitedPeers returns the recipients of the next attempt.
@@ -58,12 +45,13 @@ func (w *Witness) listAwaitedPeers() []peer.ID {
 	awaited := slices.DeleteFunc(slices.Clone(w.config.Directory.ListFollowers()), hasResponded)
 	selfIndex := max(0, slices.Index(w.config.Chain.GetCommitted().Committee.Directory.NodeKeys, w.config.Self))
 	for index, responseCount := range i.remoteCounts {
-		members := w.config.Directory.GetCommittee(protocol.ShardID(index)).Directory.NodeKeys
-		needsCursor := i.cursorsSince != 0 && i.cursors[index] == nil
-		if protocol.ShardID(index) == w.shard || (responseCount >= min(responsesPerShard, len(members)) && !needsCursor) {
+		shard := protocol.ShardID(index)
+		members, requiredCount := w.config.Directory.GetCommittee(shard).Directory.NodeKeys, w.countRequiredResponses(shard)
+		needsCursor := w.cursorsSince != nil && i.cursors[shard] == nil
+		if shard == w.shard || (responseCount >= requiredCount && !needsCursor) {
 			continue
 		}
-		for offset := range min(responsesPerShard, len(members)) {
+		for offset := range requiredCount {
 			awaited = append(awaited, members[((selfIndex+i.attemptCount)*responsesPerShard+offset)%len(members)])
 		}
 	}
@@ -117,21 +105,5 @@ func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	}
 	i.responders = append(i.responders, from)
 	i.remoteCounts[shard]++
-	return nil
-}
-
-func (w *Witness) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
-	i, document := &w.inquiry, &w.config.Directory.GetCommittee(shard).Document
-	if i.cursorsSince == 0 || cursor == nil || shard == w.shard || i.cursors[shard] != nil ||
-		cursor.Tip.Header.Time < i.cursorsSince || cursor.Tip.Header.Epoch != document.Epoch {
-		return nil
-	}
-	if err := cursor.Channel.Verify(&cursor.Tip.Header, w.shard); err != nil {
-		return err
-	}
-	if err := cursor.Tip.Verify(w.network, document); err != nil {
-		return err
-	}
-	i.cursors[shard] = &cursor.Channel.Channel
 	return nil
 }

@@ -54,10 +54,11 @@ type Witness struct {
 	shard   protocol.ShardID
 	network protocol.NetworkID
 
-	credited  creditedHeaders
-	inquiry   inquiry
-	busyPeers map[peer.ID]bool // Their previous message is still in progress.
-	offenders fetch.Penalties
+	credited     creditedHeaders
+	inquiry      inquiry
+	cursorsSince []protocol.Timestamp // See RequireCursors. It is nil if no cursors are needed.
+	busyPeers    map[peer.ID]bool     // Their previous message is still in progress.
+	offenders    fetch.Penalties
 	// aheadHeader is the highest verified header that the tip has yet to reach, or nil.
 	aheadHeader *protocol.CertifiedHeader
 	exchangeAt  time.Time
