@@ -1,0 +1,41 @@
+# Blocks in the vote log
+
+## Problem
+
+When every validator lost `data/` while the gateways held the chain, the shard often stalled for good. The vote logs named a notarized block that no gateway had received, and the next proposal had to extend it.
+The simulator later showed the same stall when bit rot hit the one notarized block on every disk.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Log only the header and the batch IDs, and ask the gateways for the batches | No second copy, but gateways hold batches only in memory, and a faulty one need not return them. One restart would make the stall permanent again. |
+| Only the leader logs its block | The shard would then need that one validator, not a quorum. |
+| Hard-link the block log into `signer/` | It does not survive the loss of the disk. |
+| A separate block file in `signer/` | One more fsync per block. |
+| Put the block into the vote's own record, and stop syncing the block log before a vote | Chosen. |
+
+So we did not avoid the second copy, but it replaces an fsync: two per block instead of three. The vote log is now the write-ahead log of the block log, which is synced once a second, before each rewrite of the vote log,
+and before a vote whose parent was fetched. Encoding runs off the loop. A rewrite copies the 16 newest blocks, and comes after 8 times their size, so a validator writes each block about 2.1 times instead of once.
+
+## Measurements
+
+4 validators, 1 gateway, 5,000 transfers/s for 10 s, no injected delay, on a shared and overloaded machine. The runs alternated. "Before" is the same commit without the block in the vote's record.
+
+| | p50 (ms) | p99 (ms) | Validator CPU (µs per transfer) | Peak memory (MiB) |
+| --- | --- | --- | --- | --- |
+| Before | 46.5, 56.5, 59.7 | 83, 110, 150 | 34.3, 32.3, 34.0 | 60, 62, 61 |
+| After | 39.9, 51.8, 39.5 | 66, 112, 64 | 33.5, 30.3, 35.8 | 67, 70, 66 |
+
+The CPU cost is within the noise, and latency is no worse. We did not measure at a shard's capacity, or on a disk whose bandwidth is the limit.
+
+With real processes, 4 validators were killed under light load, lost `data/` and were started again, 100 times in a row. All were ready again each time, after 0.23 to 1.15 s (median 0.50 s), including the download of a small chain.
+
+## Wrong guess
+
+We thought that the blocks alone would do, since gateways already offer their chain to a validator that is behind. In the simulator one trial still missed its 3 s: the gateway served a snapshot that it had kept from the previous trial, and its next offer came only
+when its polls happened to reach that validator. A validator whose log is ahead of its chain now asks its gateways as [witnesses](witnesses.md), and keeps requesting blocks from those that are ahead.
+
+## Limit
+
+If every gateway is more than 16 blocks behind just after a rewrite, the blocks between are lost, and the shard does not continue.
