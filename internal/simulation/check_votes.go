@@ -30,8 +30,9 @@ type signedVote struct {
 }
 
 type voteHistory struct {
-	votes        map[viewKey][]*signedVote
-	lastObserved *byte // Identifies a payload that goes to several peers.
+	votes           map[viewKey][]*signedVote
+	newestNotarized viewKey
+	lastObserved    *byte // Identifies a payload that goes to several peers.
 }
 
 func newVoteHistory() voteHistory {
@@ -63,6 +64,11 @@ func (p *process) observeMessage(payload []byte) {
 	requireSuccess(codec.Decode(payload, &message))
 	for _, certificate := range message.Certificates {
 		s.checkThreshold(h, certificate)
+		if key := (viewKey{certificate.Vote.Epoch, certificate.Vote.View}); certificate.Vote.Kind == protocol.VoteNotarize &&
+			compareViews(key, s.votes.newestNotarized) > 0 {
+			s.votes.newestNotarized = key
+			p.injectNotarizationFault()
+		}
 		for memberIndex := range certificate.ListSignatures() {
 			s.votes.addSigner(certificate.Vote, memberIndex)
 		}

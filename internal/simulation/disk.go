@@ -16,6 +16,8 @@ import (
 	"github.com/nalora/nalora/internal/store"
 )
 
+const voteLogDirectory = signerDirectory + "/" + consensus.LogFileName
+
 var errProcessDead = errors.New("the process has been killed")
 
 // disk is a host's file system and its faults.
@@ -45,7 +47,7 @@ func (h *host) installSigner(hasCompleteLog bool) {
 	h.disk.memory, h.disk.isIntact = vfs.NewCrashableMem(), hasCompleteLog
 	requireSuccess(keys.CreateSigner(h.disk.memory, signerDirectory, h.nodeKey, h.consensusKey))
 	if hasCompleteLog {
-		log, _, err := store.OpenLog(h.disk.memory, signerDirectory+"/"+consensus.LogFileName)
+		log, _, err := store.OpenLog(h.disk.memory, voteLogDirectory)
 		requireSuccess(err)
 		requireSuccess(errors.Join(log.Rewrite([][]byte{consensus.EncodeGenesisRecord()}), log.Close()))
 	}
@@ -148,6 +150,7 @@ type diskLoss string
 const (
 	diskEmpty     diskLoss = "empty"
 	diskEmptyData diskLoss = "empty_data" // The signer directory stays.
+	diskEmptyLog  diskLoss = "empty_log"  // Only the vote log is lost.
 	diskRestored  diskLoss = "restored"   // An old copy, declared to the validator.
 	diskOld       diskLoss = "old"        // An old copy, undeclared.
 	diskDamaged   diskLoss = "damaged"    // One synced byte is flipped.
@@ -167,10 +170,12 @@ func (h *host) loseDisk(loss diskLoss) {
 		h.installSigner(false)
 	case diskEmptyData:
 		requireSuccess(errors.Join(d.memory.RemoveAll(dataDirectory), store.SyncDirectory(d.memory, "/")))
+	case diskEmptyLog:
+		requireSuccess(errors.Join(d.memory.RemoveAll(voteLogDirectory), store.SyncDirectory(d.memory, signerDirectory)))
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
 	case diskDamaged:
-		h.flipStoredBit(dataDirectory, signerDirectory+"/"+consensus.LogFileName)
+		h.flipStoredBit(dataDirectory, voteLogDirectory)
 	}
 }
 

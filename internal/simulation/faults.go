@@ -243,3 +243,27 @@ func (s *shard) injectHiddenVotes(duration time.Duration) {
 	})
 	s.RunAfter(duration, func() { s.injectDiskLoss(duration) })
 }
+
+// injectNotarizationFault runs just before the first copy of a notarization is sent. Sometimes only one validator receives it,
+// votes finalize, and returns without its vote log before the rest time out in that view. The sender stays down meanwhile.
+func (p *process) injectNotarizationFault() {
+	s, sender := p.host.shard, p.host
+	victims := slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return !h.mayLoseDisk || h == sender })
+	if !s.allowsCrash() || len(victims) == 0 || s.random.IntN(40) > 0 {
+		return
+	}
+	s.countEvent("fault log_loss_after_hidden_finalize")
+	victim, duration := drawElement(s.random, victims...), s.limitDuration(s.plan.roundTrip+5*time.Millisecond)
+	s.impairHosts(duration, sender, victim)
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from == victim || (from == sender && to != victim) {
+			return dropMessage
+		}
+		return 0
+	})
+	s.RunAfter(duration, func() {
+		sender.restartProcess(drawDuration(s.random, 200*time.Millisecond, time.Second))
+		victim.restartProcess(time.Millisecond)
+		victim.loseDisk(diskEmptyLog)
+	})
+}
