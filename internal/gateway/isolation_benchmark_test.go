@@ -3,9 +3,6 @@ package gateway_test
 import (
 	"context"
 	"flag"
-	"fmt"
-	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -31,13 +28,11 @@ import (
 var executablePath = flag.String("nalora", "", "the `program` that the process benchmarks run (default: build it)")
 
 const (
-	floodAddressCount = 1000
-	measuredDuration  = 6 * time.Second
-	onsetDuration     = 5 * time.Second // The flooding addresses are new at first, as phones are.
-	transferTimeout   = 5 * time.Second
-	firmRate          = 500
-	phoneRate         = 100
-	redialDelay       = 10 * time.Millisecond // A flooding client's round trip.
+	measuredDuration = 6 * time.Second
+	onsetDuration    = 5 * time.Second // The flooding addresses are new at first, as phones are.
+	transferTimeout  = 5 * time.Second
+	firmRate         = 500
+	phoneRate        = 100
 )
 
 // The second byte of a client's loopback address.
@@ -50,9 +45,10 @@ const (
 // processNetwork is four validators and one gateway with four cores, as processes on loopback.
 type processNetwork struct {
 	*devnet.Network
-	url     string
-	gateway procfs.Proc
-	nonce   atomic.Uint64
+	url        string
+	gateway    procfs.Proc
+	nonce      atomic.Uint64
+	phoneCount atomic.Int64 // Each phone has a new address.
 }
 
 func startProcessNetwork(b *testing.B) *processNetwork {
@@ -130,7 +126,7 @@ func (n *processNetwork) settleTransfer(ctx context.Context, gateway api.Gateway
 }
 
 // measureP99 calls operate open-loop for duration. A failure is not repeated, and counts as transferTimeout.
-func measureP99(rate int, duration time.Duration, operate func(ctx context.Context, index int) bool) time.Duration {
+func measureP99(rate int, duration time.Duration, operate func(ctx context.Context) bool) time.Duration {
 	latencies, startedAt := make([]time.Duration, rate*int(duration/time.Second)), time.Now()
 	var running sync.WaitGroup
 	for index := range latencies {
@@ -139,7 +135,7 @@ func measureP99(rate int, duration time.Duration, operate func(ctx context.Conte
 		running.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 			defer cancel()
-			if latencies[index] = transferTimeout; operate(ctx, index) {
+			if latencies[index] = transferTimeout; operate(ctx) {
 				latencies[index] = time.Since(scheduledAt)
 			}
 		})
@@ -153,11 +149,11 @@ func measureP99(rate int, duration time.Duration, operate func(ctx context.Conte
 func (n *processNetwork) measureHonestClients(firm api.GatewayServiceClient, duration time.Duration) (firmP99, phoneP99 time.Duration) {
 	var running sync.WaitGroup
 	running.Go(func() {
-		firmP99 = measureP99(firmRate, duration, func(ctx context.Context, _ int) bool { return n.settleTransfer(ctx, firm) })
+		firmP99 = measureP99(firmRate, duration, func(ctx context.Context) bool { return n.settleTransfer(ctx, firm) })
 	})
 	token := n.issueToken(0)
-	phoneP99 = measureP99(phoneRate, duration, func(ctx context.Context, index int) bool {
-		phone, disconnect := n.connectFrom(phoneNetwork, index, false)
+	phoneP99 = measureP99(phoneRate, duration, func(ctx context.Context) bool {
+		phone, disconnect := n.connectFrom(phoneNetwork, int(n.phoneCount.Add(1)), false)
 		defer disconnect()
 		_, err := phone.GetAccount(ctx, &api.GetAccountRequest{Token: token})
 		return err == nil && n.settleTransfer(ctx, phone)
@@ -166,109 +162,39 @@ func (n *processNetwork) measureHonestClients(firm api.GatewayServiceClient, dur
 	return firmP99, phoneP99
 }
 
-// measureGatewayCores returns the gateway's mean number of busy cores during measure.
-func (n *processNetwork) measureGatewayCores(b *testing.B, measure func()) float64 {
-	before, err := n.gateway.Stat()
+// measureBusyCores returns the mean number of cores that process uses during measure.
+func measureBusyCores(b *testing.B, process procfs.Proc, measure func()) float64 {
+	before, err := process.Stat()
 	require.NoError(b, err)
 	startedAt := time.Now()
 	measure()
-	after, err := n.gateway.Stat()
+	after, err := process.Stat()
 	require.NoError(b, err)
 	return (after.CPUTime() - before.CPUTime()) / time.Since(startedAt).Seconds()
 }
 
-// flood is what each flooding address repeats on concurrency goroutines.
-type flood struct {
-	concurrency int
-	send        func(ctx context.Context, addressIndex int, shared api.GatewayServiceClient)
-}
-
-func (n *processNetwork) listFloods() map[string]flood {
-	sendText := func(text string) func(context.Context, int, api.GatewayServiceClient) {
-		return func(ctx context.Context, addressIndex int, _ api.GatewayServiceClient) {
-			if connection, err := n.dialFrom(ctx, floodNetwork, addressIndex); err == nil {
-				defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-				_, _ = io.WriteString(connection, text)
-				_, _ = io.Copy(io.Discard, connection)
-				_ = connection.Close()
-			}
-		}
-	}
-	forged := &api.SubmitRequest{}
-	for range 64 {
-		signature := *(*protocol.Signature)(n.signTransfer().NewBatchItem().Signature)
-		forged.Transactions = append(forged.Transactions, n.signTransfer().AttachSignature(signature).Bytes())
-	}
-	token := n.issueToken(2)
-	credits := []*api.CreditQuery{{SourceShard: 1, OutboxIndex: 1 << 40, TransactionId: make([]byte, len(protocol.Hash{}))}}
-	return map[string]flood{
-		"silent_connections": {17, sendText("")},
-		"incomplete_requests": {10, sendText(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: gateway\r\nContent-Type: application/proto\r\n"+
-			"Content-Length: %d\r\n\r\n", api.GatewayServiceSubmitOneProcedure, api.MaxRequestBytes))},
-		"new_connections": {2, sendText("GET /v1/shards/0/closing/9 HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n")},
-		"balance_reads": {8, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
-			_, _ = shared.GetAccount(ctx, &api.GetAccountRequest{Token: token})
-		}},
-		"bad_signatures": {2, func(ctx context.Context, _ int, shared api.GatewayServiceClient) { submitAndDrain(ctx, shared, forged) }},
-		"header_streams": {4, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
-			_ = drainStream(shared.WatchHeaders(ctx, &api.WatchHeadersRequest{}))
-		}},
-		"busy_feeds": {4, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
-			_ = drainStream(shared.StreamEntries(ctx, &api.StreamEntriesRequest{Token: token, Follow: true}))
-		}},
-		"long_polls": {20, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
-			_ = drainStream(shared.WatchCredits(ctx, &api.WatchCreditsRequest{Credits: credits}))
-		}},
-	}
-}
-
-// startFloods runs floods from each of floodAddressCount addresses, with their concurrency divided between them.
-func (n *processNetwork) startFloods(floods map[string]flood) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	for addressIndex := range floodAddressCount {
-		shared, _ := n.connectFrom(floodNetwork, addressIndex, true)
-		for _, next := range floods {
-			for range max(1, 2*next.concurrency/(len(floods)+1)) {
-				running.Go(func() {
-					for ; ctx.Err() == nil; time.Sleep(redialDelay) {
-						next.send(ctx, addressIndex, shared)
-					}
-				})
-			}
-		}
-	}
-	return func() {
-		cancel()
-		running.Wait()
-	}
-}
-
 // BenchmarkFloodIsolation compares honest clients' p99 before and during floods from 1,000 addresses. It needs Linux
-// with 20,000 open files and 16 GiB of memory.
+// with 20,000 open files, 16 cores and 8 GiB of memory.
 func BenchmarkFloodIsolation(b *testing.B) {
 	for _, name := range []string{
 		"silent_connections", "incomplete_requests", "new_connections", "balance_reads", "bad_signatures",
 		"header_streams", "busy_feeds", "long_polls", "all",
 	} {
 		b.Run(name, func(b *testing.B) {
-			// The honest clients share this process with the floods, so its collections would count as latency.
-			defer debug.SetMemoryLimit(debug.SetMemoryLimit(12 << 30))
-			defer debug.SetGCPercent(debug.SetGCPercent(-1))
-			defer debug.FreeOSMemory()
+			defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The clients' collections would count as latency.
 			n := startProcessNetwork(b)
 			firm, _ := n.connectFrom(firmNetwork, 0, true)
 			n.measureHonestClients(firm, time.Second)
 			for b.Loop() {
 				quietFirm, quietPhone := n.measureHonestClients(firm, measuredDuration)
-				floods := n.listFloods()
-				maps.DeleteFunc(floods, func(kind string, _ flood) bool { return kind != name && name != "all" })
-				stopFloods := n.startFloods(floods)
+				flooder, stopFloods := n.startFloodProcess(b, name)
 				onsetFirm, onsetPhone := n.measureHonestClients(firm, onsetDuration)
 				var floodedFirm, floodedPhone time.Duration
-				b.ReportMetric(n.measureGatewayCores(b, func() {
-					floodedFirm, floodedPhone = n.measureHonestClients(firm, measuredDuration)
-				}), "cores")
+				b.ReportMetric(measureBusyCores(b, n.gateway, func() {
+					b.ReportMetric(measureBusyCores(b, flooder, func() {
+						floodedFirm, floodedPhone = n.measureHonestClients(firm, measuredDuration)
+					}), "flood-cores")
+				}), "gateway-cores")
 				stopFloods()
 				for unit, p99 := range map[string]time.Duration{
 					"firm-before-ms": quietFirm, "firm-during-ms": floodedFirm, "firm-onset-ms": onsetFirm,
@@ -288,8 +214,8 @@ func BenchmarkIdleFeeds(b *testing.B) {
 	n := startProcessNetwork(b)
 	firm, _ := n.connectFrom(firmNetwork, 0, true)
 	measureCores := func() float64 {
-		return n.measureGatewayCores(b, func() {
-			measureP99(firmRate, measuredDuration, func(ctx context.Context, _ int) bool { return n.settleTransfer(ctx, firm) })
+		return measureBusyCores(b, n.gateway, func() {
+			measureP99(firmRate, measuredDuration, func(ctx context.Context) bool { return n.settleTransfer(ctx, firm) })
 		})
 	}
 	baseCores := measureCores()
