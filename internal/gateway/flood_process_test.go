@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,8 +31,10 @@ const (
 )
 
 type floodConfig struct {
-	Name string // A key of listFloods, or "all".
-	Spec devnet.Spec
+	Name string // A key of listFloods or listPeerFloods, or "all".
+	// PeerAddresses are the targets of a peer flood.
+	PeerAddresses []string
+	Spec          devnet.Spec
 	// Nonce is the newest one of the honest clients, whose sender the forged transfers claim.
 	Nonce uint64
 	URL   string
@@ -46,8 +49,8 @@ func TestMain(m *testing.M) {
 }
 
 // startFloodProcess returns when the flood begins. The process can use half of the machine's cores.
-func (n *processNetwork) startFloodProcess(b *testing.B, name string) (process procfs.Proc, stop func()) {
-	encoded, err := json.Marshal(floodConfig{Name: name, Spec: n.Spec, URL: n.url, Nonce: n.nonce.Load()})
+func (n *processNetwork) startFloodProcess(b *testing.B, name string, peerAddresses []string) (process procfs.Proc, stop func()) {
+	encoded, err := json.Marshal(floodConfig{Name: name, PeerAddresses: peerAddresses, Spec: n.Spec, URL: n.url, Nonce: n.nonce.Load()})
 	require.NoError(b, err)
 	command := exec.CommandContext(b.Context(), os.Args[0])
 	command.Env = append(os.Environ(), floodVariable+"="+string(encoded), "GOGC=400", fmt.Sprint("GOMAXPROCS=", runtime.NumCPU()/2))
@@ -82,13 +85,20 @@ func runFloodProcess(encodedConfig string) error {
 	n.nonce.Store(config.Nonce)
 	floods := n.listFloods()
 	maps.DeleteFunc(floods, func(name string, _ flood) bool { return name != config.Name && config.Name != "all" })
+	var selected []flood
+	for _, next := range floods {
+		selected = append(selected, flood{max(1, 2*next.concurrency/(len(floods)+1)), next.send})
+	}
+	for _, target := range config.PeerAddresses {
+		selected = append(selected, n.listPeerFloods(target)[config.Name])
+	}
 	if _, err := os.Stdout.WriteString("\n"); err != nil {
 		return err
 	}
 	for addressIndex := range floodAddressCount {
 		shared, _ := n.connectFrom(floodNetwork, addressIndex, true)
-		for _, next := range floods {
-			for range max(1, 2*next.concurrency/(len(floods)+1)) {
+		for _, next := range selected {
+			for range next.concurrency {
 				go func() {
 					for ; ; time.Sleep(redialDelay) {
 						next.send(context.Background(), addressIndex, shared)
@@ -104,19 +114,24 @@ func runFloodProcess(encodedConfig string) error {
 // flood is what each flooding address repeats on concurrency goroutines.
 type flood struct {
 	concurrency int
-	send        func(ctx context.Context, addressIndex int, shared api.GatewayServiceClient)
+	send        floodSender
+}
+
+type floodSender func(ctx context.Context, addressIndex int, shared api.GatewayServiceClient)
+
+// sendAndHold sends text on a new connection, and keeps that open until target closes it.
+func sendAndHold(target, text string) floodSender {
+	return func(ctx context.Context, addressIndex int, _ api.GatewayServiceClient) {
+		if connection, err := dialFrom(ctx, floodNetwork, addressIndex, target); err == nil {
+			_, _ = io.WriteString(connection, text)
+			_, _ = io.Copy(io.Discard, connection)
+			_ = connection.Close()
+		}
+	}
 }
 
 func (n *processNetwork) listFloods() map[string]flood {
-	sendText := func(text string) func(context.Context, int, api.GatewayServiceClient) {
-		return func(ctx context.Context, addressIndex int, _ api.GatewayServiceClient) {
-			if connection, err := n.dialFrom(ctx, floodNetwork, addressIndex); err == nil {
-				_, _ = io.WriteString(connection, text)
-				_, _ = io.Copy(io.Discard, connection)
-				_ = connection.Close()
-			}
-		}
-	}
+	sendText := func(text string) floodSender { return sendAndHold(strings.TrimPrefix(n.url, "http://"), text) }
 	forged := &api.SubmitRequest{}
 	for range 64 {
 		signature := *(*protocol.Signature)(n.signTransfer().NewBatchItem().Signature)

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,6 +44,7 @@ const (
 // processNetwork is four validators and one gateway with four cores, as processes on loopback.
 type processNetwork struct {
 	*devnet.Network
+	supervisor *devnet.Supervisor
 	url        string
 	gateway    procfs.Proc
 	nonce      atomic.Uint64
@@ -78,13 +78,13 @@ func startProcessNetwork(b *testing.B) *processNetwork {
 	require.NoError(b, supervisor.WaitUntilReady(b.Context(), nodes))
 	process, err := procfs.NewProc(supervisor.GetProcess(gatewayNode).PID())
 	require.NoError(b, err)
-	return &processNetwork{Network: network, url: gatewayNode.APIURL(), gateway: process}
+	return &processNetwork{Network: network, supervisor: supervisor, url: gatewayNode.APIURL(), gateway: process}
 }
 
-// dialFrom connects to the gateway from the address with index in 127.network.0.0/16.
-func (n *processNetwork) dialFrom(ctx context.Context, network byte, index int) (net.Conn, error) {
+// dialFrom connects to target from the address with index in 127.network.0.0/16.
+func dialFrom(ctx context.Context, network byte, index int, target string) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, network, byte(index/250), byte(1+index%250))}}
-	connection, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.url, "http://"))
+	connection, err := dialer.DialContext(ctx, "tcp", target)
 	if err != nil {
 		return nil, err
 	}
@@ -92,8 +92,8 @@ func (n *processNetwork) dialFrom(ctx context.Context, network byte, index int) 
 }
 
 func (n *processNetwork) connectFrom(network byte, index int, isHTTP2 bool) (gateway api.GatewayServiceClient, disconnect func()) {
-	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return n.dialFrom(ctx, network, index)
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, target string) (net.Conn, error) {
+		return dialFrom(ctx, network, index, target)
 	}}
 	transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 	transport.Protocols.SetHTTP1(!isHTTP2)
@@ -187,7 +187,7 @@ func BenchmarkFloodIsolation(b *testing.B) {
 			n.measureHonestClients(firm, time.Second)
 			for b.Loop() {
 				quietFirm, quietPhone := n.measureHonestClients(firm, measuredDuration)
-				flooder, stopFloods := n.startFloodProcess(b, name)
+				flooder, stopFloods := n.startFloodProcess(b, name, nil)
 				onsetFirm, onsetPhone := n.measureHonestClients(firm, onsetDuration)
 				var floodedFirm, floodedPhone time.Duration
 				b.ReportMetric(measureBusyCores(b, n.gateway, func() {
