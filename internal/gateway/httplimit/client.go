@@ -27,11 +27,14 @@ const (
 	maxPenalty     = 16 * suspectPenalty
 )
 
-// Estimates of CPU time. Only their ratios matter, because the work pacer measures the real total.
+// Estimates of CPU time. Only their ratios matter, because the pacer measures the real total.
 const (
 	readCost    = 10 * time.Microsecond
 	byteCost    = 30 * time.Nanosecond
 	requestCost = 120 * time.Microsecond
+	// connectionCredit covers a phone's two requests, so that they need no turn after that of their connection.
+	connectionCredit = 350 * time.Microsecond
+	connectionCost   = 300*time.Microsecond + connectionCredit
 	// resultCredit covers a request with one transaction twice, so a client that settles transfers takes no turns.
 	resultCredit = 500 * time.Microsecond
 	maxCredit    = 250 * time.Millisecond // It also bounds a client's debt.
@@ -41,7 +44,7 @@ const (
 type Client struct {
 	source      fairshare.Source
 	requestRate *rate.Limiter
-	workPacer   *pacer
+	pacer       *pacer
 	// payer lets one goroutine wait for turns. With several, the surplus of their turns would add up to a burst.
 	payer   *semaphore.Weighted
 	penalty atomic.Int64
@@ -70,7 +73,7 @@ func (l *Limiter) findConnectionClient(remote netip.AddrPort) *Client {
 func (l *Limiter) newClient(source fairshare.Source, requestRate rate.Limit) *Client {
 	return &Client{
 		source: source, requestRate: rate.NewLimiter(requestRate, burstSeconds*l.config.RequestsPerSecond),
-		workPacer: l.workPacer, payer: semaphore.NewWeighted(1),
+		pacer: l.pacer, payer: semaphore.NewWeighted(1),
 	}
 }
 
@@ -119,11 +122,24 @@ func (c *Client) ChargeWork(ctx context.Context, cost time.Duration) error {
 	}
 	defer c.payer.Release(1)
 	for cost -= c.takeCredit(cost); cost > 0; cost -= c.takeCredit(cost) {
-		if err := c.workPacer.waitForTurn(ctx, c.source); err != nil {
+		next := turn{cost: min(max(cost, minTurnCost), maxTurnCost)}
+		if err := c.pacer.waitForTurn(ctx, c.source, next); err != nil {
 			return err
 		}
-		c.addCredit(workRates.turnCost)
+		c.addCredit(next.cost)
 	}
+	return nil
+}
+
+// chargeConnection waits for the turn of a new connection from address, and credits its first requests.
+func (c *Client) chargeConnection(ctx context.Context, address netip.Addr) error {
+	if err := c.pacer.waitForTurn(ctx, fairshare.NewSource(address), turn{cost: connectionCost, isConnection: true}); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The credit of several connections must not add up to a burst.
+	c.credit = max(c.credit, min(c.credit, 0)+connectionCredit)
 	return nil
 }
 

@@ -26,10 +26,10 @@ type Config struct {
 
 // Limiter admits connections and requests.
 type Limiter struct {
-	config                     Config
-	clients                    *lru.Cache[netip.Prefix, *Client]
-	budgets                    [classCount]*fairshare.Pool
-	connectionPacer, workPacer *pacer
+	config  Config
+	clients *lru.Cache[netip.Prefix, *Client]
+	budgets [classCount]*fairshare.Pool
+	pacer   *pacer
 }
 
 // New returns a limiter.
@@ -37,9 +37,7 @@ func New(config Config) *Limiter {
 	clients, _ := lru.New[netip.Prefix, *Client](maxTrackedClients) // Fails only for a size below 1.
 	now := time.Now()
 	l := &Limiter{
-		config: config, clients: clients,
-		connectionPacer: newPacer(now, connectionRates, config.CoreCount, newCPUMeter(now, config.CoreCount).measureMachine),
-		workPacer:       newPacer(now, workRates, config.CoreCount, newCPUMeter(now, config.CoreCount).measureProcess),
+		config: config, clients: clients, pacer: newPacer(now, config.CoreCount, newCPUMeter(now, config.CoreCount).measureCPU),
 	}
 	for class, budget := range budgets {
 		l.budgets[class] = fairshare.NewPool(budget.capacityBytes, budget.idleUnit)
@@ -65,7 +63,7 @@ func (l *Limiter) meterConnection(connection *httpserver.Connection) *Client {
 	connection.ChargeRead = func(ctx context.Context, byteCount int) error {
 		if !isAdmitted {
 			isAdmitted = true
-			return connection.RunBusy(func() error { return l.connectionPacer.waitForTurn(ctx, fairshare.NewSource(remote.Addr())) })
+			return connection.RunBusy(func() error { return client.chargeConnection(ctx, remote.Addr()) })
 		}
 		if client.isExempt() { // A reverse proxy's connection carries the bytes of many clients.
 			return nil

@@ -9,89 +9,96 @@ import (
 	"github.com/nalora/nalora/internal/fairshare"
 )
 
-// pacerRates holds the turns per second and core of a pacer. What a turn costs depends on the certificate, the
-// processor and the network stack, so no fixed rate could bound their share of the CPU.
-type pacerRates struct {
-	minRate, initialRate, maxRate float64
-	targetUtilization             float64
-	burstDuration                 time.Duration // The time whose turns may be granted at once.
-	turnCost                      time.Duration // The estimated CPU time that one turn pays for.
-}
-
-var (
-	connectionRates = pacerRates{
-		minRate: 100, initialRate: 250, maxRate: 4000, targetUtilization: 0.7,
-		burstDuration: 4 * time.Millisecond, turnCost: time.Millisecond,
-	}
-	workRates = pacerRates{
-		minRate: 500, initialRate: 5000, maxRate: 50000, targetUtilization: 0.7,
-		burstDuration: 20 * time.Millisecond, turnCost: 100 * time.Microsecond,
-	}
-)
-
+// A pacer's rate is the estimated CPU time that it admits per second and core. The real cost depends on the certificate,
+// the processor and the network stack, so no fixed rate could bound the CPU use.
 const (
-	sampleInterval = 50 * time.Millisecond
+	minRate     = 0.06
+	initialRate = 0.7
+	maxRate     = 5
+
+	targetUtilization = 0.7
+	sampleInterval    = 50 * time.Millisecond
 	// controllerGain is the fraction of the relative error in utilization that one sample corrects.
 	controllerGain = 0.5
 	// maxUnusedFactor is how far the limit may exceed the reached rate, which late timers keep below it.
 	maxUnusedFactor = 1.5
+	// burstDuration is the time whose turns may be granted at once.
+	burstDuration = 10 * time.Millisecond
 	// sourceBurst is the CPU time for which a source that has been quiet precedes the busy ones.
 	sourceBurst = 16 * time.Millisecond
+
+	// minTurnCost amortizes a turn over several small charges.
+	minTurnCost = 100 * time.Microsecond
+	// maxTurnCost bounds the time for which one turn delays all others.
+	maxTurnCost = connectionCost
 )
 
-// pacer grants turns to sources by fair queueing, and spaces them so that they use only the CPU time that other work leaves.
-type pacer struct {
-	rates     pacerRates
-	coreCount float64
-	queue     *fairshare.Queue // Its only slot guards the fields below.
-	// measureUtilization returns the busy fraction of the cores since its last call.
-	measureUtilization func(now time.Time) float64
-	limiter            *rate.Limiter
-	sampledAt          time.Time
-	turnCount          int // Since sampledAt.
+// turn is one admission by a pacer.
+type turn struct {
+	cost         time.Duration // At most maxTurnCost.
+	isConnection bool
 }
 
-func newPacer(now time.Time, rates pacerRates, coreCount int, measureUtilization func(time.Time) float64) *pacer {
+// pacer grants turns to sources by fair queueing, and spaces them so that they use only the CPU time that other work leaves.
+// Connections and requests share one pacer, so that a new source precedes the requests of the busy ones.
+type pacer struct {
+	coreCount  float64
+	queue      *fairshare.Queue // Its only slot guards the fields below.
+	measureCPU func(now time.Time) utilization
+	limiter    *rate.Limiter // A token is a microsecond.
+	sampledAt  time.Time
+	// sampleCost is the cost of the turns since sampledAt, and sampleConnectionCost that of the connections among them.
+	sampleCost, sampleConnectionCost time.Duration
+}
+
+func newPacer(now time.Time, coreCount int, measureCPU func(time.Time) utilization) *pacer {
 	p := &pacer{
-		rates:              rates,
-		coreCount:          float64(coreCount),
-		queue:              fairshare.NewQueue(1, sourceBurst),
-		measureUtilization: measureUtilization,
-		limiter:            rate.NewLimiter(0, 1),
-		sampledAt:          now,
+		coreCount:  float64(coreCount),
+		queue:      fairshare.NewQueue(1, sourceBurst),
+		measureCPU: measureCPU,
+		limiter:    rate.NewLimiter(0, 1),
+		sampledAt:  now,
 	}
-	p.setRate(now, rates.initialRate)
+	p.setRate(now, initialRate)
 	return p
 }
 
-func (p *pacer) waitForTurn(ctx context.Context, source fairshare.Source) error {
+func (p *pacer) waitForTurn(ctx context.Context, source fairshare.Source, next turn) error {
 	return p.queue.RunInTurn(ctx, source, func() time.Duration {
-		time.Sleep(p.reserveTurn(time.Now()))
-		return p.rates.turnCost
+		time.Sleep(p.reserveTurn(time.Now(), next))
+		return next.cost
 	})
 }
 
-// reserveTurn returns how long the next turn must wait.
-func (p *pacer) reserveTurn(now time.Time) time.Duration {
+// reserveTurn returns how long next must wait.
+func (p *pacer) reserveTurn(now time.Time, next turn) time.Duration {
+	if p.sampleCost += next.cost; next.isConnection {
+		p.sampleConnectionCost += next.cost
+	}
 	if now.Sub(p.sampledAt) >= sampleInterval {
 		p.adjustRate(now)
 	}
-	p.turnCount++
-	return p.limiter.ReserveN(now, 1).DelayFrom(now)
+	return p.limiter.ReserveN(now, int(next.cost.Microseconds())).DelayFrom(now)
 }
 
 // adjustRate keeps the limit near the rate that was reached, so that a quiet period does not raise it.
 func (p *pacer) adjustRate(now time.Time) {
-	reachedRate := float64(p.turnCount) / now.Sub(p.sampledAt).Seconds() / p.coreCount
-	headroom := 1 - p.measureUtilization(now)/p.rates.targetUtilization
-	nextRate := min(float64(p.limiter.Limit())/p.coreCount, maxUnusedFactor*reachedRate) * (1 + controllerGain*headroom)
-	floorRate := max(p.rates.minRate+headroom*(p.rates.initialRate-p.rates.minRate), p.rates.minRate)
-	p.setRate(now, min(max(nextRate, floorRate), p.rates.maxRate))
-	p.sampledAt, p.turnCount = now, 0
+	// The kernel, a tunnel or a proxy can spend more time on a connection than the gateway does. So the rest of the
+	// machine counts in proportion to the connections' part of the turns.
+	busy, connectionShare := p.measureCPU(now), float64(p.sampleConnectionCost)/float64(p.sampleCost)
+	headroom := 1 - (busy.process+connectionShare*max(busy.machine-busy.process, 0))/targetUtilization
+	reachedRate := float64(p.sampleCost) / float64(now.Sub(p.sampledAt)) / p.coreCount
+	nextRate := min(float64(p.limiter.Limit())/p.computeTokenRate(1), maxUnusedFactor*reachedRate) * (1 + controllerGain*headroom)
+	p.setRate(now, min(max(nextRate, headroom*initialRate, minRate), maxRate))
+	p.sampledAt, p.sampleCost, p.sampleConnectionCost = now, 0, 0
+}
+
+func (p *pacer) computeTokenRate(ratePerCore float64) float64 {
+	return ratePerCore * p.coreCount * float64(time.Second/time.Microsecond)
 }
 
 func (p *pacer) setRate(now time.Time, ratePerCore float64) {
-	limit := ratePerCore * p.coreCount
+	limit := p.computeTokenRate(ratePerCore)
 	p.limiter.SetLimitAt(now, rate.Limit(limit))
-	p.limiter.SetBurstAt(now, 1+int(limit*p.rates.burstDuration.Seconds()))
+	p.limiter.SetBurstAt(now, int(maxTurnCost.Microseconds())+int(limit*burstDuration.Seconds()))
 }
