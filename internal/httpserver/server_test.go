@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/fairshare"
 )
 
 const (
@@ -114,8 +116,12 @@ func TestWriteToAStuckReaderTimesOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection, _ := net.Pipe()
 		startedAt := time.Now()
-		_, err := (&timedWriter{ResponseWriter: pipeWriter{httptest.NewRecorder(), connection}}).Write([]byte("unread"))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		server := New(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, err := writer.Write([]byte("unread"))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		}))
+		ctx := server.ConnContext(t.Context(), &Connection{lease: fairshare.NewPool(1, minIdleUnit).NewLease(fairshare.Source{}, nil)})
+		server.Handler.ServeHTTP(pipeWriter{httptest.NewRecorder(), connection}, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 		require.Equal(t, WriteTimeout, time.Since(startedAt))
 	})
 }

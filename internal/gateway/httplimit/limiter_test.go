@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	overloaded = "REFUSAL_CODE_OVERLOADED"
-	submitPath = api.GatewayServiceSubmitProcedure
+	overloaded        = "REFUSAL_CODE_OVERLOADED"
+	minTurnsPerSecond = minRate * float64(time.Second/minTurnCost)
+	submitPath        = api.GatewayServiceSubmitProcedure
 )
 
-// newLimiter returns a limiter whose cores are saturated, so it grants workRates.minRate turns per second.
+// newLimiter returns a limiter whose cores are saturated, so it grants at least minTurnsPerSecond turns per second.
 func newLimiter(requestsPerSecond int) *Limiter {
 	limiter := New(Config{
 		CoreCount: 1, RequestsPerSecond: requestsPerSecond, ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
@@ -33,7 +34,7 @@ func newLimiter(requestsPerSecond int) *Limiter {
 			_, _ = io.WriteString(writer, refusal.GetCode().String())
 		},
 	})
-	limiter.workPacer.measureUtilization = func(time.Time) float64 { return 1 }
+	limiter.pacer.measureCPU = func(time.Time) utilization { return utilization{process: 1} }
 	return limiter
 }
 
@@ -67,8 +68,9 @@ func TestRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiter(2)
 		countAdmitted := func(address string, forwardedFor ...string) (count int) {
+			client := connectClient(limiter, address)
 			for range 20 {
-				request := newRequest(t.Context(), connectClient(limiter, address), "/", nil)
+				request := newRequest(t.Context(), client, "/", nil)
 				request.Header["X-Forwarded-For"] = forwardedFor
 				if serveRequest(limiter, request, respondAtOnce) == "" {
 					count++
@@ -123,6 +125,30 @@ func TestClientThatFillsABudgetYieldsAnEqualShareAndNoOtherBudget(t *testing.T) 
 	})
 }
 
+func TestLargestSubmissionsOfOneConnectionExcludeNoOtherConnectionOrKind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestBytes = requestOverheadBytes + bodyExpansion*api.MaxRequestBytes
+		limiter, address := newLimiter(1), netip.MustParseAddr("10.0.0.1")
+		busy, other := limiter.findConnectionClient(netip.AddrPortFrom(address, 1)), limiter.findConnectionClient(netip.AddrPortFrom(address, 2))
+		ctx, cancel := context.WithCancel(t.Context())
+		serveLargest := func(client *Client, path string, handle http.HandlerFunc) string {
+			return serveRequest(limiter, newRequest(ctx, client, path, newBody(api.MaxRequestBytes)), handle)
+		}
+		admittedCount := budgets[classSubmit].capacityBytes / requestBytes
+		for range admittedCount + 1 {
+			go serveLargest(busy, submitPath, waitUntilCancelled)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(t, admittedCount*requestBytes, limiter.budgets[classSubmit].GetUsage())
+		require.Equal(t, overloaded, serveLargest(busy, submitPath, respondAtOnce))
+		require.Empty(t, serveLargest(busy, api.GatewayServiceWatchCreditsProcedure, respondAtOnce))
+		require.Empty(t, serveLargest(other, submitPath, respondAtOnce))
+		cancel()
+		synctest.Wait()
+		require.Zero(t, limiter.budgets[classSubmit].GetUsage())
+	})
+}
+
 func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, sentBytes = 1000, 100
@@ -136,7 +162,7 @@ func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 				request.ContentLength = api.MaxRequestBytes
 				go serveRequest(limiter, request, respondAtOnce)
 			}
-			time.Sleep(time.Duration(2*clientCount*requestsPerClient) * time.Second / time.Duration(workRates.minRate))
+			time.Sleep(time.Duration(2*clientCount*requestsPerClient) * time.Second / time.Duration(minTurnsPerSecond))
 			synctest.Wait()
 		}
 		openRequests(1)
@@ -181,7 +207,7 @@ func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) 
 		time.Sleep(5 * time.Second) // The pacer reaches its lowest rate.
 		floodCount.Store(0)
 		time.Sleep(10 * time.Second)
-		require.InEpsilon(t, 10*workRates.minRate*float64(workRates.turnCost)/float64(requestCost), floodCount.Load(), 0.2)
+		require.InEpsilon(t, 10*minRate*float64(time.Second)/float64(requestCost), floodCount.Load(), 0.2)
 		measureRequest := func(client *Client, resultCount int) time.Duration {
 			startedAt := time.Now()
 			require.Empty(t, serveRequest(limiter, newRequest(ctx, client, "/", nil), func(_ http.ResponseWriter, request *http.Request) {
@@ -190,7 +216,7 @@ func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) 
 			return time.Since(startedAt)
 		}
 		for range 10 {
-			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 4*time.Second/time.Duration(workRates.minRate))
+			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 4*time.Second/time.Duration(minTurnsPerSecond))
 		}
 		payer := connectClient(limiter, "192.0.2.2")
 		measureRequest(payer, 1)
@@ -199,6 +225,47 @@ func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) 
 		}
 		cancel()
 		time.Sleep(time.Second)
+	})
+}
+
+func TestNewConnectionsGetTheRateOfBusySourcesAndCreditForTheirFirstRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const phoneCount = 100
+		limiter := newLimiter(1000)
+		limiter.pacer.measureCPU = func(time.Time) utilization { return utilization{process: targetUtilization} }
+		ctx, cancel := context.WithCancel(t.Context())
+		for index := range 10 {
+			go func() {
+				for ctx.Err() == nil && connectNumberedClient(limiter, index).ChargeWork(ctx, requestCost) == nil {
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		startedAt := time.Now()
+		var phones sync.WaitGroup
+		for index := range phoneCount {
+			phones.Go(func() {
+				phone := connectNumberedClient(limiter, 10+index)
+				assert.NoError(t, phone.chargeConnection(ctx, phone.source.Network.Addr()))
+				connectedAt := time.Now()
+				assert.NoError(t, phone.ChargeWork(ctx, 2*requestCost))
+				assert.Zero(t, time.Since(connectedAt))
+			})
+		}
+		phones.Wait()
+		require.InEpsilon(t, float64(phoneCount*connectionCost)/initialRate, float64(time.Since(startedAt)), 0.1)
+		cancel()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestManyConnectionsLeaveNoCreditForABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := connectClient(newLimiter(1), "192.0.2.1")
+		for range 100 {
+			require.NoError(t, client.chargeConnection(t.Context(), client.source.Network.Addr()))
+		}
+		require.Equal(t, connectionCredit, client.credit)
 	})
 }
 
@@ -262,6 +329,6 @@ func TestConcurrentSmallChargesLeaveNoCreditForABurst(t *testing.T) {
 			running.Go(func() { assert.NoError(t, client.ChargeWork(t.Context(), readCost)) })
 		}
 		running.Wait()
-		require.Less(t, client.credit, workRates.turnCost)
+		require.Less(t, client.credit, minTurnCost)
 	})
 }
