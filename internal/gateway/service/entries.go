@@ -20,8 +20,9 @@ import (
 
 const (
 	pageEntries = 1024
-	// pageItemCount is the cost of a short page from the archive, as a multiple of that of an account proof.
-	pageItemCount = 12
+	// A page from the archive costs as much as pageItemCount account proofs, and one more per entriesPerItem entries.
+	pageItemCount  = 8
+	entriesPerItem = 16
 	// feedInterval is the least time between two reads of a followed account. Heartbeats are aligned to its
 	// multiples, so that many share one iteration of the event loop and one write to a connection.
 	feedInterval = 50 * time.Millisecond
@@ -108,9 +109,13 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 func (e *entryStream) sendState(ctx context.Context, state *follower.AccountState) (hasEnded bool, err error) {
 	isProofDue := !time.Now().Before(e.proofDueAt)
 	for entryCount := countEntries(state); e.sentSequence < entryCount; {
+		count := int(min(pageEntries, entryCount-e.sentSequence))
+		if err := chargeMessage(ctx, pageItemCount+count/entriesPerItem); err != nil {
+			return false, err
+		}
 		var page *api.StreamEntriesResponse
 		if err := e.service.historyLane.runWork(ctx, func() (err error) {
-			page, hasEnded, err = e.readPage(ctx, state, int(min(pageEntries, entryCount-e.sentSequence)))
+			page, hasEnded, err = e.readPage(ctx, state, count)
 			return err
 		}); err != nil {
 			return false, err
@@ -174,16 +179,15 @@ func (e *entryStream) proveAnchor(
 // waitForState returns the account's state when it has new entries or a heartbeat is due. It checks the token
 // again, so a feed ends when the token expires or a key rotation revokes it.
 func (e *entryStream) waitForState(ctx context.Context) (*follower.AccountState, error) {
-	earliestReadAt, itemCount := time.Now().Add(feedInterval), 1
+	earliestReadAt := time.Now().Add(feedInterval)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-e.changed:
 		time.Sleep(time.Until(earliestReadAt))
-		itemCount = pageItemCount
 	case <-time.After(time.Until(e.proofDueAt)):
 	}
-	if err := chargeMessage(ctx, itemCount); err != nil {
+	if err := chargeMessage(ctx, 1); err != nil {
 		return nil, err
 	}
 	now := protocol.NewTimestamp(time.Now())
