@@ -92,9 +92,10 @@ func dialFrom(ctx context.Context, network byte, index int, target string) (net.
 }
 
 func (n *processNetwork) connectFrom(network byte, index int, isHTTP2 bool) (gateway api.GatewayServiceClient, disconnect func()) {
-	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(ctx context.Context, _, target string) (net.Conn, error) {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.DialContext = func(ctx context.Context, _, target string) (net.Conn, error) {
 		return dialFrom(ctx, network, index, target)
-	}}
+	}
 	transport.Protocols.SetUnencryptedHTTP2(isHTTP2)
 	transport.Protocols.SetHTTP1(!isHTTP2)
 	if isHTTP2 {

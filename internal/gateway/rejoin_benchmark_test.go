@@ -65,7 +65,7 @@ func readView(b *testing.B, validator *devnet.Node) uint64 {
 
 // startOnOneCore starts or restarts validator, pinned to a core that no other validator uses.
 func (n *processNetwork) startOnOneCore(b *testing.B, validator *devnet.Node) {
-	_, err := n.supervisor.Start(validator, devnet.StartOptions{CPUs: []int{runtime.NumCPU() - 1 - 2*int(validator.Slot)}})
+	_, err := n.supervisor.Start(validator, devnet.StartOptions{CPUs: []int{runtime.NumCPU() - 1 - 2*validator.Slot}})
 	require.NoError(b, err)
 }
 

@@ -121,7 +121,8 @@ func TestWriteToAStuckReaderTimesOut(t *testing.T) {
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		}))
 		ctx := server.ConnContext(t.Context(), &Connection{lease: fairshare.NewPool(1, minIdleUnit).NewLease(fairshare.Source{}, nil)})
-		server.Handler.ServeHTTP(pipeWriter{httptest.NewRecorder(), connection}, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
+		server.Handler.ServeHTTP(pipeWriter{httptest.NewRecorder(), connection}, request)
 		require.Equal(t, WriteTimeout, time.Since(startedAt))
 	})
 }

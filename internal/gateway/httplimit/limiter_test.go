@@ -129,7 +129,8 @@ func TestLargestSubmissionsOfOneConnectionExcludeNoOtherConnectionOrKind(t *test
 	synctest.Test(t, func(t *testing.T) {
 		const requestBytes = requestOverheadBytes + bodyExpansion*api.MaxRequestBytes
 		limiter, address := newLimiter(1), netip.MustParseAddr("10.0.0.1")
-		busy, other := limiter.findConnectionClient(netip.AddrPortFrom(address, 1)), limiter.findConnectionClient(netip.AddrPortFrom(address, 2))
+		busy := limiter.findConnectionClient(netip.AddrPortFrom(address, 1))
+		other := limiter.findConnectionClient(netip.AddrPortFrom(address, 2))
 		ctx, cancel := context.WithCancel(t.Context())
 		serveLargest := func(client *Client, path string, handle http.HandlerFunc) string {
 			return serveRequest(limiter, newRequest(ctx, client, path, newBody(api.MaxRequestBytes)), handle)
