@@ -69,7 +69,7 @@ The median at saturation is 8% lower, within the earlier commit's range, and the
 - At 726bd3c on one-core machines, at 31,000/s or 62% of their capacity, p99 stayed within 1 s under only 14 of 30 behaviors in the 15 s from the onset. The rate fell furthest under `corrupt_messages` (13,698/s),
   `withhold_certificates` (18,323/s) and `sync_flood` (21,967/s). The cause is not established.
 - Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit missed the 3 s in the simulator.
-- Any finalized credit ends the wait of all channels. Censorship of one channel, while the only honest leader is demoted, lasts until that demotion ends.
+- [The share review](share-review.md) has since fixed censorship of one channel, and lists further limits.
 
 ## The recovery model
 

@@ -283,6 +283,14 @@ func TestFalsePongsOfAMinorityDoNotMoveTheTimeouts(t *testing.T) {
 	assert.Equal(t, minViewTimeout, c.nodes[24].engine.timing.getViewTimeout())
 }
 
+// No view ends without the vote of the first member, and the faulty one holds over half of the other stake.
+func TestFalsePongsDoNotMoveTheTimeoutsOfAHeavyMember(t *testing.T) {
+	c := startTestCluster(t, []uint64{40, 33, 27})
+	c.nodes[1].modifyMessage = func(message *Message) { message.Pong = &Pong{WriteMicroseconds: 1 << 40} }
+	c.RunFor(pingInterval)
+	assert.Equal(t, minViewTimeout, c.nodes[0].engine.timing.getViewTimeout())
+}
+
 func TestOneSenderCannotFillTheBufferOfTheNextEpoch(t *testing.T) {
 	c, node := startSingleNode(t)
 	nextEpoch := SenderStatus{Epoch: 1, View: 1}

@@ -72,8 +72,10 @@ func (h *testChain) GetWaitingSince(now time.Time) time.Time {
 	return peer.PickEarliest(h.servedAt, h.undeliveredAt)
 }
 
-func (h *testChain) DismissWork(time.Time, time.Time) {
-	h.undeliveredAt = time.Time{}
+func (h *testChain) DismissWork(_, waitingSince time.Time) {
+	if !h.undeliveredAt.After(waitingSince) {
+		h.undeliveredAt = time.Time{}
+	}
 	h.dismissalCount++
 }
 
@@ -89,6 +91,12 @@ func (h *testChain) LoadHeader(_ time.Time, hash protocol.Hash, source peer.ID) 
 		h.fetchBlocks(source, false)
 	}
 	return h.headers[hash]
+}
+
+func (h *testChain) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) {
+	for _, holder := range holders {
+		h.LoadHeader(now, hash, holder)
+	}
 }
 
 func (h *testChain) fetchBlocks(source peer.ID, includesTip bool) {

@@ -52,6 +52,9 @@ func (e *Engine) recordOverdueView(now time.Time) {
 	if !e.isOverdue(now) {
 		return
 	}
+	if epoch.overdueViewCount == 0 {
+		epoch.overdueCountedAt = now
+	}
 	epoch.overdueViewCount++
 	rotationLength := len(epoch.leaderIndexes) + 1 // The first view may have begun earlier.
 	hasFinalized := epoch.finalizedView+uint64(rotationLength) >= epoch.view
@@ -59,7 +62,8 @@ func (e *Engine) recordOverdueView(now time.Time) {
 		e.timing.backoffLevel = min(e.timing.backoffLevel+1, maxBackoffLevel)
 	}
 	if hasFinalized && epoch.overdueViewCount >= 2*rotationLength {
-		e.config.Application.DismissWork(now, epoch.waitingSince)
+		e.config.Application.DismissWork(now, epoch.overdueCountedAt) // Later work has not had those rotations.
+		epoch.overdueViewCount = 0
 	}
 }
 

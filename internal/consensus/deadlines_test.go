@@ -71,6 +71,22 @@ func TestWorkThatNoLeaderHasIsDismissed(t *testing.T) {
 	assert.True(t, c.RunUntil(2*time.Second, func() bool { return node.undeliveredAt.IsZero() }))
 }
 
+// A faulty leader serves a faulty gateway just before its dismissal, while an honest gateway waits for the honest leader.
+func TestWorkIsNotDismissedForTheRotationsOfEarlierWork(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	for _, node := range c.nodes {
+		node.undeliveredAt, node.isStuck = c.getTime(), node.index < faultyCount
+	}
+	node := c.nodes[24]
+	require.True(t, c.RunUntil(time.Minute, func() bool { return node.engine.epoch.overdueViewCount == 2*promisedLeaderCount }))
+	for _, member := range c.nodes {
+		member.undeliveredAt = c.getTime().Add(-livenessBound / 2)
+	}
+	c.RunFor(livenessBound / 2)
+	assert.NotZero(t, node.undeliveredAt)
+	assert.True(t, c.RunUntil(2*livenessBound, func() bool { return node.undeliveredAt.IsZero() }), "after its own two rotations")
+}
+
 func TestWorkIsNotDismissedWhileNothingIsFinalized(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	node := c.nodes[6]

@@ -28,12 +28,16 @@ type reputation struct {
 	lastDelay     time.Duration
 	hasFailed     bool // It was demoted for a turn without a useful block, and has had none since.
 	goodTurnCount int  // Its quick turns since the last demotion.
+	// suspectedView, unless zero, is its last turn, which began at suspectedAt and may have failed for lack of a quorum.
+	suspectedView uint64
+	suspectedAt   time.Time
 }
 
 // inheritReputations keeps a leader that is demoted, or has just had its turn, from costing another timeout in a new epoch.
 func (s *epochState) inheritReputations(previous *epochState) {
 	for _, old := range previous.members {
 		if index, isMember := s.memberIndexes[old.id]; isMember {
+			old.reputation.suspectedView = 0
 			s.members[index].reputation, s.members[index].lastTurnAt = old.reputation, old.lastTurnAt
 		}
 	}
@@ -104,7 +108,7 @@ func (e *Engine) isLastLeader(now time.Time) bool {
 
 func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool) {
 	record, allowance := &leader.reputation, e.timing.getTurnAllowance()
-	record.remainingTurns, record.lastDelay = max(record.remainingTurns-1, 0), 0
+	record.remainingTurns, record.lastDelay, record.suspectedView = max(record.remainingTurns-1, 0), 0, 0
 	turnDebt, isUseful := e.computeTurnDebt(now, isNotarized), isNotarized && !e.epoch.round.execution.OmitsWork
 	record.hasFailed = record.hasFailed && !isUseful
 	record.debt = max(record.debt+turnDebt, 0)
@@ -117,23 +121,42 @@ func (e *Engine) recordTurn(now time.Time, leader *memberState, isNotarized bool
 	if record.debt < allowance || (record.debt < lastLeaderDebtFactor*allowance && record.remainingTurns == 0 && e.isLastLeader(now)) {
 		return
 	}
-	wasDemoted := record.remainingTurns > 0
+	wasDemoted, start := record.remainingTurns > 0, e.getTurnStart(now)
+	if !wasDemoted && !isNotarized && !e.epoch.round.isRejected && e.mayHaveLackedQuorum(e.epoch.view, start) {
+		record.debt, record.suspectedView, record.suspectedAt, e.nextPingAt = 0, e.epoch.view, start, now
+		return
+	}
 	e.epoch.demoteLeader(record, !isUseful)
 	if wasDemoted {
 		return
 	}
 	e.config.Logger.Info("leader demoted", "leader", leader.id, "view", e.epoch.view, "turns", record.remainingTurns,
 		"view_timeout", e.timing.getViewTimeout(), "round_trip", e.timing.roundTrip)
-	if delay := now.Sub(e.getTurnStart(now)); delay > allowance { // The cause may be that the round trip has grown.
+	if delay := now.Sub(start); delay > allowance { // The cause may be that the round trip has grown.
 		record.lastDelay = delay
 	}
 }
 
-// revokeDemotions undoes the newest demotions if their turns were within the allowance for the current round trip.
-func (e *Engine) revokeDemotions() {
+// mayHaveLackedQuorum reports whether a member was fenced in view, and the active ones that have been heard since startedAt
+// are no quorum. Fenced members can complete a nullification before the failure detector misses a dead one.
+func (e *Engine) mayHaveLackedQuorum(view uint64, startedAt time.Time) bool {
+	epoch := e.epoch
+	isActive := func(index int) bool { return new(e.getMemberStatus(index)).isActiveIn(view) }
+	heardStake := epoch.sumStake(func(index int) bool {
+		return isActive(index) && (index == epoch.selfIndex || e.detector.links[epoch.members[index].id].heardAt.After(startedAt))
+	})
+	return epoch.sumStake(isActive) < epoch.totalStake && !protocol.IsQuorum(heardStake, epoch.totalStake)
+}
+
+// reviseDemotions runs after a pong. It undoes the newest demotions if their turns were within the allowance for the current
+// round trip, and demotes the suspected leaders that had a quorum after all.
+func (e *Engine) reviseDemotions() {
 	for _, index := range e.epoch.leaderIndexes {
-		if record := &e.epoch.members[index].reputation; record.lastDelay > 0 && record.lastDelay < e.timing.getTurnAllowance() {
+		switch record := &e.epoch.members[index].reputation; {
+		case record.lastDelay > 0 && record.lastDelay < e.timing.getTurnAllowance():
 			*record = reputation{level: record.level - 1}
+		case record.suspectedView != 0 && !e.mayHaveLackedQuorum(record.suspectedView, record.suspectedAt):
+			e.epoch.demoteLeader(record, true)
 		}
 	}
 }
@@ -148,7 +171,8 @@ func (e *Engine) recordViewOutcome(now time.Time, vote *protocol.Vote) {
 		return
 	}
 	leader := &epoch.members[epoch.getLeaderIndex(vote.View)]
-	if isNotarized || epoch.timedOutAt.After(epoch.round.enteredAt) {
+	hasBuiltBlock := isNotarized && epoch.round.execution.Header != nil // It has not merely repeated the closing block.
+	if hasBuiltBlock || epoch.timedOutAt.After(epoch.round.enteredAt) {
 		leader.lastTurnAt = epoch.round.enteredAt
 	}
 	if leader.id != e.config.Self {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -206,4 +207,29 @@ func TestSlowTurnsDoNotLengthenADemotion(t *testing.T) {
 		assert.Equal(t, 64, c.nodes[3].getReputation(c.nodes[0]).remainingTurns)
 		require.True(t, c.RunUntil(time.Minute, func() bool { return !c.isDemoted(c.nodes[0]) }))
 	}
+}
+
+func TestTimeoutForLackOfAQuorumDemotesNoLeader(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes[3])
+	c.requireBlocks(3, time.Second)
+	c.startNodes(c.nodes[2]) // Node 3 still counts as online, so the fence is passed only after a timeout.
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return c.nodes[2].getStatus().Phase == PhaseActive }))
+	for _, node := range c.nodes[:2] {
+		assert.Len(t, node.engine.ListUpcomingLeaders(c.getTime()), 2)
+	}
+}
+
+// The faulty member claims a fence, and its vote completes the nullification before the distant honest members are heard.
+func TestFalseFencesOnlyPostponeADemotion(t *testing.T) {
+	c := startTestCluster(t, slices.Repeat([]uint64{1}, 7))
+	c.delayMessages(func(from, _ *testNode, _ *Message) time.Duration {
+		return time.Duration(from.index/5) * 20 * time.Millisecond
+	})
+	c.RunFor(pingInterval)
+	c.nodes[3].modifyMessage = func(message *Message) { message.Sender.FirstActiveView = 1 << 40 }
+	c.nodes[0].isStuck = true
+	observer := c.nodes[4]
+	require.True(t, c.RunUntil(time.Second, func() bool { return observer.getReputation(c.nodes[0]).suspectedView != 0 }))
+	assert.True(t, c.RunUntil(30*time.Millisecond, func() bool { return observer.getReputation(c.nodes[0]).hasFailed }))
 }

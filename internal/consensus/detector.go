@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 // failureDetector records when each member was last heard, and how quickly it responds. It outlives epochs.
@@ -85,8 +86,8 @@ func (e *Engine) answerPing(to peer.ID, pingTime uint64) {
 	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
 }
 
-// recordPong updates the round trip to the median of the other members by stake. A minority of them cannot move it
-// beyond the round trips of the others, whatever it responds.
+// recordPong updates the round trip to the median of the other members by stake, or lower, so that a third of all
+// stake responds no faster. Under a third therefore cannot raise it beyond the round trips of the others.
 func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
 	epoch, links, pingTime := e.epoch, e.detector.links, e.getPingTime(now)
 	microseconds := pingTime - min(pong.PingTime, pingTime) + pong.WriteMicroseconds
@@ -96,7 +97,7 @@ func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
 		return cmp.Compare(links[first.id].roundTrip, links[second.id].roundTrip)
 	})
 	otherStake := epoch.sumStake(func(index int) bool { return index != epoch.selfIndex })
-	for index, stake := 0, uint64(0); stake <= otherStake/2; index++ {
+	for index, stake := 0, uint64(0); stake <= otherStake/2 && protocol.IntersectsQuorums(otherStake-stake, epoch.totalStake); index++ {
 		stake += members[index].stake
 		e.timing.roundTrip = links[members[index].id].roundTrip
 	}

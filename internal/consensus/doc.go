@@ -31,6 +31,7 @@
 // Liveness rests on these:
 //   - The leaders hold at least a third of the stake, so every rotation has an honest one.
 //   - A view ends within one view timeout and one hop after a block is due, whatever its leader sends.
+//   - Before a block is overdue, a member asks an honest signer for a parent that its leader has withheld.
 //   - Only progress for the waiting work moves the time at which a block is due.
 //   - While a block is overdue, no demotion and no other member's vote makes an active validator skip an online leader
 //     that has not had its turn.

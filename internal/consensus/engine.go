@@ -137,7 +137,7 @@ func (e *Engine) handleMemberMessage(now time.Time, memberIndex int, message *Me
 	}
 	if message.Pong != nil {
 		e.recordPong(now, sender.id, message.Pong)
-		e.revokeDemotions()
+		e.reviseDemotions()
 	}
 	return nil
 }
@@ -175,6 +175,7 @@ func (e *Engine) Tick(now time.Time) time.Time {
 		e.proposeIfDue(now)
 		e.nullifyIfDue(now)
 		e.forwardCertificate(now)
+		e.fetchOverdueParent(now)
 	}
 	e.broadcastFinalizeVotes(now)
 	e.sendHeartbeat(now)

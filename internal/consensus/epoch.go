@@ -35,7 +35,8 @@ type epochState struct {
 	// unfinalizedSince is the time since which a notarized block, or a new epoch, has been waiting for a finalization.
 	unfinalizedSince time.Time
 	timedOutAt       time.Time // The last view timeout.
-	overdueViewCount int       // The views that have ended since the next block became overdue.
+	overdueViewCount int       // The views that have ended since the next block became overdue, or since work was dismissed.
+	overdueCountedAt time.Time // The end of the first of them.
 
 	proberFenceView uint64          // The newest prober recovers once a block above this view is finalized.
 	probers         fetch.Penalties // Have set proberFenceView recently.

@@ -137,3 +137,18 @@ func TestMemberInAnEarlierEpochIsToldToCatchUp(t *testing.T) {
 	node.start(false)
 	assert.True(t, c.RunUntil(2*periodicInterval, func() bool { return len(node.catchUpSources) > 0 }))
 }
+
+// The leader could include no work, so skipping it in the next epoch would leave the work to the faulty leaders for a rotation.
+func TestProposingTheClosingBlockAgainIsNoTurn(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[0])
+	observer, startedAt := c.nodes[6], c.getTime()
+	closingView := observer.getStatus().View
+	c.epochDuration = c.Now()
+	c.dropMessages(func(_, _ *testNode, message *Message) bool {
+		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize && message.Votes[0].Vote.View == closingView
+	})
+	require.True(t, c.RunUntil(time.Second, func() bool { return observer.getStatus().Epoch == 1 }))
+	require.Equal(t, closingView+1, observer.tip.Certified.Certificate.Vote.View)
+	assert.True(t, observer.engine.epoch.members[1].lastTurnAt.Before(startedAt))
+}

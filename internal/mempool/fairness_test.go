@@ -176,7 +176,7 @@ func TestDismissedGatewayDoesNotCountAsWaiting(t *testing.T) {
 	f.addBatches(t, 1, 1, 1)
 	payload, _ := encodeBatch(0, validTransfer)
 	require.NoError(t, f.Add(later, peer.ID{2}, payload))
-	require.NoError(t, f.ConfirmWaiting(f.EncodeWaiting()))
+	require.NoError(t, f.ConfirmWaiting(f.AnnounceWaiting()))
 	f.Dismiss(later, f.GetConfirmedWaitingSince(later))
 	require.Equal(t, later, f.GetConfirmedWaitingSince(later))
 	require.Equal(t, startTime, f.GetConfirmedWaitingSince(later.Add(time.Second)))
@@ -186,12 +186,12 @@ func TestBatchMakesABlockDueOnlyIfALeaderHasIt(t *testing.T) {
 	leader, member, later := newFixture(), newFixture(), startTime.Add(time.Second)
 	member.addBatch(t, 1, 1, validTransfer)
 	leader.addBatch(t, 1, 2, validTransfer)
-	require.NoError(t, member.ConfirmWaiting(leader.EncodeWaiting()))
+	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
 	require.Zero(t, member.GetConfirmedWaitingSince(later))
 
 	payload, _ := encodeBatch(3, validTransfer)
 	require.NoError(t, errors.Join(leader.Add(later, peer.ID{2}, payload), member.Add(later, peer.ID{2}, payload)))
-	require.NoError(t, member.ConfirmWaiting(leader.EncodeWaiting()))
+	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
 	require.Equal(t, later, member.GetConfirmedWaitingSince(later))
 }
 

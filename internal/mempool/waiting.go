@@ -34,18 +34,18 @@ func (p *Pool) GetConfirmedWaitingSince(now time.Time) time.Time {
 	return p.findEarliestWait(now, isConfirmed)
 }
 
-// EncodeWaiting returns an encoded Inventory of each gateway's oldest batches.
-func (p *Pool) EncodeWaiting() []byte {
+// AnnounceWaiting confirms each gateway's oldest batches for this leader, and returns their encoded Inventory.
+func (p *Pool) AnnounceWaiting() []byte {
 	var waiting Inventory
 	for _, queue := range p.listGateways() {
 		for _, queued := range queue.entries[:min(len(queue.entries), listedBatchesPerGateway, MaxGatewayBatches-len(waiting.IDs))] {
-			waiting.IDs = append(waiting.IDs, queued.id)
+			waiting.IDs, queued.isConfirmed = append(waiting.IDs, queued.id), true
 		}
 	}
 	return codec.Encode(&waiting)
 }
 
-// ConfirmWaiting applies another leader's result of EncodeWaiting.
+// ConfirmWaiting applies another leader's result of AnnounceWaiting.
 func (p *Pool) ConfirmWaiting(payload []byte) error {
 	var waiting Inventory
 	if err := codec.Decode(payload, &waiting); err != nil {

@@ -33,6 +33,7 @@ type importer struct {
 	standbyAt   time.Time
 	standbyHead *ledger.Version // The head at standbyAt.
 
+	wait    channelWait
 	offered progress // What Relay.offeredTo has received from this validator.
 }
 

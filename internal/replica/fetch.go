@@ -43,6 +43,7 @@ type fetcher struct {
 	// blocksAllowedAt is the earliest time of the next request for a block.
 	blocksAllowedAt time.Time
 	orphans         []orphan // Ordered from newest to oldest.
+	recentBlocks    []orphan // The newest finalized blocks, oldest first.
 	// replyBudgets holds the peers that have been served recently.
 	replyBudgets map[peer.ID]*rate.Limiter
 }
@@ -87,7 +88,7 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 	case FetchBatchReply:
 		return f.pool.AddFetched(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
 	case FetchBlockRequest:
-		f.serveBlocks(now, from, message.Hash, message.Height)
+		f.serveBlocks(now, from, &message)
 	case FetchBlockReply:
 		return f.handleBlocks(now, from, message.Hash, message.Blocks)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/fetch"
-	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -28,6 +27,7 @@ const (
 type blockFetch struct {
 	missingItem
 	isVerifying bool
+	isUrgent    bool // Its holders have been asked all at once.
 }
 
 // orphan is a fetched block with valid signatures.
@@ -88,12 +88,12 @@ func (f *fetcher) requireBlock(now time.Time, hash protocol.Hash, source peer.ID
 	return state.GetRetryTime(now)
 }
 
-func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, hash protocol.Hash, requesterHeight uint64) {
-	reply, ancestorSize := &FetchMessage{Kind: FetchBlockReply, Hash: hash}, 0
-	for block := f.chain.GetPendingBlock(hash); block != nil; block = f.chain.GetPendingBlock(block.Header.ParentHash) {
+func (f *fetcher) serveBlocks(now time.Time, requester peer.ID, request *FetchMessage) {
+	reply, ancestorSize := &FetchMessage{Kind: FetchBlockReply, Hash: request.Hash}, 0
+	for block := f.findServedBlock(request.Hash, request); block != nil; block = f.findServedBlock(block.Header.ParentHash, request) {
 		if len(reply.Blocks) > 0 {
-			ancestorSize += len(block.Body.Transactions) + ledger.CountCredits(&block.Body)
-			if ancestorSize > maxAncestorSize || block.Header.Height <= requesterHeight || len(reply.Blocks) == maxOrphans {
+			ancestorSize += countBlockSize(block)
+			if ancestorSize > maxAncestorSize || block.Header.Height <= request.Height || len(reply.Blocks) == maxOrphans {
 				break
 			}
 		}

@@ -28,6 +28,7 @@ type FetchMessage struct {
 	Batch    []byte
 	Hash     protocol.Hash
 	Height   uint64 // The requester's finalized height.
+	IsUrgent bool   // The request is also for recently finalized blocks.
 	// Blocks holds the requested block and then ancestors above Height. It is empty if the block is finalized or unknown.
 	Blocks []*protocol.Block
 }
@@ -44,6 +45,7 @@ func (m *FetchMessage) Code(c *codec.Codec) {
 	case FetchBlockRequest:
 		m.Hash.Code(c)
 		c.Varint(&m.Height)
+		c.Bool(&m.IsUrgent)
 	case FetchBlockReply:
 		m.Hash.Code(c)
 		codec.List(c, &m.Blocks, maxOrphans, func(block **protocol.Block, c *codec.Codec) {

@@ -180,10 +180,9 @@ func (r *Replica) Directory() *directory.Directory { return r.directory }
 func (r *Replica) handleCommit(now time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 	for _, result := range results {
 		r.pool.Consume(now, result.Block.Body.BatchIDs)
-		if ledger.CountCredits(&result.Block.Body) > 0 {
-			r.creditWait = creditWait{}
-		}
+		r.fetcher.retainBlock(result)
 	}
+	r.creditWait.since = r.relay.UpdateCreditWaits(now)
 	r.applyMembership(r.chain.State().Committed())
 	r.eraseRetiredKeys(now)
 }

@@ -10,8 +10,7 @@ import (
 
 // creditWait is the state of the credits that this validator holds and that no finalized block has.
 type creditWait struct {
-	// since is when they began to wait, or when the last block with credits was committed. It is zero without any.
-	since         time.Time
+	since         time.Time // The last result of Relay.UpdateCreditWaits.
 	offeredAt     time.Time
 	offeredHeight uint64 // The committed height at offeredAt.
 }
@@ -29,7 +28,7 @@ func (r *Replica) announceWaitingBatches(now time.Time, status *consensus.Status
 	}
 	if !now.Before(computeDueTime(since, r.batchesAnnouncedAt, status)) {
 		r.batchesAnnouncedAt = now
-		payload := r.pool.EncodeWaiting()
+		payload := r.pool.AnnounceWaiting()
 		for _, member := range r.listOtherMembers(r.chain.State().Committed().Committee) {
 			r.config.Network.Send(member, peer.TopicNotice, payload)
 		}
@@ -51,12 +50,9 @@ func (r *Replica) handleWaitingBatches(from peer.ID, payload []byte) error {
 // member to the leaders, so that no honest leader is expected to propose credits that it lacks. A stall repeats no offer.
 func (r *Replica) spreadWaitingCredits(now time.Time, status *consensus.Status, leaders []peer.ID) (tickAt time.Time) {
 	wait, committed := &r.creditWait, r.chain.State().Committed()
-	if !status.IsMember || !r.relay.HasWaitingCredits() {
+	if wait.since = r.relay.UpdateCreditWaits(now); !status.IsMember || wait.since.IsZero() {
 		*wait = creditWait{}
 		return time.Time{}
-	}
-	if wait.since.IsZero() {
-		wait.since = now
 	}
 	dueAt := computeDueTime(wait.since, wait.offeredAt, status)
 	if isOverdue := wait.offeredAt.IsZero() && r.relay.HasOverdueDelivery(now); now.Before(dueAt) && !isOverdue {
