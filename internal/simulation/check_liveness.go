@@ -43,9 +43,12 @@ func (s *shard) checkLiveness() {
 		s.progress.stalledAt = s.Now()
 		return
 	}
-	s.checkFact(TagLiveness, !s.isOverdue(s.progress.committedAt),
-		"shard %d has had a connected quorum for %s, but has certified nothing since %s",
-		s.id, s.computeBound(), s.progress.committedAt)
+	bound := certificationLimit // Without Byzantine leaders it holds under shardDelay too.
+	if slices.ContainsFunc(s.validators, (*host).isByzantine) {
+		bound = s.computeBound()
+	}
+	s.checkFact(TagLiveness, !s.hasExceeded(bound, s.progress.committedAt),
+		"shard %d has had a connected quorum for %s, but has certified nothing since %s", s.id, bound, s.progress.committedAt)
 }
 
 // checkTransferWaits requires the gateway's response to each transfer within the bound, and then its credit on
@@ -80,9 +83,13 @@ func (s *shard) computeBound() time.Duration {
 	return certificationLimit
 }
 
-// isOverdue reports whether one quorum has been healthy for the whole bound, all of it after waitingSince.
 func (s *shard) isOverdue(waitingSince time.Duration) bool {
-	since := s.Now() - s.computeBound()
+	return s.hasExceeded(s.computeBound(), waitingSince)
+}
+
+// hasExceeded reports whether one quorum has been healthy for the whole bound, all of it after waitingSince.
+func (s *shard) hasExceeded(bound, waitingSince time.Duration) bool {
+	since := s.Now() - bound
 	return since >= max(waitingSince, s.progress.stalledAt) && s.canCertify(since)
 }
 
