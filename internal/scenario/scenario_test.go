@@ -68,6 +68,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"load.rate=nan":                             "load.rate",
 		"load.rate=1e12":                            "load.rate",
 		"load.cross_shard_share=33":                 "load.cross_shard_share",
+		"load.phone_share=2":                        "load.phone_share",
 		"fault.0.type=explode":                      "fault.0.type",
 		"fault.0.type=lie":                          "fault.0.gateways",
 		"fault.0.type=delay":                        "fault.0.delay",

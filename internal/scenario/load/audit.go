@@ -49,7 +49,8 @@ func (g *Generator) recheckRows(ctx context.Context, clients regionClients) {
 	finished := make(chan struct{}, len(g.record.Rechecks))
 	for position := range g.record.Rechecks {
 		recheck := &g.record.Rechecks[position]
-		if g.submitRow(ctx, clients, recheck.RowIndex, &recheck.Outcome, func() { finished <- struct{}{} }) != nil {
+		sdk := clients[g.Scenario.Network.GetShard(g.share.Rows[recheck.RowIndex].Sender)]
+		if g.submitRow(ctx, sdk, recheck.RowIndex, &recheck.Outcome, func() { finished <- struct{}{} }) != nil {
 			return
 		}
 	}

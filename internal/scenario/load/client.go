@@ -1,5 +1,5 @@
 // Package load plays the clients of a run through the real SDK: firms and wallets that submit transfers
-// and read balances open-loop, and wallets that wake.
+// and read balances open-loop, phones that connect for one transfer, and wallets that wake.
 package load
 
 import (

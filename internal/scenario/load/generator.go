@@ -34,10 +34,11 @@ type Generator struct {
 	clock        record.Clock
 	record       *record.Load
 	keyHistories []keyHistory // By account index; nil in a run without payment keys.
+	phones       *phoneGroup  // Nil in a run without phones.
 
 	submittedCount, finishedCount atomic.Int64
 	isClosed                      atomic.Bool
-	mapsMutex                     sync.Mutex // Guards the maps of record.
+	mapsMutex                     sync.Mutex // Guards the maps of record, and its MaxSendLagMicros.
 }
 
 // regionClients holds one client per home shard, or nil for a shard that a share does not touch.
@@ -63,6 +64,9 @@ func NewGenerator(environment Environment, index int, share *workload.Share, set
 	if environment.Scenario.Load.KeyedShare > 0 {
 		g.record.KeyUses, g.record.LaterIDs = make([]record.KeyUse, len(share.Rows)), map[int]protocol.Hash{}
 		g.keyHistories = make([]keyHistory, environment.Scenario.Network.Accounts)
+	}
+	if environment.Scenario.Load.PhoneShare > 0 {
+		g.phones = newPhoneGroup(environment, share.Rows)
 	}
 	for position := range share.Rows {
 		g.record.Outcomes[position] = record.NewOutcome()
@@ -150,7 +154,9 @@ func (g *Generator) Run(ctx context.Context, clock record.Clock, earliestEnd, la
 	defer cancelReads()
 	var readers sync.WaitGroup
 	readers.Go(func() { g.readBalances(readContext) })
-	g.submitRows(ctx)
+	var phones sync.WaitGroup
+	phoneContext, closePhones := context.WithCancel(ctx)
+	g.submitRows(ctx, func(index int) { phones.Go(func() { g.runPhone(phoneContext, index) }) })
 	readers.Wait()
 	for g.finishedCount.Load() < g.submittedCount.Load() && clock.Now() < latestEnd.Microseconds() {
 		if !clock.WaitUntil(ctx, clock.Now()+drainPollInterval.Microseconds()) {
@@ -161,10 +167,12 @@ func (g *Generator) Run(ctx context.Context, clock record.Clock, earliestEnd, la
 	clock.WaitUntil(ctx, earliestEnd.Microseconds())
 	g.record.DrainedMicros = min(clock.Now(), latestEnd.Microseconds())
 	g.Close()
+	closePhones()
+	phones.Wait()
 	return g.record
 }
 
-func (g *Generator) submitRows(ctx context.Context) {
+func (g *Generator) submitRows(ctx context.Context, startPhone func(index int)) {
 	var nowMicros int64
 	for index := range g.share.Rows {
 		row := &g.share.Rows[index]
@@ -172,20 +180,28 @@ func (g *Generator) submitRows(ctx context.Context) {
 		if nowMicros < row.OffsetMicros && !g.clock.WaitUntil(ctx, row.OffsetMicros) {
 			return
 		}
-		g.record.MaxSendLagMicros = max(g.record.MaxSendLagMicros, nowMicros-row.OffsetMicros)
 		g.submittedCount.Add(1)
-		if g.submitRow(ctx, g.clients, index, &g.record.Outcomes[index], g.countFinished) != nil {
+		if row.IsPhone {
+			startPhone(index)
+			continue
+		}
+		g.recordSendLag(nowMicros - row.OffsetMicros)
+		if g.submitRow(ctx, g.clients[g.Scenario.Network.GetShard(row.Sender)], index, &g.record.Outcomes[index], g.countFinished) != nil {
 			g.countFinished() // Its result stays unknown.
 		}
 	}
 }
 
+func (g *Generator) recordSendLag(lagMicros int64) {
+	g.mapsMutex.Lock()
+	defer g.mapsMutex.Unlock()
+	g.record.MaxSendLagMicros = max(g.record.MaxSendLagMicros, lagMicros)
+}
+
 func (g *Generator) countFinished() { g.finishedCount.Add(1) }
 
 // submitRow submits the row at index. The SDK's callbacks fill outcome, and then call onFinished.
-func (g *Generator) submitRow(ctx context.Context, clients regionClients, index int, outcome *record.Outcome, onFinished func()) error {
-	row := &g.share.Rows[index]
-	sdk := clients[g.Scenario.Network.GetShard(row.Sender)]
+func (g *Generator) submitRow(ctx context.Context, sdk *client.Client, index int, outcome *record.Outcome, onFinished func()) error {
 	submission := client.Submission{Transaction: g.buildTransaction(index)}
 	submission.OnResult = func(result client.Result) {
 		if hasStalePoint(&result) && !g.isClosed.Load() {
@@ -197,19 +213,24 @@ func (g *Generator) submitRow(ctx context.Context, clients regionClients, index 
 			}()
 			return
 		}
-		if result.Err != nil && result.Status != client.StatusConflict {
-			g.countCause(&result)
-		}
-		if row.IsKeyed && result.Receipt != nil {
-			g.recordKeyUse(index, &result)
-		}
-		g.recordResult(outcome, &result)
-		if result.Status != client.StatusDebited || result.Err != nil {
-			onFinished()
-		}
+		g.handleResult(index, outcome, &result, onFinished)
 	}
 	submission.OnDebited = submission.OnResult
 	return sdk.Submit(ctx, submission)
+}
+
+// handleResult records a result of the row at index in outcome, and calls onFinished if no other result follows.
+func (g *Generator) handleResult(index int, outcome *record.Outcome, result *client.Result, onFinished func()) {
+	if result.Err != nil && result.Status != client.StatusConflict {
+		g.countCause(result)
+	}
+	if g.share.Rows[index].IsKeyed && result.Receipt != nil {
+		g.recordKeyUse(index, result)
+	}
+	g.recordResult(outcome, result)
+	if result.Status != client.StatusDebited || result.Err != nil {
+		onFinished()
+	}
 }
 
 func (g *Generator) countCause(result *client.Result) {

@@ -53,16 +53,26 @@ func (g *Generator) recordKeyUse(index int, result *client.Result) {
 	row, number := &g.share.Rows[index], result.Receipt.GetKeyNumber()
 	g.record.KeyUses[index].Number = int64(number)
 	g.keyHistories[row.Sender].addKey(row, number)
-	if result.ID != g.signed.IDs[index] && result.ID == result.Receipt.TransactionID {
+	if result.ID == result.Receipt.TransactionID {
+		g.recordID(index, result.ID)
+	}
+}
+
+// recordID makes id the transaction ID of the keyed row at index.
+func (g *Generator) recordID(index int, id protocol.Hash) {
+	if id != g.signed.IDs[index] {
 		g.mapsMutex.Lock()
 		defer g.mapsMutex.Unlock()
-		g.record.LaterIDs[index] = result.ID
+		g.record.LaterIDs[index] = id
 	}
 }
 
 // buildTransaction returns the prepared signing of the row at index, unless the sender's receipts do not yet confirm its
-// predicted point. It then signs the row with the point that they do confirm.
+// predicted point. It then signs the row with the point that they do confirm. A row that a phone has paid keeps the phone's key.
 func (g *Generator) buildTransaction(index int) *protocol.Transaction {
+	if g.phones != nil && !g.phones.generatedKeys[index].IsZero() {
+		return g.signed.SignWithKey(index, g.phones.generatedKeys[index])
+	}
 	if row := &g.share.Rows[index]; row.KeyPoint > 0 {
 		if point, _ := g.keyHistories[row.Sender].findPoint(row); point < uint64(row.KeyPoint) {
 			return g.signed.SignAgain(index, point)

@@ -90,17 +90,21 @@ type Latencies struct {
 // measureLatencies covers the valid transfers that were scheduled in interval, on the routes that
 // isIncluded accepts. A nil isIncluded accepts all.
 func measureLatencies(h *history.History, interval history.Interval, isIncluded func(source, destination int) bool) Latencies {
+	return measureRowLatencies(h, interval, func(index int) bool { return isIncluded == nil || isIncluded(h.GetRoute(index)) })
+}
+
+// measureRowLatencies is measureLatencies for the rows whose index isIncluded accepts.
+func measureRowLatencies(h *history.History, interval history.Interval, isIncluded func(index int) bool) Latencies {
 	var sameShard, crossShard []Number
 	for index, end := h.SearchRow(interval.BeginMicros), h.SearchRow(interval.EndMicros); index < end; index++ {
-		source, destination := h.GetRoute(index)
-		if !h.IsValid(index) || (isIncluded != nil && !isIncluded(source, destination)) {
+		if !h.IsValid(index) || !isIncluded(index) {
 			continue
 		}
 		latency := Number(math.Inf(1))
 		if outcome := &h.Outcomes[index]; outcome.Result == record.ResultSettled {
 			latency = computeLatency(h.Rows[index].OffsetMicros, outcome.FinalMicros)
 		}
-		if source == destination {
+		if source, destination := h.GetRoute(index); source == destination {
 			sameShard = append(sameShard, latency)
 		} else {
 			crossShard = append(crossShard, latency)

@@ -22,6 +22,7 @@ type Report struct {
 	Passed           bool   `json:"passed"`
 	SettledPerSecond Number `json:"settled_per_second"`
 	Latencies
+	Phones       Latencies                 `json:"phones"`
 	Submissions  int                       `json:"submissions"`
 	Results      map[string]int            `json:"results"`
 	Causes       map[string]int64          `json:"unverified_causes"`
@@ -70,6 +71,7 @@ func Build(h *history.History) *Report {
 	r := &Report{
 		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{}, Causes: map[string]int64{},
 		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
+		Phones:       measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone }),
 		MissingHosts: append([]string{}, h.MissingHosts...),
 		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
 		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts, ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),

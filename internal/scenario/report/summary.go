@@ -28,7 +28,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		w.printLine("not verified", "%v", r.Causes)
 	}
 	w.printLatency("same shard", r.SameShard)
+	w.printLatency("  of phones", r.Phones.SameShard)
 	w.printLatency("cross shard", r.CrossShard)
+	w.printLatency("  of phones", r.Phones.CrossShard)
 	w.printLatency("balance reads", r.BalanceReads.Latency)
 	for index := range r.Wakes {
 		w.printWake(&r.Wakes[index])

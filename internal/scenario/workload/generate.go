@@ -24,6 +24,7 @@ const (
 	streamFirstWake
 	streamKeys        = math.MaxUint64
 	streamNewAccounts = math.MaxUint64 - 1
+	streamPhones      = math.MaxUint64 - 2
 )
 
 // population draws accounts.

@@ -40,6 +40,7 @@ type Row struct {
 	Variant uint16
 	Kind    Kind
 	IsKeyed bool
+	IsPhone bool // A client of its own sends it.
 }
 
 // IsWellFormed reports whether the row has a valid signature and amount.
@@ -89,9 +90,24 @@ func (s *Schedule) ListRows() iter.Seq[Row] {
 		rows = generateRows(s.scenario)
 	}
 	if s.scenario.Load.KeyedShare > 0 {
-		return assignKeys(s.scenario, rows)
+		rows = assignKeys(s.scenario, rows)
+	}
+	if s.scenario.Load.PhoneShare > 0 {
+		rows = assignPhones(s.scenario, rows)
 	}
 	return rows
+}
+
+func assignPhones(s *scenario.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		random := newPopulation(s, streamPhones)
+		for row := range rows {
+			row.IsPhone = int(row.Sender) >= s.Network.Firms && random.Float64() < s.Load.PhoneShare
+			if !yield(row) {
+				return
+			}
+		}
+	}
 }
 
 // GetTraceEnd returns the offset of the trace's last row, which can lie after the load period, or 0.

@@ -135,6 +135,13 @@ func (s *SignedRows) SignAgain(index int, keyPoint uint64) *protocol.Transaction
 	return content.Sign(s.accounts.keys[s.rows[index].Sender])
 }
 
+// SignWithKey returns the keyed transfer of the row at index under paymentKey, with the point 0, which is true for any key.
+func (s *SignedRows) SignWithKey(index int, paymentKey protocol.PaymentKey) *protocol.Transaction {
+	content := s.buildContent(index)
+	content.PaymentKey, content.KeyPoint = paymentKey, 0
+	return content.Sign(s.accounts.keys[s.rows[index].Sender])
+}
+
 // BuildTransaction returns the signed transaction of the row at index.
 func (s *SignedRows) BuildTransaction(index int) *protocol.Transaction {
 	return s.buildContent(index).AttachSignature(s.signatures[index])

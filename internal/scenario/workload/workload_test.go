@@ -167,3 +167,22 @@ func TestRealisticTrafficHasKeysReferencesAndNewAccounts(t *testing.T) {
 	assert.InEpsilon(t, len(share.Rows)/2, len(slices.Concat(keyedSenders...)), 0.05)
 	assert.InEpsilon(t, len(share.Rows)/10, len(newAccounts), 0.1)
 }
+
+func TestPhonesSendTheirShareOfWalletRowsAndChangeNothingElse(t *testing.T) {
+	_, baseline := newSchedule(t, "load.keyed_share=0.5")
+	s, schedule := newSchedule(t, "load.keyed_share=0.5", "load.phone_share=0.25")
+	rows := slices.Collect(schedule.ListRows())
+	var walletCount, phoneCount float64
+	for index, row := range rows {
+		if int(row.Sender) < s.Network.Firms {
+			require.False(t, row.IsPhone, "row %d is a firm's", index)
+			continue
+		}
+		if walletCount++; row.IsPhone {
+			phoneCount++
+		}
+		rows[index].IsPhone = false
+	}
+	assert.InDelta(t, 0.25, phoneCount/walletCount, 0.01)
+	assert.True(t, slices.Equal(slices.Collect(baseline.ListRows()), rows))
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/scenario/report"
+)
+
+func TestPhonesSettleEveryWalletTransferThroughAStall(t *testing.T) {
+	t.Parallel()
+	result, directory := runScenario(t, "load.rate=30", "load.phone_share=1", "load.keyed_share=0.5", "load.reference_bytes=16",
+		"network.history_epochs=5", `fault=[{at="1s", duration="1s", type="kill", shards=[1], validators=[0, 2]}]`)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+	walletRowCount := 0
+	for _, row := range readCSV(t, filepath.Join(directory, report.HistoryFile)) {
+		sender, err := strconv.Atoi(row[1])
+		require.NoError(t, err)
+		if sender >= result.Scenario.Network.Firms {
+			walletRowCount++
+		}
+	}
+	assert.Less(t, walletRowCount, result.Submissions)
+	assert.Positive(t, result.Phones.CrossShard.Count)
+	assert.Equal(t, walletRowCount, result.Phones.SameShard.Count+result.Phones.CrossShard.Count)
+}
+
+func TestPhonesSendEveryKindOfATrace(t *testing.T) {
+	t.Parallel()
+	_, directory := runScenario(t, "load.trace=kinds.csv", "duration=2s", "network.firms=0", "load.phone_share=1", "load.keyed_share=1")
+	rows := readCSV(t, filepath.Join(directory, report.HistoryFile))
+	var results []string
+	for _, row := range rows {
+		results = append(results, row[10])
+	}
+	// The first two rows are simultaneous and share a key, so either can win.
+	assert.ElementsMatch(t, []string{"settled", "not_executed"}, results[:2])
+	assert.Equal(t, []string{"settled", "settled", "settled", "rejected", "rejected", "refused", "refused", "settled"}, results[2:])
+	assert.Equal(t, rows[2][6], rows[4][6], "a retry has the ID of its transfer")
+}
