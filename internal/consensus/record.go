@@ -64,3 +64,9 @@ func codeCertificates(c *codec.Codec, certificates *[]*protocol.Certificate, lim
 func EncodeGenesisRecord() []byte {
 	return codec.Encode(&record{Signer: signerState{IsComplete: true}})
 }
+
+// EncodeFinalizeRecord returns the record of a complete vote log whose newest vote finalizes view in epoch.
+// It is only for test networks whose history was signed outside an Engine.
+func EncodeFinalizeRecord(epoch, view uint64) []byte {
+	return codec.Encode(&record{Signer: signerState{IsComplete: true, Epoch: epoch, View: view, KindMask: 1 << protocol.VoteFinalize}})
+}

@@ -6,10 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/historygen"
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -34,7 +37,7 @@ func (n *Network) PlanHistory() *historygen.Plan {
 }
 
 // installHistory fills the data directories of the nodes that have never run. Candidates start empty.
-// A validator's signer directory needs nothing: it derives its current consensus key from its first one.
+// A validator derives its current consensus key from its first one.
 func (n *Network) installHistory(nodes []*Node) error {
 	if n.Spec.History.Epochs == 0 {
 		return nil
@@ -70,6 +73,15 @@ func (n *Network) installHistory(nodes []*Node) error {
 		return fmt.Errorf("%s: %w", n.HistorySlicesPath, err)
 	}
 	return nil
+}
+
+// recordHistoryVote adds the validator's vote for the last generated block to its vote log. A log without that vote is an old copy.
+func (n *Node) recordHistoryVote(historyEpochs int) error {
+	voteLog, _, err := store.OpenLog(vfs.Default, filepath.Join(n.Config.SignerDirectory, consensus.LogFileName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(voteLog.Append(consensus.EncodeFinalizeRecord(uint64(historyEpochs), historygen.BlockView)), voteLog.Close())
 }
 
 // WriteHistorySlices generates the history of every shard, and writes the content of HistorySlicesPath.

@@ -48,7 +48,7 @@ func (n *Network) Write(nodes []*Node) error {
 			writtenShards[node.Shard] = true
 			tasks.Go(func() error { return n.writeAllocations(node.Shard, node.Config.Allocations) })
 		}
-		tasks.Go(node.writeDirectory)
+		tasks.Go(func() error { return node.writeDirectory(n.Spec.History.Epochs) })
 	}
 	err = tasks.Wait()
 	n.allocations = nil
@@ -76,24 +76,28 @@ func (n *Network) writeClientConfig() error {
 	return config.EncodeFile(n.ClientConfigPath(), file)
 }
 
-func (n *Node) writeDirectory() error {
+func (n *Node) writeDirectory(historyEpochs int) error {
 	if _, err := os.Stat(n.ConfigPath()); errors.Is(err, fs.ErrNotExist) {
 		// The configuration is written last, so without it the node has never run.
-		if err := n.createSigner(); err != nil {
+		if err := n.createSigner(historyEpochs); err != nil {
 			return fmt.Errorf("create %s: %w", n.Name, err)
 		}
 	}
 	return n.WriteConfig()
 }
 
-func (n *Node) createSigner() error {
+func (n *Node) createSigner(historyEpochs int) error {
 	if err := os.RemoveAll(n.Config.SignerDirectory); err != nil {
 		return err
 	}
 	if n.Role == RoleGateway || n.Role == RoleCandidate { // A candidate starts with empty disks.
 		return keys.CreateSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
 	}
-	return provision.CreateValidatorSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	err := provision.CreateValidatorSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	if err != nil || historyEpochs == 0 {
+		return err
+	}
+	return n.recordHistoryVote(historyEpochs)
 }
 
 // WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.

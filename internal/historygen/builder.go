@@ -105,10 +105,14 @@ func checkResult(result *ledger.Result, expected *protocol.StakeDocument) error 
 	return errors.Join(errs...)
 }
 
+// BlockView is the view of every generated block within its epoch.
+const BlockView = 1
+
 // signFinalization returns the votes of all validators, as in a closing certificate with its late signatures.
 func (b *shardBuilder) signFinalization(version *ledger.Version, validators []Validator) *protocol.Certificate {
 	certificate := &protocol.Certificate{Vote: protocol.Vote{
-		Network: b.network, Shard: b.shard, Epoch: version.Header.Epoch, View: 1, Kind: protocol.VoteFinalize, HeaderHash: version.Hash,
+		Network: b.network, Shard: b.shard, Epoch: version.Header.Epoch, View: BlockView,
+		Kind: protocol.VoteFinalize, HeaderHash: version.Hash,
 	}}
 	message := codec.Encode(&certificate.Vote)
 	for index, validator := range validators {
