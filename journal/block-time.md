@@ -23,4 +23,4 @@ With real processes and a day's offset, the shard certified 12 blocks in 12 s, a
 ## What remains
 
 While block time waits, it measures nothing. Signings do not expire, the epoch does not end, and a wallet cannot tell the age of a balance. We considered marking every future header as stale, but a payer needs a current account in order to
-look up its keys, so nothing would settle. Wallets of version 1 cannot pay during that time. The condition `block_time_ahead` says so.
+look up its keys, so nothing would settle. Wallets of version 1 cannot pay during that time. The condition `block_time_ahead` marks that time.

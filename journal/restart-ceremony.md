@@ -19,8 +19,8 @@ The view is the order's time in microseconds. A counter would be lost with the l
 
 ## What the checks found
 
-- The recovery model has the ceremony. In 40,000 random runs with current logs it never forks. Without the rule of the highest notarized block, 92 runs fork. With lost logs and no witnesses 6 do, each time
-  because no participant knew a final block: that is the risk which the union signs for.
+- The recovery model has the ceremony. In 40,000 random runs with current logs it never forks. Without the rule of the highest notarized block, 92 runs fork. With lost logs and no witnesses 6 do. In the one that we
+  read, no participant knew a final block: that is the risk which the union signs for.
 - The model's first version let a validator sign without a quorum's probe replies, and found a finalization and a nullification of one view after lost logs. The implementation already waited for those replies, and the guide now says to use an order once.
 - The search found no fork when signers could still vote below the order's view. We kept that rule, since the vote log enforces it anyway, but the model is no evidence for it.
 - Two shards that both need the ceremony would have waited for each other's fresh cursor for ever, and `--restored` in a common unit file does exactly that. An order can therefore name stalled shards, whose newest cursor counts. This is weaker: a block

@@ -32,7 +32,7 @@ certified a second history. 117 certified debits vanished, although other shards
 
 A cold start waits up to 1 s if a gateway or a shard is silent, and that includes a genesis at which they start later. A warm start does not wait. Each node sends one header, and receives one, every 750 ms.
 
-The wait also spreads the validators' recoveries over a probe interval. One gateway test had stopped two members while a third was still fenced, and failed in both runs of the whole package; it now waits for all four.
+The wait also spreads the validators' recoveries over a probe interval. One gateway test had stopped two members while a third was still fenced, and failed in 2 of 3 runs of the whole package; it now waits for all four.
 
 ## Side findings
 
