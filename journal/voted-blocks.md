@@ -13,10 +13,9 @@ The simulator later showed the same stall when bit rot hit the one notarized blo
 | Only the leader logs its block | The shard would then need that one validator, not a quorum. |
 | Hard-link the block log into `signer/` | It does not survive the loss of the disk. |
 | A separate block file in `signer/` | One more fsync per block. |
-| Put the block into the vote's own record, and stop syncing the block log before a vote | Chosen. |
+| Put the block into the vote's own record, and sync the block log with the finalize vote instead | Chosen. |
 
-So we did not avoid the second copy, but it replaces an fsync: two per block instead of three. The vote log is now the write-ahead log of the block log, which is synced once a second, before each rewrite of the vote log,
-and before a vote whose parent was fetched. Encoding runs off the loop. A rewrite copies the 16 newest blocks, and comes after 8 times their size, so a validator writes each block about 2.1 times instead of once.
+So we did not avoid the second copy, but we added no fsync. A block costs three, as before, and the block log's has moved from the notarize vote, which the next proposal waits for, to the finalize vote. Encoding runs off the loop. A rewrite copies the 16 newest blocks, and comes after 8 times their size, so a validator writes each block about 2.1 times instead of once.
 
 ## Measurements
 
@@ -31,7 +30,10 @@ The CPU cost is within the noise, and latency is no worse. We did not measure at
 
 With real processes, 4 validators were killed under light load, lost `data/` and were started again, 100 times in a row. All were ready again each time, after 0.23 to 1.15 s (median 0.50 s), including the download of a small chain.
 
-## Wrong guess
+## Wrong guesses
+
+The first version dropped the block log's fsync, and left it to a flush once a second. A drill then killed a whole shard, deleted every vote log, and held the [ceremony](restart-ceremony.md). In 1 of 2 runs it reverted a block that a
+wallet had verified, with every `data/` intact: the newest final blocks had existed only in vote logs. The simulator had missed it, because its rollbacks first let the gateways catch up. A finalize vote now waits for the block log.
 
 We thought that the blocks alone would do, since gateways already offer their chain to a validator that is behind. In the simulator one trial still missed its 3 s: the gateway served a snapshot that it had kept from the previous trial, and its next offer came only
 when its polls happened to reach that validator. A validator whose log is ahead of its chain now asks its gateways as [witnesses](witnesses.md), and keeps requesting blocks from those that are ahead.

@@ -19,7 +19,7 @@ type Content struct {
 	// IssuedAt is also the view of the restart. No shard passes one view per microsecond, so a later order has a higher view
 	// than all that followed an earlier one.
 	IssuedAt protocol.Timestamp `json:"issued_at_us"`
-	// BlockView and BlockHash name the highest notarized block. View 0 names the block before the epoch.
+	// BlockView is that of the highest notarized block, or 0 for the block before the epoch. BlockHash names its newest stored descendant.
 	BlockView uint64        `json:"block_view"`
 	BlockHash protocol.Hash `json:"block_hash"`
 	// StalledShards need a restart too, so they can prove no cursor that is newer than the order. Their newest one counts instead.

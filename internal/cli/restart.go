@@ -40,7 +40,7 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 		return err
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n  continue epoch %d after block %s of view %d",
+	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n  continue epoch %d after block %s, which is or follows that of view %d",
 		order.Shard, order.Network, order.IssuedAt.Time().Format(time.RFC3339), order.Epoch, order.BlockHash, order.BlockView)
 	for _, shard := range order.StalledShards {
 		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)
@@ -56,7 +56,7 @@ func newProposeRestartCommand() *cobra.Command {
 	var stalledShards []protocol.ShardID
 	command := setNodeAction(&cobra.Command{
 		Use: "propose-restart", Short: "Write the order that restarts a shard whose vote logs are lost",
-		Long: "It names the highest notarized block of the running validator. The union approves it with 'nalora union approve-restart', " +
+		Long: "It names the newest block that the running validator stores. The union approves it with 'nalora union approve-restart', " +
 			"and validators with more than 2/3 of the stake start with 'nalora node --restart-order'.",
 	}, func(command *cobra.Command, settings *config.Node) error {
 		status, err := fetchStatus(command.Context(), settings.AdminListen)
@@ -73,7 +73,7 @@ func newProposeRestartCommand() *cobra.Command {
 		}
 		return saveRestartOrder(command, outputPath, &ceremony.Order{Content: ceremony.Content{
 			Network: status.Network, Shard: status.Shard, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(time.Now()),
-			BlockView: status.NotarizedView, BlockHash: status.NotarizedHash, StalledShards: stalledShards,
+			BlockView: status.NotarizedView, BlockHash: status.RestartBlock, StalledShards: stalledShards,
 		}})
 	})
 	command.Flags().StringVar(&outputPath, "output", "restart.json", "write the order to this `file`")

@@ -21,6 +21,7 @@ type recoveryState struct {
 	isCold      bool // The outcome of the newest probe.
 	// lacksCompleteLogs means that a quorum has replied to the current probe, with complete logs below a third of the stake.
 	lacksCompleteLogs bool
+	incompleteSince   time.Time
 	isWitnessed       bool // A quorum has replied to the current probe, and the wait for witnesses has ended.
 	probe             *probeRound
 	nextProbeAt       time.Time
@@ -68,6 +69,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	e.updateAudibleSince(now)
 	if e.log.isAheadOf(epoch.number) {
 		e.config.Application.InquireWitnesses() // If no member has the blocks either, a gateway may.
+		recovery.incompleteSince = time.Time{}
 		return
 	}
 	e.discountOldLogs()
@@ -83,10 +85,13 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	isWarm := protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
 	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
 	hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) && !epoch.hasSuccessor
-	recovery.lacksCompleteLogs = hasQuorum && !isWarm && !hasCompleteThird
+	if !hasQuorum || isWarm || hasCompleteThird || recovery.incompleteSince.IsZero() {
+		recovery.incompleteSince = now
+	}
+	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= warmWait // Outdated replies have been replaced by then.
 	if !isWarm {
 		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
-		if !hasQuorum || recovery.lacksCompleteLogs {
+		if !hasQuorum || !hasCompleteThird {
 			probe.coldSince = time.Time{}
 			return
 		}
@@ -98,7 +103,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		}
 	}
 	recovery.isCold = !isWarm
-	recovery.probe = nil
+	recovery.probe, recovery.incompleteSince = nil, time.Time{}
 	recovery.nextProbeAt = now.Add(e.timing.getGracePeriod())
 	if recovery.phase == PhaseProbing {
 		recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView

@@ -295,18 +295,13 @@ func TestVoteLogKeepsItsNewestBlocksAcrossRewrites(t *testing.T) {
 	assert.GreaterOrEqual(t, blocks[len(blocks)-1].Header.Height, node.tip.Certified.Header.Height)
 }
 
-func TestVoteWaitsForTheBlockLogOnlyAfterAGap(t *testing.T) {
+func TestBlockLogIsSyncedOncePerFinalizeVote(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
 	c.requireBlocks(3, time.Second)
 	node := c.nodes[3]
 	node.blockSyncCount = 0
 	c.requireBlocks(20, 3*time.Second)
-	require.Zero(t, node.blockSyncCount)
-	c.dropMessages(func(_, to *testNode, message *Message) bool { return to == node && message.Proposal != nil })
-	c.requireBlocks(2, time.Second)
-	c.getDelay = fixDelay(time.Millisecond)
-	c.requireBlocks(10, 3*time.Second)
-	assert.Positive(t, node.blockSyncCount)
+	assert.InDelta(t, 20, node.blockSyncCount, 1)
 }
 
 func TestRefusalsOfLessThanAThirdDoNotStopAValidator(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// Restart is the operator's consent to notarize, in View, the block that is notarized in BlockView. That certificate is the
+// Restart is the operator's consent to notarize, in View, the block of BlockView or a stored descendant. That certificate is the
 // parent of the next proposal, so the views between need no nullification, and the logs need not cover them.
 type Restart struct {
 	Epoch, View, BlockView uint64
@@ -60,7 +60,7 @@ func (e *Engine) advanceRestart(now time.Time) {
 
 func (e *Engine) checkRestart(now time.Time) error {
 	order, epoch := e.config.Restart, e.epoch
-	switch hash, _ := epoch.getBlockHash(epoch.notarizedView); {
+	switch {
 	case epoch.number < order.Epoch || e.log.isAheadOf(epoch.number) || epoch.hasSuccessor || epoch.committedView < epoch.finalizedView:
 		return errRestartLacksBlocks
 	case epoch.key == nil:
@@ -69,13 +69,13 @@ func (e *Engine) checkRestart(now time.Time) error {
 		return errRestartUnneeded
 	case e.recovery.phase == PhaseProbing && !e.recovery.isWitnessed:
 		return errRestartAwaitsQuorum
-	case epoch.notarizedView != order.BlockView || hash != order.BlockHash:
-		return fmt.Errorf("the order names block %s of view %d, but the highest notarized block is %s of view %d",
-			order.BlockHash, order.BlockView, hash, epoch.notarizedView)
+	case epoch.notarizedView != order.BlockView:
+		return fmt.Errorf("the order names view %d, but the highest notarized block is that of view %d", order.BlockView, epoch.notarizedView)
 	case order.View <= epoch.view+fenceDistance || order.View < e.log.signer.View:
 		return errRestartSuperseded
 	}
-	if header, _ := e.loadParent(now, order.BlockView); header == nil {
+	if header, _ := e.loadParent(now, order.BlockView); header == nil ||
+		e.config.Application.LoadHeader(now, order.BlockHash, e.selectSource(now, e.config.Self)) == nil {
 		return errRestartLacksBlocks
 	}
 	return e.config.Application.CheckRestart()

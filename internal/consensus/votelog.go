@@ -139,6 +139,8 @@ func (l *voteLog) recordVote(view uint64, kind protocol.VoteKind) bool {
 		signer.View, signer.KindMask = view, 0
 	}
 	signer.KindMask |= 1 << kind
+	// A final block must outlast the loss of all vote logs too.
+	l.needsBlockSync = l.needsBlockSync || kind == protocol.VoteFinalize
 	l.isDirty = true
 	return true
 }

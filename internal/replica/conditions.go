@@ -28,10 +28,6 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		}
 		return append(conditions, health.CodeNotRegistered.NewCondition("its newest block has height %d", height))
 	}
-	if engine.Phase != consensus.PhaseRecovered {
-		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
-			engine.Phase, engine.View, engine.IsLogComplete))
-	}
 	if engine.RestartErr != nil {
 		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
 	}
@@ -41,9 +37,12 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	if engine.LacksFinalizedBlock {
 		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
 			engine.Epoch, r.chain.GetCommitted().Header.Height))
-	}
-	if engine.LacksCompleteLogs {
+	} else if engine.LacksCompleteLogs {
 		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
+	}
+	if engine.Phase != consensus.PhaseRecovered {
+		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
+			engine.Phase, engine.View, engine.IsLogComplete))
 	}
 	// A validator that is catching up has erased the keys of past epochs.
 	if engine.IsKeyMissing && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {

@@ -30,12 +30,21 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	return &consensus.Restart{Epoch: order.Epoch, View: uint64(order.IssuedAt), BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
 
+// findRestartBlock returns the block that a restart order must name.
+func (r *Replica) findRestartBlock() protocol.Hash {
+	return r.chain.FindNewestDescendant(r.engine.GetStatus().NotarizedHash)
+}
+
 // CheckRestart implements consensus.Application. It requires the union's approvals, and from every other shard a cursor that is
 // within the order's block.
 func (a *application) CheckRestart() error {
 	order := a.config.RestartOrder
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
 		return fmt.Errorf("the union has not approved it: %w", err)
+	}
+	// The certificates of the newest final blocks may be lost, so every stored block counts as possibly final.
+	if newest := a.findRestartBlock(); newest != order.BlockHash {
+		return fmt.Errorf("the order names block %s, but this validator stores the newer block %s; write a new order here", order.BlockHash, newest)
 	}
 	if err := a.chain.MoveHead(order.BlockHash); err != nil {
 		return err

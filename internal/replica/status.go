@@ -38,7 +38,7 @@ type Status struct {
 	EpochEndsAt     time.Time          `json:"epoch_ends_at"`
 	View            uint64             `json:"view"`
 	NotarizedView   uint64             `json:"notarized_view"`
-	NotarizedHash   protocol.Hash      `json:"notarized_hash"`
+	RestartBlock    protocol.Hash      `json:"restart_block"` // The newest stored descendant of the block of NotarizedView.
 	Height          uint64             `json:"height"`
 	BlockTime       time.Time          `json:"block_time"`
 	IsLogComplete   bool               `json:"is_vote_log_complete"`
@@ -76,7 +76,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		EpochEndsAt:        committed.Committee.Document.EndsAt.Time(),
 		View:               engine.View,
 		NotarizedView:      engine.NotarizedView,
-		NotarizedHash:      engine.NotarizedHash,
+		RestartBlock:       r.findRestartBlock(),
 		Height:             committed.Header.Height,
 		BlockTime:          committed.Header.Time.Time(),
 		IsLogComplete:      engine.IsLogComplete,

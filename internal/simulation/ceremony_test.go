@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/ceremony"
+	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/witness"
 	"github.com/nalora/nalora/protocol"
@@ -139,4 +141,32 @@ func TestForkedShardContinuesOnTheBranchThatTheUnionKeeps(t *testing.T) {
 	s.RunFor(4 * time.Second)
 	assert.Greater(t, gateway.getHeight(), keptHeight)
 	assert.Empty(t, s.validators[0].listConditionCodes())
+}
+
+func TestCeremonyKeepsFinalBlocksWhoseCertificatesAreLost(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, seed, []time.Duration{2 * time.Second, 24 * time.Hour}[seed%2])
+			s.cutOffHost(s.gateways[0], disasterPeriod)
+			s.injectIsolation(2 * time.Second)
+			s.RunFor(drawDuration(s.random, 300*time.Millisecond, time.Second))
+			height := len(s.history)
+			s.RunUntil(time.Second, func() bool { return len(s.history) > height })
+			for _, h := range s.validators {
+				h.cutPower(time.Millisecond)
+				h.newestVotes = sentVotes{}
+				require.NoError(t, h.disk.memory.RemoveAll(signerDirectory+"/"+consensus.LogFileName))
+			}
+			s.requireNoVotes(t, 3*time.Second)
+			height = len(s.history)
+			require.Less(t, s.validators[0].getHeight(), uint64(height))
+			order := s.proposeRestart()
+			order.Approve(s.unionKey)
+			s.restartWithOrder(order, s.validators...)
+			s.RunFor(4 * time.Second)
+			require.Nil(t, s.violation)
+			assert.Greater(t, len(s.history), height)
+		})
+	}
 }

@@ -56,6 +56,14 @@ func (s *shard) cutOffHost(h *host, duration time.Duration) {
 	})
 }
 
+// requireMissingBlocks expects the condition on a quorum, which are the signers of the certificate that a witness has shown.
+func (s *shard) requireMissingBlocks(t *testing.T) {
+	t.Helper()
+	require.True(t, hasQuorum(&s.getCommittee().Document, func(index int) bool {
+		return slices.Contains(s.validators[index].listConditionCodes(), health.CodeBlocksMissing)
+	}))
+}
+
 // requireNoVotes runs for duration, and expects that the validators' current processes have signed nothing.
 func (s *shard) requireNoVotes(t *testing.T, duration time.Duration) {
 	t.Helper()
@@ -74,7 +82,7 @@ func TestRolledBackShardRecoversItsBlocksFromAGatewayAndSignsNothing(t *testing.
 		s.requireNoVotes(t, 10*time.Second)
 		for _, h := range s.validators {
 			assert.Equal(t, s.gateways[0].getHeight(), h.getHeight())
-			assert.Equal(t, []health.Code{health.CodeRecovering, health.CodeVoteLogsLost}, h.listConditionCodes())
+			assert.Equal(t, []health.Code{health.CodeVoteLogsLost, health.CodeRecovering}, h.listConditionCodes())
 		}
 	}
 }
@@ -89,10 +97,7 @@ func TestRolledBackShardHaltsAtTheCertificateOfAnotherShard(t *testing.T) {
 			h.restartProcess(time.Millisecond)
 		}
 		s.requireNoVotes(t, 10*time.Second)
-		lacksBlocks := func(index int) bool {
-			return slices.Contains(s.validators[index].listConditionCodes(), health.CodeBlocksMissing)
-		}
-		assert.True(t, hasQuorum(&s.getCommittee().Document, lacksBlocks), "all signers of the certificate report it")
+		s.requireMissingBlocks(t)
 	}
 }
 
@@ -133,7 +138,7 @@ func TestShardThatHasForkedStopsAtALaterCertificateOfTheOldBranch(t *testing.T) 
 	height := s.validators[0].getHeight()
 	s.RunFor(5 * time.Second)
 	assert.Equal(t, height, s.validators[0].getHeight())
-	assert.Contains(t, s.validators[0].listConditionCodes(), health.CodeBlocksMissing)
+	s.requireMissingBlocks(t)
 }
 
 func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -99,12 +100,22 @@ func (s *shard) holdCeremony() {
 	}
 }
 
+// proposeRestart returns the order of the validator that stores the newest block.
 func (s *shard) proposeRestart() *ceremony.Order {
-	proposer := s.drawValidator()
+	getBlockTime := func(h *host) protocol.Timestamp {
+		stored := h.process.replica.Chain()
+		if block := stored.GetPendingBlock(h.process.replica.GetStatus(h.getTime()).RestartBlock); block != nil {
+			return block.Header.Time
+		}
+		return stored.GetCommitted().Header.Time
+	}
+	proposer := slices.MaxFunc(s.validators, func(first, second *host) int {
+		return cmp.Compare(getBlockTime(first), getBlockTime(second))
+	})
 	status := proposer.process.replica.GetStatus(proposer.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(proposer.getTime()),
-		BlockView: status.NotarizedView, BlockHash: status.NotarizedHash,
+		BlockView: status.NotarizedView, BlockHash: status.RestartBlock,
 	}}
 }
 

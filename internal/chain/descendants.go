@@ -1,0 +1,27 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// FindNewestDescendant returns, among the tip or unfinalized block ancestor and its stored descendants in the current epoch, the hash of
+// the one with the latest time. Ties go to the higher hash, so that nodes with the same blocks agree.
+func (c *Chain) FindNewestDescendant(ancestor protocol.Hash) protocol.Hash {
+	committed := c.state.Committed()
+	newest := &pendingBlock{hash: ancestor}
+	isAncestor := func(block *pendingBlock) bool { return block.hash == ancestor }
+	for hash, candidate := range c.pending {
+		isNewer := cmp.Or(cmp.Compare(candidate.header.Time, newest.header.Time), bytes.Compare(hash[:], newest.hash[:])) > 0
+		if !isNewer || candidate.header.Epoch != committed.Committee.Document.Epoch {
+			continue
+		}
+		if path, err := c.findPath(hash); err == nil && (ancestor == committed.Hash || slices.ContainsFunc(path, isAncestor)) {
+			newest = candidate
+		}
+	}
+	return newest.hash
+}
