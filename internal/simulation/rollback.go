@@ -15,8 +15,7 @@ const (
 	// One seed in rollbackRunInterval has a shard with profileRollback.
 	rollbackRunInterval = 16
 	rollbackFaultPeriod = 16 * time.Second
-	// drainPeriod lets the gateways fetch the last blocks. One that no witness has is lost in a rollback, whatever the protocol.
-	drainPeriod = 2 * time.Second
+	drainPeriod         = 2 * time.Second
 	// minRolledBackBlocks makes the newest certificate hold signatures that every copy lacks.
 	minRolledBackBlocks = 4
 )
@@ -48,16 +47,26 @@ func (s *shard) startRollback() {
 	s.RunAfter(drawDuration(s.random, time.Second, 3*time.Second), func() {
 		s.backUpDisks()
 		height := len(s.history) + minRolledBackBlocks + s.random.IntN(4*minRolledBackBlocks)
-		s.runWhen(func() bool { return len(s.history) >= height }, func() {
-			s.impairHosts(drainPeriod, s.validators...)
-			s.network.addRule(drainPeriod, func(from, to *host) time.Duration {
-				if from.shard == s && to.shard == s && !from.isGateway() && !to.isGateway() {
-					return dropMessage
-				}
-				return 0
-			})
-			s.RunAfter(drainPeriod-time.Millisecond, s.injectRollback)
-		})
+		s.runWhen(func() bool { return len(s.history) >= height }, s.drainBlocks)
+	})
+}
+
+// drainBlocks cuts the validators off from each other, and rolls them back once a gateway has the last block. One that no witness
+// has would be lost, whatever the protocol.
+func (s *shard) drainBlocks() {
+	s.impairHosts(drainPeriod, s.validators...)
+	s.network.addRule(drainPeriod, func(from, to *host) time.Duration {
+		if from.shard == s && to.shard == s && !from.isGateway() && !to.isGateway() {
+			return dropMessage
+		}
+		return 0
+	})
+	s.RunAfter(drainPeriod-time.Millisecond, func() {
+		if s.gateways[0].getHeight() < uint64(len(s.history)) {
+			s.drainBlocks()
+		} else {
+			s.injectRollback()
+		}
 	})
 }
 
