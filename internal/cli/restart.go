@@ -40,7 +40,8 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 		return err
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n  continue epoch %d after block %s, which is or follows that of view %d",
+	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n"+
+		"  continue epoch %d after block %s, which is or follows that of view %d",
 		order.Shard, order.Network, order.IssuedAt.Time().Format(time.RFC3339), order.Epoch, order.BlockHash, order.BlockView)
 	for _, shard := range order.StalledShards {
 		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)

@@ -70,7 +70,8 @@ func (e *Engine) checkRestart(now time.Time) error {
 	case e.recovery.phase == PhaseProbing && !e.recovery.isWitnessed:
 		return errRestartAwaitsQuorum
 	case epoch.notarizedView != order.BlockView:
-		return fmt.Errorf("the order names view %d, but the highest notarized block is that of view %d", order.BlockView, epoch.notarizedView)
+		return fmt.Errorf("the order names view %d, but the highest notarized block is that of view %d",
+			order.BlockView, epoch.notarizedView)
 	case order.View <= epoch.view+fenceDistance || order.View < e.log.signer.View:
 		return errRestartSuperseded
 	}

@@ -44,7 +44,8 @@ func (a *application) CheckRestart() error {
 	}
 	// The certificates of the newest final blocks may be lost, so every stored block counts as possibly final.
 	if newest := a.findRestartBlock(); newest != order.BlockHash {
-		return fmt.Errorf("the order names block %s, but this validator stores the newer block %s; write a new order here", order.BlockHash, newest)
+		return fmt.Errorf("the order names block %s, but this validator stores the newer block %s; write a new order here",
+			order.BlockHash, newest)
 	}
 	if err := a.chain.MoveHead(order.BlockHash); err != nil {
 		return err
