@@ -93,6 +93,39 @@ func TestDamageToAnyFileIsRepaired(t *testing.T) {
 	}
 }
 
+// readHistory returns the first error of all reads that stored data serves.
+func readHistory(node *chaintest.Node) (err error) {
+	for height := uint64(1); height <= node.GetHeight() && err == nil; height++ {
+		if _, err = node.ReadBlock(height); err == nil {
+			_, err = node.ProveHistory(height-1, node.GetHeight())
+		}
+	}
+	for epoch := uint64(0); epoch < node.GetCommitted().Committee.Document.Epoch && err == nil; epoch++ {
+		if _, err = node.BuildSlice(1, epoch, 0, 10000); err == nil {
+			_, err = node.ProveDocuments([]uint64{epoch}, node.GetCommitted().Header.Documents.Size)
+		}
+	}
+	return err
+}
+
+func TestReadThatMeetsDamageFailsAndRegistersItWithoutTheScrubber(t *testing.T) {
+	original := chaintest.NewNode(t, buildReference(t, 2, 200), chain.Config{Limits: smallLimits})
+	original.AdvanceToTip()
+	require.NoError(t, original.Close())
+	for _, path := range storetest.ListFiles(t, original.Disk, dataDirectory) {
+		if strings.Contains(path, "/checkpoints/") || strings.Contains(path, "manifest/") {
+			continue // Only opening reads these.
+		}
+		node := original.OpenDisk(original.Disk.Crash(100, 0))
+		storetest.FlipBit(t, node.Disk, path, 40)
+		err := readHistory(node)
+		require.ErrorIs(t, err, chain.ErrUnavailable, path)
+		require.ErrorIs(t, err, store.ErrDamaged, path)
+		require.Equal(t, store.Health{DamagedRecords: 1}, node.GetHealth(), path)
+		require.NoError(t, node.Sync(), path)
+	}
+}
+
 func TestAlteredCopiesAreRefused(t *testing.T) {
 	reference := buildReference(t, 2, 200)
 	source := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})

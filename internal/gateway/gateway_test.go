@@ -197,3 +197,11 @@ func TestPublicGatewayServesTLSToBrowsersAndLimitsTheRate(t *testing.T) {
 		response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Access-Control-Allow-Headers"),
 	})
 }
+
+func TestRunningGatewayReloadsItsCertificateFiles(t *testing.T) {
+	c := newCluster(t, func(c *cluster) { writeCertificate(t, &c.gateways[0].Config.Gateway) })
+	c.startNodes(c.gateways[0])
+	c.waitForAdmin(c.gateways[0], "/readyz", "^200")
+	require.NoError(t, os.Remove(c.gateways[0].Config.Gateway.TLSKey))
+	c.waitForAdmin(c.gateways[0], "/status", "certificate_unreadable")
+}

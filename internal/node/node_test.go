@@ -80,7 +80,7 @@ func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.
 		result <- errors.Join(n.Run(ctx, Role{
 			GetStorageHealth: n.observed.GetHealth,
 			Name:             "gateway", Component: component, Directory: component, ListConditions: listConditions,
-			BuildStatus: func(_ time.Time, summary *health.Summary) any { return summary },
+			BuildStatus: func(_ time.Time, summary *health.Summary) any { return []any{"role", summary} },
 		}), blocks.Close())
 	}()
 	t.Cleanup(func() { require.NoError(t, <-result) })
@@ -95,11 +95,11 @@ func TestAdminEndpointFollowsTheLifecycle(t *testing.T) {
 	conditions := []health.Condition{health.CodeCatchingUp.NewCondition("it is at height 7")}
 	cancel, result := runTestNode(t, n, func(time.Time) []health.Condition { return conditions })
 
-	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, "catching_up: ")
+	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusServiceUnavailable, conditions[0].String())
 	requireResponse(t, n, http.MethodGet, "/metrics", "", http.StatusOK, `nalora_condition{code="catching_up",severity="unready"} 1`)
 	require.NoError(t, n.Loop.Call(t.Context(), func(time.Time) { conditions = nil }))
 	requireResponse(t, n, http.MethodGet, "/readyz", "", http.StatusOK, "ready")
-	requireResponse(t, n, http.MethodGet, "/status", "", http.StatusOK, `{"conditions":[],`)
+	requireResponse(t, n, http.MethodGet, "/status", "", http.StatusOK, `["role",{"conditions":[],`)
 	requireResponse(t, n, http.MethodGet, "/metrics", "", http.StatusOK, "nalora_peer_connections 0")
 	requireResponse(t, n, http.MethodPut, "/faults", "[]", http.StatusNotFound, "")
 	fatalErr := errors.New("disk failed")

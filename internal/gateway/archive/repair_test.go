@@ -94,6 +94,31 @@ func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
 	require.Equal(t, store.Health{RepairedRecords: 1}, target.GetHealth())
 }
 
+func TestLookupDetectsAFlippedBitWithoutTheScrubber(t *testing.T) {
+	blocks := generateKeyedBlocks(100)
+	for directory, lookUp := range map[string]func(*Reader) error{
+		receiptLogDirectory: func(reader *Reader) error {
+			_, err := reader.FindByID(blocks[0][0].TransactionID)
+			return err
+		},
+		keyLogDirectory: func(reader *Reader) error {
+			_, err := reader.ListKeys(protocol.Address{}, 0, 1)
+			return err
+		},
+	} {
+		disk := storetest.NewDisk()
+		target := openArchive(t, disk)
+		blocks.addHeights(t, target, 1)
+		require.NoError(t, target.Sync())
+		storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, "archive/"+directory)[0], 800)
+		require.Zero(t, target.GetHealth(), directory)
+		err := lookUp(target.NewReader(1))
+		require.ErrorIs(t, err, ErrIncomplete, directory)
+		require.ErrorIs(t, err, store.ErrDamaged, directory)
+		require.Equal(t, store.Health{DamagedRecords: 1}, target.GetHealth(), directory)
+	}
+}
+
 func TestLostKeysAreRestoredEvenIfTheirReceiptsHaveExpired(t *testing.T) {
 	for _, firstHeight := range []uint64{1, 3} {
 		blocks, disk := generateKeyedBlocks(10, 10, 10, 10), storetest.NewDisk()
