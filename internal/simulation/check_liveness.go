@@ -152,7 +152,7 @@ func (s *shard) findLaggingNode() (tag Tag, reason string) {
 	// Leavers are stopped without regard to their status, so they can take old blocks with them. Bit rot can destroy the last copy too.
 	isHistoryServed := slices.ContainsFunc(s.hosts, func(h *host) bool {
 		return h.shard == s && (s.isMember(h) || h.isGateway()) && !h.isByzantine() &&
-			h.process != nil && h.process.replica.Chain().IsHistoryComplete() && h.process.replica.Chain().GetHealth().MissingRecords == 0
+			h.process != nil && h.process.replica.Chain().IsHistoryComplete() && !hasLostBlock(h.process.replica.Chain())
 	})
 	for _, h := range s.hosts {
 		if h.shard != s || !s.needsToFollow(h) {

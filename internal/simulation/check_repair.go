@@ -48,6 +48,19 @@ func (s *shard) findUnrepairedRecord() (reason string) {
 	return ""
 }
 
+// hasLostBlock reports whether stored cannot read one of its blocks, and has found no copy of some record.
+func hasLostBlock(stored *chain.Chain) bool {
+	if stored.GetHealth().MissingRecords == 0 {
+		return false
+	}
+	for height := stored.GetFirstHeight(); height <= stored.GetCommitted().Header.Height; height++ {
+		if _, err := stored.ReadBlock(height); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // countRepairs adds the repairs of a process that ends to the run's counts.
 func (p *process) countRepairs() {
 	if p.replica == nil { // It has died while opening.
