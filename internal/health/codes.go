@@ -43,7 +43,7 @@ var (
 		"Synchronize the clock with UTC. If it is correct, the other members' clocks are wrong.")
 	CodeKeyMissing = defineCode("key_missing", SeverityError, "the consensus key of this epoch is missing",
 		"Restore signer/consensus.key and restart, or run 'nalora validator rotate-keys'.")
-	CodeDuplicateProcess = defineCode("duplicate_process", SeverityError, "another process runs with these keys, so this one does not vote",
+	CodeDuplicateProcess = defineCode("duplicate_process", SeverityError, "two processes run with these keys, and only one votes",
 		"Stop one of the two processes for good.")
 	CodeEjected = defineCode("ejected", SeverityError, "the validator was ejected for conflicting votes, and forfeits its bond",
 		"Stop any second process with its keys. To join again it needs a new admission and a new bond.")

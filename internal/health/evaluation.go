@@ -202,6 +202,13 @@ func (m *Monitor) describeMember(now time.Time, id peer.ID, committeeOffset time
 	if member.State = MemberNotVoting; !newest.IsBlocked && (m.isStalled(now) || m.isVoteRecent(now, newest.Vote)) {
 		member.State = MemberVoting
 	}
+	if slices.Contains(newest.Codes, CodeDuplicateProcess) {
+		if record.hasSigned(now) { // The other process votes.
+			member.State = MemberVoting
+		}
+	} else if now.Sub(record.duplicatedAt) <= duplicateWindow {
+		member.Conditions = append(member.Conditions, CodeDuplicateProcess.GetDefinition())
+	}
 	return member
 }
 

@@ -27,6 +27,8 @@ const (
 	maxLag = 10 * time.Second
 	// minLagBlocks keeps the first blocks after a stall, whose times jump, from counting as a lag.
 	minLagBlocks = 3
+	// duplicateWindow is the time for which a member counts as two processes, whose reports alternate.
+	duplicateWindow = 10 * time.Second
 	// clockSampleCount is the number of reports of which the least delayed one gives a member's clock offset.
 	clockSampleCount = 4
 )
@@ -59,6 +61,7 @@ type memberRecord struct {
 	report       report
 	reportedAt   time.Time
 	signedAt     time.Time       // When a certificate with its signature was last committed.
+	duplicatedAt time.Time       // When a report last had CodeDuplicateProcess.
 	clockSamples []time.Duration // Its clock minus this node's, less the delay of each report.
 	isForwarded  bool
 }
@@ -160,6 +163,9 @@ func (m *Monitor) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []by
 
 func (r *memberRecord) storeReport(now time.Time, received *report) {
 	r.report, r.reportedAt, r.isForwarded = *received, now, false
+	if slices.Contains(received.Codes, CodeDuplicateProcess) {
+		r.duplicatedAt = now
+	}
 	sample := time.UnixMicro(received.CreatedAt).Add(time.Duration(received.HeldMicroseconds) * time.Microsecond).Sub(now)
 	r.clockSamples = append(r.clockSamples[max(0, len(r.clockSamples)-clockSampleCount+1):], sample)
 }

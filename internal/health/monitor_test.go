@@ -166,6 +166,23 @@ func TestMemberThatIsInNoCertificateCountsByItsVotes(t *testing.T) {
 	require.Equal(t, "node-2", s.follower.getSummary().Members[2].Name)
 }
 
+func TestMemberWithTwoProcessesVotesAndKeepsItsCondition(t *testing.T) {
+	s := newTestShard(t)
+	member, duplicate := s.members[3], []Condition{CodeDuplicateProcess.GetDefinition()}
+	for _, reported := range [][]Condition{duplicate, nil, duplicate, nil} { // A peer is linked to one process at a time.
+		member.local.Conditions = reported
+		s.advanceTime(4 * time.Second)
+		s.requireStates(MemberVoting, MemberVoting, MemberVoting, MemberVoting)
+		require.Equal(t, duplicate, s.follower.getSummary().Members[3].Conditions)
+	}
+	s.advanceTime(duplicateWindow)
+	require.Empty(t, s.follower.getSummary().Members[3].Conditions)
+
+	s.members[0].local.Conditions = duplicate // It is in no certificate.
+	s.advanceTime(4 * time.Second)
+	s.requireStates(MemberNotVoting, MemberVoting, MemberVoting, MemberVoting)
+}
+
 func TestFailedMemberDoesNotCountAndOnlyItMayPause(t *testing.T) {
 	for name, test := range map[string]struct {
 		injectFault   func(*testNode)

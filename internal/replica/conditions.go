@@ -32,7 +32,7 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
 	}
 	if engine.IsDuplicate {
-		conditions = append(conditions, health.CodeDuplicateProcess.GetDefinition())
+		conditions = append(conditions, health.CodeDuplicateProcess.NewCondition("this one does not vote"))
 	}
 	if engine.LacksFinalizedBlock {
 		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
