@@ -44,13 +44,18 @@ func getOutboxEnd(version *ledger.Version, destination protocol.ShardID) Positio
 	return Position{Epoch: version.Committee.Document.Epoch, Index: version.Channels[destination].Outbox.Size}
 }
 
-func (e *exporter) isOverdue(now time.Time, destination protocol.ShardID, position Position) bool {
-	return len(e.commits) > 0 && now.Sub(e.commits[0].seenAt) >= leaseDuration &&
-		position.isBefore(getOutboxEnd(e.commits[0].version, destination))
+// computeAge returns for how long the entry at position has been final, or zero if it is not. It is exact up to leaseDuration.
+func (e *exporter) computeAge(now time.Time, destination protocol.ShardID, position Position) time.Duration {
+	for _, recent := range e.commits {
+		if position.isBefore(getOutboxEnd(recent.version, destination)) {
+			return now.Sub(recent.seenAt)
+		}
+	}
+	return 0
 }
 
 func (e *exporter) renewStream(now time.Time, from peer.ID, destination protocol.ShardID, request *Subscription) {
-	if request.IsStandby && !e.isOverdue(now, destination, request.Position) {
+	if request.IsStandby && !request.IsQuiet && e.computeAge(now, destination, request.Position) < leaseDuration {
 		return
 	}
 	index := slices.IndexFunc(e.streams, func(open *stream) bool { return open.subscriber == from })
@@ -90,6 +95,9 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 			dueAt = open.slicedAt.Add(deliveryInterval)
 			if open.isContinuing && (open.Position.Epoch < end.Epoch || end.Index >= open.Position.Index+largeSliceEntries) {
 				dueAt = now
+			}
+			if open.IsQuiet {
+				dueAt = peer.PickLatest(dueAt, now.Add(renewalInterval-e.computeAge(now, open.destination, open.Position)))
 			}
 		}
 		isAcknowledgementDue := committed.Channels[open.destination].Inbox.Size > open.Acknowledged &&

@@ -32,6 +32,10 @@ type importer struct {
 
 	standbyAt   time.Time
 	standbyHead *ledger.Version // The head at standbyAt.
+	// lastEnd is the end of the buffer since advancedAt. isQuiet means that a quiet standby stream is open.
+	lastEnd    Position
+	advancedAt time.Time
+	isQuiet    bool
 
 	wait    channelWait
 	offered progress // What Relay.offeredTo has received from this validator.
@@ -69,7 +73,22 @@ func (m *importer) updateSubscriptions(now time.Time, isLeader, isCarrier bool, 
 	} else {
 		m.probe = fetch.Request{}
 	}
-	if isLeader && now.Sub(m.standbyAt) >= renewalInterval {
+	if isLeader {
+		m.updateStandby(now, head)
+	}
+}
+
+// updateStandby opens a quiet standby stream when the channel stops advancing, and cancels it when it resumes.
+func (m *importer) updateStandby(now time.Time, head *ledger.Version) {
+	if end := m.getEnd(); end != m.lastEnd || m.advancedAt.IsZero() {
+		m.lastEnd, m.advancedAt = end, now
+	}
+	wasQuiet := m.isQuiet
+	m.isQuiet = now.Sub(m.advancedAt) >= renewalInterval && !m.probe.IsStarted() && m.lastEnd == getCursor(head, m.source)
+	switch {
+	case wasQuiet && !m.isQuiet && !m.probe.IsStarted(): // A probe replaces the stream by itself.
+		m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, IsQuiet: true}) // Its IndexLimit admits no entry.
+	case (m.isQuiet && !wasQuiet) || now.Sub(m.standbyAt) >= renewalInterval:
 		m.renewStandby(now, head)
 	}
 }
@@ -111,7 +130,8 @@ func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
 		cursor.Index >= getCursor(previous, m.source).Index+largeSliceEntries {
 		return
 	}
-	m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, Position: cursor, IndexLimit: cursor.Index + segmentEntries})
+	request := Subscription{IsStandby: true, IsQuiet: m.isQuiet, Position: cursor, IndexLimit: cursor.Index + segmentEntries}
+	m.sendSubscription(m.getMember(1, head), request)
 }
 
 func (m *importer) sendSubscription(to peer.ID, request Subscription) {

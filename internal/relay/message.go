@@ -46,6 +46,9 @@ type Subscription struct {
 	Acknowledged uint64 // The destination's record of the source's own cursor.
 	// IsStandby opens a stream only if entries from Position on are overdue. It gets no keep-alive.
 	IsStandby bool
+	// IsQuiet keeps a standby stream open instead, and shortens the time after which an entry is overdue. The
+	// subscriber's position has not advanced for renewalInterval, and it cancels the stream when it does.
+	IsQuiet bool
 }
 
 // Code implements codec.Value.
@@ -55,6 +58,7 @@ func (s *Subscription) Code(c *codec.Codec) {
 	c.Varint(&s.IndexLimit)
 	c.Varint(&s.Acknowledged)
 	c.Bool(&s.IsStandby)
+	c.Bool(&s.IsQuiet)
 }
 
 // Delivery is the next slice of a stream, or a keep-alive without one.

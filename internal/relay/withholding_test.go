@@ -115,6 +115,36 @@ func TestOtherLeadersRelayWhatBothCarriersWithhold(t *testing.T) {
 	require.Equal(t, 5, h.getCreditedAmount())
 }
 
+func TestQuietChannelDelaysAWithheldEntryByOneRenewalInterval(t *testing.T) {
+	for phase := time.Duration(0); phase < renewalInterval; phase += stepDuration {
+		h := newHarness(t)
+		h.leaderCount = 3
+		h.runFor(2*time.Second + phase)
+		carriers := h.listCarriers()
+		h.filterMessage = func(sent *peertest.Message) bool {
+			return sent.From != carriers[0].config.Self && sent.From != carriers[1].config.Self
+		}
+		h.sendTransfers(5)
+		h.runFor(renewalInterval + 3*stepDuration) // One step each for the delivery, the offer and the block.
+		require.Equal(t, 5, h.getCreditedAmount(), "phase %s", phase)
+	}
+}
+
+func TestQuietStandbySubscriptionsDeliverNothingWithoutFaults(t *testing.T) {
+	h := newHarness(t)
+	h.leaderCount = 3
+	h.filterDecoded(func(_ *peertest.Message, decoded *Message) bool {
+		require.True(t, decoded.Delivery == nil || decoded.Delivery.StreamID != 0)
+		return true
+	})
+	for phase := range time.Duration(20) {
+		h.runFor(renewalInterval + phase*stepDuration)
+		h.sendTransfers(1)
+	}
+	h.runFor(time.Second)
+	require.Equal(t, 20, h.getCreditedAmount())
+}
+
 func TestStandbySubscriptionsDeliverNothingWithoutFaults(t *testing.T) {
 	h := newHarness(t)
 	h.leaderCount = 3
