@@ -35,6 +35,9 @@ type PartID struct {
 	Index       uint64
 }
 
+// IsInterchangeable reports whether the part follows the manifest, so that any source at Height can continue from it.
+func (id PartID) IsInterchangeable() bool { return id.Kind >= PartChunk }
+
 // PartRequest asks for consecutive parts from PartID on, until they hold MinBytes or the snapshot ends. So
 // small parts cost no round trip of their own, and a source cannot prolong a download with short answers.
 type PartRequest struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Restore verifies a snapshot from one untrusted source part by part, stores it as a checkpoint, and
+// Restore verifies a snapshot from untrusted sources part by part, stores it as a checkpoint, and
 // installs it. Until the certificate is verified it holds only the header and one answer.
 type Restore struct {
 	chain  *Chain
@@ -45,22 +45,31 @@ func (r *Restore) GetNextRequest() PartRequest {
 }
 
 // AddParts verifies and stores an encoded PartList off the loop, and then calls done. No other method may be
-// called in between. The Restore has ended if done receives isFinished, which it does with every error.
+// called in between. The Restore has ended if done receives isFinished. An error without it means that the answer to
+// an interchangeable request was invalid, and that another source may answer the next request.
 func (r *Restore) AddParts(answer []byte, done func(now time.Time, isFinished bool, err error)) {
+	var answerErr error
 	r.chain.startJob(func() error {
+		wasInterchangeable := r.next.IsInterchangeable()
 		err := r.addAnswer(answer)
+		if wasInterchangeable && r.next.IsInterchangeable() && errors.Is(err, ledger.ErrInvalidSnapshot) {
+			answerErr, err = err, nil
+		}
 		if r.writer.segments != nil {
 			err = errors.Join(err, r.writer.segments.Close()) // The next write reopens it.
 		}
 		return err
 	}, func(now time.Time, err error) {
+		isFinished := err != nil || r.state != nil
 		if err != nil {
-			err = fmt.Errorf("snapshot at height %d: %w", r.tip.Header.Height, err)
 			r.Abort()
 		} else if r.state != nil {
 			r.installSnapshot(now)
 		}
-		done(now, err != nil || r.state != nil, err)
+		if err = errors.Join(answerErr, err); err != nil {
+			err = fmt.Errorf("snapshot at height %d: %w", r.tip.Header.Height, err)
+		}
+		done(now, isFinished, err)
 	})
 }
 
@@ -75,11 +84,13 @@ func (r *Restore) Abort() {
 func (r *Restore) addAnswer(answer []byte) error {
 	var parts PartList
 	if err := codec.Decode(answer, &parts); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
 	}
 	request, byteCount, hasNextPart := r.GetNextRequest(), uint64(0), true
-	for _, part := range parts {
-		if !hasNextPart {
+	for index, part := range parts {
+		// The last part is refused before it is added, so that another source can still send it.
+		_, hasLaterPart := r.layout.findNextPart(r.next)
+		if !hasNextPart || (r.next.IsInterchangeable() && !hasLaterPart && index+1 < len(parts)) {
 			return fmt.Errorf("%w: the answer continues after the last part", ledger.ErrInvalidSnapshot)
 		}
 		if err := r.addPart(part); err != nil {
@@ -202,22 +213,26 @@ func (r *Restore) addChunk(part []byte) error {
 func (r *Restore) addOutboxEntries(encoded []byte) error {
 	var part outboxPart
 	if err := codec.Decode(encoded, &part); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
 	}
 	box := &r.outboxes[r.next.Destination]
 	tree := r.layout.channels[r.next.Destination].Outbox
-	if box.getSize() == 0 {
-		box.base, r.verified = part.base, part.base.Clone()
+	isFirstPart, verified := box.getSize() == 0, r.verified.Clone()
+	if isFirstPart {
+		verified = part.base.Clone()
 	}
 	expected := min(tree.Size-r.next.Index, outboxEntriesPerPart)
-	if r.verified.Size != r.next.Index || uint64(len(part.entries)) != expected {
+	if verified.Size != r.next.Index || uint64(len(part.entries)) != expected {
 		return fmt.Errorf("%w: %d outbox entries from index %d, expected %d from %d",
-			ledger.ErrInvalidSnapshot, len(part.entries), r.verified.Size, expected, r.next.Index)
+			ledger.ErrInvalidSnapshot, len(part.entries), verified.Size, expected, r.next.Index)
 	}
 	leaves := protocol.HashEach(part.entries)
-	r.verified = r.verified.Extend(leaves...)
-	if err := r.verified.VerifyPrefix(tree, part.remainder); err != nil {
-		return fmt.Errorf("outbox for shard %d: %w", r.next.Destination, err)
+	verified = verified.Extend(leaves...)
+	if err := verified.VerifyPrefix(tree, part.remainder); err != nil {
+		return fmt.Errorf("%w: outbox for shard %d: %w", ledger.ErrInvalidSnapshot, r.next.Destination, err)
+	}
+	if r.verified = verified; isFirstPart {
+		box.base = part.base
 	}
 	box.appendEntries(part.entries, leaves)
 	box.spillPages(r.chain.files.outbox, r.chain.config.Limits.ResidentOutboxPages)

@@ -46,12 +46,18 @@ func (c *Chain) EstimateSnapshotBytes() uint64 {
 
 // ServeParts encodes the requested parts off the loop and passes them to done. A request for PartHeader takes
 // a snapshot of the committed state, so the receiver has few blocks to replay afterwards, and gives up the
-// requester's earlier snapshot.
+// requester's earlier snapshot. An interchangeable part needs no earlier request if its height is served or committed.
 func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest, done func(now time.Time, parts PartList, err error)) {
-	var snapshot *servedSnapshot
+	var joined *servedSnapshot
+	if request.IsInterchangeable() {
+		if joined = c.findSnapshot(request.Height); joined == nil && request.Height == c.GetCommitted().Header.Height {
+			joined = c.selectSnapshot(now, request.Height)
+		}
+	}
+	snapshot := joined
 	for _, served := range c.served {
 		// The response to a repeated request may be on its way, so the requester must keep that snapshot.
-		if previous, isUsed := served.requests[requester]; isUsed && (request.Kind != PartHeader || request == previous) {
+		if previous, isUsed := served.requests[requester]; joined == nil && isUsed && (request.Kind != PartHeader || request == previous) {
 			snapshot = served
 		} else {
 			delete(served.requests, requester)
@@ -76,6 +82,19 @@ func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest
 		snapshot.jobCount--
 		done(now, parts, err)
 	})
+}
+
+// MayTakeSnapshot reports whether serving request may take a new snapshot.
+func (c *Chain) MayTakeSnapshot(request PartRequest) bool {
+	return request.Kind == PartHeader || (request.Height == c.GetCommitted().Header.Height && c.findSnapshot(request.Height) == nil)
+}
+
+// findSnapshot returns the served snapshot at height, or nil.
+func (c *Chain) findSnapshot(height uint64) *servedSnapshot {
+	if index := slices.IndexFunc(c.served, func(served *servedSnapshot) bool { return served.tip.Header.Height == height }); index >= 0 {
+		return c.served[index]
+	}
+	return nil
 }
 
 // selectSnapshot returns a recent snapshot at or above minHeight, or nil.

@@ -40,6 +40,10 @@ func restoreAnswers(node *chaintest.Node, getAnswer func(chain.PartRequest) chai
 			isFinished, err = hasEnded, partErr
 		})
 		node.Executor.RunAll(node.Now)
+		if err != nil && !isFinished {
+			restore.Abort()
+			break
+		}
 	}
 	return err
 }
@@ -221,6 +225,46 @@ func TestRestoreRefusesShortAndOverlongAnswers(t *testing.T) {
 	}
 	require.ErrorContains(t, restoreAnswers(node, func(chain.PartRequest) chain.PartList { return append(parts, parts[0]) }), "last part")
 	require.Zero(t, node.GetHeight())
+}
+
+func TestRestoreContinuesFromAnotherSourceAfterInvalidAnswers(t *testing.T) {
+	reference := buildReference(t, 1, 3000) // More than one part of the outbox.
+	first, second := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
+	first.AdvanceToTip()
+	second.AdvanceToTip()
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
+	restore, isFinished := node.BeginRestore(), false
+	addAnswer := func(answer []byte) (err error) {
+		restore.AddParts(answer, func(_ time.Time, hasEnded bool, partErr error) { isFinished, err = hasEnded, partErr })
+		node.Executor.RunAll(node.Now)
+		return err
+	}
+	for !isFinished {
+		request := restore.GetNextRequest()
+		if !request.IsInterchangeable() {
+			require.NoError(t, addAnswer(codec.Encode(new(readParts(t, first, request)))))
+			continue
+		}
+		part := readParts(t, second, request)[0]
+		invalidAnswers := [][]byte{nil, codec.Encode(&chain.PartList{}), codec.Encode(&chain.PartList{part[:len(part)-1]})}
+		for _, offset := range []int{0, len(part) / 2, len(part) - 1} {
+			altered := slices.Clone(part)
+			altered[offset] ^= 1
+			invalidAnswers = append(invalidAnswers, codec.Encode(&chain.PartList{altered}))
+		}
+		if len(readParts(t, second, chain.PartRequest{PartID: request.PartID, MinBytes: 1 << 20})) == 1 {
+			invalidAnswers = append(invalidAnswers, codec.Encode(&chain.PartList{part, part}))
+		}
+		for index, answer := range invalidAnswers {
+			require.ErrorIs(t, addAnswer(answer), ledger.ErrInvalidSnapshot, "answer %d for %+v", index, request)
+			require.False(t, isFinished)
+			require.Equal(t, request, restore.GetNextRequest())
+		}
+		require.NoError(t, addAnswer(codec.Encode(&chain.PartList{part})))
+	}
+	restored := node.LosePower()
+	require.Equal(t, first.GetCommitted().Hash, restored.GetCommitted().Hash)
+	drainOutbox(t, restored, reference.Network.NewChain(t, 1), 5000)
 }
 
 func TestEachRequesterKeepsOneSnapshotThatIsNeverBelowIt(t *testing.T) {

@@ -110,7 +110,7 @@ func TestRemotePeersTogetherGetAQuarterOfTheTime(t *testing.T) {
 				require.NoError(t, loop.Deliver(t.Context(), peer.ID{2}, route, peer.TopicDirectory, []byte("1us")))
 				runFor(t, loop, component, time.Minute)
 				require.Less(t, lastHandledAfter["500us"], 810*time.Millisecond, "4/3 of the 600 ms that the local messages take alone")
-				require.Less(t, lastHandledAfter["1us"], 490*time.Millisecond, "one turn of each other remote peer, at a quarter of the time")
+				require.Less(t, lastHandledAfter["1us"], 490*time.Millisecond, "120 remote turns at a quarter of the time")
 				require.Less(t, lastHandledAfter["1ms"], 1810*time.Millisecond, "the loop is never idle")
 			})
 		}

@@ -99,7 +99,7 @@ func (f *Fetcher) SelectSources(now time.Time, request *Request, preferred peer.
 	if !request.IsStarted() {
 		sourceCount, request.startedAt = 1, now
 	}
-	f.sortSources(now, preferred, candidates)
+	f.SortSources(now, preferred, candidates)
 	selected := candidates[:min(sourceCount, len(candidates))]
 	request.asked, request.awaited = append(request.asked, selected...), slices.Clone(selected)
 	request.dueAt, request.repeatAt = now.Add(f.timeout), now.Add(MaxTimeout)
@@ -116,7 +116,8 @@ func (f *Fetcher) PenalizeTimeouts(now time.Time, request *Request) {
 	}
 }
 
-func (f *Fetcher) sortSources(now time.Time, preferred peer.ID, sources []peer.ID) {
+// SortSources puts preferred first, the others in random order, and ignored sources last.
+func (f *Fetcher) SortSources(now time.Time, preferred peer.ID, sources []peer.ID) {
 	getRank := func(source peer.ID) int {
 		switch {
 		case f.IsIgnored(now, source):

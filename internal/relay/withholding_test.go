@@ -137,8 +137,8 @@ func TestQuietStandbySubscriptionsDeliverNothingWithoutFaults(t *testing.T) {
 		require.True(t, decoded.Delivery == nil || decoded.Delivery.StreamID != 0)
 		return true
 	})
-	for phase := range time.Duration(20) {
-		h.runFor(renewalInterval + phase*stepDuration)
+	for phase := range 20 {
+		h.runFor(renewalInterval + time.Duration(phase)*stepDuration)
 		h.sendTransfers(1)
 	}
 	h.runFor(time.Second)

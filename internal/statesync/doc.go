@@ -12,6 +12,7 @@
 //     delays those of another.
 //   - Claimants are asked in turn, so f faulty ones delay a run by at most f timeouts of package fetch.
 //   - A node reports that it lags, and suspends other work, only while verified data arrives. A claim does neither.
+//   - After the manifest, a failing source costs no part of a snapshot while another has the same height.
 //   - Block requests continue during a snapshot, and a snapshot ends when the chain overtakes it.
 //   - A retired node acts only on reports that it requested, from members with more than a third of the stake.
 package statesync

@@ -228,20 +228,21 @@ func TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly(t *testing.T) {
 	c.waitForTip(joiner, 1200*time.Millisecond)
 }
 
-func TestSmallSnapshotAndItsBackfillTakeOneRequestEach(t *testing.T) {
+func TestSmallSnapshotAndItsBackfillTakeOneRoundTripEach(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.appendEpochs(30)
 	c.limits = chain.Limits{}
-	joiner, requestCounts := c.addNode(Config{MaxCatchUpBytes: snapshotLag}), map[Kind]int{}
+	joiner, requestTimes := c.addNode(Config{MaxCatchUpBytes: snapshotLag}), map[Kind][]time.Time{}
 	c.filterMessage = func(_ *peertest.Message, header Envelope) bool {
-		requestCounts[header.Kind]++
+		requestTimes[header.Kind] = append(requestTimes[header.Kind], c.now)
 		return true
 	}
 	c.waitForTip(joiner, time.Second)
 	c.runUntil(time.Second, joiner.IsHistoryComplete)
 	joiner.RequireHistory()
-	require.Equal(t, 1, requestCounts[KindGetParts])
-	require.Equal(t, 1, requestCounts[KindGetBackfill])
+	require.Len(t, requestTimes[KindGetParts], 2, "the source and one alternate")
+	require.Equal(t, requestTimes[KindGetParts][0], requestTimes[KindGetParts][1])
+	require.Len(t, requestTimes[KindGetBackfill], 1)
 }
 
 func TestOvertakenSnapshotIsAbandoned(t *testing.T) {

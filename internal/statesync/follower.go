@@ -76,7 +76,7 @@ func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
 	if hasBlocks && (len(queue) == 0 || queue[0].isAtTip) {
-		f.hasReachedTip, s.download.isEmpty, s.snapshot.attemptCount = true, false, 0
+		f.hasReachedTip, s.download.isEmpty, s.snapshot.attemptCount, s.snapshot.timeoutCount = true, false, 0, 0
 	}
 }
 

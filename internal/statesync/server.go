@@ -67,7 +67,7 @@ func (s *Syncer) serveParts(now time.Time, from peer.ID, header Envelope, body [
 		return err
 	}
 	added := &job{requester: from, requestID: header.RequestID}
-	if query.Kind == chain.PartHeader {
+	if s.chain.MayTakeSnapshot(query) {
 		added.extraBytes = int(s.chain.EstimateSnapshotBytes() / 4) // A new snapshot reads every account for its manifest.
 	}
 	added.run = func(now time.Time, done func(time.Time, []byte, error)) {

@@ -111,7 +111,7 @@ func (s *Syncer) Handle(now time.Time, from peer.ID, topic peer.Topic, payload [
 		case s.download.acceptResponse(from, header):
 			return s.handleBlocks(now, from, header, body)
 		case s.snapshot.acceptResponse(from, header):
-			s.handleParts(now, header, body)
+			s.handleParts(now, from, header, body)
 		case s.backfill.acceptResponse(from, header):
 			return s.handleBackfill(now, from, header, body)
 		case s.repair.acceptResponse(from, header):
