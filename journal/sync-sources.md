@@ -22,8 +22,28 @@ A fixed timeout of 100 ms would multiply downloads on a slow link, and one that 
 So it rises only when sources that were asked later were no faster.
 
 Block requests now continue during a snapshot. That replaced the "busy" and "working" messages and the limit on attempts, and a forced snapshot no longer blocks anything.
-A snapshot's source has a token bucket of time instead of three timers. A faulty one could slow a download to 0.2 MiB/s, and now to 5 MiB/s (computed). That still
-exceeds 3 s for 30 MB if the quorum needs this node and its first source is faulty.
+A snapshot's source has a token bucket of time instead of three timers. A faulty one could slow a download to 0.2 MiB/s, and then to 5 MiB/s (computed), which still
+exceeded 3 s for 30 MB.
+
+### Snapshots from several sources
+
+Sources take snapshots at different heights, which had ruled out sharing one. But the 3 s matter when the quorum needs the joiner, and then the shard is stalled and honest
+sources have the same height. Chunks and outbox entries are verified against the manifest, so any of them can continue.
+
+| Option (reasoned) | Verdict |
+| --- | --- |
+| A higher fixed rate | It evicts honest sources at a round trip of 50 ms, and each faulty source can still fail at its last part. |
+| Parts in turn from all sources | A third of the parts then wait for a timeout. |
+| Ask another source after the fetch timeout | A source that answers in 99 ms is never compared. |
+| Every request to two sources | Twice the bytes on a link that may be the limit. |
+| Choose the height by a poll first | An empty node does not know the stakes, and faulty members can be a majority by count. |
+| **Keep the fastest source, and send some requests to an alternate too** | Chosen. It costs about a quarter more bytes while heights agree, and a second copy of the first answer. |
+
+An alternate is a new party that could end an honest download, so a restore now survives an invalid answer after the manifest. A faulty source can also serve a height that nobody else has.
+For that case the required rate follows the fastest answer, and the first request goes to two sources so that an honest one usually bounds it. Such a source can still waste one attempt:
+up to 2.25 s for 30 MiB on a fast link (computed). Racing two restores remains the only full answer.
+
+On the virtual clock, with a source that delays each answer by 90 ms or more, the rest of a small snapshot now arrives within 400 ms and without a restart. The old code missed that limit. The cost on real links was not measured.
 
 ### Serving
 
@@ -46,7 +66,32 @@ A member that withholds entries looks idle, and was replaced only after 20 to 40
 
 The 1.7 s add to other delays. In the simulator, eight censoring leaders of an idle shard that were also its carriers delayed a credit by 3.3 s.
 
+| Option | Verdict |
+| --- | --- |
+| A shorter delay for every channel | Not run. A renewal's position is up to 500 ms old, so every leader would download the entries of a busy channel, most of all under overload. |
+| Count a credit's wait from the source's block time | Not run. A faulty leader could make an honest leader's view time out at once with an old slice. |
+| **A standby stream that stays open while the channel does not advance, with a delay of 500 ms** | Chosen. A censored channel does not advance, and a cancellation prevents duplicates. |
+
+The same scenario with 25 members, 12 seeds of 60 s each, and waits sampled every 100 ms:
+
+| Round trip | Before: runs over 3 s | After: runs over 3 s | After: longest wait |
+| --- | --- | --- | --- |
+| 8 ms | 3 | 0 | 2.9 s |
+| 50 ms | 11 | 0 | 2.7 s |
+
+This is a measurement, not a bound. The formula adds 500 ms and the way between the shards to the 2,867 ms of consensus, if the honest leader is also demoted. Faulty carriers that let
+one entry through every 500 ms still get the delay of 1.7 s.
+
+A scenario with two censors of one busy channel and a demoted honest leader then exceeded 3 s in 3 of 10 seeds, and in 5 with the old delay. The relay's delay was the wrong suspect. The honest
+leader's block was executed but not finalized, each member dropped the buffer that this block had overtaken, and the wait began again. Members now keep that buffer, and none of 16 seeds exceeds 3 s.
+The same censors can withhold acknowledgements until the demotion ends, which delays only the release of outbox entries.
+
 One interval of 120 ms replaced those of 50 and 120 ms. Slices of 512 entries or more do not wait.
+
+### Event loop
+
+Equal turns per peer gave 120 faulty members of other shards 120 turns for each of a gateway's. One share per shard would still give them 15. All remote peers now share a quarter while local input
+waits: on a virtual clock, 600 ms of local messages finish within 810 ms. The price is that an honest remote peer waits up to 480 ms for its turn among 120 flooders. An otherwise idle loop serves them without a limit.
 
 ## Empty disks
 
@@ -129,8 +174,12 @@ The other 34 got the tests marked "added".
 | A late snapshot source is replaced | `TestSnapshotLeavesASourceThatIsSlowOnAverage` |
 | It is kept without another offer | `TestSnapshotWaitsForSlowSource` |
 | Its slack is bounded | `TestSnapshotLeavesADeadSourceAsQuicklyAfterManyParts` (added) |
-| Its interval grows with each attempt | `TestSnapshotFinishesOnASlowLink` (added) |
+| Its interval grows with each timeout | `TestSnapshotFinishesOnASlowLink` (added) |
 | A request for parts is repeated | `TestSnapshotSurvivesLostMessagesAndLeavesDeadSourceQuickly` |
+| Some requests for parts also go to an alternate (later rule) | `TestSlowOrDeadSnapshotSourceIsReplacedWithoutARestart` |
+| The first request does (later rule) | `TestSourceThatIsSlowFromTheStartIsComparedWithAnother` |
+| The required rate follows the fastest answer (later rule) | `TestSlowSourceOfASnapshotThatNoOtherHoldsIsReplaced` |
+| An invalid answer removes only its sender (later rule) | `TestFaultyAlternateDoesNotEndASnapshot` |
 | An overtaken snapshot ends | `TestOvertakenSnapshotIsAbandoned` |
 | The snapshot's source is asked for later blocks | `TestOvertakenSnapshotIsAbandoned` |
 | Backfill asks former sources | `TestBackfillFallsBackToFormerSources` |
@@ -156,6 +205,9 @@ The other 34 got the tests marked "added".
 | No standby subscription during a backlog | `TestStandbySubscriptionsDeliverNothingWithoutFaults` |
 | No standby subscription while it holds entries | `TestStalledShardGetsOneSegmentPerStandbySubscription` (added) |
 | A standby subscription gets only overdue entries | `TestStandbySubscriptionsDeliverNothingWithoutFaults` |
+| A quiet channel has a shorter delay (later rule) | `TestQuietChannelDelaysAWithheldEntryByOneRenewalInterval` |
+| Its stream is cancelled when it advances (later rule) | `TestQuietStandbySubscriptionsDeliverNothingWithoutFaults` |
+| An overtaken buffer is restored (later rule) | `TestAbandonedBlockLosesNeitherBufferedCreditsNorTheirWait` |
 | A former carrier stays subscribed | `TestFormerCarrierRelaysUntilItsSuccessorsStart` |
 | Carriers rotate | `TestEveryLeaderCarriesTheChannelInTurn` (added) |
 | Keep-alives | `TestReplacesSilentSourceMembers` |

@@ -27,6 +27,8 @@ type inbox struct {
 	segments []protocol.Slice
 	frontier protocol.Frontier
 	document *protocol.StakeDocument
+	// overtaken is the buffer that an unfinalized block has passed. It is restored if that block is abandoned.
+	overtaken *inbox
 }
 
 func getCursor(version *ledger.Version, source protocol.ShardID) Position {
@@ -63,20 +65,41 @@ func (p progress) dropKnownSegments(segments []protocol.Slice) []protocol.Slice 
 
 // align drops what committed has credited, and restarts the buffer at head unless it covers head's cursor.
 func (b *inbox) align(committed, head *ledger.Version) {
-	credited := getProgress(committed, b.source)
-	b.segments = slices.DeleteFunc(b.segments, func(segment protocol.Slice) bool { return !credited.isAdvancedBy(&segment) })
-	cursor := getCursor(head, b.source)
-	if b.document != nil {
-		start := b.getEnd()
-		if len(b.segments) > 0 {
-			b.segments[0] = trimSlice(b.segments[0], credited.cursor.Index)
-			start = getStart(&b.segments[0])
-		}
-		if !cursor.isBefore(start) && !b.getEnd().isBefore(cursor) {
-			return
+	b.dropCredited(committed)
+	if b.overtaken != nil {
+		if b.overtaken.dropCredited(committed); len(b.overtaken.segments) == 0 {
+			b.overtaken = nil
 		}
 	}
+	switch cursor := getCursor(head, b.source); {
+	case b.coversCursor(cursor):
+		return
+	case b.overtaken != nil && b.overtaken.coversCursor(cursor):
+		*b = *b.overtaken
+		return
+	case b.overtaken == nil && len(b.segments) > 0 && b.getEnd().isBefore(cursor):
+		b.overtaken = new(*b)
+	}
 	b.segments, b.frontier, b.document = nil, head.Inboxes[b.source], head.PeerDocuments[b.source]
+}
+
+func (b *inbox) dropCredited(committed *ledger.Version) {
+	credited := getProgress(committed, b.source)
+	b.segments = slices.DeleteFunc(b.segments, func(segment protocol.Slice) bool { return !credited.isAdvancedBy(&segment) })
+	if len(b.segments) > 0 {
+		b.segments[0] = trimSlice(b.segments[0], credited.cursor.Index)
+	}
+}
+
+func (b *inbox) coversCursor(cursor Position) bool {
+	if b.document == nil {
+		return false
+	}
+	start := b.getEnd()
+	if len(b.segments) > 0 {
+		start = getStart(&b.segments[0])
+	}
+	return !cursor.isBefore(start) && !b.getEnd().isBefore(cursor)
 }
 
 // trimSlice drops the entries below index, which must not exceed the end of slice.

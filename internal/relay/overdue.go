@@ -37,7 +37,7 @@ func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 // UpdateCreditWaits returns since when a verified credit has been waiting for a finalized block, or zero. Only a full block
 // restarts the wait, and only that of a channel with more than its share. So neither a trickle nor another channel hides censorship.
 func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
-	committed, _ := r.alignInboxes()
+	committed, head := r.alignInboxes()
 	var creditCount uint64
 	for _, channel := range r.importers {
 		if channel != nil {
@@ -54,7 +54,7 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 			endIndex = channel.getEnd().Index
 		}
 		wait.arrivals = slices.DeleteFunc(wait.arrivals, func(old arrival) bool {
-			return old.endIndex <= wait.creditedIndex || old.endIndex > endIndex
+			return old.endIndex <= wait.creditedIndex || old.endIndex > max(endIndex, getCursor(head, channel.source).Index)
 		})
 		if last := len(wait.arrivals) - 1; endIndex > wait.creditedIndex && (last < 0 || wait.arrivals[last].endIndex < endIndex) {
 			wait.arrivals = append(wait.arrivals, arrival{endIndex, now})
@@ -85,9 +85,13 @@ func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 }
 
 // OfferWaitingCredits sends members the credits that have waited longest, which proves to them that a block is due. It
-// follows a call of UpdateCreditWaits that has found some.
+// sends nothing while only an unfinalized block holds them.
 func (r *Relay) OfferWaitingCredits(members []peer.ID) {
-	payload := codec.Encode(&Message{Offer: r.listWaitingSegments()})
+	segments := r.listWaitingSegments()
+	if len(segments) == 0 {
+		return
+	}
+	payload := codec.Encode(&Message{Offer: segments})
 	for _, member := range members {
 		if member != r.config.Self {
 			r.config.Network.Send(member, peer.TopicRelay, payload)

@@ -162,6 +162,28 @@ func TestStandbySubscriptionsDeliverNothingWithoutFaults(t *testing.T) {
 	require.Equal(t, 300+8*MaxCreditLimit, h.getCreditedAmount())
 }
 
+func TestAbandonedBlockLosesNeitherBufferedCreditsNorTheirWait(t *testing.T) {
+	h := newHarness(t)
+	h.sendTransfers(2)
+	members, source, destination := h.listMembers(destinationShard), h.chains[sourceShard], h.chains[destinationShard]
+	member, offeredAt := h.getRelay(members[3]), h.now
+	offer := codec.Encode(&Message{Offer: []protocol.Slice{source.BuildSlice(destinationShard, 0, 0, 1)}})
+	require.NoError(t, member.Handle(offeredAt, members[0], offer))
+	require.Equal(t, offeredAt, member.UpdateCreditWaits(offeredAt))
+
+	executeBlock := func(included ...protocol.Slice) {
+		h.now = h.now.Add(time.Second)
+		_, err := destination.State.Execute(protocol.NewTimestamp(h.now), &protocol.Body{Slices: included})
+		require.NoError(t, err)
+		require.Equal(t, offeredAt, member.UpdateCreditWaits(h.now))
+	}
+	executeBlock(source.BuildSlice(destinationShard, 0, 0, 2))
+	destination.State.Rollback()
+	executeBlock()
+	creditCount, _ := member.CountPending()
+	require.Equal(t, 1, creditCount)
+}
+
 func TestSenderOfAnInvalidSliceIsIgnored(t *testing.T) {
 	h := newHarness(t)
 	h.sendTransfers(1)

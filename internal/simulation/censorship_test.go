@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 )
 
 // All leaders but one hide the credits and one gateway's batches. They have nothing else to propose, and an idle interval each
-// would exceed the bound. They are also the carriers, which adds up to 1.7 s for credits, so that case has fewer of them.
+// would exceed the bound. credit_censorship_test.go has the largest committee for credits.
 func TestCensoringLeadersCannotIdleWhileWorkWaits(t *testing.T) {
 	for name, test := range map[string]struct{ senderShard, censorCount int }{"batches": {0, 8}, "credits": {1, 4}} {
 		t.Run(name, func(t *testing.T) {
@@ -50,8 +51,10 @@ type channelCensor struct {
 }
 
 func (c channelCensor) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
+	// It stops once every credit is due. Acknowledgements have no bound, and wait until the honest leader's demotion ends.
+	isActive := c.source.Now() < c.source.plan.faultPeriod+2*certificationLimit
 	var message relay.Message
-	if topic == peer.TopicRelay && codec.Decode(payload, &message) == nil && message.Subscription == nil {
+	if isActive && topic == peer.TopicRelay && codec.Decode(payload, &message) == nil && message.Subscription == nil {
 		isCensored := func(slice protocol.Slice) bool { return slice.Source.Header.Shard == c.source.id }
 		message.Offer = slices.DeleteFunc(message.Offer, isCensored)
 		if c.source.hostsByID[from][0].shard == c.source || (message.Delivery == nil && len(message.Offer) == 0) {
@@ -64,8 +67,17 @@ func (c channelCensor) Handle(now time.Time, from peer.ID, topic peer.Topic, pay
 
 // The faulty leaders credit the transfers of shard 2 at once, and those of shard 1 never. The honest leader is demoted for a pause.
 func TestCreditsOfOneShardDoNotHideTheWaitOfAnother(t *testing.T) {
+	for offset := range uint64(2) {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			t.Parallel()
+			runChannelCensors(t, behaviorTestSeed+offset)
+		})
+	}
+}
+
+func runChannelCensors(t *testing.T, seed uint64) {
 	const faultyCount, memberCount = 2, 7
-	p := drawPlan(behaviorTestSeed)
+	p := drawPlan(seed)
 	p.selectBehavior("probe_flood")
 	p.faultPeriod, p.meanBatchGap, p.epochDuration = 11*time.Second, 40*time.Millisecond, 24*time.Hour
 	createShard := func(memberCount int) shardPlan {
