@@ -21,14 +21,16 @@ So we did not avoid the second copy, but we added no fsync. A block costs three,
 
 4 validators, 1 gateway, 5,000 transfers/s for 10 s, no injected delay, on a shared and overloaded machine. The runs alternated. "Before" is the same commit without the block in the vote's record.
 
-| | p50 (ms) | p99 (ms) | Validator CPU (µs per transfer) | Peak memory (MiB) |
-| --- | --- | --- | --- | --- |
-| Before | 46.5, 56.5, 59.7 | 83, 110, 150 | 34.3, 32.3, 34.0 | 60, 62, 61 |
-| After | 39.9, 51.8, 39.5 | 66, 112, 64 | 33.5, 30.3, 35.8 | 67, 70, 66 |
+| | p50 (ms) | p99 (ms) | Validator CPU (µs per transfer) |
+| --- | --- | --- | --- |
+| Before | 53, 43, 42, 47, 55, 44 | 87, 69, 66, 72, 106, 69 | 32.8, 35.5, 35.2, 35.5, 30.9, 32.2 |
+| After | 53, 156, 43, 52, 46, 44 | 93, 543, 205, 99, 76, 74 | 38.6, 25.2, 39.5, 37.2, 35.9, 34.3 |
 
-The CPU cost is within the noise, and latency is no worse. We did not measure at a shard's capacity, or on a disk whose bandwidth is the limit.
+By the medians, the copy costs 3 ms of p50, 25 ms of p99 and 8% of a validator's CPU. Other work on the machine varied, and we did not find the cause of the two slow runs. We did not measure at a shard's capacity, or on a disk whose bandwidth is the limit.
 
-With real processes, 4 validators were killed under light load, lost `data/` and were started again, 100 times in a row. All were ready again each time, after 0.23 to 1.15 s (median 0.50 s), including the download of a small chain.
+The first version, with two fsyncs per block (commit e1e137a, see below), had p50 of 40, 52 and 40 ms against 47, 57 and 60 ms in its own alternating runs, at equal CPU.
+
+With that version and real processes, 4 validators were killed under light load, lost `data/` and were started again, 100 times in a row. All were ready again each time, after 0.23 to 1.15 s (median 0.50 s), including the download of a small chain. With the final version, 40 of 40 trials resumed, after 0.31 to 0.46 s.
 
 ## Wrong guesses
 
