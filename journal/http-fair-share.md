@@ -43,7 +43,7 @@ preceded the last change below. The old code ran once, between the second and th
 | Long polls | 2,003 / 2,333 | 66; 74; 67 | 309; 274; 305 | 310; 159; 244 | 1,611; 2,203; 782 |
 | All | 5,000 / 5,000 | 68; 69; 61 | 176; 128; 187 | 166; 1,039; 178 | 1,770; 2,577; 1,891 |
 
-**The aim is met only in part.** The connected firm no longer fails under any flood, but its p99 more than doubles under held long-polls, and in single runs under others.
+These figures are of the first design, with two pacers. [The second](#one-pacer-on-a-quiet-machine) follows below. The connected firm no longer fails under any flood, but its p99 more than doubles under held long-polls, and in single runs under others.
 Phones miss it more often. These causes are known:
 
 - At the onset 1,000 flooding addresses are as new as a phone, so it waits for 1,000 handshakes. That takes 2.5 s at the lowest rate, to which the
@@ -64,6 +64,51 @@ The phones' failures in the second run of balance reads were not diagnosed. The 
 - We blamed the stalls under long-polls on surplus credit: each small charge took a whole turn, and the rest added up. That was real and is fixed, but the
   stalls stayed (309 ms before, 359 ms after).
 - Moving the limiter in front of the CORS handler let it refuse preflight requests, which hides the refusal from a browser. A test caught it.
+
+## One pacer, on a quiet machine
+
+The benchmark was unfair in two ways. The honest clients shared a Go scheduler with up to 20,000 flooding goroutines, and every phase reused the phones' addresses.
+The floods now run in their own process, which uses 1 to 5 of its 16 cores, and each phone has a new address.
+
+Handshakes and requests had a controller each, and both aimed at 70%. The first flooding sources to connect used all the headroom for requests, so the others, and the
+phones behind them, connected at the lowest rate. Now one queue holds both, in estimated CPU time, and a handshake's turn also pays for two requests.
+That left busy feeds: a stream's first pages took no turn, filled 3.4 cores and pushed the pacer to its lowest rate. Every page is now charged before it is read.
+
+Phones' p99 in the first 5 s, in ms, on an otherwise idle machine of 32 cores. Each row adds one change.
+
+| Change | Runs | Balance reads | Busy feeds |
+| --- | --- | --- | --- |
+| Two pacers | 1 | 1,163 | 2,656 |
+| One pacer | 1 | 74 | 1,175 |
+| Pages are charged | 3, the first on a starved host | 145; 119; 93 | 169; 98; 160 |
+
+`docs/performance.md` has all floods. In its two quiet runs the firm's p99 at most doubles under every flood. **The aim is still missed in these cases:**
+
+- **Phones under incomplete requests, by 4 to 6 times.** In an instrumented run on a busy machine, slow phones lost up to 390 ms on their first request, and mostly under 150 ms of it
+  after the accept. Revoked clients redial as fast as the pacer admits them, so the likely cause is a backlog in the kernel's accept queue. Slowing the pacer by that backlog was not tried.
+- **The onset of 17,000 silent connections.** 1,050 ms fits one retransmitted SYN after that queue, of 4,096, overflows. The drops were not counted.
+- **Other onsets, by up to 2.4 times.** 1,000 new addresses cannot be told from phones. Serving the newest first would hide that here, but starve the oldest wallets of a wake-up.
+- **Long polls on four pinned cores:** 201 ms for the firm, in one run. A trace showed a mark phase of about 230 ms every 1.8 s. Yielding to the scheduler between turns did not help
+  (192 ms pinned, and 101 against 81 ms unpinned), and was dropped.
+- **A restart under floods of the peer ports** takes 3 to 16 times as long, at most 0.8 s. Forged tickets fill a validator's core, probably since each is verified before any allowance applies.
+
+The phones' earlier failures under balance reads did not recur, and stay undiagnosed.
+
+### Against the released commit
+
+Three alternating runs without TLS, of shortened scenarios. The host was starved during the first pair. The builds differ in much more than the fair sharing.
+
+| | 1753165 | Now |
+| --- | --- | --- |
+| `wake-small`: wallets' p99, ms | 671; 420; 246 | 1,089; 325; 149 |
+| `lie-small`: p50, ms | 7,656; 836; 716 | 1,164; 916; 714 |
+| `lie-small`: p99, ms | 9,643; 2,369; 2,252 | 3,502; 3,442; 3,332 |
+| `overload`, one gateway, 120,000/s for 5 s: settled per second | 71,568; 94,796; 101,711 | 67,971; 71,727; 77,038 |
+| The same: a validator's µs per transfer | 12.2; 9.9; 9.3 | 13.2; 12.6; 12.0 |
+| The same: the gateway's | 29.8; 25.7; 24.4 | 33.4; 31.3; 31.0 |
+
+The peak is a quarter lower, but the validators are its limit, and admission is 1.2% of the gateway's profile. The cause was not found. The extra second with a lying gateway
+fits the witness rule, which gives a silent witness 1.5 s instead of 0.5 s. We first blamed the chains of other shards' witnesses; skipping them saved no bytes.
 
 ## Idle feeds
 
