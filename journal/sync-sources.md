@@ -43,7 +43,9 @@ An alternate is a new party that could end an honest download, so a restore now 
 For that case the required rate follows the fastest answer, and the first request goes to two sources so that an honest one usually bounds it. Such a source can still waste one attempt:
 up to 2.25 s for 30 MiB on a fast link (computed). Racing two restores remains the only full answer.
 
-On the virtual clock, with a source that delays each answer by 90 ms or more, the rest of a small snapshot now arrives within 400 ms and without a restart. The old code missed that limit. The cost on real links was not measured.
+On the virtual clock, with a source that delays each answer by 90 ms or more, the rest of a small snapshot now arrives within 400 ms and without a restart. The old code missed that limit.
+In one run of `empty-quorum` with real processes (20,000 accounts, 1,200 transfers/s for 30 s, a shared machine), all nine validators installed their first snapshot in 98 to 187 ms,
+and the shard resumed in 588 ms. A link of little bandwidth was not measured.
 
 ### Serving
 
