@@ -30,6 +30,17 @@ without it.
 The last one once seemed caught a second time, by a missed 3 s bound that its other timing had exposed. Each mutation now names the promise that it must violate. All 18 are caught
 within the first 30 seeds, except the last two above, which need a rare coincidence. On `4b6e2bd` their first seeds are 650 and 4,712.
 
+The redesign of the timeouts hid the last one again: 0 of 300 seeds. The hidden votes involve a third of the stake or more, and active members now nullify as soon as
+those validators probe. So a third had always nullified first, which makes the mutated vote legal.
+
+| Added fault | Seeds of 160 that catch it |
+| --- | --- |
+| All that may lose a disk lose only their vote log, two round trips after a publication | 0, for the same reason |
+| One of them does, and the others stay down | 0. In the traces the notarization had already left with a vote or a proposal, or the victim had not voted finalize. |
+| At the first copy of a notarization in any message: one validator receives it and loses its log, and the sender stays down | 17 |
+
+At `6e8489d`, `make mutations` catches all 30 in five minutes on 12 shared cores. The latest first seed is 389.
+
 ## Bugs found
 
 | Found in | Effect | Cause |
@@ -93,6 +104,18 @@ each just after proposing, while every member was recovering. Each such crash co
   One shard at 60,000/s and four at 100,000/s did not change.
 - **Not changed.** With 1 s epochs and 100 ms links, a committee that has restarted can stay in recovery, because every block closes its epoch. It then certifies once a second.
   Ignoring demotions after a failed view was rejected on paper: eight slow leaders would cost eight timeouts.
+
+## After the checks began to follow transfers
+
+At `726bd3c`, 7 of 14,219 seeds violated `LIVENESS`.
+
+- **A wrong guess: a checkpoint that outlives unwritten records.** In seed 319079 a validator restarted after a full disk and found its closing block and epoch record damaged.
+  The trace has a flipped bit in each. The two other holders had been restored from older copies, so the block was gone, but this validator's state was intact. It could not
+  serve a snapshot without the epoch record. While the closing block is the tip, that record is now recomputed from the state, and the seed passes with this change alone.
+- **Snapshot sources,** four seeds. A slow or dead source held a gateway for up to 2 s. Parts are now also requested from an alternate.
+- **Downloads outside the promise.** In seed 400600 at `e9aa912` the quorum needed three emptied validators after 52 epochs. With one part per response, an uninterrupted download took 1.6 s. Production
+  needs one response for such a state, and the promise adds a download to the bound anyway. An allowance in the checker would also hide slow failover between sources. So the checker is
+  unchanged, and long runs use responses of 12 KiB. Short runs keep one part per response.
 
 ## Wrong checks
 
