@@ -1,0 +1,116 @@
+# The cost of a phone's transfer
+
+## Problem
+
+Most of the union's transfers come from phones, which connect for one payment. The benchmarks used one batching client per region, which hides the cost of connections.
+The targets are 0.6 ms of gateway CPU time for a same-shard transfer over TLS, and 0.8 ms for a cross-shard one. This entry is the baseline: **8 to 11 ms and 11 to 13 ms**.
+No gateway or SDK code has changed for it yet.
+
+## The benchmark's phone
+
+`load.phone_share` gives a transfer a new `client.Client` with the default options.
+
+- **The key is generated.** A key named after the row would keep IDs deterministic, but the SDK then downloads the account's key history and refreshes it after
+  the receipt, which a wallet that generates its key does not do. The record already had a field for IDs that differ from the prepared signing.
+- **The checkpoint is the current stake document of the sender's shard.** A start from the genesis would make every transfer a wake-up, which `[[wake]]` measures.
+- **Phones run in the load process**, so that results, key numbers and rechecks take the path of all other rows. They cost it 11 to 14 ms per same-shard transfer and 18 to 20 ms per
+  cross-shard one. By that figure `phones-small.toml` needs over 20 cores for its clients alone.
+
+## Method
+
+`phones-small.toml` with 2 shards of 4 validators, 3 gateways each, 20,000 accounts, no firms' transfers, no balance reads, and 200 transfers/s, half of them keyed.
+Gateways are those of commit 7d91f95. The machine has 32 Zen 5 cores at 2.6 GHz, and was shared, with a load average of 37 to 78. Configurations ran in turn, three times.
+CPU time is the sum over the six gateways, from the operating system.
+
+| Runs of 10 s | Same shard | Cross shard |
+| --- | --- | --- |
+| Gateways' ms per transfer, above an idle network (0.07 to 0.10 cores) | 8.2, 10.6, 9.3 | 12.6, 12.9, 11.0 |
+| The same, above batching clients at the same rate | 6.1, 8.6, 7.7 | 10.1, 10.8, 9.2 |
+| p99, ms | 416, 253, 397 | 746, 952, 1,779 |
+
+An idle shard certifies one block a second, so the first row includes about 2 ms for following blocks and serving small batches. That part shrinks at higher rates.
+We expected about 1.5 ms, the cost of one connection with one request. The SDK opens three to eight connections.
+
+## What one transfer consists of
+
+One run of 5 s per column, in a private network namespace. Connections come from `/proc/net/snmp`, requests from `nalora_gateway_requests_total`, and the gateways' system calls from
+`perf stat`. System calls, packets and bytes are the excess over a run with batching clients. Packets and bytes count both directions with headers, on loopback, where no TLS record is split.
+
+| Per transfer | Same shard, nonce | Same shard, key | Cross shard, nonce | Cross shard, key |
+| --- | --- | --- | --- | --- |
+| Connections, each with a full TLS handshake | 3.0 | 4.7 | 6.0 | 7.6 |
+| Requests | 4 | 6 | 8 | 10 |
+| of them `GetStatus` | 3 | 3 | 6 | 6 |
+| System calls | 171 | 225 | 248 | 298 |
+| of them `read` and `write` | 56 | 77 | 106 | 127 |
+| of them `futex`, `epoll_pwait` and `nanosleep` | 90 | 110 | 89 | 111 |
+| Packets | 69 | 97 | 153 | 181 |
+| kB | 17.8 | 28.1 | 37.0 | 47.3 |
+
+- `Client.openLanes` opens an HTTP/2 connection to **every** gateway of the shard and sends it `GetStatus`, so that a firm's failover is fast. With 16 gateways per shard,
+  as in `phones-full.toml`, a same-shard transfer opened 16.0 connections. Each added gateway gets a connection from every phone, so adding gateways cannot add capacity.
+- A keyed payment first calls `GetTariff` and `GetAccount` over HTTP/1.1. They add 1.67 connections, which is what two independent choices among three gateways give.
+  `Submit` is a stream and needs HTTP/2, so it reuses neither.
+
+## Profile
+
+All six gateways for 10 s, with a third of the transfers crossing shards: 22.3 s of samples for 2,013 transfers and about 9,700 connections. Each sample counts in the first row that matches.
+
+| Part | Share |
+| --- | --- |
+| TLS handshakes, 0.83 ms each | 36% |
+| of it key exchange (X25519 and ML-KEM), and the P-256 signature | 14%, 4% |
+| of it the admission pacer's reading of `/proc/stat` every 50 ms | 3% |
+| Connect and the API's handlers | 8% |
+| HTTP/2 | 24% |
+| Accepting, closing, and HTTP/1.1 | 8% |
+| Background garbage collection | 3% |
+| The Go scheduler | 12% |
+| Following the chain, and the rest | 9% |
+
+The handlers themselves take 0.14 ms for `Submit`, 0.17 ms for `GetAccount`, 0.07 ms for `GetTariff` and 0.09 ms for `WatchCredits`. System calls are 26% of all samples, about 10 µs each.
+
+## Roofline
+
+One connection with one request. The first row is measured, and the others are estimates from the profile's unit costs.
+
+| Part | ms | Cycles at 2.6 GHz |
+| --- | --- | --- |
+| Handshake cryptography in a loop: X25519 0.09, ML-KEM-768 0.07, P-256 signature 0.04 | 0.20 | 520,000 |
+| About 12 system calls, for about 14 packets and 6 kB | 0.12 | 310,000 |
+| `Submit` with its proof | 0.14 | 360,000 |
+| **Same shard** | **0.46** | **1,200,000** |
+| **Cross shard**, with the credit on the same connection | **0.55** | **1,400,000** |
+| Cross shard, with a second connection | 0.87 | 2,300,000 |
+
+So 0.6 ms allows one connection and leaves 0.14 ms for HTTP, the scheduler and any read. 0.8 ms rules out a connection to the destination shard.
+The same cryptography took 0.42 ms inside the gateways, twice its time in a loop. Cold caches at this low rate are a likely cause, which we have not tested.
+
+## What each change would gain
+
+Existing settings approximate most changes. Each row changes one setting of the same-shard run, for 6 s. Nothing is subtracted.
+
+| Setting | Stands for | Gateways' ms per transfer | Gain |
+| --- | --- | --- | --- |
+| None | | 9.0, 9.1, 7.5 | |
+| `load.gateways=[0]` | Using one gateway | 4.5, 4.7, 3.8 | 48 to 50% |
+| `network.client_tls=false` | The bound on any TLS tuning | 5.9, 6.9, 5.2 | 24 to 35% |
+| `network.gateway_cores=1` | No wake-ups between threads | 6.3, 7.1, 6.7 | 11 to 30% |
+| `load.keyed_share=0` | No reads before the signing | 7.6, 8.2, 6.1 | 10 to 18% |
+| `GODEBUG=tlsmlkem=0` | X25519 alone | 7.7, 8.2, 6.7 | 9 to 14% |
+| One gateway, one core and no keys together | One HTTP/2 connection with two requests | 3.1, 2.9, 2.6 | 65 to 68% |
+| The same with batching clients | | 1.4, 1.3, 1.1 | |
+
+The last two rows differ by 1.7, 1.6 and 1.5 ms, so removing the extra connections still leaves a factor of 2.5 to the target. One-core gateways had a p99 of 2,635, 493 and 956 ms against 284 to 323 ms.
+The machine was oversubscribed, and we did not isolate the cause.
+
+In order of expected gain:
+
+1. **Connect to one gateway, and to another only on failure or a hedge.** Leave the connections to all gateways, and `GetStatus`, to `Client.Prepare`. It halves the cost with 3 gateways, and removes 15 of 16 connections with 16.
+2. **Let the sender's gateway deliver the credit's proof.** Today a cross-shard transfer doubles the connections, and costs 1.7 to 4.4 ms more.
+3. **Submit over HTTP/1.1, on the connection of the reads.** HTTP/2 is 24% of the profile, and the change of protocol forces a keyed payment's second connection.
+4. **Drop the reads.** A wallet can store the fee for the epoch, and the key count from its last receipt. A new wallet could get both in one request. With step 3 this gains the measured 10 to 18%.
+5. **Run gateways on one core, and at a high load.** A third to a half of the system calls only park and wake threads. Measure this on a quiet machine, because of the p99 above.
+6. **Shorten the handshake.** Dropping ML-KEM gains 9 to 14% today but only 0.07 to 0.12 ms once there is one connection, and gives up post-quantum secrecy. Resumption in TLS 1.3 keeps the key exchange
+   and saves the 0.04 ms signature. A benchmark phone has no earlier session.
+7. **Encode proofs once per block.** All handlers together are 8% today, but `Submit` is 30% of the roofline.
