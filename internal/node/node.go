@@ -131,7 +131,10 @@ func (n *Node) openTransport(context.Context) (err error) {
 	}
 	n.Network = new(Network)
 	n.Network.Transport, err = transport.Listen(transport.Config{
-		Network: n.Genesis.ComputeNetworkID(), Shard: n.Config.Shard, Key: n.Key, ListenAddress: n.Config.Listen, Deliver: n.Loop.Deliver,
+		Network: n.Genesis.ComputeNetworkID(), Shard: n.Config.Shard, Key: n.Key, ListenAddress: n.Config.Listen,
+		Deliver: func(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error {
+			return n.Loop.Deliver(ctx, from, n.Network.GetRoutes()[from], topic, payload)
+		},
 		InjectLatency: n.Config.Testing.InjectLatency, Region: region,
 		Logger: n.Logger, Registerer: n.Metrics,
 	})

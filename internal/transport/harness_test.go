@@ -42,7 +42,7 @@ func startNode(t *testing.T, keyIndex byte, options ...func(*Config)) *testNode 
 	config := Config{
 		Key: protocol.NewPrivateKey([32]byte{keyIndex}), ListenAddress: "127.0.0.1:0", Registerer: prometheus.NewRegistry(),
 		Logger: slog.New(slog.NewTextHandler(node, nil)),
-		Deliver: func(_ context.Context, from peer.ID, _ peer.Route, topic peer.Topic, payload []byte) error {
+		Deliver: func(_ context.Context, from peer.ID, topic peer.Topic, payload []byte) error {
 			node.received <- receivedMessage{from, topic, string(payload)}
 			return nil
 		},

@@ -125,7 +125,7 @@ func (l *link) readFrames() error {
 				t.config.Logger.Warn("message dropped", "peer", l.key.id, "topic", topic.String(), "error", ErrUnknownPeer)
 			})
 		} else if !t.combineFaultRules(now, &l.remote).DropInbound {
-			if err := t.config.Deliver(l.ctx, l.key.id, route, topic, payload); err != nil {
+			if err := t.config.Deliver(l.ctx, l.key.id, topic, payload); err != nil {
 				return err
 			}
 		}

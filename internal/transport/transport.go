@@ -27,7 +27,7 @@ type Config struct {
 	Key           *protocol.PrivateKey
 	ListenAddress string
 	// Deliver receives each inbound message, in order per connection. Blocking applies backpressure.
-	Deliver func(ctx context.Context, from peer.ID, route peer.Route, topic peer.Topic, payload []byte) error
+	Deliver func(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error
 	// InjectLatency delays outbound messages by the one-way time from Region to the peer's region.
 	InjectLatency bool
 	Region        latency.Region

@@ -46,12 +46,12 @@ func TestCrossedDialsLoseAndReorderNothing(t *testing.T) {
 func TestBlockedBulkReaderDoesNotBlockVotes(t *testing.T) {
 	dialer, acceptor := startPair(t, func(config *Config) {
 		deliver := config.Deliver
-		config.Deliver = func(ctx context.Context, from peer.ID, route peer.Route, topic peer.Topic, payload []byte) error {
+		config.Deliver = func(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error {
 			if topic.IsBulk() {
 				<-ctx.Done()
 				return nil
 			}
-			return deliver(ctx, from, route, topic, payload)
+			return deliver(ctx, from, topic, payload)
 		}
 	})
 	chunk := make([]byte, 8<<20)
