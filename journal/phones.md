@@ -16,6 +16,9 @@ No gateway or SDK code has changed for it yet.
 - **Phones run in the load process**, so that results, key numbers and rechecks take the path of all other rows. They cost it 11 to 14 ms per same-shard transfer and 18 to 20 ms per
   cross-shard one. By that figure `phones-small.toml` needs over 20 cores for its clients alone.
 
+`phones-small.toml` has not run at full length. At 300 transfers/s for 10 s every promise held, with a phones' p99 of 2.3 s and 2.8 s. At its own 2,000/s for 2 s,
+confined to 8 shared cores, all 3,875 transfers settled within 11.3 s, and `LIVENESS` was violated. The other promises held.
+
 ## Method
 
 `phones-small.toml` with 2 shards of 4 validators, 3 gateways each, 20,000 accounts, no firms' transfers, no balance reads, and 200 transfers/s, half of them keyed.
