@@ -220,8 +220,8 @@ func explainStall(summary *Summary) Condition {
 	for _, member := range summary.Members {
 		if member.State != MemberVoting {
 			cause := string(member.State)
-			isBlocking := func(condition Condition) bool { return condition.Severity.IsBlocking() }
-			if index := slices.IndexFunc(member.Conditions, isBlocking); index >= 0 {
+			isCause := func(condition Condition) bool { return condition.Severity != SeverityWarning }
+			if index := slices.IndexFunc(member.Conditions, isCause); index >= 0 {
 				cause = string(member.Conditions[index].Code)
 			}
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", member.Name, cause))

@@ -252,6 +252,17 @@ func TestStallNamesItsCausesAndKeepsGatewaysReady(t *testing.T) {
 	require.Empty(t, s.gateway.listCodes())
 }
 
+func TestStallNamesWhyAMemberCannotFinishItsRecovery(t *testing.T) {
+	s := newTestShard(t)
+	for index, cause := range []Code{CodeBlocksMissing, CodeVoteLogsLost} {
+		member := s.members[index]
+		member.isNotVoting = true
+		member.local.Conditions = []Condition{CodeRestartPending.GetDefinition(), cause.GetDefinition(), CodeRecovering.GetDefinition()}
+	}
+	s.advanceTime(2 * stallTimeout)
+	require.Contains(t, s.follower.getSummary().Conditions[0].Message, "it lacks node-0 (blocks_missing), node-1 (vote_logs_lost)")
+}
+
 func TestStallWithoutKnownCauseIsReportedWhateverTheBlockTime(t *testing.T) {
 	s := newTestShard(t)
 	s.blockInterval = 24 * time.Hour
