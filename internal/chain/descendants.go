@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/nalora/nalora/protocol"
@@ -24,4 +25,20 @@ func (c *Chain) FindNewestDescendant(ancestor protocol.Hash) protocol.Hash {
 		}
 	}
 	return newest.hash
+}
+
+// ListPendingHashes returns the hashes of the stored unfinalized blocks, in ascending order.
+func (c *Chain) ListPendingHashes() []protocol.Hash {
+	return slices.SortedFunc(maps.Keys(c.pending), func(first, second protocol.Hash) int { return bytes.Compare(first[:], second[:]) })
+}
+
+// FindOtherBranch returns a stored descendant of the tip that is neither the block head nor one of its ancestors.
+func (c *Chain) FindOtherBranch(head protocol.Hash) (hash protocol.Hash, isFound bool) {
+	headPath, _ := c.findPath(head) // Without a path to head, every descendant is on another branch.
+	for _, hash := range c.ListPendingHashes() {
+		if _, err := c.findPath(hash); err == nil && !slices.Contains(headPath, c.pending[hash]) {
+			return hash, true
+		}
+	}
+	return hash, false
 }

@@ -340,3 +340,35 @@ func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {
 	require.LessOrEqual(t, engine.epoch.finalizedView, order.BlockView)
 	c.requireRecovery(time.Second, c.nodes...)
 }
+
+func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.start(true)
+	}
+	c.requireStall(time.Second)
+	status := c.nodes[0].getStatus()
+	var restores []func()
+	for _, node := range c.nodes {
+		node.restart = &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+		restores = append(restores, node.backUpDisk())
+	}
+	c.startNodes(c.nodes...)
+	c.requireBlocks(10, 3*time.Second)
+	c.killNodes(c.nodes...)
+	for _, restore := range restores {
+		restore()
+	}
+	c.nodes[2].restart, c.nodes[3].restart = nil, nil
+	c.startNodes(c.nodes...)
+	c.requireStall(time.Second)
+	for _, node := range c.nodes[:2] {
+		require.True(t, node.engine.restart.hasVoted)
+		node.engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
+	}
+	c.RunFor(time.Second)
+	for _, node := range c.nodes {
+		assert.False(t, node.getStatus().IsLogComplete)
+	}
+}

@@ -37,7 +37,8 @@ func (e *Engine) advanceRestart(now time.Time) {
 		return
 	}
 	if epoch.number > order.Epoch || (epoch.number == order.Epoch && epoch.view > order.View) {
-		if state.hasVoted && epoch.number == order.Epoch { // Only the views above the order's matter from now on.
+		// Only the views above the order's matter from now on. If one of them is certified, an earlier process may have voted there.
+		if state.hasVoted && epoch.number == order.Epoch && epoch.view == order.View+1 {
 			e.log.setComplete(true)
 		}
 		*state = restartState{}

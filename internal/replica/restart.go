@@ -43,7 +43,12 @@ func (a *application) CheckRestart() error {
 		return fmt.Errorf("the union has not approved it: %w", err)
 	}
 	// The certificates of the newest final blocks may be lost, so every stored block counts as possibly final.
-	if newest := a.findRestartBlock(); newest != order.BlockHash {
+	newest := a.findRestartBlock()
+	if other, isFound := a.chain.FindOtherBranch(newest); isFound {
+		return fmt.Errorf("this validator stores the conflicting blocks %s and %s, and does not sign because either may be final",
+			newest, other)
+	}
+	if newest != order.BlockHash {
 		return fmt.Errorf("the order names block %s, but this validator stores the newer block %s; write a new order here",
 			order.BlockHash, newest)
 	}

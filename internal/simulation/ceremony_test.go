@@ -143,24 +143,36 @@ func TestForkedShardContinuesOnTheBranchThatTheUnionKeeps(t *testing.T) {
 	assert.Empty(t, s.validators[0].listConditionCodes())
 }
 
+// loseVoteLogs cuts the power of every validator, and deletes its vote log with the certificates in it.
+func (s *shard) loseVoteLogs(t *testing.T) {
+	t.Helper()
+	for _, h := range s.validators {
+		h.cutPower(time.Millisecond)
+		h.newestVotes = sentVotes{}
+		require.NoError(t, h.disk.memory.RemoveAll(signerDirectory+"/"+consensus.LogFileName))
+	}
+}
+
+// loseNewestFinalization leaves the newest final block on the validators' disks without any certificate.
+func (s *shard) loseNewestFinalization(t *testing.T) {
+	t.Helper()
+	s.cutOffHost(s.gateways[0], disasterPeriod)
+	s.injectIsolation(2 * time.Second)
+	s.RunFor(drawDuration(s.random, 300*time.Millisecond, time.Second))
+	height := len(s.history)
+	s.RunUntil(time.Second, func() bool { return len(s.history) > height })
+	s.loseVoteLogs(t)
+	s.requireNoVotes(t, 3*time.Second)
+	require.Less(t, s.validators[0].getHeight(), uint64(len(s.history)))
+}
+
 func TestCeremonyKeepsFinalBlocksWhoseCertificatesAreLost(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			s := startQuietWorld(t, seed, []time.Duration{2 * time.Second, 24 * time.Hour}[seed%2])
-			s.cutOffHost(s.gateways[0], disasterPeriod)
-			s.injectIsolation(2 * time.Second)
-			s.RunFor(drawDuration(s.random, 300*time.Millisecond, time.Second))
+			s.loseNewestFinalization(t)
 			height := len(s.history)
-			s.RunUntil(time.Second, func() bool { return len(s.history) > height })
-			for _, h := range s.validators {
-				h.cutPower(time.Millisecond)
-				h.newestVotes = sentVotes{}
-				require.NoError(t, h.disk.memory.RemoveAll(signerDirectory+"/"+consensus.LogFileName))
-			}
-			s.requireNoVotes(t, 3*time.Second)
-			height = len(s.history)
-			require.Less(t, s.validators[0].getHeight(), uint64(height))
 			order := s.proposeRestart()
 			order.Approve(s.unionKey)
 			s.restartWithOrder(order, s.validators...)
@@ -169,4 +181,60 @@ func TestCeremonyKeepsFinalBlocksWhoseCertificatesAreLost(t *testing.T) {
 			assert.Greater(t, len(s.history), height)
 		})
 	}
+}
+
+func TestCeremonyDoesNotChooseBetweenStoredBranches(t *testing.T) {
+	s := startQuietWorld(t, 1, 24*time.Hour)
+	s.loseNewestFinalization(t)
+	final := s.getFinalizedVersion().Header
+	for _, h := range s.validators { // The proposal of a nullified view, from a leader whose clock was ahead.
+		stored := h.process.replica.Chain()
+		_, err := stored.Execute(final.ParentHash, final.Time.Add(protocol.MaxClockDrift/2), &protocol.Body{})
+		require.NoError(t, err)
+		require.NoError(t, stored.Sync())
+	}
+	order := s.proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	assert.Contains(t, s.validators[0].describeConditions(), "either may be final")
+}
+
+func TestCeremonyKeepsABlockThatAStalledShardCreditedWithoutACertificate(t *testing.T) {
+	s := startQuietWorld(t, 12, 24*time.Hour)
+	other := s.shards[1]
+	s.cutOffHost(other.gateways[0], 4*time.Second) // It returns after the loss, as a seed.
+	s.injectIsolation(2 * time.Second)
+	s.RunFor(500 * time.Millisecond)
+	s.backUpDisks()
+	lostHeight := uint64(len(s.history)) + 3
+	require.True(t, s.RunUntil(3*time.Second, func() bool {
+		credited := other.history[len(other.history)-1].Block.Body.Slices
+		return len(credited) > 0 && credited[0].Source.Header.Height >= lostHeight
+	}))
+	other.loseVoteLogs(t)
+	s.cutOffHost(s.gateways[0], disasterPeriod)
+	for _, h := range s.validators {
+		h.restartProcess(time.Second)
+		h.loseDisk(diskRestored)
+	}
+	s.requireNoVotes(t, 4*time.Second)
+	order := s.proposeRestart()
+	order.StalledShards = []protocol.ShardID{other.id}
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	assert.Contains(t, s.validators[0].describeConditions(), "a certified block is missing")
+}
+
+func TestCeremonyNeedsResponsesFromAQuorumOfAStalledShard(t *testing.T) {
+	s, order := stallByRestoredFlag(t)
+	for _, h := range s.shards[1].validators[:2] {
+		s.cutOffHost(h, disasterPeriod)
+	}
+	order.StalledShards = []protocol.ShardID{1}
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	assert.Contains(t, s.validators[0].describeConditions(), "waits for shard 1 to prove its cursor")
 }

@@ -118,10 +118,11 @@ func (p *process) checkDurability() {
 		if vote.View == 0 || vote.Epoch < status.Epoch || h.disk.wasDamaged {
 			continue
 		}
-		s.checkFact(TagFinality, vote.Epoch == status.Epoch && vote.View <= status.View,
+		s.checkFact(TagFinality, vote.Epoch == status.Epoch && (vote.View <= status.View || h.isRestartVote(&vote)),
 			"%s voted in view %d of epoch %d, but restarts in view %d of epoch %d", h, vote.View, vote.Epoch, status.View, status.Epoch)
 		if vote.Kind == protocol.VoteNotarize && (tip == nil || tip.Header.Epoch < vote.Epoch || tipView <= vote.ParentView) {
-			s.checkFact(TagFinality, stored.GetPendingBlock(vote.HeaderHash) != nil,
+			isRestartTip := h.isRestartVote(&vote) && stored.GetCommitted().Hash == vote.HeaderHash
+			s.checkFact(TagFinality, isRestartTip || stored.GetPendingBlock(vote.HeaderHash) != nil,
 				"%s has lost the block that it voted for in view %d", h, vote.View)
 		}
 	}

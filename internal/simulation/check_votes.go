@@ -90,10 +90,19 @@ func (p *process) observeMessage(payload []byte) {
 	}
 }
 
-// checkFence checks that a process only nullifies in the views that earlier ones may have used.
-func (p *process) checkFence(key viewKey, isNullify bool) {
+// isRestartVote reports whether vote is the one that the host's restart order determines.
+func (h *host) isRestartVote(vote *protocol.Vote) bool {
+	order := h.restartOrder
+	return order != nil && *vote == protocol.Vote{
+		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: uint64(order.IssuedAt),
+		Kind: protocol.VoteNotarize, ParentView: order.BlockView, HeaderHash: order.BlockHash,
+	}
+}
+
+// checkFence checks that a process only nullifies, or repeats its restart vote, in the views that earlier ones may have used.
+func (p *process) checkFence(key viewKey, isRepeatable bool) {
 	h, inheritedView := p.host, p.inheritedViews[key.epoch]
-	h.shard.checkFact(TagFinality, isNullify || h.mayEquivocate || key.view > inheritedView,
+	h.shard.checkFact(TagFinality, isRepeatable || h.mayEquivocate || key.view > inheritedView,
 		"%s is active in view %d of epoch %d, but signed in view %d before its restart", h, key.view, key.epoch, inheritedView)
 	h.signedViews[key.epoch] = max(h.signedViews[key.epoch], key.view)
 }
@@ -105,11 +114,7 @@ func (p *process) observeVote(vote protocol.Vote) {
 		s.checkNullify(h, viewKey{vote.Epoch, vote.View}, memberIndex)
 	}
 	s.votes.addSigner(vote, memberIndex)
-	if order := h.restartOrder; order != nil && vote.View == uint64(order.IssuedAt) {
-		p.newestVotes[vote.Kind] = vote
-		return // It has no certificate below it, and a later process repeats it.
-	}
-	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify)
+	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
 		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {
 			*newest = vote

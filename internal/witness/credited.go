@@ -27,6 +27,18 @@ func (h creditedHeaders) addSlices(added []protocol.Slice) {
 	}
 }
 
+// findCreditedHeader returns the newest header of source that a stored block carries, or nil. An unfinalized block counts, because
+// it may be final with all its certificates lost.
+func (w *Witness) findCreditedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
+	headers := slices.Clone(w.credited)
+	for _, hash := range w.config.Chain.ListPendingHashes() {
+		if block := w.config.Chain.GetPendingBlock(hash); block != nil {
+			headers.addSlices(block.Body.Slices)
+		}
+	}
+	return headers[source]
+}
+
 // loadCreditedHeaders reads the newest blocks off the loop, until it has a header of every shard that has sent a slice.
 func (w *Witness) loadCreditedHeaders() {
 	committed := w.config.Chain.GetCommitted()

@@ -1,22 +1,31 @@
 package witness
 
-import "github.com/nalora/nalora/protocol"
+import (
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+)
 
 // RequireCursors makes the inquiry go on until each other shard has proved its channel in a block from since[shard] or later.
 func (w *Witness) RequireCursors(since []protocol.Timestamp) { w.cursorsSince = since }
 
-// GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until enough members
-// of that shard have responded. See RequireCursors.
+// GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until a quorum of that
+// shard has responded, which includes a holder of each of its final blocks. See RequireCursors.
 func (w *Witness) GetCursor(shard protocol.ShardID) *protocol.Channel {
-	i := &w.inquiry
-	if !i.isStarted || i.cursors[shard] == nil || i.remoteCounts[shard] < w.countRequiredResponses(shard) {
+	i, committee := &w.inquiry, w.config.Directory.GetCommittee(shard)
+	if !i.isStarted || i.cursors[shard] == nil {
+		return nil
+	}
+	var stake uint64
+	for index, id := range committee.Directory.NodeKeys {
+		if slices.Contains(i.responders, id) {
+			stake += committee.Document.Members[index].Stake
+		}
+	}
+	if !protocol.IsQuorum(stake, committee.Document.SumStake()) {
 		return nil
 	}
 	return &i.cursors[shard].Channel.Channel
-}
-
-func (w *Witness) countRequiredResponses(shard protocol.ShardID) int {
-	return min(responsesPerShard, len(w.config.Directory.GetCommittee(shard).Directory.NodeKeys))
 }
 
 // recordCursor ignores a cursor, which may be nil, that is too old or whose committee is unknown.

@@ -17,6 +17,7 @@ const responsesPerShard = 2
 type inquiry struct {
 	isStarted    bool
 	epoch        uint64
+	recipients   map[peer.ID]bool // Have been sent a request.
 	responders   []peer.ID
 	aheadSources []peer.ID // The responders that have shown a header above the tip.
 	remoteCounts []int     // The number of responders, by shard.
@@ -32,7 +33,7 @@ func (w *Witness) Inquire() (isComplete bool) {
 	if epoch := w.getDocument().Epoch; !i.isStarted || i.epoch != epoch {
 		*i = inquiry{
 			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(w.credited)),
-			cursors: make([]*Cursor, len(w.credited)),
+			cursors: make([]*Cursor, len(w.credited)), recipients: map[peer.ID]bool{},
 		}
 	}
 	return len(w.listAwaitedPeers()) == 0
@@ -46,13 +47,15 @@ func (w *Witness) listAwaitedPeers() []peer.ID {
 	selfIndex := max(0, slices.Index(w.config.Chain.GetCommitted().Committee.Directory.NodeKeys, w.config.Self))
 	for index, responseCount := range i.remoteCounts {
 		shard := protocol.ShardID(index)
-		members, requiredCount := w.config.Directory.GetCommittee(shard).Directory.NodeKeys, w.countRequiredResponses(shard)
-		needsCursor := w.cursorsSince != nil && i.cursors[shard] == nil
-		if shard == w.shard || (responseCount >= requiredCount && !needsCursor) {
-			continue
-		}
-		for offset := range requiredCount {
-			awaited = append(awaited, members[((selfIndex+i.attemptCount)*responsesPerShard+offset)%len(members)])
+		members := w.config.Directory.GetCommittee(shard).Directory.NodeKeys
+		switch requiredCount := min(responsesPerShard, len(members)); {
+		case shard == w.shard:
+		case w.cursorsSince != nil && w.GetCursor(shard) == nil:
+			awaited = append(awaited, members...)
+		case w.cursorsSince == nil && responseCount < requiredCount:
+			for offset := range requiredCount {
+				awaited = append(awaited, members[((selfIndex+i.attemptCount)*responsesPerShard+offset)%len(members)])
+			}
 		}
 	}
 	return awaited
@@ -67,6 +70,7 @@ func (w *Witness) tickInquiry(now time.Time) time.Time {
 		return i.sendAt
 	}
 	for _, id := range w.listAwaitedPeers() {
+		i.recipients[id] = true
 		w.sendRequest(id)
 	}
 	if w.aheadHeader != nil { // A download can end early, as after a snapshot.
@@ -83,6 +87,9 @@ func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	i, document := &w.inquiry, w.getDocument()
 	w.compareHeader(from, response.header)
 	if !i.isStarted || response.epoch != document.Epoch || i.epoch != document.Epoch {
+		return nil
+	}
+	if shard != w.shard && !i.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
 		return nil
 	}
 	if err := w.recordCursor(shard, response.cursor); err != nil {

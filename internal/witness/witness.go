@@ -131,7 +131,7 @@ func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
 }
 
 func (w *Witness) answerOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
-	response := &message{epoch: epoch, header: w.credited[shard]}
+	response := &message{epoch: epoch, header: w.findCreditedHeader(shard)}
 	if getBufferedHeader := w.config.GetBufferedHeader; getBufferedHeader != nil {
 		response.header = pickHigher(response.header, getBufferedHeader(shard))
 	}

@@ -3,6 +3,7 @@ package witness
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 
 var gatewayID = peer.ID{1}
 
-// fixture is a validator at height 3 of a network of one shard, with one gateway. branch has other blocks from height 1 on.
+// fixture is a validator at height 3 of shard 0, with one gateway. branch has other blocks from height 1 on.
 type fixture struct {
 	*chaintest.Node
 	witness         *Witness
@@ -31,13 +32,17 @@ func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
 	return f.GetCommitted().Committee
 }
 func (*fixture) GetEpochChange(protocol.ShardID, uint64) *protocol.EpochChange { return nil }
-func (*fixture) FindShard(peer.ID) (protocol.ShardID, bool)                    { return 0, false }
 func (*fixture) ListFollowers() []peer.ID                                      { return []peer.ID{gatewayID} }
 func (*fixture) Send(peer.ID, peer.Topic, []byte)                              {}
 
-func newFixture(t *testing.T) *fixture {
+// FindShard places the keys of GetCommittee in shard 1.
+func (f *fixture) FindShard(id peer.ID) (protocol.ShardID, bool) {
+	return 1, slices.Contains(f.GetCommittee(1).Directory.NodeKeys, id)
+}
+
+func newFixture(t *testing.T, shardCount int) *fixture {
 	t.Helper()
-	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1})
+	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: shardCount})
 	f := &fixture{Node: chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{}), branch: network.NewChain(t, 0)}
 	for range 6 {
 		chaintest.AppendTransfers(f.Reference, 0, 1)
@@ -71,7 +76,7 @@ func corruptSignature(certified *protocol.CertifiedHeader) *protocol.CertifiedHe
 }
 
 func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, 1)
 	require.False(t, f.witness.Inquire())
 	require.NoError(t, f.receiveMessage(peer.ID{2}, &message{header: f.Reference.CertifyHeight(6)}))
 	err := f.receiveMessage(gatewayID, &message{header: corruptSignature(f.Reference.CertifyHeight(6))})
@@ -83,7 +88,7 @@ func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 }
 
 func TestOnlyValidEvidenceHalts(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, 1)
 	buildEvidence := func(first, second *protocol.CertifiedHeader) *message {
 		return &message{evidence: &Evidence{protocol.HeaderProof{Certified: *first}, protocol.HeaderProof{Certified: *second}}}
 	}
@@ -102,7 +107,7 @@ func TestOnlyValidEvidenceHalts(t *testing.T) {
 }
 
 func TestHigherHeaderOfAnotherBranchHaltsOnceTheTipReachesIt(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, 1)
 	f.witness.Inquire()
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.branch.CertifyHeight(5)}))
 	require.False(t, f.witness.IsHalted())
@@ -113,7 +118,7 @@ func TestHigherHeaderOfAnotherBranchHaltsOnceTheTipReachesIt(t *testing.T) {
 }
 
 func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, 1)
 	f.Reference.CloseEpoch()
 	chaintest.AppendTransfers(f.Reference, 0, 1)
 	f.AdvanceToTip()
@@ -122,4 +127,20 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{own, other}}))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, epoch: 1, header: &other.Certified}))
 	assert.False(t, f.witness.IsHalted())
+}
+
+func TestUnrequestedResponsesOfAnotherShardDoNotEndTheInquiry(t *testing.T) {
+	f := newFixture(t, 2)
+	f.witness.Inquire()
+	f.witness.Tick(f.Now)
+	require.NoError(t, f.receiveMessage(gatewayID, &message{}))
+	members := f.GetCommittee(1).Directory.NodeKeys
+	for _, id := range members[responsesPerShard:] {
+		require.NoError(t, f.receiveMessage(id, &message{}))
+	}
+	require.False(t, f.witness.Inquire())
+	for _, id := range members[:responsesPerShard] {
+		require.NoError(t, f.receiveMessage(id, &message{}))
+	}
+	assert.True(t, f.witness.Inquire())
 }
