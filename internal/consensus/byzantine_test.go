@@ -327,3 +327,12 @@ func TestNewEpochDoesNotGiveFaultyLeadersASecondTurn(t *testing.T) {
 	gap, _ := c.measureWorkGap(3 * time.Second)
 	assert.Less(t, gap, 2*time.Second)
 }
+
+func TestIgnoredLeaderIsSkippedAtOnce(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.waitForTurn(c.nodes[2])
+	for _, node := range c.nodes[1:] {
+		require.Error(t, node.engine.Handle(c.getTime(), c.nodes[0].id, peer.TopicConsensus, []byte("malformed")))
+	}
+	assert.Less(t, c.requireBlocks(4, 2*time.Second), minViewTimeout)
+}

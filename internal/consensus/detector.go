@@ -56,9 +56,10 @@ func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
 	return e.detector.getSilenceStart(e.epoch.members[memberIndex].id).Add(e.timing.getSilenceTimeout(heartbeatInterval))
 }
 
-// isOnline is the one test of whether the member at memberIndex is running and connected.
+// isOnline is the one test of whether the member at memberIndex is running and connected. An ignored member is not.
 func (e *Engine) isOnline(now time.Time, memberIndex int) bool {
-	return memberIndex == e.epoch.selfIndex || now.Before(e.getSilenceDeadline(memberIndex))
+	return memberIndex == e.epoch.selfIndex ||
+		(now.Before(e.getSilenceDeadline(memberIndex)) && !e.offenders.IsIgnored(now, e.epoch.members[memberIndex].id))
 }
 
 // sendHeartbeat broadcasts a ping when one is due. Between pings, a leader broadcasts its status unless another

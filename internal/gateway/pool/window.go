@@ -16,6 +16,9 @@ const (
 	maxWindowBytes   = mempool.MaxGatewayBytes * 3 / 4
 	minHorizon       = 400 * time.Millisecond
 	maxHorizon       = 1500 * time.Millisecond
+	// minServingCommits that consumed a batch stay in the history for maxHorizon. A batch can need two blocks, so the window could
+	// otherwise not grow while blocks are far apart, as when most leaders are skipped.
+	minServingCommits = 3
 	// baseLatencyInertia is the ratio of elapsed time to the growth of window.baseLatency.
 	baseLatencyInertia = 50
 )
@@ -23,6 +26,15 @@ const (
 type consumption struct {
 	at               time.Time
 	transactionCount int
+}
+
+func countServing(history []consumption) (count int) {
+	for _, commit := range history {
+		if commit.transactionCount > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // window limits the outstanding batches.
@@ -64,7 +76,7 @@ func (w *window) recordCommit(now time.Time, blockAge time.Duration, transaction
 	w.history = append(w.history, consumption{now, transactionCount})
 	w.consumedCount += transactionCount
 	horizon := max(minHorizon, 2*w.baseLatency)
-	for now.Sub(w.history[0].at) > horizon {
+	for now.Sub(w.history[0].at) > maxHorizon || (now.Sub(w.history[0].at) > horizon && countServing(w.history[1:]) >= minServingCommits) {
 		w.consumedCount -= w.history[0].transactionCount
 		w.history = w.history[1:]
 	}
