@@ -103,7 +103,7 @@ func TestFullBatchesOfOtherGatewaysKeepNoSmallBatchOutOfAProposal(t *testing.T) 
 		for gateway := range byte(MaxProposalCost / MaxBatchCost) {
 			f.addBatches(t, gateway, 1, MaxBatchCost)
 		}
-		smallIDs := f.addBatches(t, 9, 10, 1)
+		smallIDs := f.addBatches(t, 99, 10, 1)
 		f.verifyAll()
 		selected := f.selectBatches(costLimit)
 		require.Subset(t, selected, smallIDs)
@@ -232,4 +232,11 @@ func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.
 	require.NotNil(t, f.getPayload(ids[2]), "the proposal can still be fetched")
 	f.Consume(startTime, ids[:2])
 	require.Zero(t, f.GetWaitingSince(startTime))
+}
+
+func TestTinyBatchesCostMoreThanTheirTransactions(t *testing.T) {
+	f := newFixture()
+	f.addBatches(t, 1, MaxGatewayBatches, 1)
+	f.verifyAll()
+	require.Len(t, f.selectBatches(MaxBatchCost), MaxBatchCost/minBatchCost)
 }

@@ -61,7 +61,7 @@ func (p *Pool) Select(now time.Time, excludedIDs map[protocol.Hash]bool, costLim
 			totalCost := cost + cursor.entries[0].getCost()
 			return totalCost > MaxProposalCost || (totalCost > costLimit && cursor.getNextCost() > MaxBatchCost/len(gateways))
 		})
-		if len(cursors) == 0 {
+		if len(cursors) == 0 || len(ids) == protocol.MaxBlockBatches {
 			return ids
 		}
 		cursor := cursors[0]

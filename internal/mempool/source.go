@@ -12,11 +12,11 @@ import (
 // turns of sources count cost, so neither large transactions nor tiny batches buy a larger share.
 const (
 	// MaxProposalCost bounds the batches of one proposal.
-	MaxProposalCost = 12288
+	MaxProposalCost = 24576
 	// MaxBatchCost is the cost of the largest batch, and so the smallest block limit.
 	MaxBatchCost = MaxBatchTransactions
 	bytesPerCost = MaxBatchBytes / MaxBatchCost
-	minBatchCost = MaxProposalCost / protocol.MaxBlockBatches
+	minBatchCost = 12
 )
 
 type verificationState uint8

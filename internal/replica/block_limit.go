@@ -9,8 +9,13 @@ import (
 )
 
 const (
+	// fullBlockCost is the limit of a block, unless it follows skipped views. Their round trips cost as much as a full block, so
+	// after minSkippedViews the limit can grow to maxBlockShare.
+	fullBlockCost   = mempool.MaxProposalCost / maxBlockShare
+	maxBlockShare   = 2
+	minSkippedViews = 2
 	// minBlockShare admits one full batch.
-	minBlockShare = float64(mempool.MaxBatchCost) / mempool.MaxProposalCost
+	minBlockShare = float64(mempool.MaxBatchCost) / fullBlockCost
 	// defaultBlockShare lets one honest leader per rotation carry a region's peak load. Other leaders' views cannot lower it.
 	defaultBlockShare = 0.5
 	// A view that outlasts the idle wait by stallViewDurations times its timeout has lacked a quorum.
@@ -23,15 +28,16 @@ const (
 // blockLimit is the congestion control of proposals. A block that the committee cannot receive and
 // execute within the view timeout is nullified, and the next leader would propose the same backlog again.
 // So every validator times every view, and as a leader proposes what fits the target. Sizes are shares
-// of the largest proposal.
+// of a full block.
 type blockLimit struct {
-	share         float64
-	executedShare float64 // Of the proposal of the current view.
-	epoch, view   uint64
-	enteredAt     time.Time
-	isShortView   bool // The current view has no grace period, unlike those that have shown share to be safe.
-	isOwnView     bool
-	viewDuration  time.Duration // The last consensus.Status.ViewDuration of the current view.
+	share          float64
+	executedShare  float64 // Of the proposal of the current view.
+	epoch, view    uint64
+	enteredAt      time.Time
+	isShortView    bool // The current view has no grace period, unlike those that have shown share to be safe.
+	emptyViewCount int  // The views that have ended since the last executed block.
+	isOwnView      bool
+	viewDuration   time.Duration // The last consensus.Status.ViewDuration of the current view.
 }
 
 func newBlockLimit() blockLimit { return blockLimit{share: minBlockShare} }
@@ -43,17 +49,20 @@ func (l *blockLimit) getShare() float64 {
 	if l.isShortView {
 		return min(l.share, defaultBlockShare)
 	}
+	if l.emptyViewCount < minSkippedViews {
+		return min(l.share, 1)
+	}
 	return l.share
 }
 
 func (l *blockLimit) getCostLimit() int {
-	return max(mempool.MaxBatchCost, int(l.getShare()*mempool.MaxProposalCost))
+	return max(mempool.MaxBatchCost, int(l.getShare()*fullBlockCost))
 }
 
-func (l *blockLimit) getCreditLimit() int { return int(l.getShare() * relay.MaxCreditLimit) }
+func (l *blockLimit) getCreditLimit() int { return int(min(l.getShare(), 1) * relay.MaxCreditLimit) }
 
 func (l *blockLimit) recordExecution(batchCost, creditCount int) {
-	l.executedShare = max(float64(batchCost)/mempool.MaxProposalCost, float64(creditCount)/relay.MaxCreditLimit)
+	l.executedShare = max(float64(batchCost)/fullBlockCost, float64(creditCount)/relay.MaxCreditLimit)
 }
 
 // observeView shrinks the limit after a slow view. A faulty leader can make its own view slow, so only a stall or this
@@ -77,7 +86,10 @@ func (l *blockLimit) observeView(now time.Time, status *consensus.Status) {
 	default:
 		l.share = max(l.share*slack, min(l.share, defaultBlockShare))
 	}
-	l.share = min(max(l.share, minBlockShare), 1)
+	l.share = min(max(l.share, minBlockShare), maxBlockShare)
+	if l.emptyViewCount++; l.executedShare > 0 {
+		l.emptyViewCount = 0
+	}
 	l.epoch, l.view, l.enteredAt = status.Epoch, status.View, now
 	l.executedShare, l.isOwnView = 0, false
 }

@@ -44,7 +44,7 @@ func newLimitModel() *limitModel {
 func TestBlockLimitReachesTheMaximumOnAFastCommittee(t *testing.T) {
 	model := newLimitModel()
 	model.runFullViews(3, 10*time.Millisecond, 10*time.Microsecond)
-	require.Equal(t, mempool.MaxProposalCost, model.getCostLimit())
+	require.Equal(t, fullBlockCost, model.getCostLimit())
 }
 
 func TestBlockLimitKeepsViewsOfASlowCommitteeWithinTheTimeout(t *testing.T) {
@@ -73,12 +73,22 @@ func TestSlowViewsOfOtherLeadersLeaveRoomForARotationOfTransfers(t *testing.T) {
 	for range 8 {
 		model.finishView(testViewTimeout)
 	}
-	require.Equal(t, mempool.MaxProposalCost/2, model.getCostLimit())
+	require.Equal(t, fullBlockCost/2, model.getCostLimit())
 }
 
 func TestViewWithoutAGracePeriodHasASmallerBlock(t *testing.T) {
 	model := newLimitModel()
 	model.runFullViews(3, 10*time.Millisecond, 10*time.Microsecond)
 	model.observeView(model.now, &consensus.Status{View: model.view, ViewDuration: testViewTimeout / 3, GracePeriod: testViewTimeout / 2})
-	require.Equal(t, mempool.MaxProposalCost/2, model.getCostLimit())
+	require.Equal(t, fullBlockCost/2, model.getCostLimit())
+}
+
+func TestBlockAfterSkippedViewsMayBeTwiceAsLarge(t *testing.T) {
+	model := newLimitModel()
+	model.runFullViews(5, 10*time.Millisecond, 10*time.Microsecond)
+	for range minSkippedViews {
+		require.Equal(t, fullBlockCost, model.getCostLimit())
+		model.finishView(time.Millisecond)
+	}
+	require.Equal(t, mempool.MaxProposalCost, model.getCostLimit())
 }
