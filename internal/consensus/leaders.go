@@ -82,10 +82,12 @@ func (e *Engine) findBetterLeader(now time.Time, view uint64) (better *memberSta
 	return better
 }
 
-// isAwaitingSkip reports whether the current view will probably be skipped within a round trip. Until then its proposal
-// is not executed, so that a demoted leader cannot spend the members' time.
+// isAwaitingSkip reports whether the current view will probably be skipped. Its proposal is then not executed, because that
+// would delay this skip and the next ones, whose leaders' proposals would be executed in turn.
 func (e *Engine) isAwaitingSkip(now time.Time) bool {
-	return now.Sub(e.epoch.round.enteredAt) < e.timing.getCollectorWait() && e.findBetterLeader(now, e.epoch.view) != nil
+	epoch := e.epoch
+	isRecent := now.Sub(epoch.round.enteredAt) < e.timing.getCollectorWait()+e.timing.roundTrip
+	return (isRecent || epoch.isNullifiedByThird(epoch.view)) && e.findBetterLeader(now, epoch.view) != nil
 }
 
 // findNullifyCollector returns the leader that forms the nullification of a skipped view, which saves an

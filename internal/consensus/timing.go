@@ -48,8 +48,8 @@ func (t timing) getViewTimeout() time.Duration {
 // getTurnAllowance returns the delay that a leader's turn may cause, besides execution, without adding to its debt.
 func (t timing) getTurnAllowance() time.Duration { return t.getViewTimeout() * 2 / 3 }
 
-// getCollectorWait returns how long after a round trip a member stops waiting for the votes that a collector gathers.
-func (t timing) getCollectorWait() time.Duration { return t.roundTrip + t.getViewTimeout()/8 }
+// getCollectorWait returns how long a member waits for the votes that a collector gathers.
+func (t timing) getCollectorWait() time.Duration { return t.roundTrip*3/2 + t.getViewTimeout()/4 }
 
 // getSilenceTimeout returns the silence after which a member counts as failed. It spans two heartbeats and a margin.
 func (t timing) getSilenceTimeout(heartbeatInterval time.Duration) time.Duration {
