@@ -43,6 +43,25 @@ Changes within a row were not measured separately.
 In the virtual cluster, with 50 ms round trips, eight faulty leaders in a row cost at most 2.26 s. In 200 trials that killed or paused eight leaders at spacings of 0 to 1 s, the longest gap was 2.04 s at
 10 ms and 2.33 s at 50 ms.
 
+## Capacity with eight leaders skipped
+
+On one-core machines a skipped view takes about 25 ms, so one honest block follows 200 ms of skips, while validators use 0.4 of their core. The times of the clients' results showed three limits in turn.
+
+| Limit | Change | Result at 31,000/s, one run each |
+| --- | --- | --- |
+| A gateway's window held the last 400 ms, or two blocks, and a batch needed two. So it never grew after the first stall. | It holds at least three blocks | Blocks reached 12,288, every 310 to 370 ms. `missing_batches` settled 26,236/s and `invalid_certificates` 22,805/s. |
+| The block limit | Twice as large after skipped views | 29,809/s and 28,756/s on the same machines. `partial_blocks` fell from 22,694/s to 20,196/s, and three other behaviors stayed near 10,000/s. |
+| Rotations took 900 ms. We infer that a skip outlasted the wait for its collector, so members executed the skipped proposal, which delayed the next skip. | A longer wait, and no execution once a third has nullified | Not run on separate machines |
+
+All three together, on one otherwise idle machine at 37,000/s, in three alternating pairs:
+
+| Settled per second | Before | After |
+| --- | --- | --- |
+| `equivocate` | 23,094; 33,218; 32,901 | 36,163; 35,127; 35,641 |
+| `withhold_certificates` | 29,193; 35,645; 31,692 | 36,609; 35,912; 28,632 |
+
+Eight undemoted leaders that fail together stall the shard for about 2 s, so a run of 15 s from that onset cannot keep p99 within 1 s. Letting the best leader propose in a demoted leader's view would remove the skips; it was not built.
+
 ## Cost without faults
 
 `shard-capacity.toml` for 10 s on one otherwise idle machine, in three alternating pairs. The commits also differ in the ledger, the event loop and the storage.
@@ -66,8 +85,7 @@ The median at saturation is 8% lower, within the earlier commit's range, and the
 
 ## Known limits
 
-- At 726bd3c on one-core machines, at 31,000/s or 62% of their capacity, p99 stayed within 1 s under only 14 of 30 behaviors in the 15 s from the onset. The rate fell furthest under `corrupt_messages` (13,698/s),
-  `withhold_certificates` (18,323/s) and `sync_flood` (21,967/s). The cause is not established.
+- On one-core machines `byzantine-shard.toml` misses a p99 of 1 s, and in one of six runs a transfer waited 4.5 s during `oversized_blocks`. The cause is not established. [The fleet page](../docs/operate/fleet.md#byzantine-nodes) has the figures.
 - Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit missed the 3 s in the simulator.
 - [The share review](share-review.md) has since fixed censorship of one channel, and lists further limits.
 
@@ -78,6 +96,7 @@ The model kept its search and lost the switches of a weaker protocol. With 40,00
 ## A test for each rule
 
 Each rule below was deleted alone, by a build overlay, and the named test then failed. The first attempt left 9 of 80 deletions unnoticed, and later rules masked 6 more tests, which were then rewritten.
+One exception remains: since later changes to recovery, `TestFencedMemberFetchesTheNextParent` also passes without its rule.
 Rules that went without a replacement: responsiveness by reported view, collection times, a leader abandoning its view, notarize votes inside nullify messages, and the exemptions for fenced members.
 
 | Rule | Test |
@@ -129,7 +148,6 @@ Rules that went without a replacement: responsiveness by reported view, collecti
 | Demoted leaders are ranked | `TestLeaderWithFewerDemotionsLeadsIfAllAreDemoted` |
 | Demotions outlive the epoch | `TestDemotionOutlivesTheEpoch` |
 | A timeout triggers a ping | `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` |
-| A longer round trip revokes that demotion | `TestDistantValidatorsNeedNoTimeout` |
 | Pings repeat | `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` |
 | The round trip includes a write | `TestTimeoutsFollowSlowDisks` |
 | The round trip is a median | `TestFalsePongsOfAMinorityDoNotMoveTheTimeouts` |
@@ -169,7 +187,7 @@ Rules that went without a replacement: responsiveness by reported view, collecti
 | Proposals share cost equally | `TestSelectGivesGatewaysEqualCostWhateverTheirBatchSize` |
 | The gateway that waited longest is first | `TestSelectStartsWithTheGatewayThatHasWaitedLongest` |
 | Bytes count as cost | `TestSmallestProposalNamesFewBytes` |
-| A batch has a minimum cost | `TestVoterCanFetchEveryProposalOfALeader` |
+| A batch has a minimum cost | `TestTinyBatchesCostMoreThanTheirTransactions` |
 | Fetched batches displace older ones | `TestVoterCanFetchEveryProposalOfALeader` |
 | A trickle does not end a gateway's wait | `TestOnlyAFairShareEndsTheWaitOfAGateway` |
 | A fair share does | `TestOnlyAFairShareEndsTheWaitOfAGateway` |
@@ -182,3 +200,6 @@ Rules that went without a replacement: responsiveness by reported view, collecti
 | Leaders list their waiting batches | `TestCensoringLeadersCannotIdleWhileWorkWaits` |
 | A view without a grace period has half at most | `TestViewWithoutAGracePeriodHasASmallerBlock` |
 | A slow view lowers the block limit | `TestBlockLimitRestartsAtTheMinimumAfterAStall` |
+| An ignored leader is skipped | `TestIgnoredLeaderIsSkippedAtOnce` |
+| The gateway's window spans three blocks | `TestWindowGrowsWhileBlocksAreFarApart` |
+| A block after skipped views may be twice as large | `TestBlockAfterSkippedViewsMayBeTwiceAsLarge` |

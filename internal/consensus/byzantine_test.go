@@ -233,8 +233,10 @@ func TestProbesForceFewEmptyBlocksAndReplies(t *testing.T) {
 func TestCertificateRequestsAreAnsweredAtALimitedRate(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.messageCount = 0
+	status := c.nodes[6].engine.getSenderStatus()
+	status.FinalizedView = 0
 	for range 100 {
-		require.NoError(t, c.nodes[0].receiveMessage(c.nodes[6], &Message{RequestView: 1 << 40}))
+		require.NoError(t, c.nodes[0].receiveMessage(c.nodes[6], &Message{Sender: status, RequestView: 1 << 40}))
 	}
 	assert.Equal(t, 1, c.messageCount)
 }

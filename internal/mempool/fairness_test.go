@@ -131,7 +131,7 @@ func TestSmallestProposalNamesFewBytes(t *testing.T) {
 func TestVoterCanFetchEveryProposalOfALeader(t *testing.T) {
 	leader, voter := newFixture(), newFixture()
 	for gateway := range byte(3) {
-		leader.addBatches(t, gateway, MaxGatewayBatches, 1)
+		leader.addBatches(t, gateway, MaxGatewayBatches, MaxProposalCost/protocol.MaxBlockBatches)
 	}
 	leader.verifyAll()
 	for _, expectedCount := range []int{protocol.MaxBlockBatches, MaxGatewayBatches} {
