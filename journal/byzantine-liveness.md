@@ -148,6 +148,7 @@ Rules that went without a replacement: responsiveness by reported view, collecti
 | Demoted leaders are ranked | `TestLeaderWithFewerDemotionsLeadsIfAllAreDemoted` |
 | Demotions outlive the epoch | `TestDemotionOutlivesTheEpoch` |
 | A timeout triggers a ping | `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` |
+| A longer round trip revokes a demotion | `TestDistantValidatorsNeedNoTimeout` |
 | Pings repeat | `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` |
 | The round trip includes a write | `TestTimeoutsFollowSlowDisks` |
 | The round trip is a median | `TestFalsePongsOfAMinorityDoNotMoveTheTimeouts` |
