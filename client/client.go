@@ -125,13 +125,18 @@ func (c *Client) GetHeader(ctx context.Context, shard protocol.ShardID) (*protoc
 }
 
 // Prepare catches up with shards and connects to all their gateways, so that the first transactions
-// are as fast as later ones. It is optional. It fails only if a shard has no working gateway.
+// are as fast as later ones. Without it, the client connects only to the gateways that it uses.
+// It fails only if a shard has no working gateway.
 func (c *Client) Prepare(ctx context.Context, shards ...protocol.ShardID) error {
 	var group errgroup.Group
 	for _, shard := range shards {
 		group.Go(func() error {
 			if _, err := c.openLanes(shard, shard); err != nil {
 				return err
+			}
+			for _, opened := range c.connections[shard] {
+				opened.startMultiplexing()
+				c.startWorker(func() { _, _ = opened.FetchHeader(c.ctx) }) // A later request reports any failure.
 			}
 			if _, err := c.GetHeader(ctx, shard); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)

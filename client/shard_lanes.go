@@ -26,14 +26,10 @@ func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, er
 	c.shards[shard] = lanes
 	c.workers.Go(lanes.submissions.runDispatcher)
 	c.workers.Go(lanes.credits.runDispatcher)
-	// The remaining workers only save latency, so their failures need no handling.
+	// This worker only saves latency, so its failures need no handling.
 	c.workers.Go(func() {
 		_ = c.verifier.AdoptPeerCommittee(c.ctx, senderShard, shard)
 		_ = c.verifier.FollowShard(c.ctx, shard)
 	})
-	for _, opened := range c.connections[shard] {
-		opened.startMultiplexing()
-		c.workers.Go(func() { _, _ = opened.FetchHeader(c.ctx) })
-	}
 	return lanes, nil
 }

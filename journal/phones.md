@@ -4,7 +4,7 @@
 
 Most of the union's transfers come from phones, which connect for one payment. The benchmarks used one batching client per region, which hides the cost of connections.
 The targets are 0.6 ms of gateway CPU time for a same-shard transfer over TLS, and 0.8 ms for a cross-shard one. This entry is the baseline: **8 to 11 ms and 11 to 13 ms**.
-No gateway or SDK code has changed for it yet.
+The steps that have been taken are at the end.
 
 ## The benchmark's phone
 
@@ -117,3 +117,17 @@ In order of expected gain:
 6. **Shorten the handshake.** Dropping ML-KEM gains 9 to 14% today but only 0.07 to 0.12 ms once there is one connection, and gives up post-quantum secrecy. Resumption in TLS 1.3 keeps the key exchange
    and saves the 0.04 ms signature. A benchmark phone has no earlier session.
 7. **Encode proofs once per block.** All handlers together are 8% today, but `Submit` is 30% of the roofline.
+
+## Step 1: connect on demand
+
+Only `Client.Prepare` now connects to all gateways. The scenario of the method above for 6 s, three alternating runs, at a load average of about 20. The figure is
+`gateway_cpu_us_per_transfer` in ms, with nothing subtracted.
+
+| | Before | After |
+| --- | --- | --- |
+| Same shard | 8.0, 8.6, 7.8 | 4.9, 5.1, 4.5 |
+| Its p99, ms | 226, 227, 227 | 223, 247, 225 |
+| Cross shard | 13.6, 13.3, 12.1 | 7.1, 6.6, 6.1 |
+| Its p99, ms | 489, 481, 480 | 538, 533, 532 |
+
+A cross-shard transfer waits about 50 ms longer, probably because the handshake with the destination no longer overlaps the debit. Step 2 removes that connection.
