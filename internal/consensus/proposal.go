@@ -83,14 +83,14 @@ func (e *Engine) fetchParent(now time.Time) (view uint64, header *protocol.Heade
 }
 
 // prepareProposal returns when to propose a child of parent: when the application says so, at once in a new epoch and
-// for a prober that needs blocks above its fence, and at the latest when a block is due.
+// for a prober or this validator if it needs a block above its fence, and at the latest when a block is due.
 func (e *Engine) prepareProposal(now time.Time, parent *protocol.Header, parentHash protocol.Hash) time.Time {
 	epoch := e.epoch
 	if epoch.closesEpoch(parent) {
 		return e.getDueTime()
 	}
 	proposeAt := peer.PickEarliest(e.config.Application.PrepareProposal(now, parentHash), e.getDueTime())
-	if epoch.notarizedView <= epoch.proberFenceView {
+	if epoch.notarizedView <= epoch.proberFenceView || (e.recovery.phase == PhaseActive && epoch.notarizedView <= e.recovery.fence) {
 		return now
 	}
 	return proposeAt
