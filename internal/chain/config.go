@@ -29,6 +29,9 @@ type Config struct {
 	CheckpointStagger float64
 	// Retention is the age beyond which blocks are deleted. Zero keeps all blocks.
 	Retention time.Duration
+	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
+	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
+	ShouldOmitReceipts bool
 
 	// OnReplay receives each finalized block that Open replays after the checkpoint.
 	OnReplay func(*ledger.Result)

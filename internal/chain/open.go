@@ -152,6 +152,9 @@ func (c *Chain) checkOrigin(header *protocol.Header) error {
 // installState makes state, which is at point, the committed state.
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
+	if c.config.ShouldOmitReceipts {
+		state.OmitReceipts()
+	}
 	c.state = state
 	c.speculative = nil
 	c.history = version.History.Clone()

@@ -26,6 +26,8 @@ type receiptLog struct {
 	// chains holds the first unhashed receipt of each account.
 	chains  []receiptChain
 	digests []protocol.Hash
+	// isReused keeps receipts for the next block, instead of returning them.
+	isReused bool
 }
 
 func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Timestamp, candidates *protocol.Body) {
@@ -37,7 +39,7 @@ func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Times
 	}
 	l.accounts = accounts
 	l.blockTime = blockTime
-	l.receipts = make([]protocol.Receipt, 0, capacity)
+	l.receipts = slices.Grow(l.receipts[:0], capacity)
 	l.next = l.next[:0]
 }
 
@@ -65,7 +67,7 @@ func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKin
 // A receipt contains the hash of its predecessor, so each pass hashes one receipt of every account.
 func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 	receipts, leaves := l.receipts, make([]protocol.Hash, len(l.receipts))
-	l.receipts, l.digests = nil, slices.Grow(l.digests[:0], len(l.chains))
+	l.digests = slices.Grow(l.digests[:0], len(l.chains))
 	for len(l.chains) > 0 {
 		chains, digests := l.chains, l.digests[:len(l.chains)]
 		protocol.HashValues(digests, func(position int, c *codec.Codec) { receipts[chains[position].receiptIndex].Code(c) })
@@ -81,5 +83,10 @@ func (l *receiptLog) finishBlock() ([]protocol.Receipt, *merkle.Tree) {
 			}
 		}
 	}
+	if l.isReused {
+		clear(receipts) // Their references would keep the block's body in memory.
+		return nil, merkle.NewTree(leaves)
+	}
+	l.receipts = nil
 	return receipts, merkle.NewTree(leaves)
 }

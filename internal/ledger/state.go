@@ -37,6 +37,10 @@ type State struct {
 	snapshots     []*Snapshot // Those that are not released.
 }
 
+// OmitReceipts leaves Result.Receipts nil from now on, so that all blocks compute theirs in one buffer. It changes
+// no header. It needs exclusive access.
+func (s *State) OmitReceipts() { s.receipts.isReused = true }
+
 // Head returns the version after the newest executed block.
 func (s *State) Head() *Version {
 	if len(s.speculative) == 0 {

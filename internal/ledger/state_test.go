@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,6 +109,34 @@ func TestInvalidBlockLeavesTheStateUnchanged(t *testing.T) {
 	}
 	_, err := follower.Replay(block)
 	require.NoError(t, err)
+}
+
+func TestStateThatOmitsReceiptsComputesTheSameHeaders(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	follower := chain.Network.NewState(t, 0)
+	follower.OmitReceipts()
+	sender := chain.GetAccount(1)
+	for height, transferCount := range []int{3, 40, 0, 1, 40} {
+		var transactions []*protocol.Transaction
+		for index := range transferCount {
+			// Each index of the buffer holds a keyed receipt in one block, and one without a key in the next.
+			if recipient := chain.GetAccount(2 + index%3).Address; (height+index)%2 == 0 {
+				transactions = append(transactions, chain.SignKeyedTransfer(sender, fmt.Sprint(height, "-", index), recipient, 1))
+			} else {
+				transactions = append(transactions, chain.SignTransfer(sender, recipient, 1))
+			}
+		}
+		expected := chain.AppendTransactions(transactions...)
+		require.GreaterOrEqual(t, len(expected.Receipts), 2*transferCount)
+		_, err := follower.Replay(expected.Block)
+		require.NoError(t, err)
+		follower.Rollback()
+		result, err := follower.Replay(expected.Block)
+		require.NoError(t, err)
+		require.Equal(t, expected.Version.Hash, result.Version.Hash)
+		require.Nil(t, result.Receipts)
+		follower.Commit()
+	}
 }
 
 func TestClosingBlockChainsTheNextDocumentOnTheGrid(t *testing.T) {

@@ -32,8 +32,8 @@ type Version struct {
 type Result struct {
 	Version     *Version
 	Block       *protocol.Block
-	Receipts    []protocol.Receipt
-	ReceiptTree *merkle.Tree // Its leaves are the hashes of Receipts.
+	Receipts    []protocol.Receipt // Nil after State.OmitReceipts.
+	ReceiptTree *merkle.Tree       // Its leaves are the hashes of the receipts.
 	// Outbox holds, by destination shard, the entries that the block appended, and OutboxLeaves their hashes.
 	Outbox       [][]protocol.OutboxEntry
 	OutboxLeaves [][]protocol.Hash

@@ -66,8 +66,10 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 	if err != nil {
 		return nil, err
 	}
+	chainConfig := process.NewChainConfig()
+	chainConfig.ShouldOmitReceipts = true // Only gateways serve them.
 	return replica.Open(time.Now(), replica.Config{
-		Chain:           process.NewChainConfig(),
+		Chain:           chainConfig,
 		Directory:       process.NewDirectoryConfig(nil),
 		Signer:          signer,
 		SignerDirectory: settings.SignerDirectory,
