@@ -9,6 +9,9 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
+// maxSpareUndoBuffers exceeds the number of blocks that one finalization usually commits.
+const maxSpareUndoBuffers = 4
+
 // speculativeBlock is an executed block that is not committed.
 type speculativeBlock struct {
 	version   *Version
@@ -29,7 +32,7 @@ type State struct {
 	committedKeys keyQueue
 	speculative   []speculativeBlock // Oldest first.
 
-	spareUndoEntries []undoEntry
+	spareUndoBuffers [][]undoEntry
 	receipts         receiptLog
 
 	// snapshotMutex is held while records change, and by a Snapshot while it copies one span of them.
@@ -85,8 +88,7 @@ func (s *State) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	default:
 		e.version.private = new(*parent.private)
 	}
-	s.accounts.beginBlock(s.spareUndoEntries)
-	s.spareUndoEntries = nil
+	s.accounts.beginBlock(s.takeUndoBuffer())
 	e.executeBody(candidates, verifySlices)
 	block := e.finishBlock(s.getHeadKeys())
 	block.isMigration = isMigration
@@ -212,8 +214,18 @@ func (s *State) Commit() {
 }
 
 func (s *State) dropSpeculative(index int) {
-	s.spareUndoEntries = s.speculative[index].undo.entries
+	if len(s.spareUndoBuffers) < maxSpareUndoBuffers {
+		s.spareUndoBuffers = append(s.spareUndoBuffers, s.speculative[index].undo.entries)
+	}
 	s.speculative = slices.Delete(s.speculative, index, index+1)
+}
+
+// takeUndoBuffer returns the undo entries of a dropped block for reuse, or nil.
+func (s *State) takeUndoBuffer() (buffer []undoEntry) {
+	if last := len(s.spareUndoBuffers) - 1; last >= 0 {
+		buffer, s.spareUndoBuffers = s.spareUndoBuffers[last], slices.Delete(s.spareUndoBuffers, last, last+1)
+	}
+	return buffer
 }
 
 // GetAccount returns a copy of the account at Head, and whether it exists.
