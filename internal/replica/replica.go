@@ -159,6 +159,9 @@ func (r *Replica) openVoteLog() (records [][]byte, err error) {
 			r.voteLog, records, err = store.OpenLog(fileSystem, path)
 		}
 	}
+	if err == nil {
+		r.voteLog.ScaleSegments() // It holds blocks.
+	}
 	return records, err
 }
 

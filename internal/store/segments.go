@@ -24,7 +24,7 @@ const segmentNameFormat = "%016x.v1"
 // segment starts at the end of the valid records.
 type Segments struct {
 	fileOpener
-	segmentBytes uint64
+	segmentBytes atomic.Uint64 // A Log changes it.
 
 	mutex  sync.Mutex // Guards the next group, and is never held during I/O.
 	bases  []Position // The first position of each segment file.
