@@ -21,6 +21,8 @@ type receiptLog struct {
 	accounts  *accountTable
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
+	// expectedCount estimates the receipts of the block from its candidates, and so bounds the accounts that it modifies.
+	expectedCount int
 	// next holds, for each receipt, the index of its account's next receipt in the block, or noReceipt.
 	next []int32
 	// chains holds the first unhashed receipt of each account.
@@ -39,7 +41,7 @@ func (l *receiptLog) beginBlock(accounts *accountTable, blockTime protocol.Times
 	}
 	l.accounts = accounts
 	l.blockTime = blockTime
-	l.receipts = slices.Grow(l.receipts[:0], capacity)
+	l.receipts, l.expectedCount = reuseBuffer(l.receipts, capacity), capacity
 	l.next = l.next[:0]
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
-// maxSpareUndoBuffers exceeds the number of blocks that one finalization usually commits.
-const maxSpareUndoBuffers = 4
+// maxSpareUndoBuffers is the number of blocks that one finalization commits under load.
+const maxSpareUndoBuffers = 2
 
 // speculativeBlock is an executed block that is not committed.
 type speculativeBlock struct {
@@ -88,7 +88,7 @@ func (s *State) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	default:
 		e.version.private = new(*parent.private)
 	}
-	s.accounts.beginBlock(s.takeUndoBuffer())
+	s.accounts.beginBlock(reuseBuffer(s.takeUndoBuffer(), s.receipts.expectedCount))
 	e.executeBody(candidates, verifySlices)
 	block := e.finishBlock(s.getHeadKeys())
 	block.isMigration = isMigration
@@ -226,6 +226,14 @@ func (s *State) takeUndoBuffer() (buffer []undoEntry) {
 		buffer, s.spareUndoBuffers = s.spareUndoBuffers[last], slices.Delete(s.spareUndoBuffers, last, last+1)
 	}
 	return buffer
+}
+
+// reuseBuffer returns an empty slice with at least capacity. Growing by append would allocate five times the final size.
+func reuseBuffer[Element any](buffer []Element, capacity int) []Element {
+	if cap(buffer) < capacity {
+		return make([]Element, 0, max(capacity, cap(buffer)+cap(buffer)/4))
+	}
+	return buffer[:0]
 }
 
 // GetAccount returns a copy of the account at Head, and whether it exists.
