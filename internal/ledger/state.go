@@ -223,7 +223,8 @@ func (s *State) dropSpeculative(index int) {
 // takeUndoBuffer returns the undo entries of a dropped block for reuse, or nil.
 func (s *State) takeUndoBuffer() (buffer []undoEntry) {
 	if last := len(s.spareUndoBuffers) - 1; last >= 0 {
-		buffer, s.spareUndoBuffers = s.spareUndoBuffers[last], slices.Delete(s.spareUndoBuffers, last, last+1)
+		buffer = s.spareUndoBuffers[last]
+		s.spareUndoBuffers = slices.Delete(s.spareUndoBuffers, last, last+1)
 	}
 	return buffer
 }
