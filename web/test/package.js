@@ -1,6 +1,7 @@
 // Usage: node package.js PAGE_URL SIGNINGS_JSON. The network is that of page.js. The process must exit without closing its wallets.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { mock, test } from "node:test";
 import { Wallet } from "@nalora/light-client";
 import { generateOptions, requestFunds } from "./browser.js";
@@ -15,7 +16,7 @@ async function openDevices() {
   const devices = [await Wallet.open(options), await Wallet.open(options)];
   assert.equal((await devices[0].getBalance()).exists, false);
   await requestFunds(pageUrl, devices[0].address, initialBalance);
-  return { devices, recipient: (await Wallet.open(await generateOptions(pageUrl, 1))).address };
+  return { devices, signer: options.signer, recipient: (await Wallet.open(await generateOptions(pageUrl, 1))).address };
 }
 
 void test("invalid input is refused before anything is sent", async () => {
@@ -75,12 +76,23 @@ void test("a fee above the limit is not charged, and the key stays usable", asyn
   assert.equal((await wallet.getBalance()).amount, initialBalance - 1n - fee);
 });
 
-void test("an expired payment is not_executed only after its key is cancelled", async () => {
+void test("a payment that a slow clock signs is valid", async () => {
   const { devices, recipient } = await openDevices();
   mock.timers.enable({ apis: ["Date"], now: Date.now() - 11 * 60_000 });
   const signed = await devices[0].signPayment({ recipient, amount: 1n });
   assert.match((await devices[0].getBalance()).clockWarning ?? "", /clock is .* behind/);
   mock.timers.reset();
+  assert.equal((await devices[0].submitPayment(signed)).status, "settled");
+});
+
+void test("an expired payment is not_executed only after its key is cancelled", async () => {
+  const { devices, signer, recipient } = await openDevices();
+  const valid = await devices[0].signPayment({ recipient, amount: 1n });
+  const validUntilOffset = 99; // Of a transfer with a key and an amount below 128.
+  const content = Buffer.from(valid.transaction, "base64").subarray(0, -64);
+  content.writeBigUInt64BE(BigInt(Date.now() - 60_000) * 1000n, validUntilOffset);
+  const expired = Buffer.concat([content, await signer.sign(new Uint8Array(content))]);
+  const signed = { ...valid, id: createHash("sha256").update(expired).digest("hex"), transaction: expired.toString("base64") };
   const stranger = await Wallet.open(await generateOptions(pageUrl, 0));
   assert.equal((await stranger.submitPayment(signed)).status, "unknown");
   assert.deepEqual(await devices[0].submitPayment(signed), { id: signed.id, status: "not_executed", isFinal: true });
