@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -87,11 +88,7 @@ func (c *Chain) recomputeRecord(id RecordID) error {
 		}
 		return err
 	case kindEpoch:
-		// While the closing block is the tip, no peer may have the record yet, and a snapshot needs it.
-		if current := c.view.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == id.getIndex() {
-			return c.appendEpochRecord(current.buildEpochRecord())
-		}
-		return ErrUnavailable
+		return c.salvageEpochRecord(id.getIndex())
 	case kindBlock:
 		return c.salvageBlock(id.getIndex())
 	default: // isCheckpointDue replaces a checkpoint.
@@ -137,6 +134,31 @@ func (c *Chain) recomputeNode(id RecordID) (protocol.Hash, error) {
 		}
 		return protocol.HashValue(&committee.Document), nil
 	}
+}
+
+// salvageEpochRecord rebuilds the record from the state while its closing block is the tip. Otherwise, once no peer has
+// a copy, it searches the whole log, because only the record's row may be damaged.
+func (c *Chain) salvageEpochRecord(epoch uint64) error {
+	if current := c.view.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == epoch {
+		return c.appendEpochRecord(current.buildEpochRecord())
+	}
+	if !c.damage.state.Load().missing.Contains(uint64(kindEpoch) + epoch) {
+		return ErrUnavailable
+	}
+	var copies [][]byte
+	_, err := c.files.epochs.Scan(0, c.files.epochs.GetEnd(), store.Visitor{VisitRecord: func(_ store.Position, encoded []byte) error {
+		var record epochRecord
+		if codec.Decode(encoded, &record) == nil && record.change.Closing.Header.Epoch == epoch {
+			copies = append(copies, encoded)
+		}
+		return nil
+	}})
+	for _, encoded := range copies {
+		if c.storeEpochCopy(epoch, encoded) == nil { // An aborted snapshot can have left a record of a fork.
+			return nil
+		}
+	}
+	return cmp.Or(err, ErrUnavailable)
 }
 
 // salvageBlock searches the log from the block of the previous height on. If the block at height and its commit record

@@ -184,6 +184,18 @@ func TestOnlyHolderOfClosingBlockServesSnapshotAfterLosingItsEpochRecord(t *test
 	receiver.RequireEpochs()
 }
 
+func TestEpochIndexIsRebuiltWhenNoPeerHasTheRecords(t *testing.T) {
+	reference := buildReference(t, 3, 1)
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
+	node.AdvanceToTip()
+	require.NoError(t, node.Close())
+	node = node.LosePower()
+	storetest.FlipBit(t, node.Disk, dataDirectory+"/epochs.table.v1", 4)
+	repairFrom(t, node, chaintest.NewNode(t, reference, chain.Config{}), keepCopies)
+	require.Equal(t, store.Health{RepairedRecords: 1}, node.GetHealth())
+	node.RequireEpochs()
+}
+
 func TestRestartUsesFallbackCheckpointAndThenGenesis(t *testing.T) {
 	var replayed []uint64
 	original := chaintest.NewNode(t, buildReference(t, 2, 1), chain.Config{
