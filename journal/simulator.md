@@ -116,6 +116,20 @@ At `726bd3c`, 7 of 14,219 seeds violated `LIVENESS`.
 - **Downloads outside the promise.** In seed 400600 at `e9aa912` the quorum needed three emptied validators after 52 epochs. With one part per response, an uninterrupted download took 1.6 s. Production
   needs one response for such a state, and the promise adds a download to the bound anyway. An allowance in the checker would also hide slow failover between sources. So the checker is
   unchanged, and long runs use responses of 12 KiB. Short runs keep one part per response.
+- **A restarted leader that never recovered.** It led the first view above its own fence, and idled until the block closed the epoch. Only other members proposed early for a prober. Now it does too.
+- **A row of the epoch index** was damaged on the only two nodes that had the record (seed 2014250). The record itself was intact, so it is now searched once no peer has a copy.
+
+| Commit | Seeds | `LIVENESS` | Other promises |
+| --- | --- | --- | --- |
+| `d815312` | 99,621 from 1,000,000 on | 20 | 0 |
+| `111fc4e` | 100,000 from 2,000,000 on | 28 | 0 |
+
+Each pass took about four minutes on 640 or 800 cores. Two causes are understood and not fixed.
+
+- **Recovery starts again in each epoch** until a block above the fence that does not close the epoch is final. A Byzantine member can make each round last 1 s, so with short epochs the rounds add up
+  (seeds 1070249 and 1088250 at `d815312`). A closing block that is first proposed above the fence might end the recovery too. That changes a safety rule, and the model has not checked it.
+- **The back-off outlasts a missing quorum.** While one honest member of 17 is down, eight Byzantine ones nullify whole rotations, which raises the view timeout to 425 ms. After its return their eight turns
+  take 3.4 s (seed 1031057 at `d815312`). A reset at each probe would let Byzantine members defeat the back-off on a slow network.
 
 ## Wrong checks
 
