@@ -15,7 +15,7 @@ The simulator later showed the same stall when bit rot hit the one notarized blo
 | A separate block file in `signer/` | One more fsync per block. |
 | Put the block into the vote's own record, and sync the block log with the finalize vote instead | Chosen. |
 
-So we did not avoid the second copy, but we added no fsync. A block costs three, as before, and the block log's has moved from the notarize vote, which the next proposal waits for, to the finalize vote. Encoding runs off the loop. A rewrite copies the 16 newest blocks, and comes after 8 times their size, so a validator writes each block about 2.1 times instead of once.
+So we did not avoid the second copy, but we added no fsync. A block costs three, as before, and the block log's has moved from the notarize vote, which the next proposal waits for, to the finalize vote. Encoding runs off the loop. A rewrite copies the 16 newest blocks, and comes after 8 times their size, so a validator writes each block about 2.1 times instead of once. Large blocks did at first add two fsyncs, by filling a segment of the log each; see [the profiles](version-2-cost.md).
 
 ## Measurements
 
