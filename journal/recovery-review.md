@@ -27,8 +27,8 @@ can propose the same block in two views, so the other certificates do not settle
   Marking the log only when the refusals outlast the lease would avoid it, but would trust a copy whose original stops within that time.
 - **Two orders with the same `issued_at_us` get conflicting notarize votes.** The vote log records no block hash, so a restarted validator signs the second order in the same view. The simulator showed both votes. It takes a
   hand-edited order that the union approves.
-- **The first address cache can be lost in a power loss,** because its rename is not synced. With both shards' caches lost and their seeds cut off, the simulated shards exchanged no witness message. A ceremony then waits,
-  and a cold start goes on without those witnesses.
+- **The first address cache could be lost in a power loss,** because its rename was not synced. With both shards' caches lost and their seeds cut off, the simulated shards exchanged no witness message.
+  The rename has been synced since.
 - From reading only: a finalize vote does not require the block. The validators that voted both notarize and finalize hold a third of the stake, but that includes faulty ones. The ceremony's argument after a power loss with all logs
   lost therefore assumes that they do not withhold it.
 

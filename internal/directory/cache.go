@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -117,7 +118,7 @@ func (d *Directory) saveFile(now time.Time) time.Time {
 	return time.Time{}
 }
 
-// writeCache replaces the file atomically. It does not sync the directory, because the old content is usable too.
+// writeCache replaces the file atomically and durably: after a power loss, a cold start needs it to find its witnesses.
 func writeCache(fileSystem vfs.FS, path string, saved *cache) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
@@ -128,5 +129,8 @@ func writeCache(fileSystem vfs.FS, path string, saved *cache) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return fileSystem.Rename(temporaryPath, path)
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
