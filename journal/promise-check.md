@@ -131,3 +131,44 @@ repeats. One ignored a chunk's error, and the restore still failed. `internal/si
 - Retention, TLS on gateways, and the WebAssembly client.
 - The fixes of `node-review.md` and most of `client-review.md`, which need forged messages, colluding witnesses or a source member that withholds entries. Only their own tests cover them.
 - Several leaders that crash in a row during their own turns, except by chance, and a needed validator's snapshot of more than 10 MB.
+
+## The repeat after version 2's last fixes
+
+This check was model-run, by a reviewer who wrote none of the product's code. It ran on `57dfb37`, and again with new seeds on `a51387f`, because the ledger's buffers and
+the vote log's segments had changed meanwhile. `f4cae20`, which syncs the address cache's rename, came later and is not covered. The runs went one at a time on a shared machine
+of 32 cores, at load averages of up to 41. No run was repeated.
+
+**Method.** `nalora-bench run` ran six scenarios with `--set load.keyed_share=0.5 --set network.fee=1`. A separate script, which is not in this repository, recomputed `balances.csv` from
+`history.csv`, and looked for an ID or a sender's nonce that settled twice, and for a transfer that was scheduled and debited within one period without a quorum. It takes those periods from the scenario's
+schedule, and caught a duplicated row, a deleted row and a changed amount. A *wait* is the longest continuous part of a transfer's latency during which its shards had a quorum and, for a cross-shard transfer, were not isolated.
+
+| Scenario | Commit | Seed | Transfers, all settled | Balances, all equal | Longest wait for the debit | For the final result | Longest certification gap |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults-small` | `57dfb37` | 9101 | 140,155 | 85,663 | 1.75 s | 2.22 s | 1.32 s |
+| | `a51387f` | 9201 | 139,841 | 85,899 | 2.09 s | 2.34 s | 1.36 s |
+| `stall-small` | `57dfb37` | 9103 | 119,874 | 81,309 | 0.63 s | 0.87 s | 0.28 s |
+| | `a51387f` | 9203 | 119,728 | 81,097 | 0.65 s | 0.90 s | 0.28 s |
+| `turnover-small` | `57dfb37` | 9104 | 139,905 | 85,952 | 0.55 s | 1.06 s | 0.37 s |
+| | `a51387f` | 9204 | 139,525 | 85,706 | 0.37 s | 1.19 s | 0.26 s |
+| `empty-disk` | `57dfb37` | 9105 | 117,262 | 109,602 | 0.55 s | 0.55 s | 0.48 s |
+| | `a51387f` | 9205 | 116,686 | 108,852 | 0.55 s | 0.55 s | 0.46 s |
+| `lie-small` | `57dfb37` | 9106 | 80,138 | 67,303 | 0.53 s | 4.02 s | 0.18 s |
+| | `a51387f` | 9206 | 79,827 | 67,361 | 0.52 s | 2.08 s | 0.19 s |
+| `wake-small` | `57dfb37` | 9107 | 78,924 | 66,854 | 0.25 s | 0.57 s | 0.24 s |
+| | `a51387f` | 9207 | 79,726 | 67,387 | 0.23 s | 0.58 s | 0.17 s |
+
+All 12 runs exited with 0, and the script found no violation. All 8,000 waking wallets verified their balances. The only error that a node logged was the twin's `duplicate_process`.
+
+`TestProxiesPayEachKeyOnce` passed with 100,000 keys, 59 proxy faults and 11 epoch changes on each commit: seed 9102 with 233,397 calls, and seed 9202 with 233,319. A second script read both records. It found
+no final response that changed, no ID under two keys, no result for other content, no false conflict and no settled overdraft.
+
+**One test failed.** `web/test/package.js` ran once on `a51387f`, to review a replaced test. Its case "a payment that a slow clock signs is valid" got no `clockWarning`. The diagnosis is from reading only: `CheckClock` warns
+only if the newest response of every gateway shows the offset, and the test's wallet reaches gateways before the clock is mocked. A gateway that is not asked again keeps an offset of 0. The warning changes no result,
+and the assertion is older than `8d67270`. The expiry test that this commit replaced is as strict as before: it keeps every assertion, expires the payment by signing an earlier `valid_until`, and passed.
+
+**Observations and limits.**
+
+- With seed 9106, six cross-shard transfers took over 3 s. The slowest was scheduled 0.3 s after the gateways began to lie, and its credit was verified 3.9 s after its debit. That is within the documented allowance of 6 s for a lying gateway.
+- 313 and 337 balance reads in `faults-small`, and 748 and 773 in `stall-small`, got no verified answer. That is expected of a stalled shard, but the output does not give their shards or times. No read failed in the other scenarios.
+- The wake-up changed the same-shard p99 by factors of 0.97 and 1.52 in `wake-small`. Wallets shared the machine with validators, so this does not settle whether serving wallets slows agreement. `lie-small` has no facts for `ISOLATION`.
+- Certificates' stake, agreement between nodes, certification gaps and the balances read under load rest on the benchmark's own check. Its loads had no invalid transfers. No run had power loss or Byzantine validators other than a twin.
