@@ -172,3 +172,5 @@ and the assertion is older than `8d67270`. The expiry test that this commit repl
 - 313 and 337 balance reads in `faults-small`, and 748 and 773 in `stall-small`, got no verified answer. That is expected of a stalled shard, but the output does not give their shards or times. No read failed in the other scenarios.
 - The wake-up changed the same-shard p99 by factors of 0.97 and 1.52 in `wake-small`. Wallets shared the machine with validators, so this does not settle whether serving wallets slows agreement. `lie-small` has no facts for `ISOLATION`.
 - Certificates' stake, agreement between nodes, certification gaps and the balances read under load rest on the benchmark's own check. Its loads had no invalid transfers. No run had power loss or Byzantine validators other than a twin.
+
+The web test's failure was in the test: its wallet had compared the right clock with one gateway before the clock was set back. It now uses a wallet that has sent no request, with the same assertion, and passed 16 of 16 runs.

@@ -79,8 +79,9 @@ void test("a fee above the limit is not charged, and the key stays usable", asyn
 void test("a payment that a slow clock signs is valid", async () => {
   const { devices, recipient } = await openDevices();
   mock.timers.enable({ apis: ["Date"], now: Date.now() - 11 * 60_000 });
-  const signed = await devices[0].signPayment({ recipient, amount: 1n });
-  assert.match((await devices[0].getBalance()).clockWarning ?? "", /clock is .* behind/);
+  // The first device has already compared the right clock with a gateway's.
+  const signed = await devices[1].signPayment({ recipient, amount: 1n });
+  assert.match((await devices[1].getBalance()).clockWarning ?? "", /clock is .* behind/);
   mock.timers.reset();
   assert.equal((await devices[0].submitPayment(signed)).status, "settled");
 });
