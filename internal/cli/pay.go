@@ -57,15 +57,9 @@ The exit code is 0 only if every row is settled.`,
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
 	}
 	options.wallet.addFlags(command)
+	addInputFlags(command, &options.file)
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
-	flags.IntVar(&options.file.Decimals, "decimals", 0,
-		"read amounts as major units with this many decimals (default: whole minor units)")
-	flags.StringVar(&options.file.DecimalSeparator, "decimal-separator", "",
-		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
-	flags.StringVar(&options.file.Encoding, "encoding", "",
-		"the `name` of a CSV file's encoding, such as windows-1252, where its text is ambiguous")
-	flags.StringVar(&options.file.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
 	flags.StringVar(&options.batchName, "batch", "",
 		"the `name` of this payout; a batch pays each of its rows once (default: the name of FILE)")
 	flags.BoolVar(&options.run.IsDryRun, "dry-run", false, "make every check and print the totals and fees, but pay nothing")
@@ -170,24 +164,6 @@ func (o *payOptions) printDryRun(command *cobra.Command, output payoutOutput, de
 	o.printNotices(command, output.Summary)
 	return o.printOutput(command, output, fmt.Sprintf("The file is valid: %s for %s (%s). This run paid nothing.\n%s.",
 		formatCount(output.RowCount, "row"), o.formatAmount(output.Total), formatStatusCounts(output.Summary), detail))
-}
-
-// printOmissions tells a person what the file contains besides its payments.
-func printOmissions(command *cobra.Command, omissions payout.Omissions) {
-	if isJSON(command) {
-		return
-	}
-	if len(omissions.IgnoredColumns) > 0 {
-		command.PrintErrf("Ignored columns: %s.\n", formatList("%.40q", omissions.IgnoredColumns))
-	}
-	printLines := func(description string, lines []int) {
-		if len(lines) > 0 {
-			command.PrintErrf("Lines %s: %s.\n", description, formatList("%d", lines))
-		}
-	}
-	printLines("that are skipped because their amount is 0", omissions.ZeroLines)
-	printLines("that are skipped because they have neither an address nor an amount", omissions.NoteLines)
-	printLines("with a total, which adds up", omissions.TotalLines)
 }
 
 func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary) {
