@@ -61,7 +61,7 @@ type falseStatus struct{}
 func (falseStatus) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
 	switch sender := &message.Sender; {
 	case message.ProbeReply != nil:
-		*sender = consensus.SenderStatus{Epoch: sender.Epoch, View: 1, FirstActiveView: 1, InstanceID: sender.InstanceID}
+		*sender = consensus.SenderStatus{Epoch: sender.Epoch, View: 1, FirstActiveView: 1, Instance: sender.Instance}
 		message.Certificates, message.Votes, message.ProbeReply.IsLogComplete = nil, nil, true
 	case message.Proposal == nil && len(message.Votes) == 0 && len(message.Certificates) == 0:
 		sender.Epoch += uint64(n.config.Random.IntN(3))

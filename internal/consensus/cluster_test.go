@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -15,8 +16,6 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/signature"
 )
-
-const testInstanceID = 1
 
 var (
 	testNetworkID = protocol.NetworkID{1}
@@ -48,6 +47,7 @@ type testCluster struct {
 	finalizedAt       []time.Duration
 	servedAt          []time.Duration // When each block with work was first committed.
 	messageCount      int
+	startCount        uint64
 	evidence          []*protocol.Evidence
 	signatureValidity map[string]bool
 }
@@ -192,6 +192,11 @@ type testNode struct {
 	key     *protocol.PrivateKey
 	engine  *Engine // Nil while the process is down.
 
+	instanceID      peer.InstanceID
+	fixedInstanceID peer.InstanceID // Unless zero, replaces the random instanceID.
+	// hasStaleConnections keeps the connections of its ended processes open, as after a power loss.
+	hasStaleConnections bool
+
 	records, unsyncedRecords [][]byte
 	diskErr                  error
 	wakeAt                   time.Duration
@@ -210,12 +215,14 @@ func (n *testNode) wipeDisk() {
 func (n *testNode) start(isRestored bool) {
 	c := n.cluster
 	n.unsyncedRecords, n.servedAt = nil, c.getTime()
+	c.startCount++
+	n.instanceID = cmp.Or(n.fixedInstanceID, peer.InstanceID(rand.NewPCG(c.startCount, 0).Uint64()|1))
 	engine, err := New(c.getTime(), Config{
 		NetworkID: testNetworkID, Self: n.id, Application: &n.testChain, Network: n, Executor: n, Log: n,
 		Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		GetConsensusKey:       func(*protocol.StakeDocument) *protocol.PrivateKey { return n.key },
 		FindInvalidSignatures: c.findInvalidSignatures, Records: n.records, IsRestored: isRestored,
-		InstanceID: testInstanceID, Restart: n.restart,
+		Instances: n, Restart: n.restart,
 	})
 	require.NoError(c.t, err)
 	n.engine, n.wakeAt = engine, 0
@@ -279,6 +286,14 @@ func (n *testNode) Send(to peer.ID, topic peer.Topic, payload []byte) {
 			receiver.runOnLoop(delay, func(now time.Time) { require.NoError(c.t, receiver.engine.Handle(now, n.id, topic, payload)) })
 		}
 	}
+}
+
+func (n *testNode) GetInstanceID() peer.InstanceID { return n.instanceID }
+
+func (n *testNode) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) bool {
+	return slices.ContainsFunc(n.cluster.nodes, func(other *testNode) bool {
+		return other.id == id && (other.hasStaleConnections || (other.engine != nil && other.instanceID == instanceID))
+	})
 }
 
 func (n *testNode) Go(work func(), done func(now time.Time)) {

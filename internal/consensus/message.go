@@ -1,11 +1,12 @@
 package consensus
 
 import (
+	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var tagMessage = codec.Tag{Domain: "CM", Version: 2}
+var tagMessage = codec.Tag{Domain: "CM", Version: 3}
 
 // Message is the payload of peer.TopicConsensus. With only a Sender it is a heartbeat. Everything in it
 // belongs to Sender.Epoch.
@@ -21,8 +22,11 @@ type Message struct {
 	ProbeReply  *ProbeReply
 	PingTime    uint64 // Unless zero, requests a Pong. Only the sender interprets it.
 	Pong        *Pong
-	// RefusedInstanceID, unless zero, names an instance of the recipient that the sender ignores in favor of another.
-	RefusedInstanceID uint64
+	// RecipientInstanceID, unless zero, names the instance of the recipient whose messages the sender accepts.
+	RecipientInstanceID peer.InstanceID
+	IsChallenge         bool // Requests any message from that instance.
+	// RefusedInstanceID, unless zero, names an instance of the recipient that the sender ignores because it hears another.
+	RefusedInstanceID peer.InstanceID
 }
 
 // Code implements codec.Value.
@@ -37,7 +41,9 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.ProbeReply, (*ProbeReply).code)
 	c.Varint(&m.PingTime)
 	codec.Optional(c, &m.Pong, (*Pong).code)
-	c.Varint(&m.RefusedInstanceID)
+	codeInstanceID(c, &m.RecipientInstanceID)
+	c.Bool(&m.IsChallenge)
+	codeInstanceID(c, &m.RefusedInstanceID)
 }
 
 // SenderStatus is what a validator claims about itself in every message.
@@ -48,7 +54,7 @@ type SenderStatus struct {
 	// FirstActiveView is the view after the sender's fence, or zero while it signs nothing.
 	FirstActiveView uint64
 	CanPropose      bool
-	InstanceID      uint64 // See Config.InstanceID.
+	Instance        Instance
 }
 
 func (s *SenderStatus) code(c *codec.Codec) {
@@ -57,7 +63,7 @@ func (s *SenderStatus) code(c *codec.Codec) {
 	c.Varint(&s.FinalizedView)
 	c.Varint(&s.FirstActiveView)
 	c.Bool(&s.CanPropose)
-	c.Varint(&s.InstanceID)
+	s.Instance.code(c)
 }
 
 func (s *SenderStatus) isActiveIn(view uint64) bool {

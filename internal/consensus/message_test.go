@@ -120,6 +120,7 @@ func TestEvidenceIsReportedOnlyForProvableConflicts(t *testing.T) {
 func TestTwinLeaderIsExposedByItsHeartbeats(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	twin := &testNode{cluster: c, id: c.nodes[0].id, key: c.nodes[0].key, schedulingDelay: time.Microsecond}
+	twin.fixedInstanceID = c.nodes[0].instanceID // A Byzantine validator hides its second process.
 	twin.wipeDisk()
 	c.nodes = append(c.nodes, twin)
 	twin.start(false)

@@ -304,18 +304,6 @@ func TestBlockLogIsSyncedOncePerFinalizeVote(t *testing.T) {
 	assert.InDelta(t, 20, node.blockSyncCount, 1)
 }
 
-func TestRefusalsOfLessThanAThirdDoNotStopAValidator(t *testing.T) {
-	c := startTestCluster(t, stallStakes)
-	refuseInstance := func(message *Message) { message.RefusedInstanceID = testInstanceID }
-	c.nodes[0].modifyMessage = refuseInstance
-	c.requireBlocks(20, 3*time.Second)
-	require.Equal(t, PhaseRecovered, c.nodes[6].getStatus().Phase)
-	c.nodes[1].modifyMessage = refuseInstance
-	c.RunFor(time.Second)
-	assert.True(t, c.nodes[6].getStatus().IsDuplicate)
-	assert.Equal(t, PhaseProbing, c.nodes[6].getStatus().Phase)
-}
-
 func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
 	c.killNodes(c.nodes...)

@@ -42,6 +42,17 @@ type Network interface {
 	Send(to ID, topic Topic, payload []byte)
 }
 
+// InstanceID tells apart the processes that run with one node key. It is random for each start, and never zero.
+type InstanceID uint64
+
+// Instances describes the processes at both ends of a Network. Its methods are safe for concurrent use.
+type Instances interface {
+	// GetInstanceID returns the ID of this process.
+	GetInstanceID() InstanceID
+	// IsInstanceConnected reports whether a connection for TopicConsensus to the process instanceID of id is open.
+	IsInstanceConnected(id ID, instanceID InstanceID) bool
+}
+
 // Executor runs work off the event loop.
 type Executor interface {
 	// Go runs work concurrently with the loop and with other work, and then runs done on the loop.

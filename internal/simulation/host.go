@@ -33,7 +33,7 @@ type host struct {
 	nodeKey      *protocol.PrivateKey
 	consensusKey *protocol.PrivateKey   // Nil for a gateway.
 	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
-	instanceID   uint64                 // Twins share it, so that they are not detected and do equivocate.
+	startCount   uint64
 	restartOrder *ceremony.Order
 	clockOffset  time.Duration
 	behavior     byzantine.Name
@@ -67,7 +67,6 @@ func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 		id:           nodeKey.PublicKey(),
 		signedViews:  map[uint64]uint64{},
 		nodeKey:      nodeKey,
-		instanceID:   1,
 		consensusKey: consensusKey,
 		clockOffset:  time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
@@ -120,6 +119,16 @@ func (h *host) listSeeds() (seeds []directory.Contact) {
 
 func (h *host) getAddress() string { return h.shard.hostsByID[h.id][0].name + ":1" }
 
+// generateInstanceID returns IDs that are unique and in no useful order. Twins share one, so that they are not detected
+// and do equivocate.
+func (h *host) generateInstanceID() peer.InstanceID {
+	if h.behavior == behaviorTwin {
+		return 1
+	}
+	h.startCount++
+	return peer.InstanceID(rand.NewPCG(uint64(h.index), h.startCount).Uint64() | 1)
+}
+
 func (h *host) startProcess() {
 	s := h.shard
 	if h.process != nil || h.isRetired || s.Now() < h.restartAt {
@@ -127,6 +136,7 @@ func (h *host) startProcess() {
 	}
 	s.logEvent("%s starts", h)
 	p := &process{host: h, inboundPeers: map[peer.ID]bool{}, inheritedViews: maps.Clone(h.signedViews)}
+	p.instanceID = h.generateInstanceID()
 	h.process, h.healthySince = p, s.Now()
 	p.network = link{p}
 	if h.isByzantine() {
@@ -200,7 +210,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
-		MaxCatchUpBytes: s.plan.maxCatchUpBytes, InstanceID: h.instanceID, RestartOrder: h.restartOrder,
+		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder,
 	})
 }
 

@@ -100,3 +100,13 @@ func (n *network) updateTraceHash(fields ...uint64) {
 		n.traceHash = (n.traceHash ^ field) * fnvPrime
 	}
 }
+
+// GetInstanceID implements peer.Instances.
+func (p *process) GetInstanceID() peer.InstanceID { return p.instanceID }
+
+// IsInstanceConnected implements peer.Instances. The connections of a process close when it ends.
+func (p *process) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) bool {
+	return slices.ContainsFunc(p.host.shard.hostsByID[id], func(other *host) bool {
+		return other.process != nil && other.process.instanceID == instanceID
+	})
+}

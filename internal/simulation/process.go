@@ -20,9 +20,10 @@ const (
 
 // process is one run of a replica on a host, and its event loop, executor and network endpoint.
 type process struct {
-	host    *host
-	replica *replica.Replica
-	isDead  bool
+	host       *host
+	instanceID peer.InstanceID
+	replica    *replica.Replica
+	isDead     bool
 	// component is the replica, inside the gateway and the Byzantine node unless they are nil.
 	component peer.Component
 	gateway   *gateway

@@ -5,7 +5,7 @@
 // it, so a snapshot never queues ahead of a vote. Connections open on demand and close when idle, unless
 // a route keeps them open.
 //
-// Every process puts a random instance number in its certificate, and a message goes to each instance
+// Every process puts a random instance ID in its certificate, and a message goes to each instance
 // of its recipient. So a restarted peer receives messages while its old connection is still timing out,
 // and two processes that share a key are both heard.
 //

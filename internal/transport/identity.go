@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,7 +18,7 @@ import (
 )
 
 // wireVersion is the version of the frames and of all peer messages. It is part of the ALPN protocol name.
-const wireVersion = 2
+const wireVersion = 3
 
 var (
 	// ErrWrongPeer means that an address is served by another node key than the one dialed.
@@ -30,16 +31,22 @@ var (
 // claims that affect nothing but injected faults and delays.
 type identity struct {
 	id       peer.ID
-	instance string
+	instance peer.InstanceID
 	shard    protocol.ShardID
 	region   latency.Region
 }
 
-func createCertificate(config *Config) (tls.Certificate, error) {
+func generateInstanceID() peer.InstanceID {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return peer.InstanceID(binary.BigEndian.Uint64(random[:]) | 1)
+}
+
+func createCertificate(config *Config, instanceID peer.InstanceID) (tls.Certificate, error) {
 	seed := config.Key.Seed()
 	key := ed25519.NewKeyFromSeed(seed[:])
 	template := &x509.Certificate{Subject: pkix.Name{
-		SerialNumber:       rand.Text(),
+		SerialNumber:       strconv.FormatUint(uint64(instanceID), 10),
 		OrganizationalUnit: []string{strconv.Itoa(int(config.Shard))},
 		Locality:           []string{config.Region.String()},
 	}}
@@ -57,8 +64,12 @@ func parseIdentity(certificate *x509.Certificate) (identity, error) {
 	if err != nil {
 		return identity{}, fmt.Errorf("shard in certificate: %w", err)
 	}
+	instanceID, err := strconv.ParseUint(subject.SerialNumber, 10, 64)
+	if err != nil {
+		return identity{}, fmt.Errorf("instance ID in certificate: %w", err)
+	}
 	region, err := latency.ParseRegion(subject.Locality[0])
-	return identity{id: peer.ID(key), instance: subject.SerialNumber, shard: protocol.ShardID(shard), region: region}, err
+	return identity{id: peer.ID(key), instance: peer.InstanceID(instanceID), shard: protocol.ShardID(shard), region: region}, err
 }
 
 // listProtocols returns the ALPN protocol names by class. Nodes of different networks share none.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,10 +36,11 @@ type Config struct {
 	Registerer    prometheus.Registerer
 }
 
-// Transport is the production peer.Network.
+// Transport is the production peer.Network and peer.Instances.
 type Transport struct {
 	config         Config
 	self           peer.ID
+	instanceID     peer.InstanceID
 	listener       net.Listener
 	protocols      []string
 	certificate    tls.Certificate
@@ -62,7 +64,8 @@ type Transport struct {
 
 // Listen binds config.ListenAddress. The transport can send at once, and accepts connections after Start.
 func Listen(config Config) (*Transport, error) {
-	certificate, err := createCertificate(&config)
+	instanceID := generateInstanceID()
+	certificate, err := createCertificate(&config, instanceID)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
@@ -72,7 +75,7 @@ func Listen(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config: config, self: config.Key.PublicKey(), listener: listener, protocols: listProtocols(config.Network),
-		certificate: certificate, metrics: newMetrics(config.Registerer),
+		instanceID: instanceID, certificate: certificate, metrics: newMetrics(config.Registerer),
 		unknownLimiter: rate.NewLimiter(allUnknownFramesPerSecond, allUnknownFrameBurst),
 		admission:      newAdmission(),
 		errorLog:       rate.Sometimes{Interval: errorLogInterval},
@@ -119,6 +122,17 @@ func (t *Transport) IsConnected(id peer.ID) bool {
 	defer t.mutex.Unlock()
 	target := t.channels[channelKey{id, classControl}]
 	return target != nil && len(target.links) > 0
+}
+
+// GetInstanceID implements peer.Instances.
+func (t *Transport) GetInstanceID() peer.InstanceID { return t.instanceID }
+
+// IsInstanceConnected implements peer.Instances.
+func (t *Transport) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	target := t.channels[channelKey{id, classControl}]
+	return target != nil && slices.ContainsFunc(target.links, func(open *link) bool { return open.remote.instance == instanceID })
 }
 
 // Send implements peer.Network. A message to the node's own key is dropped.

@@ -103,6 +103,22 @@ func TestTwinsAreBothHeardAndBothAddressed(t *testing.T) {
 	require.Equal(t, "proposal", twin.receiveMessage(t).payload)
 }
 
+func TestClosedConnectionIsReportedForItsInstanceOnly(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	twin := startNode(t, 1)
+	twin.routeTo(acceptor)
+	for _, sender := range []*testNode{dialer, twin} {
+		require.False(t, acceptor.IsInstanceConnected(sender.self, sender.GetInstanceID()))
+		sender.sendText(acceptor, peer.TopicConsensus, "probe")
+		acceptor.receiveMessage(t)
+		require.True(t, acceptor.IsInstanceConnected(sender.self, sender.GetInstanceID()))
+	}
+	dialer.Close()
+	acceptor.waitForLinks(t, 1)
+	require.False(t, acceptor.IsInstanceConnected(dialer.self, dialer.GetInstanceID()))
+	require.True(t, acceptor.IsInstanceConnected(twin.self, twin.GetInstanceID()))
+}
+
 func TestOnlyKeptLinksSurviveTheIdleTimeout(t *testing.T) {
 	dialer, acceptor := startPair(t)
 	dialer.SetRoutes(peer.Routes{acceptor.self: {Addresses: []string{acceptor.GetAddress()}, IsKnown: true, KeepBulkOpen: true}})

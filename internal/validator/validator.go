@@ -62,10 +62,6 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 	if err != nil {
 		return nil, fmt.Errorf(`key "signer_directory": %w`, err)
 	}
-	instanceID, err := computeInstanceID(settings)
-	if err != nil {
-		return nil, err
-	}
 	chainConfig := process.NewChainConfig()
 	chainConfig.ShouldOmitReceipts = true // Only gateways serve them.
 	return replica.Open(time.Now(), replica.Config{
@@ -75,7 +71,7 @@ func openReplica(process *node.Node, options Options) (*replica.Replica, error) 
 		SignerDirectory: settings.SignerDirectory,
 		IsRestored:      options.Restored,
 		RestartOrder:    options.RestartOrder,
-		InstanceID:      instanceID,
+		Instances:       process.Network,
 		Network:         process.Network,
 		Compute:         process.Compute,
 		ComputeWorkers:  process.ComputeWorkers,
