@@ -1,11 +1,13 @@
 package recoverymodel
 
+import "math/bits"
+
 type actionKind int8
 
 const (
 	commit   actionKind = iota // Receives the finalization of the view in argument.
 	finalize                   // Receives the notarization of the view in argument, and votes finalize.
-	deliver                    // Receives a notarization or nullification of the view in argument.
+	deliver                    // Receives the nullification of the view in argument, or else its notarization.
 	propose                    // Its argument holds closingFlag and lowestParentFlag.
 	notarize                   // Votes for the proposal whose index is argument.
 	nullify
@@ -66,9 +68,27 @@ func (m *model) applyAction(s *state, a action) bool {
 	}
 	isEnabled := actionFunctions[a.kind](m, s, a)
 	if v := &s.validators[a.actor]; isEnabled && v.isActive() {
-		v.replies, v.isCold = probeReplies{}, false
+		v.isCold = false
+		if !m.isProbing(v) {
+			v.replies = probeReplies{}
+		}
+	}
+	if isEnabled {
+		s.observeValidator(a.actor)
 	}
 	return isEnabled
+}
+
+// observeValidator updates the part of s that no validator can read.
+func (s *state) observeValidator(actor int8) {
+	v, signedView := &s.validators[actor], &s.signedViews[actor][s.validators[actor].epoch]
+	*signedView = max(*signedView, int8(bits.Len32(uint32(v.proposed|v.notarized|v.nullified|v.finalized)))-1)
+	s.hasLowFence = s.hasLowFence || (v.fence != noFence && v.fence < s.inheritedViews[actor][v.epoch])
+	if v.isRecovered {
+		if s.unrecovered &^= 1 << actor; s.unrecovered == 0 {
+			s.rolledBack = 0
+		}
+	}
 }
 
 // getCurrentView returns the view of the actor, and whether it can sign anything there.
@@ -85,17 +105,29 @@ func (m *model) applyCommit(s *state, a action) bool {
 	case index == noProposal:
 		return false
 	case s.views[v.epoch][view].proposals[index].isClosing:
-		v.disk = disk{epoch: v.epoch + 1, isLogComplete: v.isLogComplete}
-		v.fence, v.replies, v.isCold = noFence, probeReplies{}, false
-		if v.isRecovered {
-			v.fence = 0
+		isRecovered := v.isRecovered || m.isClosedAfterProbe(s, v, view)
+		v.disk = disk{epoch: v.epoch + 1, isLogComplete: v.isLogComplete || isRecovered}
+		v.startProbing()
+		if isRecovered {
+			v.fence, v.quorumFence, v.isRecovered = 0, 0, true
 		}
-	case v.isRecovered || v.fence == noFence || view <= v.fence:
+	case v.isRecovered || v.quorumFence == noFence || view <= v.quorumFence:
 		return false
 	default:
-		v.highestView, v.isRecovered, v.isLogComplete = max(v.highestView, view), true, true
+		v.addNotarization(view)
+		v.isRecovered, v.isLogComplete = true, true
 	}
 	return true
+}
+
+// isClosedAfterProbe reports whether the closing block of view proves that no earlier process of v has reached the next epoch.
+func (m *model) isClosedAfterProbe(s *state, v *validator, view int8) bool {
+	return v.quorumFence != noFence && (m.mutation == withoutClosingCheck ||
+		(v.probedBlockView != noProposal && m.findBlockOrigin(s, v.epoch, v.probedBlockView) != m.findBlockOrigin(s, v.epoch, view)))
+}
+
+func (v *validator) addNotarization(view int8) {
+	v.highestView, v.notarizedView = max(v.highestView, view), max(v.notarizedView, view)
 }
 
 func (m *model) applyFinalize(s *state, a action) bool {
@@ -108,7 +140,7 @@ func (m *model) applyFinalize(s *state, a action) bool {
 	if index == noProposal {
 		return false
 	}
-	v.highestView = max(v.highestView, view)
+	v.addNotarization(view)
 	v.finalized |= 1 << view
 	s.views[v.epoch][view].proposals[index].finalize |= 1 << a.actor
 	return true
@@ -120,6 +152,9 @@ func (m *model) applyDeliver(s *state, a action) bool {
 		return false
 	}
 	v.highestView = view
+	if !m.isCertified(v.epoch, s.views[v.epoch][view].nullify) {
+		v.addNotarization(view)
+	}
 	v.isLogComplete = v.isLogComplete || (view == m.restartView && hasBit(v.notarized, view))
 	return true
 }
@@ -196,16 +231,21 @@ func (m *model) applyNullify(s *state, a action) bool {
 }
 
 func (m *model) isProbing(v *validator) bool {
-	return !v.isActive() && (v.fence == noFence || m.mutation != withoutRepeatedProbe)
+	return v.quorumFence == noFence || (!v.isActive() && m.mutation != withoutRepeatedProbe)
 }
 
 // applyReply relies on a Byzantine responder keeping its initial state, which is active in view 0.
 func (m *model) applyReply(s *state, a action) bool {
 	v, responder, responderSet := &s.validators[a.actor], &s.validators[a.argument], validatorSet(1)<<a.argument
-	if a.actor == a.argument || !m.isProbing(v) || v.replies.all&responderSet != 0 || responder.epoch != v.epoch {
+	if a.actor == a.argument || !m.isProbing(v) || v.replies.all&responderSet != 0 ||
+		(responder.epoch != v.epoch && !hasBit(m.byzantine, a.argument)) {
 		return false
 	}
 	v.replies.all |= responderSet
+	v.replies.running |= responderSet
+	if responder.isLogComplete || v.replies.previous&responderSet != 0 || m.mutation == withoutRepeatedReply {
+		v.replies.counted |= responderSet
+	}
 	if responder.isActive() {
 		v.replies.active |= responderSet
 	}
@@ -213,13 +253,14 @@ func (m *model) applyReply(s *state, a action) bool {
 		v.replies.complete |= responderSet
 	}
 	v.replies.highestView = max(v.replies.highestView, responder.highestView)
+	v.replies.notarizedView = max(v.replies.notarizedView, responder.notarizedView)
 	return true
 }
 
 // canEndCold reports whether the actor's probe round, which is not warm, may end.
 func (m *model) canEndCold(s *state, actor int8) bool {
 	v := &s.validators[actor]
-	responders, complete := v.replies.all|1<<actor, v.replies.complete
+	responders, complete := v.replies.counted|1<<actor, v.replies.complete
 	if v.isLogComplete {
 		complete |= 1 << actor
 	}
@@ -233,18 +274,34 @@ func (m *model) canEndCold(s *state, actor int8) bool {
 func (m *model) applyDecide(s *state, a action) bool {
 	v := &s.validators[a.actor]
 	isCold := !m.isThird(v.epoch, v.replies.active)
-	if !m.isProbing(v) || (isCold && !m.canEndCold(s, a.actor)) || (v.fence != noFence && v.isCold == isCold) {
+	hasQuorum := m.isQuorum(v.epoch, v.replies.counted|1<<a.actor) || m.mutation == withoutProbeQuorum
+	canVote := hasQuorum || (m.mutation == withVotesBeforeQuorum && v.fence == noFence)
+	if !m.isProbing(v) || !canVote || (isCold && !m.canEndCold(s, a.actor)) || (v.quorumFence != noFence && v.isCold == isCold) {
 		return false
 	}
-	if v.fence == noFence {
-		v.highestView = max(v.highestView, v.replies.highestView)
-		v.fence = v.highestView + fenceDistance
-		if m.mutation == withLowFence {
-			v.fence--
-		}
+	if v.quorumFence == noFence {
+		m.setFence(s, v, hasQuorum)
 	}
 	v.isCold, v.replies = isCold, probeReplies{}
 	return true
+}
+
+func (m *model) setFence(s *state, v *validator, hasQuorum bool) {
+	v.highestView = max(v.highestView, v.replies.highestView)
+	v.addNotarization(v.replies.notarizedView)
+	fence := v.highestView + fenceDistance
+	if m.mutation == withLowFence {
+		fence--
+	}
+	if v.fence == noFence {
+		v.fence = fence
+	}
+	if hasQuorum {
+		v.quorumFence, v.probedBlockView = fence, noProposal
+		if m.isValidParent(s, v.epoch, v.notarizedView, v.highestView+1) || m.mutation == withoutProbedParentCheck {
+			v.probedBlockView = v.notarizedView
+		}
+	}
 }
 
 func (m *model) applyReprobe(s *state, a action) bool {
@@ -252,7 +309,7 @@ func (m *model) applyReprobe(s *state, a action) bool {
 	if !m.isProbing(v) || v.replies.all == 0 {
 		return false
 	}
-	v.replies = probeReplies{}
+	v.replies = probeReplies{previous: v.replies.running}
 	return true
 }
 
@@ -270,11 +327,25 @@ func (m *model) applyRestart(s *state, a action) bool {
 	if !hasBit(m.restartable[a.argument], a.actor) || s.restartCount == m.restartLimit {
 		return false
 	}
+	if a.argument != currentDisk {
+		if m.limitsFaultyStake && m.isThird(0, m.byzantine|s.unrecovered|s.rolledBack|1<<a.actor) {
+			return false
+		}
+		s.unrecovered |= 1 << a.actor
+	}
+	if a.argument == oldDisk {
+		s.rolledBack |= 1 << a.actor
+	}
 	s.restartCount++
+	s.inheritedViews[a.actor] = s.signedViews[a.actor]
+	for index := range s.validators {
+		s.validators[index].replies.running &^= 1 << a.actor
+		s.validators[index].replies.previous &^= 1 << a.actor
+	}
 	v.disk = [diskKindCount]disk{currentDisk: v.disk, oldDisk: v.backup}[a.argument]
 	v.startProbing()
 	if m.mutation == withoutFence {
-		v.fence = 0
+		v.fence, v.quorumFence = 0, 0
 	}
 	if m.mutation == withoutLogCompleteness && a.argument == currentDisk {
 		v.isLogComplete = true

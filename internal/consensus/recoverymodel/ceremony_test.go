@@ -51,7 +51,7 @@ func (r *randomRun) runCeremony(actors validatorSet) {
 func searchCeremonies(t *testing.T, removed mutation, restartable diskFaults) searchResult {
 	m := model{mutation: removed, stakes: stallStakes, restartable: restartable, restartView: 4, viewLimit: 8, restartLimit: 60}
 	result := m.searchRandomly(findingRunCount, nil)
-	t.Log(result.forkCount, result.fork)
+	t.Log(result.runCount, result.fork)
 	return result
 }
 

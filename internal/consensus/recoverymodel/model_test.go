@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 var (
@@ -14,13 +13,10 @@ var (
 	stateLimit = flag.Int("states", 100_000, "the number of states after which an exhaustive search of a tolerated mix ends")
 )
 
-// findingRunCount and findingStateLimit suffice to find every expected fork and stall.
-const (
-	findingRunCount   = 40_000
-	findingStateLimit = 400_000
-)
+// findingRunCount suffices to find every expected fork and stall.
+const findingRunCount = 40_000
 
-const setA, setB, setD, setE validatorSet = 1, 2, 8, 16
+const setA, setB, setC, setD, setE validatorSet = 1, 2, 4, 8, 16
 
 var (
 	stallStakes    = [][]int{{18, 17, 32, 31, 2}} // A and B hold 35%.
@@ -30,6 +26,11 @@ var (
 
 type diskFaults = [diskKindCount]validatorSet
 
+var (
+	anyEmpty = diskFaults{allValidators, 0, allValidators}
+	anyDisks = diskFaults{allValidators, allValidators, allValidators}
+)
+
 // scenario is a mix of faults for the random search.
 type scenario struct {
 	model
@@ -37,7 +38,7 @@ type scenario struct {
 }
 
 func (s scenario) search(t *testing.T, runCount int) searchResult {
-	s.viewLimit, s.restartLimit = 6, 30
+	s.viewLimit, s.restartLimit = max(s.viewLimit, 6), 30
 	result := s.searchRandomly(runCount, s.drawFaults)
 	t.Logf("%+v", result)
 	return result
@@ -55,29 +56,25 @@ func drawStakes(m *model, random *rand.Rand) {
 	m.stakes = [][]int{stakes}
 }
 
-// drawFaultyMinority draws Byzantine validators and disk losses that together hold less than a third.
+// drawFaultyMinority draws Byzantine validators with less than a third. Every other validator may lose its log while the
+// faulty stake stays below a third.
 func drawFaultyMinority(m *model, random *rand.Rand) {
 	drawStakes(m, random)
-	m.byzantine, m.restartable = 0, diskFaults{currentDisk: allValidators}
-	faultyStake := 0
+	m.byzantine, m.restartable, m.limitsFaultyStake = 0, anyDisks, true
+	byzantineStake := 0
 	for index, stake := range m.stakes[0] {
-		if 3*(faultyStake+stake) >= totalStake {
-			continue
-		}
-		faultyStake += stake
-		if random.IntN(2) == 0 {
+		if 3*(byzantineStake+stake) < totalStake && random.IntN(2) == 0 {
+			byzantineStake += stake
 			m.byzantine |= 1 << index
-		} else {
-			m.restartable[oldDisk] |= 1 << index
-			m.restartable[emptyDisk] |= 1 << index
 		}
 	}
 }
 
 func TestToleratedFaultsNeitherForkNorStall(t *testing.T) {
-	anyEmpty, thirdOld := diskFaults{allValidators, 0, allValidators}, diskFaults{0, setA | setB, setA | setB}
+	thirdOld := diskFaults{0, setA | setB, setA | setB}
 	for name, tolerated := range map[string]scenario{
 		"Byzantine, empty and old below a third": {drawFaults: drawFaultyMinority},
+		"sequential losses beside 31% Byzantine": {model: newSequentialModel(noMutation)},
 		"restarts with current disks":            {model{restartable: diskFaults{currentDisk: allValidators}}, drawStakes},
 		"any empty disks":                        {model{restartable: anyEmpty}, drawStakes},
 		"35% empty":                              {model: model{stakes: stallStakes, restartable: diskFaults{emptyDisk: setA | setB}}},
@@ -93,6 +90,7 @@ func TestToleratedFaultsNeitherForkNorStall(t *testing.T) {
 			t.Parallel()
 			result := tolerated.search(t, *runCount)
 			assert.Empty(t, result.fork)
+			assert.Empty(t, result.lowFence)
 			assert.Empty(t, result.stall)
 			assert.Positive(t, result.continuationCount)
 			assert.Zero(t, result.maxViewTimeouts, "recovery needs no view timeout")
@@ -142,32 +140,6 @@ func TestNoReachableStateOfASmallCommitteeForks(t *testing.T) {
 }
 
 func TestFencedValidatorMustAwaitAThirdOfNullifyVotes(t *testing.T) {
-	mutated := newSmallModel([]int{18, 17, 32, 33}, setA|setB)
-	mutated.mutation = withoutEchoThreshold
-	fork, _ := mutated.searchExhaustively(findingStateLimit)
-	t.Log(fork)
-	assert.NotEmpty(t, fork)
-}
-
-// The random search does not reach this trace, in which a log that began empty lowers another validator's fence.
-func TestLogThatBeganEmptyMustNotCountAsComplete(t *testing.T) {
-	const a, b, c, d = 0, 1, 2, 3
-	trace := []action{
-		{nullify, a, 0}, {nullify, b, 0}, {deliver, b, 1}, {nullify, b, 0},
-		{restart, b, emptyDisk}, {reply, b, a}, {decide, b, 0}, {restart, b, currentDisk},
-		{deliver, a, 1}, {nullify, a, 0}, {deliver, a, 2}, {nullify, a, 0},
-		{restart, a, emptyDisk}, {reply, a, b}, {reply, a, d}, {decide, a, 0},
-		{reply, b, a}, {reply, b, c}, {reply, b, d}, {decide, b, 0},
-		{deliver, a, 2}, {deliver, b, 2}, {deliver, c, 2}, {deliver, d, 2}, {nullify, b, 0},
-		{propose, a, 0}, {notarize, a, 0}, {notarize, c, 0}, {notarize, d, 0},
-		{finalize, a, 3}, {finalize, c, 3}, {finalize, d, 3},
-	}
-	for removed, expected := range map[mutation]string{noMutation: "", withoutLogCompleteness: "finalization and nullification"} {
-		m := &model{
-			mutation: removed, stakes: stableEpochs[:1], leaderOffset: 1,
-			restartable: diskFaults{allValidators, 0, allValidators}, restartLimit: 10, viewLimit: 6,
-		}
-		s, _ := m.replayTrace(trace)
-		require.Equal(t, expected, m.findViolation(&s))
-	}
+	mutated := model{mutation: withoutEchoThreshold, stakes: stallStakes, restartable: diskFaults{emptyDisk: setA | setB}}
+	assert.NotEmpty(t, scenario{model: mutated}.search(t, findingRunCount).fork)
 }

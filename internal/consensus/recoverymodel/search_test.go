@@ -123,11 +123,19 @@ func (r *randomRun) runProbe(prober validatorSet) {
 		}
 		slices.SortStableFunc(responders, func(first, second int) int { return getProgress(first) - getProgress(second) })
 	}
-	if r.random.IntN(2) == 0 {
-		r.applyToSet(prober, reprobe, 0)
+	if r.random.IntN(4) == 0 {
+		responders = responders[:r.random.IntN(len(responders))]
 	}
-	for _, responder := range responders {
-		if r.random.IntN(8) > 0 && r.applyToSet(prober, reply, int8(responder)) && r.applyToSet(prober, decide, 0) {
+	for round := range 2 {
+		if round > 0 || r.random.IntN(2) == 0 {
+			r.applyToSet(prober, reprobe, 0)
+		}
+		for _, responder := range responders {
+			if r.random.IntN(12) > 0 && r.applyToSet(prober, reply, int8(responder)) && r.applyToSet(prober, decide, 0) {
+				return
+			}
+		}
+		if r.random.IntN(4) == 0 {
 			return
 		}
 	}
@@ -135,7 +143,7 @@ func (r *randomRun) runProbe(prober validatorSet) {
 
 func (r *randomRun) runProbes(actors validatorSet) {
 	for actor := range r.countValidators() {
-		if hasBit(actors, actor) && !r.validators[actor].isActive() {
+		if hasBit(actors, actor) && r.isProbing(&r.validators[actor]) {
 			r.runProbe(1 << actor)
 		}
 	}
@@ -159,6 +167,62 @@ func (r *randomRun) applyUnbiasedActions() {
 	}
 }
 
+// runViews lets actors certify up to four views in a row.
+func (r *randomRun) runViews(actors validatorSet) {
+	for range 1 + r.random.IntN(4) {
+		_, view := r.findHighestView()
+		if view++; view > r.viewLimit {
+			return
+		}
+		r.applyToSet(actors, deliver, view-1)
+		r.applyToSet(actors|r.byzantine|1<<r.getLeader(view), propose, 0)
+		r.applyToSet(actors, notarize, 0)
+		r.applyToSet(actors, finalize, view)
+	}
+}
+
+// runRecovery restarts one validator, and leads it through the views of an adversary's choice until it may have recovered.
+func (r *randomRun) runRecovery() {
+	actor := r.drawValidator()
+	if !r.applyToSet(actor, restart, drawElement[int8](r.random, emptyDisk, emptyDisk, oldDisk)) {
+		return
+	}
+	r.restarted |= actor
+	r.runProbes(actor)
+	_, view := r.findHighestView()
+	if view = max(1, view-int8(r.random.IntN(2))); r.random.IntN(2) == 0 {
+		r.applyToSet(actor, deliver, view-1)
+		r.applyToSet(actor, nullify, 0)
+	}
+	if r.random.IntN(2) == 0 {
+		r.runProbes(actor)
+		r.runViews(r.quorum)
+		_, view = r.findHighestView()
+	}
+	r.applyToSet(actor, commit, view)
+}
+
+// runLossDuringView restarts validators after their votes in a view, and lets them vote against those before the view is finalized.
+func (r *randomRun) runLossDuringView() {
+	_, view := r.findHighestView()
+	if view++; view > r.viewLimit {
+		return
+	}
+	losers := (r.restartable[oldDisk] | r.restartable[emptyDisk]) & drawElement(r.random, allValidators, r.drawSet())
+	r.applyToSet(r.quorum, deliver, view-1)
+	r.applyToSet(r.quorum|r.byzantine|1<<r.getLeader(view), propose, 0)
+	r.applyToSet(r.quorum, notarize, 0)
+	r.applyToSet(losers, finalize, view)
+	r.applyToSet(losers&r.restartable[emptyDisk], restart, emptyDisk)
+	r.applyToSet(losers&^r.restartable[emptyDisk], restart, oldDisk)
+	r.restarted |= losers
+	r.runProbes(losers)
+	r.applyToSet(losers|^r.quorum, deliver, view-1)
+	r.applyToSet(losers|^r.quorum, nullify, 0)
+	r.applyToSet(losers, nullify, 0)
+	r.applyToSet(r.quorum, finalize, view)
+}
+
 func (r *randomRun) runStep() {
 	epoch, highestView := r.findHighestView()
 	if r.random.IntN(4) == 0 {
@@ -171,7 +235,7 @@ func (r *randomRun) runStep() {
 		r.runCeremony(actors)
 		return
 	}
-	switch step := r.random.IntN(12); step {
+	switch step := r.random.IntN(18); step {
 	case 0, 1:
 		r.applyToSet(actors, deliver, view-1)
 		r.applyToSet(actors, nullify, 0)
@@ -196,37 +260,63 @@ func (r *randomRun) runStep() {
 		r.runProbes(r.restarted)
 	case 9, 10:
 		r.runProbes(actors)
+	case 11:
+		r.runViews(r.quorum)
+	case 12, 13, 14:
+		r.runRecovery()
+	case 15, 16:
+		r.runLossDuringView()
 	default:
 		r.applyUnbiasedActions()
 	}
 }
 
-// searchResult describes the first fork and the first stall of a random search.
-type searchResult struct {
-	fork, stall                              string
-	forkCount, stallCount, continuationCount int
-	maxViewTimeouts                          int // The most that one continuation needed.
+// branchUntilFork continues the run in many ways from its current state, and keeps the first continuation that forks.
+func (r *randomRun) branchUntilFork() {
+	const branchCount, stepCount = 40, 12
+	for range branchCount {
+		branch := *r
+		for range stepCount {
+			branch.runStep()
+		}
+		if r.findViolation(&branch.state) != "" {
+			*r = branch
+			return
+		}
+	}
 }
 
-// searchRandomly executes runCount runs, and continues every fourth without faults, unless they may hold a ceremony.
-// drawFaults may be nil.
+// searchResult describes the first fork and the first stall of a random search.
+type searchResult struct {
+	fork, stall, lowFence                   string
+	runCount, stallCount, continuationCount int
+	maxViewTimeouts                         int // The most that one continuation needed.
+}
+
+// searchRandomly executes runCount runs, or stops at the first fork. It continues every fourth run without faults, unless
+// they may hold a ceremony. drawFaults may be nil.
 func (m *model) searchRandomly(runCount int, drawFaults func(*model, *rand.Rand)) (result searchResult) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for runNumber := 1; runNumber <= runCount; runNumber++ {
+	for runNumber := 1; runNumber <= runCount && result.fork == ""; runNumber++ {
 		if drawFaults != nil {
 			drawFaults(m, random)
 		}
+		result.runCount = runNumber
 		m.leaderOffset = random.IntN(maxValidators)
 		run := &randomRun{model: m, state: m.createState(), random: random}
 		run.quorum = run.drawQuorum(0)
 		for range 2 + random.IntN(30) {
-			run.runStep()
+			if run.runStep(); run.hasLowFence && m.restartView == 0 {
+				run.branchUntilFork()
+				break
+			}
+		}
+		if run.hasLowFence && result.lowFence == "" {
+			result.lowFence = m.describeFailure(run.trace, describeLowFence)
 		}
 		// Signatures only accumulate, so the last state shows every fork of the run.
 		if m.findViolation(&run.state) != "" {
-			if result.forkCount++; result.fork == "" {
-				result.fork = m.describeFailure(run.trace, m.findViolation)
-			}
+			result.fork = m.describeFailure(run.trace, m.findViolation)
 		} else if runNumber%4 == 0 && m.restartView == 0 {
 			first, second := run.drawSet(), run.drawSet()
 			result.addContinuation(run, first|second)

@@ -104,8 +104,10 @@ func (c *continuation) nullifyEarly(actor int8) bool {
 func (c *continuation) runProbes(awaitsActiveReplies bool) bool {
 	c.awaitsActiveReplies = awaitsActiveReplies
 	return c.stepOnline(func(actor int8) bool {
-		c.apply(reprobe, actor, 0)
-		c.stepOnline(func(responder int8) bool { return c.apply(reply, actor, responder) })
+		for range 2 { // A member with an incomplete log counts from its second reply.
+			c.apply(reprobe, actor, 0)
+			c.stepOnline(func(responder int8) bool { return c.apply(reply, actor, responder) })
+		}
 		return c.apply(decide, actor, 0)
 	})
 }

@@ -31,6 +31,11 @@ const (
 	withoutLogCompleteness
 	withoutRepeatedProbe
 	withoutHighestBlock
+	withoutProbeQuorum       // A third of active responders ends a probe.
+	withVotesBeforeQuorum    // The same, but the validator recovers only above the fence that a quorum of replies gives.
+	withoutRepeatedReply     // The first reply of a member with an incomplete log counts towards the quorum.
+	withoutClosingCheck      // Every closing block completes a recovery.
+	withoutProbedParentCheck // The probed block is the highest notarized one, even if the probed view does not extend it.
 )
 
 // What a validator's disk holds when it restarts.
@@ -48,6 +53,8 @@ type model struct {
 	hasTimelyReplies bool
 	// awaitsActiveReplies makes a probe end cold only if restarted responders are a quorum, as before that wait ends.
 	awaitsActiveReplies bool
+	// limitsFaultyStake permits the loss of a log only while the Byzantine, unrecovered and rolled-back stake stays below a third.
+	limitsFaultyStake bool
 
 	stakes            [][]int // By epoch and validator. Each row sums to totalStake.
 	byzantine         validatorSet
@@ -65,28 +72,35 @@ type model struct {
 // disk is a validator's durable state. Its votes belong to epoch.
 type disk struct {
 	proposed, notarized, nullified, finalized viewSet
-	epoch, highestView                        int8
+	epoch, highestView, notarizedView         int8
 	isLogComplete                             bool
 }
 
 // probeReplies accumulates the replies of one probe round.
 type probeReplies struct {
 	all, active, complete validatorSet
-	highestView           int8
+	counted               validatorSet // Towards the quorum.
+	// running and previous are the responders of this round and of the previous one that have not restarted since.
+	running, previous          validatorSet
+	highestView, notarizedView int8
 }
 
 type validator struct {
 	disk
-	backup      disk
-	replies     probeReplies
-	fence       int8
-	isCold      bool
-	isRecovered bool // This process has seen a block above its fence finalized that does not close the epoch.
+	backup          disk
+	replies         probeReplies
+	fence           int8
+	quorumFence     int8 // Equals fence, except under withVotesBeforeQuorum.
+	probedBlockView int8 // The view of the notarized block that the probed view extends, or noProposal if that is unknown.
+	isCold          bool
+	isRecovered     bool // No earlier process has signed above the committed block, in this epoch or a later one.
 }
 
 func (v *validator) isActive() bool { return v.fence != noFence && v.highestView >= v.fence }
 
-func (v *validator) startProbing() { *v = validator{disk: v.disk, backup: v.backup, fence: noFence} }
+func (v *validator) startProbing() {
+	*v = validator{disk: v.disk, backup: v.backup, fence: noFence, quorumFence: noFence}
+}
 
 type proposal struct {
 	exists, isClosing       bool
@@ -104,6 +118,12 @@ type state struct {
 	validators   [maxValidators]validator
 	views        [maxEpochs][maxViews]viewVotes
 	restartCount int8
+	// unrecovered holds the validators that have lost votes and have not recovered since. rolledBack keeps those with an
+	// undeclared old log until unrecovered is empty, because an open probe round may hold their replies as complete.
+	unrecovered, rolledBack validatorSet
+	// signedViews and inheritedViews are the highest views that each validator, and its earlier processes, signed in each epoch.
+	signedViews, inheritedViews [maxValidators][maxEpochs]int8
+	hasLowFence                 bool // Some fence has been below a vote of an earlier process.
 }
 
 // createState also computes stakeBySet.
@@ -164,6 +184,28 @@ func (m *model) findFinalized(s *state, epoch, view int8) int8 {
 	return m.findCertified(s, epoch, view, func(p *proposal) validatorSet { return p.finalize })
 }
 
+// findBlockOrigin returns the first view of the block that is notarized in view. Only a closing block has several views.
+func (m *model) findBlockOrigin(s *state, epoch, view int8) int8 {
+	for view > 0 {
+		block := &s.views[epoch][view].proposals[m.findNotarized(s, epoch, view)]
+		if !s.views[epoch][block.parentView].proposals[block.parentIndex].isClosing {
+			break
+		}
+		view = block.parentView
+	}
+	return view
+}
+
+// isValidParent reports whether all views between parentView and view are nullified.
+func (m *model) isValidParent(s *state, epoch, parentView, view int8) bool {
+	for skipped := parentView + 1; skipped < view; skipped++ {
+		if !m.isCertified(epoch, s.views[epoch][skipped].nullify) {
+			return false
+		}
+	}
+	return true
+}
+
 // hasEnded reports whether the view has a notarization or a nullification.
 func (m *model) hasEnded(s *state, epoch, view int8) bool {
 	return m.isCertified(epoch, s.views[epoch][view].nullify) || m.findNotarized(s, epoch, view) != noProposal
@@ -177,6 +219,13 @@ func (m *model) getActiveSet(s *state, epoch int8) (set validatorSet) {
 		}
 	}
 	return set
+}
+
+func describeLowFence(s *state) string {
+	if s.hasLowFence {
+		return "a fence below a vote of an earlier process"
+	}
+	return ""
 }
 
 // findViolation describes the first violation of safety, or returns an empty string.
