@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"errors"
+	"strconv"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/payout"
@@ -14,8 +18,29 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "",
 		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
 	flags.StringVar(&options.Encoding, "encoding", "",
-		"the `name` of a CSV file's encoding, such as windows-1252, where its text is ambiguous")
+		"the `name` of a CSV file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.StringVar(&options.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
+	addColumnFlag := func(name string, selection *string, usage string) {
+		flags.Func(name, "the `heading` or the letter of the column "+usage, func(value string) error {
+			if *selection = strings.TrimSpace(value); *selection == "" {
+				return errors.New("expected a heading or a column's letter")
+			}
+			return nil
+		})
+	}
+	addColumnFlag("recipient-column", &options.RecipientColumn, "with the addresses to pay")
+	addColumnFlag("amount-column", &options.AmountColumn, "with the amounts to pay")
+	addColumnFlag("reference-column", &options.ReferenceColumn, `with the references, or "none"`)
+	flags.Func("expected-total", "refuse the file unless its rows add up to this `amount`, in the unit of its amounts and without fees",
+		func(value string) error {
+			options.ExpectedTotal = &value
+			return nil
+		})
+	flags.Func("expected-rows", "refuse the file unless it has this `number` of payments", func(value string) error {
+		rowCount, err := strconv.Atoi(value)
+		options.ExpectedRowCount = &rowCount
+		return err
+	})
 }
 
 // printOmissions tells a person what the file contains besides its payments.
@@ -26,6 +51,9 @@ func printOmissions(command *cobra.Command, omissions payout.Omissions) {
 	if len(omissions.IgnoredColumns) > 0 {
 		command.PrintErrf("Ignored columns: %s.\n", formatList("%.40q", omissions.IgnoredColumns))
 	}
+	if len(omissions.IgnoredSheets) > 0 {
+		command.PrintErrf("Ignored sheets: %s.\n", formatList("%.40q", omissions.IgnoredSheets))
+	}
 	printLines := func(description string, lines []int) {
 		if len(lines) > 0 {
 			command.PrintErrf("Lines %s: %s.\n", description, formatList("%d", lines))
@@ -33,5 +61,6 @@ func printOmissions(command *cobra.Command, omissions payout.Omissions) {
 	}
 	printLines("that are skipped because their amount is 0", omissions.ZeroLines)
 	printLines("that are skipped because they have neither an address nor an amount", omissions.NoteLines)
+	printLines("whose amount is rounded as the workbook displays it", omissions.RoundedLines)
 	printLines("with a total, which adds up", omissions.TotalLines)
 }

@@ -54,17 +54,24 @@ type File struct {
 // Omissions lists what a file contains besides its payments, so that nothing is dropped silently.
 type Omissions struct {
 	IgnoredColumns []string `json:"ignored_columns,omitzero"`
-	ZeroLines      []int    `json:"zero_lines,omitzero"`  // Rows with the amount 0.
-	TotalLines     []int    `json:"total_lines,omitzero"` // Rows with a total that adds up.
-	NoteLines      []int    `json:"note_lines,omitzero"`  // Rows with neither an address nor an amount.
+	IgnoredSheets  []string `json:"ignored_sheets,omitzero"`
+	RoundedLines   []int    `json:"rounded_lines,omitzero"` // Rows whose cell has more decimals than it displays.
+	ZeroLines      []int    `json:"zero_lines,omitzero"`    // Rows with the amount 0.
+	TotalLines     []int    `json:"total_lines,omitzero"`   // Rows with a total that adds up.
+	NoteLines      []int    `json:"note_lines,omitzero"`    // Rows with neither an address nor an amount.
 }
 
 // FileOptions describe how a file is written, and the network that it is for.
 type FileOptions struct {
 	spreadsheet.Options
 	spreadsheet.AmountFormat
-	Currency   protocol.Currency
-	ShardCount int
+	// Each column is a spreadsheet.Column.Selection.
+	RecipientColumn, AmountColumn, ReferenceColumn string
+	// ExpectedTotal and ExpectedRowCount, if not nil, are control sums of the payments. The total is written as the amounts are.
+	ExpectedTotal    *string
+	ExpectedRowCount *int
+	Currency         protocol.Currency
+	ShardCount       int
 }
 
 // totalRow is a row that states a total, with the sums that it can refer to.
@@ -105,11 +112,11 @@ func ReadFile(path string, options FileOptions) (*File, error) {
 }
 
 func (r *fileReader) readTable(input *os.File, options FileOptions) error {
-	table, err := spreadsheet.Open(input, listColumns(options.Currency.Code), options.Options)
+	table, err := spreadsheet.Open(input, listColumns(options), options.Options)
 	if err != nil {
 		return err
 	}
-	r.IgnoredColumns = table.ListIgnoredHeadings()
+	r.IgnoredColumns, r.IgnoredSheets = table.ListIgnoredHeadings(), table.IgnoredSheetNames
 	if r.amounts, err = spreadsheet.NewAmountColumn(table, columnAmount, options.AmountFormat, options.Currency); err != nil {
 		return err
 	}
@@ -119,7 +126,30 @@ func (r *fileReader) readTable(input *os.File, options FileOptions) error {
 	if len(r.Rows) == 0 {
 		return errors.New("no row has both a recipient and an amount above 0")
 	}
-	return r.checkTotals(options.Currency)
+	r.RoundedLines = slices.DeleteFunc(r.amounts.RoundedLines, func(line int) bool { return slices.Contains(r.TotalLines, line) })
+	return errors.Join(r.checkTotals(options.Currency), r.checkExpectedTotal(options), r.checkExpectedRowCount(options.ExpectedRowCount))
+}
+
+func (f *File) checkExpectedTotal(options FileOptions) error {
+	if options.ExpectedTotal == nil {
+		return nil
+	}
+	expectedTotal, err := options.ParseAmount(*options.ExpectedTotal)
+	if err != nil {
+		return fmt.Errorf("--expected-total: %w", err)
+	}
+	if expectedTotal != f.Total {
+		return fmt.Errorf("--expected-total is %s, but the rows add up to %s",
+			options.Currency.FormatAmount(expectedTotal), options.Currency.FormatAmount(f.Total))
+	}
+	return nil
+}
+
+func (f *File) checkExpectedRowCount(expectedRowCount *int) error {
+	if expectedRowCount != nil && *expectedRowCount != len(f.Rows) {
+		return fmt.Errorf("--expected-rows is %d, but the number of rows with an amount above 0 is %d", *expectedRowCount, len(f.Rows))
+	}
+	return nil
 }
 
 func (r *fileReader) readRow(source spreadsheet.Row) error {
@@ -139,6 +169,8 @@ func (r *fileReader) readRow(source spreadsheet.Row) error {
 	case row.Amount == 0:
 		r.ZeroLines = append(r.ZeroLines, row.Line)
 		return nil
+	case len(r.Rows) > 1 && row.Amount == r.Total && source.HasCell(totalLabelPattern.MatchString):
+		return errors.New("the row is labelled as a total and equals the rows above it; remove its recipient or its label")
 	case shardErr != nil:
 		return fmt.Errorf("recipient is on %w", shardErr)
 	case len(row.Reference) > protocol.MaxReferenceBytes:
@@ -164,7 +196,7 @@ func (r *fileReader) readAmount(source spreadsheet.Row) (uint64, error) {
 func (r *fileReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr error) error {
 	recipientText, amountText := source.Cells[columnRecipient], source.Cells[columnAmount]
 	isOtherText := func(cell string) bool {
-		return cell != "" && cell != amountText && cell != source.Cells[columnCurrency]
+		return cell != "" && cell[0] != '=' && cell != amountText && cell != source.Cells[columnCurrency]
 	}
 	switch {
 	case source.HasCell(resemblesAddress) && !resemblesAddress(recipientText):
@@ -192,7 +224,10 @@ func (r *fileReader) readTotal(source spreadsheet.Row) (err error) {
 	if !source.HasCell(totalLabelPattern.MatchString) {
 		total.sectionSum = total.sumAbove // A section can have a single row.
 	}
-	total.amount, err = r.readAmount(source)
+	if total.amount, err = r.readAmount(source); errors.Is(err, spreadsheet.ErrUncalculated) {
+		r.NoteLines = append(r.NoteLines, source.Line) // A library wrote the formula, and there is no sum to compare.
+		return nil
+	}
 	r.totalRows, r.TotalLines = append(r.totalRows, total), append(r.TotalLines, total.line)
 	return err
 }
@@ -201,8 +236,12 @@ func (r *fileReader) readTotal(source spreadsheet.Row) (err error) {
 func (r *fileReader) checkTotals(currency protocol.Currency) error {
 	for _, total := range r.totalRows {
 		if !slices.Contains([]uint64{r.Total, total.sumAbove, total.sectionSum}, total.amount) {
-			return fmt.Errorf("line %d has no recipient, and is not a correct total: it has %s, and the rows add up to %s", total.line,
-				currency.FormatAmount(total.amount), currency.FormatAmount(cmp.Or(total.sectionSum, total.sumAbove, r.Total)))
+			advice := ""
+			if len(r.RoundedLines) > 0 {
+				advice = fmt.Sprintf("; line %d stores more decimals than it displays, so round the amounts with ROUND", r.RoundedLines[0])
+			}
+			return fmt.Errorf("line %d has no recipient, and is not a correct total: it has %s, and the rows add up to %s%s", total.line,
+				currency.FormatAmount(total.amount), currency.FormatAmount(cmp.Or(total.sectionSum, total.sumAbove, r.Total)), advice)
 		}
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"github.com/xuri/excelize/v2"
 
 	"github.com/nalora/nalora/internal/payout"
 	"github.com/nalora/nalora/internal/spreadsheet"
@@ -23,10 +22,17 @@ var (
 	noCurrency = payout.FileOptions{AmountFormat: spreadsheet.AmountFormat{Decimals: 2}, ShardCount: 2}
 )
 
+// otherAddress is the address for which ^ stands in a test's file.
+var otherAddress = protocol.NewAddress(1, protocol.PublicKey{7})
+
+func expandAddresses(text string) string {
+	return strings.NewReplacer("@", recipient.String(), "^", otherAddress.String()).Replace(text)
+}
+
 // readText reads a file in which each @ stands for recipient.
 func readText(t testing.TB, text string, options payout.FileOptions) (*payout.File, error) {
 	path := filepath.Join(t.TempDir(), "payout.csv")
-	require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", recipient.String())), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(expandAddresses(text)), 0o600))
 	return payout.ReadFile(path, options)
 }
 
@@ -47,14 +53,20 @@ func TestReadFileAcceptsOrdinaryFiles(t *testing.T) {
 		options        payout.FileOptions
 		text, expected string
 	}{
-		"unit in the heading":         {majorUnits, "Recipient,Amount (EUR)\n@,10.00\n", "1000"},
-		"heading of two lines":        {majorUnits, "Recipient,\"Net amount\nin €\"\n@,10\n", "1000"},
-		"minor unit in the heading":   {minorUnits, "Recipient,Amount (cents)\n@,10\n", "10"},
-		"wallet address":              {majorUnits, "Name,Wallet address,Amount\nAnna,@,10.00\n", "1000"},
-		"names in the payee column":   {majorUnits, "Payee,Address,Amount\nAnna,@,10.00\n", "1000"},
-		"dates in the to column":      {majorUnits, "Recipient,From,To,Amount\n@,2027-05-01,2027-05-31,10\n", "1000"},
-		"payer's address":             {majorUnits, "Payer,@\nFrom account,To account,Tax amount,Amount\n@x,@,1.90,10\n", "1000"},
-		"payer's account":             {minorUnits, "Account,Recipient,Amount\n" + payerAddress.String() + ",@,10\n", "10"},
+		"unit in the heading":       {majorUnits, "Recipient,Amount (EUR)\n@,10.00\n", "1000"},
+		"heading of two lines":      {majorUnits, "Recipient,\"Net amount\nin €\"\n@,10\n", "1000"},
+		"minor unit in the heading": {minorUnits, "Recipient,Amount (cents)\n@,10\n", "10"},
+		"wallet address":            {majorUnits, "Name,Wallet address,Amount\nAnna,@,10.00\n", "1000"},
+		"names in the payee column": {majorUnits, "Payee,Address,Amount\nAnna,@,10.00\n", "1000"},
+		"dates in the to column":    {majorUnits, "Recipient,From,To,Amount\n@,2027-05-01,2027-05-31,10\n", "1000"},
+		"payer's address":           {majorUnits, "Payer,@\nFrom account,To account,Tax amount,Amount\n@x,@,1.90,10\n", "1000"},
+		"payer's account":           {minorUnits, "Debtor account,Recipient,Amount\n^,@,10\n", "10"},
+		"equal columns":             {minorUnits, "Recipient,Payee,Amount,Net amount\n@,@,1,1\nTotal,,1,\n", "1"},
+		"empty second column":       {minorUnits, "Recipient,Amount,Net amount,Ref,Memo\n@,1,,a,\n", "1 a"},
+		"terms of the amount": {
+			minorUnits, "Payroll No.;Recipient;Total hours;Pay rate;Gross pay;Tax;Net amount;Due;Pay date\n" +
+				"7;@;2;5;10;3;7;2027-05-31;31.5.27\n", "7",
+		},
 		"payment ref":                 {majorUnits, "Recipient,Amount,Payment Ref\n@,10,Invoice 7\n", "1000 Invoice 7"},
 		"reference number":            {majorUnits, "Recipient,Amount,Reference No.\n@,10,Invoice 7\n", "1000 Invoice 7"},
 		"German":                      {majorUnits, "Empfänger;Betrag\n@;2.450,50\u00a0€\n@;3,- EUR\n", "245050; 300"},
@@ -121,21 +133,95 @@ func TestReadFileRefusesAmbiguousFiles(t *testing.T) {
 		"other decimals":              {threeDecimals, "Recipient,Amount\n@,1\n", "the network's currency EUR has 2"},
 		"scaled heading":              {majorUnits, "Recipient,Amount (k)\n@,1\n", `no amount column among ["Recipient" "Amount (k)"]`},
 		"scaled amount":               {noCurrency, "Recipient,Amount\n@,5K\n", "expected a number"},
-		"two address columns":         {minorUnits, "Recipient,Payee,Amount\n@,@,1\n", "two recipient columns"},
-		"wrong total":                 {majorUnits, "Recipient,Amount\n@,10\nTotal,30\n", "30.00 EUR, and the rows add up to 10.00 EUR"},
-		"missing recipient":           {minorUnits, "Name,Recipient,Amount\nAnna,@,1\nLi,@,2\nOmar,,3\n", "line 4: the recipient is empty"},
-		"second recipient missing":    {minorUnits, "Recipient,Amount\n@,1\n,1\n", "line 3: the recipient is empty"},
-		"missing amount":              {minorUnits, "Recipient,Amount\n@,\n", "the cell is empty"},
-		"name as the recipient":       {minorUnits, "Recipient,Amount\nAnna,1\n", "expected an address that starts with nal1"},
-		"only zeros":                  {minorUnits, "Recipient,Amount\n@,0\n", "no row has both"},
-		"undeclared encoding":         {minorUnits, "Recipient,Amount,Ref\n@,1,p\xe8re\n", "pass its --encoding"},
-		"binary workbook":             {minorUnits, "\xd0\xcf\x11\xe0\xa1\xb1", "an .xls or password-protected workbook"},
-		"truncated workbook":          {minorUnits, "PK\x03\x04", "not a readable .xlsx workbook"},
+		"two address columns":         {minorUnits, "Address,Beneficiary account,Amount\n^,@,1\n", "as --recipient-column"},
+		"account and recipient":       {minorUnits, "Account,Recipient,Amount\n^,@,10\n", "two recipient columns"},
+		"address in a late row": {
+			minorUnits, "Recipient,Amount,New\n" + strings.Repeat("@,1,\n", 99) + "@,1,^\n", `A ("Recipient") and C ("New")`,
+		},
+		"tables side by side": {minorUnits, "Recipient;Amount;;Name;Wallet;EUR\n@;1;;Li;^;2\n", "two recipient columns"},
+		"amount and net amount": {
+			minorUnits, "Recipient;Amount;Tax;Net amount\n@;30;8;22\n", `B ("Amount") and D ("Net amount"), which differ on line 2`,
+		},
+		"amount and net pay": {
+			minorUnits, "Recipient;Amount;Net pay\n@;30;30\n@;30;22\n", "differ on line 3; pass the heading or the letter",
+		},
+		"amount and amount paid":  {minorUnits, "Recipient;Amount;Amount paid\n@;30;8\n", "as --amount-column"},
+		"amount due in some rows": {minorUnits, "Recipient;Amount;Due this month\n@;30;\n@;5;5\n", "differ on line 2"},
+		"duplicate heading":       {minorUnits, "Recipient;Amount;Amount\n@;1;2\n", "two amount columns"},
+		"two references":          {minorUnits, "Recipient,Amount,Reference,Payment Ref\n@,1,,b\n", "as --reference-column"},
+		"two currency columns":    {minorUnits, "Recipient,Amount,Currency,Ccy\n@,1,EUR,USD\n", "two currency columns"},
+		"unknown headings":        {minorUnits, "Who,Salary\n@,1\n", "pass its headings as --recipient-column and --amount-column"},
+		"table above the header":  {minorUnits, "Name,Who,Salary\nLi,@,1\nRecipient,Amount\n@,2\n", "line 2 is a row"},
+		"total with a recipient": {
+			minorUnits, "Name,Recipient,Amount\nAnna,@,1\nLi,@,2\nTotal,@,3\n", "line 4: the row is labelled as a total",
+		},
+		"wrong total":              {majorUnits, "Recipient,Amount\n@,10\nTotal,30\n", "30.00 EUR, and the rows add up to 10.00 EUR"},
+		"missing recipient":        {minorUnits, "Name,Recipient,Amount\nAnna,@,1\nLi,@,2\nOmar,,3\n", "line 4: the recipient is empty"},
+		"second recipient missing": {minorUnits, "Recipient,Amount\n@,1\n,1\n", "line 3: the recipient is empty"},
+		"missing amount":           {minorUnits, "Recipient,Amount\n@,\n", "the cell is empty"},
+		"name as the recipient":    {minorUnits, "Recipient,Amount\nAnna,1\n", "expected an address that starts with nal1"},
+		"only zeros":               {minorUnits, "Recipient,Amount\n@,0\n", "no row has both"},
+		"undeclared encoding":      {minorUnits, "Recipient,Amount,Ref\n@,1,p\xe8re\n", "pass its --encoding"},
+		"binary workbook":          {minorUnits, "\xd0\xcf\x11\xe0\xa1\xb1", "an .xls or password-protected workbook"},
+		"truncated workbook":       {minorUnits, "PK\x03\x04", "not a readable .xlsx workbook"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := readText(t, test.text, test.options)
 			require.ErrorContains(t, err, test.expected)
 		})
+	}
+}
+
+func TestReadFileReadsSelectedColumns(t *testing.T) {
+	const text = "Address;Beneficiary account;Amount;Amount;Net  pay;Salary (USD);Ref;Invoice\n^;@;30;31;22;40;a;b\n"
+	for _, test := range []struct{ text, recipient, amount, reference, expected, expectedError string }{
+		{text, "beneficiary account", "net pay", "", "2200 a", ""},
+		{text, "B", "D", "Invoice", "3100 b", ""},
+		{text, "B", "C", "none", "3000", ""},
+		{"Title\nWho,Salary\n@,1\n", "A", "B", "", "100", ""},
+		{text, "B", "Amount", "", "", `two amount columns, C ("Amount") and D ("Amount")`},
+		{text, "B", "Net", "", "", `--amount-column is "Net", expected a column's letter or one of ["Address"`},
+		{text, "B", "C", "Memo", "", `--reference-column is "Memo"`},
+		{text, "B", "none", "", "", `--amount-column is "none"`},
+		{text, "B", "C", "C", "", "is both the amount and the reference column"},
+		{text, "B", "Salary (USD)", "", "", "the network's is EUR"},
+		{"@,1\n@,2\n", "A", "B", "", "", "no header"},
+		{"Anna,1\n@,2\n", "A", "B", "", "", `--amount-column is "B"`},
+	} {
+		options := majorUnits
+		options.RecipientColumn, options.AmountColumn, options.ReferenceColumn = test.recipient, test.amount, test.reference
+		file, err := readText(t, test.text, options)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, test.expected, formatRows(t, file))
+	}
+}
+
+func TestReadFileChecksControlSums(t *testing.T) {
+	for _, test := range []struct {
+		options       payout.FileOptions
+		total         string
+		rowCount      int
+		expectedError string
+	}{
+		{majorUnits, "1,250.00", 2, ""},
+		{minorUnits, "1250", 2, ""},
+		{minorUnits, "1250.00", 2, "for major units pass --decimals"},
+		{majorUnits, "1250.01", 2, "--expected-total is 1250.01 EUR, but the rows add up to 1250.00 EUR"},
+		{majorUnits, "", 2, "--expected-total: invalid amount"},
+		{majorUnits, "1250", 3, "--expected-rows is 3, but the number of rows with an amount above 0 is 2"},
+		{majorUnits, "1250", 0, "--expected-rows is 0"},
+	} {
+		test.options.ExpectedTotal, test.options.ExpectedRowCount = &test.total, &test.rowCount
+		_, err := readText(t, "Recipient,Amount\n@,1200\n@,0\n@,50\n", test.options)
+		if test.expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, test.expectedError)
+		}
 	}
 }
 
@@ -149,73 +235,6 @@ func TestReadFileNamesEveryInvalidLine(t *testing.T) {
 		"line 6: recipient is on unknown shard 2", "line 7: the amounts add up", `line 8: invalid address "Anna"`,
 	} {
 		require.ErrorContains(t, err, expected)
-	}
-}
-
-// payroll.xlsx is a workbook that LibreOffice saved, with a title, formulas, number formats and a total.
-func TestReadFileReadsWorkbook(t *testing.T) {
-	file, err := payout.ReadFile("testdata/payroll.xlsx", majorUnits)
-	require.NoError(t, err)
-	require.Equal(t, "245050 Gehalt März; 30 00042; 123400 2027-05-31", formatRows(t, file))
-	require.Equal(t, []int{7}, file.TotalLines)
-}
-
-func TestReadFileRefusesAmbiguousWorkbooks(t *testing.T) {
-	const sheet = "Sheet1"
-	setAmount := func(value float64, numberFormat string) func(*excelize.File) error {
-		return func(workbook *excelize.File) error {
-			style, err := workbook.NewStyle(&excelize.Style{CustomNumFmt: &numberFormat})
-			require.NoError(t, err)
-			require.NoError(t, workbook.SetCellValue(sheet, "B2", value))
-			return workbook.SetCellStyle(sheet, "B2", "B2", style)
-		}
-	}
-	for _, test := range []struct {
-		editWorkbook func(*excelize.File) error
-		expected     string
-	}{
-		{setAmount(46519, "d-mmm"), "the cell's value is 46519"},
-		{setAmount(0.5, "0%"), "the cell's value is 0.5"},
-		{setAmount(100.0/3, "0.00"), "33.3333333333333 has more than 2 decimals"},
-		{setAmount(-5, "0.00;(0.00)"), "expected a positive number"},
-		{setAmount(5, `"$"0.00`), "the network's is EUR"},
-		{func(workbook *excelize.File) error { return workbook.SetCellStr(sheet, "B2", "1.230") }, "ambiguous"},
-		{func(workbook *excelize.File) error { return workbook.SetRowVisible(sheet, 2, false) }, "line 2: the row is hidden"},
-		{func(workbook *excelize.File) error {
-			index, err := workbook.NewSheet("June")
-			require.NoError(t, err)
-			return workbook.CopySheet(0, index)
-		}, "select one with --sheet"},
-	} {
-		workbook, path := excelize.NewFile(), filepath.Join(t.TempDir(), "payout.xlsx")
-		require.NoError(t, workbook.SetSheetRow(sheet, "A1", &[]any{"Recipient", "Amount"}))
-		require.NoError(t, workbook.SetSheetRow(sheet, "A2", &[]any{recipient.String(), 1}))
-		require.NoError(t, test.editWorkbook(workbook))
-		require.NoError(t, workbook.SaveAs(path))
-		options := majorUnits
-		_, err := payout.ReadFile(path, options)
-		require.ErrorContains(t, err, test.expected)
-		if options.SheetName = "june"; workbook.SheetCount > 1 {
-			_, err = payout.ReadFile(path, options)
-			require.NoError(t, err)
-		}
-	}
-}
-
-func TestDamagedWorkbookIsNeverMisread(t *testing.T) {
-	const path = "testdata/payroll.xlsx"
-	original, err := payout.ReadFile(path, majorUnits)
-	require.NoError(t, err)
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	damagedPath := filepath.Join(t.TempDir(), "damaged.xlsx")
-	for offset := 0; offset < len(data); offset += 7 {
-		damaged := slices.Clone(data)
-		damaged[offset] ^= 1 << (offset % 8)
-		require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
-		if file, err := payout.ReadFile(damagedPath, majorUnits); err == nil {
-			require.Equal(t, original.Rows, file.Rows, "offset %d", offset)
-		}
 	}
 }
 

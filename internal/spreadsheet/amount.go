@@ -29,7 +29,11 @@ type AmountFormat struct {
 	Decimals int
 	// DecimalSeparator is "." or ",". If it is empty, an amount whose value depends on it is refused.
 	DecimalSeparator string
+
+	hasNoMinorUnit bool // The currency has 0 decimals, so 12.00 can only be 12.
 }
+
+func (f AmountFormat) isMajorUnit() bool { return f.Decimals > 0 || f.hasNoMinorUnit }
 
 // numberPatterns match a number for each decimal separator. The submatches are the whole and fractional parts.
 var numberPatterns = map[string]*regexp.Regexp{".": compileNumberPattern(`\.`, ","), ",": compileNumberPattern(",", `\.`)}
@@ -73,7 +77,7 @@ func (f AmountFormat) parseNumber(text string) (uint64, error) {
 	if err != nil {
 		return 0, f.explainInvalidNumber(text, err)
 	}
-	if f.Decimals == 0 && fraction != "" {
+	if !f.isMajorUnit() && fraction != "" {
 		return 0, errors.New("amounts are whole minor units; for major units pass --decimals")
 	}
 	fraction = strings.TrimRight(fraction, "0")

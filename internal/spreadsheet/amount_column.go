@@ -3,19 +3,18 @@ package spreadsheet
 import (
 	"errors"
 	"fmt"
-	"math"
+	"math/big"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/nalora/nalora/protocol"
 )
 
-// significantDigits is the precision to which spreadsheets round the binary numbers that they store.
-const significantDigits = 15
-
 // AmountColumn reads the amounts of one column of a Table, and checks that they are in one currency.
 type AmountColumn struct {
+	// RoundedLines has the lines whose amount is a workbook's displayed number, and not its more precise value.
+	RoundedLines []int
+
 	format      AmountFormat
 	columnIndex int
 	currency    currencyChecker
@@ -38,9 +37,10 @@ type rowShape struct {
 	hasSuccessorFraction bool
 }
 
-// NewAmountColumn returns the reader of the column at columnIndex, whose heading IsAmountHeading accepts. currency is zero
-// if the network has none.
+// NewAmountColumn returns the reader of the column at columnIndex, which has Column.IsAmount. currency is zero if the network
+// has none.
 func NewAmountColumn(table *Table, columnIndex int, format AmountFormat, currency protocol.Currency) (*AmountColumn, error) {
+	format.hasNoMinorUnit = currency.Code != "" && currency.Decimals == 0
 	column := &AmountColumn{
 		format: format, columnIndex: columnIndex, currency: currencyChecker{network: currency},
 		hasNumbers: map[rowShape]bool{},
@@ -66,7 +66,7 @@ func (c *AmountColumn) CheckCurrency(name string) error { return c.currency.chec
 func (c *AmountColumn) checkMajorUnit(name string) error {
 	network := c.currency.network
 	switch err := c.CheckCurrency(name); {
-	case err != nil || name == "" || c.format.Decimals > 0 || (network.Code != "" && network.Decimals == 0):
+	case err != nil || name == "" || c.format.isMajorUnit():
 		return err
 	case network.Code != "":
 		return fmt.Errorf("%s is a major unit; pass --decimals %d", name, network.Decimals)
@@ -75,20 +75,26 @@ func (c *AmountColumn) checkMajorUnit(name string) error {
 }
 
 // ReadAmount returns the amount of row in minor units, which can be 0. Call CheckSplitAmounts after the last row.
-func (c *AmountColumn) ReadAmount(row Row) (uint64, error) {
-	text, format := row.Cells[c.columnIndex], c.format
-	number, unit := c.currency.cutUnit(text)
-	err := c.checkMajorUnit(unit)
-	if value, isNumber := formatStoredNumber(getCell(row.record.values, row.table.fieldIndexes[c.columnIndex])); isNumber && err == nil {
-		err = checkDisplayedNumber(number, value)
-		// A text cell such as 1.234 looks like a stored number. With fewer than 3 decimals it is refused in any case.
-		if number = value; format.Decimals < 3 || format.DecimalSeparator != "" {
-			format.DecimalSeparator = "."
+func (c *AmountColumn) ReadAmount(row Row) (amount uint64, err error) {
+	text, sheet := row.Cells[c.columnIndex], row.table.source.sheet
+	if sheet != nil {
+		fieldIndex := row.table.fieldIndexes[c.columnIndex]
+		cell := row.record.getStoredCell(fieldIndex)
+		if cell.kind != kindNumber {
+			text, err = sheet.displayCell(cell, row.Line)
+		} else if err = sheet.checkCell(cell, row.Line); err == nil {
+			amount, err = c.readNumberCell(cell, row.Line)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("%w in cell %s: %w", protocol.ErrInvalidAmount, formatCellName(fieldIndex, row.Line), err)
+		}
+		if cell.kind == kindNumber {
+			return amount, nil
 		}
 	}
-	var amount uint64
-	if err == nil {
-		amount, err = format.parseNumber(number)
+	number, unit := c.currency.cutUnit(text)
+	if err = c.checkMajorUnit(unit); err == nil {
+		amount, err = c.format.parseNumber(number)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("%w %.40q: %w", protocol.ErrInvalidAmount, text, err)
@@ -97,30 +103,41 @@ func (c *AmountColumn) ReadAmount(row Row) (uint64, error) {
 	return amount, nil
 }
 
-// formatStoredNumber returns the decimal form of the value of a workbook's cell, unless that is text.
-func formatStoredNumber(value string) (text string, isNumber bool) {
-	number, err := strconv.ParseFloat(value, 64)
-	if err != nil || isDigits(value) {
-		return value, err == nil
+// readNumberCell returns the amount that cell displays. It fails if the cell's value is another amount.
+func (c *AmountColumn) readNumberCell(cell sheetCell, line int) (uint64, error) {
+	value, err := parseStoredNumber(cell.value)
+	plain := cell.style.plain
+	switch {
+	case err != nil || value == "0" || value == "-0": // Accounting formats display 0 as a dash.
+		return 0, err
+	case value[0] == '-':
+		return 0, fmt.Errorf("it is %s, expected a positive number", value)
+	case plain == nil || (plain.unit != "" && !c.currency.isUnit(plain.unit)):
+		return 0, fmt.Errorf("the cell's value is %s, but %s displays something else, such as a date, a percentage or thousands; "+
+			"give it a plain number or currency format", value, cell.style.describeFormat())
+	case plain.minDecimals > 0 && !c.format.isMajorUnit():
+		return 0, fmt.Errorf("%s displays %s with decimals, but amounts are whole minor units; for major units pass --decimals",
+			cell.style.describeFormat(), value)
 	}
-	// A spreadsheet stores the shortest digits or all 17, so 1.230 is text.
-	if len(value) <= significantDigits && strconv.FormatFloat(number, 'f', -1, 64) != value && !strings.Contains(value, "E") {
-		return "", false
+	if err := c.checkMajorUnit(plain.unit); err != nil {
+		return 0, err
 	}
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(number, 'e', significantDigits-1, 64), 64)
-	return strconv.FormatFloat(rounded, 'f', -1, 64), math.Abs(number) < 1e15 // Larger numbers have lost digits.
-}
-
-// checkDisplayedNumber fails if a number format displays value as something else, such as a date, a percentage or thousands.
-func checkDisplayedNumber(displayed, value string) error {
-	if value == "0" { // Accounting formats display a dash.
-		return nil
+	displayedDecimals := plain.maxDecimals
+	if plain.isGeneral {
+		displayedDecimals = max(generalDecimals, c.format.Decimals)
 	}
-	displayedNumber, err := strconv.ParseFloat(strings.NewReplacer(",", "", " ", "").Replace(displayed), 64)
-	if number, _ := strconv.ParseFloat(value, 64); number > 0 && (err != nil || math.Abs(displayedNumber-number) > 0.5) {
-		return fmt.Errorf("the cell's value is %s; give it a number or currency format", value)
+	if _, fraction, _ := strings.Cut(value, "."); len(fraction) > displayedDecimals && c.format.isMajorUnit() {
+		exact, _ := new(big.Rat).SetString(value) // parseStoredNumber returns a decimal number.
+		displayed := exact.FloatString(displayedDecimals)
+		if displayedDecimals < c.format.Decimals {
+			return 0, fmt.Errorf("the cell's value is %s, but it displays %s; display %d decimals, or round the value",
+				value, displayed, c.format.Decimals)
+		}
+		value, c.RoundedLines = displayed, append(c.RoundedLines, line)
 	}
-	return nil
+	format := c.format
+	format.DecimalSeparator = "."
+	return format.parseNumber(value)
 }
 
 // recordSuccessor notes whether number and the next cell of row could be one amount with an unquoted comma, such as 2,450.50.

@@ -29,8 +29,10 @@ func IsAmountHeading(heading, currencyCode string) bool {
 	return isAmount
 }
 
-// parseAmountHeading returns the currency that heading names, or minorUnit, or "".
+// parseAmountHeading returns the currency that heading names, or minorUnit, or "". It also finds the unit of a heading that
+// only a flag selects, such as "Salary (USD)".
 func parseAmountHeading(heading, currencyCode string) (unit string, isAmount bool) {
+	hasOtherWord := false
 	for _, word := range headingWordPattern.FindAllString(heading, -1) {
 		switch lower := strings.ToLower(word); {
 		case slices.Contains(amountWords, lower):
@@ -41,10 +43,10 @@ func parseAmountHeading(heading, currencyCode string) (unit string, isAmount boo
 		case unit == "" && isCurrencyName(word, currencyCode):
 			unit = word
 		default:
-			return "", false
+			hasOtherWord = true
 		}
 	}
-	return unit, isAmount
+	return unit, isAmount && !hasOtherWord
 }
 
 // isCurrencyName accepts codes, signs such as €, and the symbol of networkCode. Other symbols are not accepted, because
@@ -89,6 +91,11 @@ func (c *currencyChecker) checkName(name string) error {
 	return nil
 }
 
+// isUnit reports whether name is a currency, which need not be the network's.
+func (c *currencyChecker) isUnit(name string) bool {
+	return slices.Contains(c.acceptedNames, name) || isCurrencyName(name, c.network.Code)
+}
+
 // cutUnit separates text into a number and the currency before or after it, if there is one.
 func (c *currencyChecker) cutUnit(text string) (number, unit string) {
 	isUnitCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.Is(unicode.Sc, character) }
@@ -97,7 +104,7 @@ func (c *currencyChecker) cutUnit(text string) (number, unit string) {
 		number = strings.TrimRightFunc(text, isUnitCharacter)
 		unit = text[len(number):]
 	}
-	if unit == "" || (!slices.Contains(c.acceptedNames, unit) && !isCurrencyName(unit, c.network.Code)) {
+	if unit == "" || !c.isUnit(unit) {
 		return text, ""
 	}
 	return trimCell(number), unit

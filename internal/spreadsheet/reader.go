@@ -29,23 +29,39 @@ var ErrTooManyRows = errors.New("too many rows")
 
 // Options describe what a file does not state itself.
 type Options struct {
-	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. See decodeText.
-	SheetName string // The sheet of a workbook. The default is the only visible sheet with the required columns.
+	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. The default is UTF-8.
+	SheetName string // The sheet of a workbook. The default is the only visible sheet with a table.
 }
 
 // record is one CSV record, or one row of a sheet.
 type record struct {
-	line   int      // From 1.
-	cells  []string // As a spreadsheet displays them.
-	values []string // In a workbook: the cells without their number formats.
-	text   []byte   // In comma-separated text: the record as it is written.
+	line   int         // From 1.
+	cells  []string    // In a workbook: without their number formats.
+	stored []sheetCell // In a workbook: one for each of cells.
+	text   []byte      // In comma-separated text: the record as it is written.
 	err    error
+}
+
+// getStoredCell returns the workbook's cell at index, which is empty if index is out of range.
+func (r record) getStoredCell(index int) sheetCell {
+	if index < 0 || index >= len(r.stored) {
+		return sheetCell{}
+	}
+	return r.stored[index]
+}
+
+// hasNumber reports whether the cell at index may display a number, as a date does not.
+func (r record) hasNumber(index int) bool {
+	if cell := r.getStoredCell(index); cell.kind == kindNumber {
+		return !cell.style.isDate
+	}
+	return numberLikePattern.MatchString(getCell(r.cells, index))
 }
 
 // source is a sheet of a workbook, or a CSV file under one delimiter.
 type source struct {
-	sheetName string
-	sample    []record // The first sampleLineCount lines.
+	sheet  *sheet   // Nil for a CSV file.
+	sample []record // The first sampleLineCount lines.
 	// readRecords yields the records that follow header. Each is valid until the next.
 	readRecords func(header record) iter.Seq[record]
 }
@@ -68,9 +84,10 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 		}
 	}
 	var sources []source
+	var sheetNames []string
 	switch {
 	case bytes.HasPrefix(data, []byte(workbookSignature)):
-		sources, err = openSheets(data, options.SheetName)
+		sources, sheetNames, err = openSheets(data, options.SheetName)
 	case options.SheetName != "":
 		err = errors.New("--sheet requires an .xlsx workbook, but the file is text")
 	default:
@@ -79,7 +96,12 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return findTable(sources, columns)
+	table, err := findTable(sources, columns)
+	if err != nil {
+		return nil, err
+	}
+	table.IgnoredSheetNames = slices.DeleteFunc(sheetNames, func(name string) bool { return name == table.source.sheet.name })
+	return table, nil
 }
 
 // Read is Open with the default options, followed by VisitRows.
@@ -99,7 +121,7 @@ func ReadFirstLine(input io.Reader) (string, error) {
 		return strings.TrimPrefix(string(data), ByteOrderMark), err
 	}
 	remainder, err := io.ReadAll(io.LimitReader(input, MaxFileBytes))
-	if sheets, _ := openSheets(append(data, remainder...), ""); len(sheets) == 1 && len(sheets[0].sample) > 0 {
+	if sheets, _, _ := openSheets(append(data, remainder...), ""); len(sheets) == 1 && len(sheets[0].sample) > 0 {
 		return strings.Join(sheets[0].sample[0].cells, ","), err
 	}
 	return "", err
@@ -120,6 +142,9 @@ func (t *Table) VisitRows(visitRow func(Row) error) error {
 			err = t.selectCells(row.record, row.Cells)
 		}
 		if err == nil {
+			if err := t.compareRivals(row.record); err != nil {
+				return err // The other failures may come from reading the wrong column.
+			}
 			err = visitRow(row)
 		}
 		if err != nil {

@@ -51,13 +51,14 @@ func TestReadAcceptsSpreadsheetExports(t *testing.T) {
 
 func TestReadNamesInvalidLines(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                              "the file is empty",
-		"recipient,amount\n,\n":         "no rows follow the header",
-		"a,1\n":                         "no header with the columns recipient and amount",
-		"recipient,payee,amount\n":      "two recipient columns",
-		"recipient,amount,\na,1,234\n":  "line 2: the row has more cells",
-		"title\nrecipient,amount\na,\"": "line 3: a quotation mark",
-		"recipient,amount\n\xe8,1":      "line 2: cell \"\ufffd\" is not UTF-8",
+		"":                                "the file is empty",
+		"recipient,amount\n,\n":           "no rows follow the header",
+		"a,1\n":                           "no header with the columns recipient and amount",
+		"recipient,payee,amount\na,b,1\n": "two recipient columns",
+		"recipient,amount,\na,1,234\n":    "line 2: the row has more cells",
+		"title\nrecipient,amount\na,\"":   "line 3: a quotation mark",
+		"recipient,amount\nM\xe4rz,1\n":   "pass its --encoding",
+		"recipient,amount\n\xe8,1":        "line 2: cell \"\ufffd\" is not UTF-8",
 		"recipient,amount\ninvalid,1\na,1\ninvalid,1":            "line 2: invalid recipient\nline 4: invalid recipient",
 		"recipient,amount\n" + strings.Repeat("invalid,1\n", 99): "line 21: invalid recipient\nstopped after 20",
 	} {

@@ -18,11 +18,15 @@ var errRowsInCell = errors.New(`a quoted cell continues over the following rows;
 
 // Table is the rows below a header.
 type Table struct {
-	source          source
-	header          record
-	fieldIndexes    []int             // By Column; -1 if absent.
-	namedFieldCount int               // Up to the last named column.
-	isValue         func(string) bool // Recognizes a cell of a row.
+	IgnoredSheetNames []string // The other sheets of a workbook.
+
+	source       source
+	columns      []Column
+	rivals       []rival
+	header       record
+	fieldIndexes []int             // By Column; -1 if absent.
+	fieldCount   int               // Up to the last named column, or in a sheet up to the last column.
+	isValue      func(string) bool // Recognizes a cell of a row.
 
 	// In comma-separated text: the first lines with more fields than the header, and with at most as many.
 	longLine, regularLine int
@@ -66,7 +70,7 @@ func (t *Table) GetHeading(columnIndex int) string {
 
 // ListIgnoredHeadings describes the columns of the file that no Column matches.
 func (t *Table) ListIgnoredHeadings() (headings []string) {
-	for index := range t.namedFieldCount {
+	for index := range t.fieldCount {
 		if !slices.Contains(t.fieldIndexes, index) {
 			headings = append(headings, cmp.Or(getCell(t.header.cells, index), fmt.Sprint("column ", index+1)))
 		}
@@ -78,8 +82,8 @@ func (t *Table) selectCells(from record, cells []string) error {
 	if slices.ContainsFunc(from.cells, t.containsRows) {
 		return errRowsInCell
 	}
-	if len(from.cells) > t.namedFieldCount && slices.ContainsFunc(from.cells[t.namedFieldCount:], isFilled) {
-		return fmt.Errorf("the row has more cells than the header's %d; name every column, and %s", t.namedFieldCount, quoteAdvice)
+	if len(from.cells) > t.fieldCount && slices.ContainsFunc(from.cells[t.fieldCount:], isFilled) {
+		return fmt.Errorf("the row has more cells than the header's %d; name every column, and %s", t.fieldCount, quoteAdvice)
 	}
 	if from.text != nil && len(from.cells) > len(t.header.cells) {
 		t.longLine = cmp.Or(t.longLine, from.line)
@@ -88,6 +92,14 @@ func (t *Table) selectCells(from record, cells []string) error {
 	}
 	for index, fieldIndex := range t.fieldIndexes {
 		cells[index] = getCell(from.cells, fieldIndex)
+		if column := t.columns[index]; t.source.sheet != nil && !column.IsAmount {
+			text, err := t.source.sheet.displayCell(from.getStoredCell(fieldIndex), from.line)
+			// An optional cell of a total or a note is not used.
+			if err != nil && (column.IsRequired || slices.ContainsFunc(from.cells, t.isValue)) {
+				return fmt.Errorf("cell %s: %w", formatCellName(fieldIndex, from.line), err)
+			}
+			cells[index] = text
+		}
 		if strings.ContainsRune(cells[index], utf8.RuneError) {
 			return fmt.Errorf("cell %.80q is not UTF-8; save the file as CSV UTF-8, or pass its --encoding, such as windows-1252",
 				cells[index])
@@ -98,7 +110,7 @@ func (t *Table) selectCells(from record, cells []string) error {
 
 // containsRows reports whether cell spans lines and holds a delimited value, as the text between two ditto marks does.
 func (t *Table) containsRows(cell string) bool {
-	if t.source.sheetName != "" || !strings.Contains(cell, "\n") || !strings.ContainsAny(cell, delimiters) {
+	if t.source.sheet != nil || !strings.Contains(cell, "\n") || !strings.ContainsAny(cell, delimiters) {
 		return false
 	}
 	isSeparator := func(character rune) bool { return strings.ContainsRune(delimiters+"\n", character) }
