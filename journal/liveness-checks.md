@@ -55,3 +55,15 @@ machines, [16 of 30 behaviors](../docs/operate/fleet.md#byzantine-nodes) broke t
 the busiest validator used 0.46 cores, and the shard made 4.1 blocks per second; under `withhold_certificates`, 2.5. The likely cause is that each block of the one honest leader follows eight nullified
 views, and that the block limit does not grow to match.
 The simulator cannot show it, because work takes no virtual time there. One run with `"all"` would have hidden it too: after the first turns the faulty leaders are already demoted.
+
+## The work ahead of each wait
+
+The reference queue above counted a wait from when the queue was next *empty*. At any load above 25,000 per second it never is, so a transfer that was censored for 30 s passed
+while the shard settled everything else in 130 ms.
+
+| Allowance for a wait | Result |
+| --- | --- |
+| Until the reference queue is empty | Passes the censored transfer at 25,641 per second. |
+| Until the reference queue has served this transfer | Catches it. But a shard that sustains 80,000 per second has no queue, while the reference gains 2.2 s of allowance per second. |
+| 40 µs for each transfer that was really unsettled at its arrival | Catches both, but a shard that is too slow for 20,000 per second earns an allowance by its own backlog. |
+| **The smaller of the last two** | Never above the old allowance. `TestLivenessBoundsEachWaitByTheWorkAheadOfIt` has a case against each of the others. |

@@ -18,8 +18,6 @@ const (
 	// failoverTimeout is the longest that the SDK leaves a transfer with a faulty gateway. A history does not say which
 	// gateway a transfer went to, and the promise covers only the wait at an honest one.
 	failoverTimeout = 6 * time.Second
-	// peakTransfersPerSecond is the peak load of the whole network. No promise covers a shard that is offered more.
-	peakTransfersPerSecond = 25_000
 )
 
 // checkLiveness requires certificates, and a result for each valid transfer, within the bound while a shard is online.
@@ -33,9 +31,9 @@ func checkLiveness(h *history.History, verdict *Verdict) {
 			verdict.addViolation("row %d, scheduled at %s, has no result after the drain", index, formatMicros(h.Rows[index].OffsetMicros))
 		}
 	}
-	backlogs := listBacklogs(h)
+	queues := buildQueues(h)
 	for wait := range listWaits(h) {
-		wait.BeginMicros = findBacklogEnd(backlogs[wait.shard], wait.BeginMicros)
+		wait.bound += queues[wait.shard].computeDelay(wait.BeginMicros)
 		if verdict.fails(wait.ComputeLength() <= wait.bound.Microseconds()) {
 			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d was online; the bound is %s",
 				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard, wait.bound)
@@ -168,30 +166,4 @@ func listRouteOutages(h *history.History, path route) []history.Interval {
 	}
 	slices.SortFunc(outages, func(a, b history.Interval) int { return cmp.Compare(a.BeginMicros, b.BeginMicros) })
 	return outages
-}
-
-// listBacklogs returns, by shard, the intervals in which more had been offered to it than the peak load. A stall ends
-// with one, because everything that has waited arrives at once.
-func listBacklogs(h *history.History) [][]history.Interval {
-	const microsPerTransfer = 1_000_000 / peakTransfersPerSecond
-	arrivals, backlogs := make([][]int64, len(h.Shards)), make([][]history.Interval, len(h.Shards))
-	for wait := range listWaits(h) {
-		arrivals[wait.shard] = append(arrivals[wait.shard], wait.BeginMicros)
-	}
-	for shard, times := range arrivals {
-		slices.Sort(times)
-		for _, micros := range times {
-			if count := len(backlogs[shard]); count > 0 && micros < backlogs[shard][count-1].EndMicros {
-				backlogs[shard][count-1].EndMicros += microsPerTransfer
-			} else {
-				backlogs[shard] = append(backlogs[shard], history.Interval{BeginMicros: micros, EndMicros: micros + microsPerTransfer})
-			}
-		}
-	}
-	return backlogs
-}
-
-// findBacklogEnd returns the end of the backlog that contains the arrival at micros.
-func findBacklogEnd(backlogs []history.Interval, micros int64) int64 {
-	return backlogs[sort.Search(len(backlogs), func(index int) bool { return backlogs[index].EndMicros > micros })].EndMicros
 }
