@@ -16,9 +16,9 @@ import (
 )
 
 // All leaders but one hide the credits and one gateway's batches. They have nothing else to propose, and an idle interval each
-// would exceed the bound. credit_censorship_test.go has the largest committee for credits.
+// would exceed the bound.
 func TestCensoringLeadersCannotIdleWhileWorkWaits(t *testing.T) {
-	for name, test := range map[string]struct{ senderShard, censorCount int }{"batches": {0, 8}, "credits": {1, 4}} {
+	for name, test := range map[string]struct{ senderShard, censorCount int }{"batches": {0, 8}, "credits": {1, 8}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			memberCount := 3*test.censorCount + 1
@@ -51,10 +51,8 @@ type channelCensor struct {
 }
 
 func (c channelCensor) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
-	// It stops once every credit is due. Acknowledgements have no bound, and wait until the honest leader's demotion ends.
-	isActive := c.source.Now() < c.source.plan.faultPeriod+2*certificationLimit
 	var message relay.Message
-	if isActive && topic == peer.TopicRelay && codec.Decode(payload, &message) == nil && message.Subscription == nil {
+	if topic == peer.TopicRelay && codec.Decode(payload, &message) == nil && message.Subscription == nil {
 		isCensored := func(slice protocol.Slice) bool { return slice.Source.Header.Shard == c.source.id }
 		message.Offer = slices.DeleteFunc(message.Offer, isCensored)
 		if c.source.hostsByID[from][0].shard == c.source || (message.Delivery == nil && len(message.Offer) == 0) {

@@ -15,9 +15,6 @@ const (
 	longRunInterval = 50
 	longFaultPeriod = 80 * time.Second
 	maxKeySteps     = 4
-	// longRunResponseBytes keeps a snapshot with 80 epoch records to about ten responses, as in a short run. The promise
-	// adds the time of a download to the bound, and the checker does not.
-	longRunResponseBytes = 12 << 10
 	// byzantineFaultPeriod leaves time to build up a state such as a demotion, and then to exceed the bound.
 	byzantineFaultPeriod = 12 * time.Second
 )
@@ -108,7 +105,6 @@ func drawPlan(seed uint64) *plan {
 	}
 	if seed%longRunInterval == 0 {
 		p.faultPeriod, p.epochDuration = longFaultPeriod, time.Second
-		p.snapshotResponseBytes = max(p.snapshotResponseBytes, longRunResponseBytes)
 	}
 	if seed%rollbackRunInterval == 3 {
 		p.selectRollback()
