@@ -19,9 +19,13 @@ func (c *Chain) isCheckpointDue() bool {
 		return false
 	}
 	// The state in memory is intact, so a new checkpoint replaces whatever a restart could not read.
-	if c.damage.state.Load().maxHeight > previous.header.Height || c.damage.isDamaged(kindCheckpoint+RecordID(previous.id)) ||
-		c.damage.isDamaged(kindCheckpoint+RecordID(c.saved[fallbackManifest].Load().restart.id)) {
+	if c.damage.state.Load().maxHeight > previous.header.Height {
 		return true
+	}
+	for index := range c.saved {
+		if c.damage.isDamaged(kindCheckpoint + RecordID(c.saved[index].Load().restart.id)) {
+			return true
+		}
 	}
 	if blockCount == 0 {
 		return false

@@ -43,6 +43,7 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 		if pending.commitPosition, err = c.files.blocks.Append(&record); err != nil {
 			return err
 		}
+		c.files.heightIndex.Put(pending.header.Height, location{position: pending.commitPosition}.encodeRow())
 	}
 	results, err := c.commitPath(path, certificate)
 	if err != nil {
@@ -91,7 +92,9 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 	}
 	for index, result := range results {
 		c.state.Commit()
-		c.files.heightIndex.Put(result.Version.Header.Height, location{position: path[index].commitPosition}.encodeRow())
+		if position := path[index].position; position != backfilledPosition {
+			c.finalPosition = position
+		}
 		c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, result.Version.Hash)
 		for destination, entries := range result.Outbox {
 			next.outboxes[destination].appendEntries(entries, result.OutboxLeaves[destination])
@@ -101,7 +104,7 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 		next.outboxes[destination].dropAcknowledged(version.Channels[destination].Acknowledged)
 		next.outboxes[destination].spillPages(c.files.outbox, c.config.Limits.ResidentOutboxPages)
 	}
-	c.speculative, c.finalPosition = slices.Delete(c.speculative, 0, len(path)), path[len(path)-1].position
+	c.speculative = slices.Delete(c.speculative, 0, len(path))
 	c.prunePending()
 	c.view.Store(next)
 	return results, nil

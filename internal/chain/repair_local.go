@@ -31,7 +31,9 @@ func (c *Chain) startRecompute(now time.Time) {
 	}
 	ids := limitRecords(unexamined[0])
 	c.damage.updateState(func(next *damageState) { next.unexamined = next.unexamined.RemoveRange(ids.Begin, ids.End) })
-	c.extendBackfill(ids)
+	if end := RecordID(ids.End); end > kindBlock {
+		c.extendBackfill(end.getIndex(), true)
+	}
 	c.runTask(&c.maintenance.recompute, "repair stored data", func() error {
 		return c.repairRecords(ids, c.recomputeRecord)
 	}, func(err error) {
@@ -211,10 +213,10 @@ func (c *Chain) salvageBlock(height uint64) error {
 	return c.appendBackfill(block, &record)
 }
 
-// extendBackfill keeps retention from deleting the repaired blocks among ids with the backfill log.
-func (c *Chain) extendBackfill(ids store.Range) {
-	if end := RecordID(ids.End); end > kindBlock && end.getIndex() > c.manifest.Load().backfillEnd {
-		c.updateManifest(true, func(next *manifest) { next.backfillEnd = end.getIndex() })
+// extendBackfill keeps retention from deleting the blocks below endHeight with the backfill log.
+func (c *Chain) extendBackfill(endHeight uint64, shouldSave bool) {
+	if endHeight > c.manifest.Load().backfillEnd {
+		c.updateManifest(shouldSave, func(next *manifest) { next.backfillEnd = endHeight })
 	}
 }
 
