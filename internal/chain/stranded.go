@@ -27,6 +27,14 @@ type strandedCommits struct {
 	isMissing  atomic.Bool
 }
 
+// HasStrandedBlocks reports whether the block log holds finalizations that a lost block has kept from being replayed.
+func (c *Chain) HasStrandedBlocks() bool {
+	return c.stranded.isLogDamaged && len(c.stranded.commits) > 0
+}
+
+// IsReplayingStranded reports whether the chain is advancing through such finalizations.
+func (c *Chain) IsReplayingStranded() bool { return c.stranded.isRunning }
+
 // findStrandedCommit returns the oldest finalization above the tip if all its blocks are present.
 func (c *Chain) findStrandedCommit(now time.Time) *protocol.CertifiedHeader {
 	s, committed := &c.stranded, c.state.Committed()

@@ -76,6 +76,18 @@ func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountC
 
 func (c *cluster) addNode(config Config) *testNode {
 	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chain.Config{Limits: c.limits}), id: peer.ID{byte(len(c.nodes) + 1)}}
+	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
+	c.startSyncer(node, config)
+	return node
+}
+
+// restartNode replaces the chain and the Syncer of node by those of a new process with the same disk.
+func (c *cluster) restartNode(node *testNode) {
+	node.Node, node.tickAt = node.OpenDisk(node.Disk.Crash(100, 0)), c.now
+	c.startSyncer(node, node.config)
+}
+
+func (c *cluster) startSyncer(node *testNode, config Config) {
 	config.Chain = node.Chain
 	config.Network = c.mailbox.NewNetwork(node.id)
 	config.Executor = node.Executor
@@ -87,8 +99,6 @@ func (c *cluster) addNode(config Config) *testNode {
 		}
 	}
 	node.Syncer = New(config)
-	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
-	return node
 }
 
 func (c *cluster) addFollower(config Config) *testNode {

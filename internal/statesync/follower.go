@@ -32,6 +32,8 @@ type follower struct {
 	progressAt, polledAt time.Time
 	hasReachedTip        bool // Since the start.
 	confirmations        []confirmation
+	// hasUnreportedReplay means that the chain has advanced past a lost block since exchangeHeights last ran.
+	hasUnreportedReplay bool
 }
 
 type confirmation struct {
@@ -57,6 +59,11 @@ func (s *Syncer) IsCaughtUp(now time.Time) bool {
 	return tip != nil && ((s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()) < statusLifetime) || s.isHeightConfirmed(now))
 }
 
+// HasReachedTip reports whether the node has been at its shard's tip since its start, or has no source to ask.
+func (s *Syncer) HasReachedTip() bool {
+	return s.follower.hasReachedTip || len(s.config.ListSources()) == 0
+}
+
 func (s *Syncer) isHeightConfirmed(now time.Time) bool {
 	count := 0
 	for _, entry := range s.follower.confirmations {
@@ -75,8 +82,10 @@ func (s *Syncer) recordProgress(now time.Time, hasBlocks bool) {
 		s.download.state = min(s.download.state, downloadRequesting) // Consensus committed them, whatever height a source claims.
 	}
 	// Blocks from consensus, or from the feed of a source that is not lagging, are the shard's newest.
-	if hasBlocks && (len(queue) == 0 || queue[0].isAtTip) {
+	if hasBlocks && !s.chain.IsReplayingStranded() && (len(queue) == 0 || queue[0].isAtTip) {
 		f.hasReachedTip, s.download.isEmpty, s.snapshot.attemptCount, s.snapshot.timeoutCount = true, false, 0, 0
+	} else if s.chain.HasStrandedBlocks() {
+		f.hasUnreportedReplay = true
 	}
 }
 
@@ -129,8 +138,21 @@ func (s *Syncer) computePollTime() time.Time {
 	return quietSince.Add(statusInterval)
 }
 
+// exchangeHeights tells every source where the replay of stranded blocks has stopped, and asks for its height. If all
+// nodes have lost blocks, they advance in turns, and a poll of one random source would delay each turn.
+func (s *Syncer) exchangeHeights() {
+	for _, source := range s.config.ListSources() {
+		s.sendMessage(source, KindStatus, 0, nil)
+		s.sendMessage(source, KindPoll, 0, nil)
+	}
+}
+
 func (s *Syncer) tickPolling(now time.Time) time.Time {
 	f := &s.follower
+	if f.hasUnreportedReplay && !s.chain.IsReplayingStranded() && len(s.importer.queue) == 0 {
+		f.hasUnreportedReplay = false
+		s.exchangeHeights()
+	}
 	if !f.polls.request.IsStarted() {
 		if pollAt := s.computePollTime(); now.Before(pollAt) {
 			return pollAt
