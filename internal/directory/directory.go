@@ -161,6 +161,9 @@ func (d *Directory) SetFormerMembers(ids []peer.ID) {
 	}
 }
 
+// IsFormerMember reports whether SetFormerMembers has named id.
+func (d *Directory) IsFormerMember(id peer.ID) bool { return slices.Contains(d.formerMembers, id) }
+
 // SetConfiguredPeers replaces Config.Followers and Config.Seeds.
 func (d *Directory) SetConfiguredPeers(followers []peer.ID, seeds []Contact) {
 	d.config.Followers, d.config.Seeds, d.areRoutesStale = followers, seeds, true

@@ -34,6 +34,9 @@ type subscriber struct {
 
 func (s *Syncer) handleRequest(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	if !s.config.MayServe(from) {
+		if s.config.IsFormerMember != nil && s.config.IsFormerMember(from) {
+			return nil
+		}
 		return fmt.Errorf("%w: %s", ErrNotPermitted, from)
 	}
 	switch header.Kind {

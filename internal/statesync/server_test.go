@@ -22,6 +22,19 @@ func TestServerRefusesUnknownPeer(t *testing.T) {
 	require.Empty(t, c.mailbox.TakeAll())
 }
 
+func TestServerIgnoresFormerMemberWithoutAnError(t *testing.T) {
+	c, former := newCluster(t, 0, 1), peer.ID{0, 1}
+	source := c.addNode(Config{IsFormerMember: func(id peer.ID) bool { return id == former }})
+	c.sources = c.nodes
+	for _, kind := range []Kind{KindPoll, KindSubscribe, KindGetBlocks, KindGetBackfill, KindGetHashes, KindGetParts, KindGetRecords} {
+		request := source.newEnvelope(kind, 1).EncodeMessage(&RangeRequest{FirstHeight: 1})
+		require.NoError(t, source.Handle(c.now, former, kind.GetTopic(), request))
+		require.ErrorIs(t, source.Handle(c.now, peer.ID{0, 2}, kind.GetTopic(), request), ErrNotPermitted)
+	}
+	c.appendBlocks(1)
+	require.Empty(t, c.mailbox.TakeAll())
+}
+
 func TestServerAnswersEveryRequesterDespiteFloods(t *testing.T) {
 	const requesterCount = 20
 	c := newCluster(t, 1, 1)

@@ -37,6 +37,9 @@ type Config struct {
 	ListFollowers func() []peer.ID
 	// MayServe reports whether a peer may read blocks and snapshots.
 	MayServe func(peer.ID) bool
+	// IsFormerMember optionally reports whether a peer has left the committee, and stays connected to hand over its blocks.
+	// It cannot know when MayServe ends for it, so its requests are then ignored without an error.
+	IsFormerMember func(peer.ID) bool
 	// ListUnverified returns the transactions of a received block whose signatures must be verified. If
 	// it is nil, the block's certificate is trusted for them.
 	ListUnverified func(*protocol.Body) []*protocol.Transaction
