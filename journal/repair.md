@@ -80,3 +80,37 @@ honest nodes of a shard 621 times and repaired 2,383 records. None left a repair
 - A backfill stops at a block that is lost everywhere, so a new node does not get the intact blocks between it and its snapshot.
 - The scrubber reads through the page cache, so it finds damage under a cached page only once that is evicted.
 - Replay bases are not scrubbed. A damaged one is found when it is needed, and the previous one is used.
+
+## A restart without the snapshot's checkpoint
+
+A validator that had joined by snapshot has one checkpoint until its next interval, and its fallback is the genesis. Opening replayed only the block log, which
+lacks what the snapshot skipped. So the node restarted at height 0 with every block on its disk, and a shard of such nodes never resumed. Opening also dropped the
+manifest of the damaged checkpoint from memory. Nothing then referred to that checkpoint, which counted as "repaired", while the manifest on disk still named it.
+
+| Option | Verdict |
+| --- | --- |
+| Write a second checkpoint right after a snapshot | Not built. It would also help before the backfill ends, but not data that is already stored, nor a deleted `checkpoints/`. |
+| Recompute the checkpoint from the blocks that its manifest lists | Not built. It needs that manifest, which is just as single. |
+| Import the backfilled blocks into the block log | Not built. It stores the whole history twice. |
+| **Replay through the height index where the block log lacks a block** | Chosen. It needs no manifest, and also covers a repaired block below a lost checkpoint. |
+
+Writing the tests showed two more faults. The ID of a deleted checkpoint was assigned again, although it was registered as damaged. And a backfilled run that
+continues past its snapshot stores no certificate, so the replay takes the one in the manifest of the lost checkpoint.
+
+## Turns after a restart of all nodes
+
+With one damaged block per node, the shard resumed in 1.3 s in 7 restarts of real processes, so my first reproduction showed nothing: the vote logs still held those blocks.
+The delay needs several damaged blocks per node. The nodes then advance in turns, and a block replayed from the node's own log counted as the shard's newest.
+Each node believed that it had reached the tip, and polled one random source per second. Now such a block does not count, and a node exchanges heights
+with all sources whenever its replay stops.
+
+Virtual time until every node has reached the tip of 41 blocks, with 5 ms per message and three seeds each. The two changes were not measured separately.
+
+| Nodes | Damaged blocks per node | Before | After |
+| --- | --- | --- | --- |
+| 4 | 1 | 0.28 s | 0.14 s |
+| 4 | 5 | 2.4 to 3.2 s | 0.27 to 0.40 s |
+| 7 | 5 | 3.3 to 4.5 s | 0.22 to 0.35 s |
+| 7 | 20 | 17.0 to 21.2 s | 0.93 to 1.02 s |
+| 4, with snapshots preferred | 5 | 3.0 to 3.7 s | 0.60 to 0.76 s |
+| 7, with snapshots preferred | 5 | 3.3 to 4.6 s | 0.34 to 0.42 s |
