@@ -99,7 +99,7 @@ continues past its snapshot stores no certificate, so the replay takes the one i
 
 ## Turns after a restart of all nodes
 
-With one damaged block per node, the shard resumed in 1.3 s in 7 restarts of real processes, so my first reproduction showed nothing: the vote logs still held those blocks.
+With one damaged block per node, the shard resumed in 1.3 s in 7 restarts of real processes, so my first reproduction showed nothing: the vote logs probably still held those blocks.
 The delay needs several damaged blocks per node. The nodes then advance in turns, and a block replayed from the node's own log counted as the shard's newest.
 Each node believed that it had reached the tip, and polled one random source per second. Now such a block does not count, and a node exchanges heights
 with all sources whenever its replay stops.

@@ -125,7 +125,8 @@ func (c *Chain) replayBackfill(lastHeight uint64) error {
 		}
 		hash := protocol.HashValue(&record.header)
 		if err == nil {
-			err = decodeRecord(c.files.backfill, record.blockPosition, block, func() bool { return protocol.HashValue(&block.Header) == hash })
+			isExpected := func() bool { return protocol.HashValue(&block.Header) == hash }
+			err = decodeRecord(c.files.backfill, record.blockPosition, block, isExpected)
 		}
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
 			return nil

@@ -37,7 +37,9 @@ func TestValidatorWithEmptyDataReportsNoMissingKey(t *testing.T) {
 	process := user.buildCommand("node", "--config", configPath)
 	process.Stderr = &log
 	require.NoError(t, process.Start())
-	user.waitForStatus(configPath, "it votes", func(status validator.Status) bool { return status.Phase == "recovered" && status.Height > 0 })
+	user.waitForStatus(configPath, "it votes", func(status validator.Status) bool {
+		return status.Phase == "recovered" && status.Height > 0
+	})
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait())
 	require.Contains(t, log.String(), "epoch started")
