@@ -9,6 +9,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+// MinViewJump distinguishes a restart from ordinary progress. A restart's view exceeds all earlier views of the epoch by more,
+// unless the previous order was issued within 67 s. At 50 views a second, ordinary progress needs 15 days for as many.
+const MinViewJump = 1 << 26
+
 var tagOrder = codec.Tag{Domain: "RO", Version: 1}
 
 // Content is what the union's keys sign.
@@ -19,7 +23,7 @@ type Content struct {
 	// IssuedAt is also the view of the restart. No shard passes one view per microsecond, so a later order has a higher view
 	// than all that followed an earlier one.
 	IssuedAt protocol.Timestamp `json:"issued_at_us"`
-	// BlockView is that of the highest notarized block, or 0 for the block before the epoch. BlockHash names its newest stored descendant.
+	// BlockView is that of the highest notarized block, or 0 for the block before the epoch. See chain.FindRestartBlock for BlockHash.
 	BlockView uint64        `json:"block_view"`
 	BlockHash protocol.Hash `json:"block_hash"`
 	// StalledShards need a restart too, so they can prove no cursor that is newer than the order. Their newest one counts instead.

@@ -13,6 +13,10 @@ func FuzzCommitRecord(f *testing.F) {
 	codectest.Fuzz(f, &commitRecord{certificate: &sampleCertificate})
 }
 
+func FuzzNotarizationRecord(f *testing.F) {
+	codectest.Fuzz(f, &notarizationRecord{certificate: &sampleCertificate}, &notarizationRecord{})
+}
+
 func FuzzEpochRecord(f *testing.F) {
 	closing := protocol.CertifiedHeader{Certificate: sampleCertificate}
 	codectest.Fuzz(f, &epochRecord{

@@ -48,6 +48,9 @@ func (c *Chain) recoverRecord(position store.Position, record []byte) error {
 	if isCommitRecord(record) {
 		return c.recoverCommit(position, record)
 	}
+	if isNotarizationRecord(record) {
+		return c.recoverNotarization(position, record)
+	}
 	block := new(protocol.Block)
 	if err := codec.Decode(record, block); err != nil {
 		return fmt.Errorf("read the block at position %d: %w", position, err)

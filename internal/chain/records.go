@@ -17,7 +17,7 @@ var (
 )
 
 // commitRecord follows a block in its log once the block is final. Every other record of a block log
-// is an encoded protocol.Block.
+// is a notarizationRecord or an encoded protocol.Block.
 type commitRecord struct {
 	header        protocol.Header
 	blockPosition store.Position

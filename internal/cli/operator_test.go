@@ -31,10 +31,15 @@ func reserveAddress(t testing.TB) string {
 func (s *terminal) waitForStatus(configPath, description string, isExpected func(validator.Status) bool) {
 	s.t.Helper()
 	s.waitUntil(description, func() bool {
-		var status validator.Status
-		stdout, _, err := s.tryCommand("validator", "status", "--config", configPath, "--json")
-		return err == nil && json.Unmarshal([]byte(stdout), &status) == nil && isExpected(status)
+		status, isRunning := s.readValidatorStatus(configPath)
+		return isRunning && isExpected(status)
 	})
+}
+
+func (s *terminal) readValidatorStatus(configPath string) (status validator.Status, isRunning bool) {
+	stdout, _, err := s.tryCommand("validator", "status", "--config", configPath, "--json")
+	isRunning = err == nil && json.Unmarshal([]byte(stdout), &status) == nil
+	return status, isRunning
 }
 
 // initializeJoiner creates the directory joiner for a new validator of shard 0 of the devnet.

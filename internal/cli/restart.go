@@ -1,9 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,10 +16,15 @@ import (
 	"github.com/nalora/nalora/internal/consensus"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/validator"
 	"github.com/nalora/nalora/protocol"
 )
 
-const restartOrderFileVersion = 1
+const (
+	restartOrderFileVersion  = 1
+	lostVoteLogsTimeout      = 10 * time.Second
+	lostVoteLogsPollInterval = 100 * time.Millisecond
+)
 
 type restartOrderFile struct {
 	Version int `json:"version"`
@@ -41,7 +46,7 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n"+
-		"  continue epoch %d after block %s, which is or follows that of view %d",
+		"  continue epoch %d after block %s, notarized in view %d",
 		order.Shard, order.Network, order.IssuedAt.Time().Format(time.RFC3339), order.Epoch, order.BlockHash, order.BlockView)
 	for _, shard := range order.StalledShards {
 		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)
@@ -52,25 +57,43 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 	return printResult(command, order, "%s", text.String())
 }
 
+// waitForLostVoteLogs returns the validator's status once it reports vote_logs_lost. Before that, it may not have learned the
+// highest notarized block from the other members.
+func waitForLostVoteLogs(ctx context.Context, adminListen string) (*validator.Status, error) {
+	for deadline := time.Now().Add(lostVoteLogsTimeout); ; time.Sleep(lostVoteLogsPollInterval) {
+		status, err := fetchStatus(ctx, adminListen)
+		if err != nil {
+			return nil, fmt.Errorf("no validator answers at admin_listen %s: %w", adminListen, err)
+		}
+		if status.Phase == consensus.PhaseActive.String() || status.Phase == consensus.PhaseRecovered.String() {
+			return nil, errors.New("this validator is voting; propose the restart on one that reports vote_logs_lost")
+		}
+		for _, condition := range status.Conditions {
+			if condition.Code == health.CodeBlocksMissing || condition.Code == health.CodeFork {
+				return nil, fmt.Errorf("the shard cannot restart: %s", condition)
+			}
+			if condition.Code == health.CodeVoteLogsLost {
+				return status, nil
+			}
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("this validator has not reported vote_logs_lost within %s; start the other members, and repeat",
+				lostVoteLogsTimeout)
+		}
+	}
+}
+
 func newProposeRestartCommand() *cobra.Command {
 	var outputPath string
 	var stalledShards []protocol.ShardID
 	command := setNodeAction(&cobra.Command{
 		Use: "propose-restart", Short: "Write the order that restarts a shard whose vote logs are lost",
-		Long: "It names the newest block that the running validator stores. The union approves it with 'nalora union approve-restart', " +
+		Long: "It names the highest notarized block that the members know. The union approves it with 'nalora union approve-restart', " +
 			"and validators with more than 2/3 of the stake start with 'nalora node --restart-order'.",
 	}, func(command *cobra.Command, settings *config.Node) error {
-		status, err := fetchStatus(command.Context(), settings.AdminListen)
+		status, err := waitForLostVoteLogs(command.Context(), settings.AdminListen)
 		if err != nil {
-			return fmt.Errorf("no validator answers at admin_listen %s: %w", settings.AdminListen, err)
-		}
-		if status.Phase == consensus.PhaseActive.String() || status.Phase == consensus.PhaseRecovered.String() {
-			return errors.New("this validator is voting; propose the restart on one that reports vote_logs_lost")
-		}
-		if index := slices.IndexFunc(status.Conditions, func(condition health.Condition) bool {
-			return condition.Code == health.CodeBlocksMissing || condition.Code == health.CodeFork
-		}); index >= 0 {
-			return fmt.Errorf("the shard cannot restart: %s", status.Conditions[index])
+			return err
 		}
 		return saveRestartOrder(command, outputPath, &ceremony.Order{Content: ceremony.Content{
 			Network: status.Network, Shard: status.Shard, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(time.Now()),

@@ -11,9 +11,10 @@ import (
 
 // StartOptions adjust one start of a node.
 type StartOptions struct {
-	CPUs        []int    // The cores that the process may use; all if empty.
-	Environment []string // KEY=value entries, added to this process's environment.
-	Restored    bool     // Passes --restored to a validator.
+	CPUs         []int    // The cores that the process may use; all if empty.
+	Environment  []string // KEY=value entries, added to this process's environment.
+	Restored     bool     // Passes --restored to a validator.
+	RestartOrder string   // If not empty, the node, which must be a validator, gets this path as --restart-order.
 }
 
 // Supervisor runs nodes as child processes. On Linux they end with this process, even after SIGKILL.
@@ -79,6 +80,9 @@ func (s *Supervisor) buildCommand(node *Node, options StartOptions) (*exec.Cmd, 
 		arguments[0] = "gateway"
 	} else if options.Restored {
 		arguments = append(arguments, "--restored")
+	}
+	if options.RestartOrder != "" {
+		arguments = append(arguments, "--restart-order", options.RestartOrder)
 	}
 	command := exec.Command(executable, arguments...)
 	command.Env = append(os.Environ(), options.Environment...)

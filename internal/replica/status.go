@@ -38,7 +38,7 @@ type Status struct {
 	EpochEndsAt     time.Time          `json:"epoch_ends_at"`
 	View            uint64             `json:"view"`
 	NotarizedView   uint64             `json:"notarized_view"`
-	RestartBlock    protocol.Hash      `json:"restart_block"` // The newest stored descendant of the block of NotarizedView.
+	RestartBlock    protocol.Hash      `json:"restart_block"` // The block that a restart order must name.
 	Height          uint64             `json:"height"`
 	BlockTime       time.Time          `json:"block_time"`
 	IsLogComplete   bool               `json:"is_vote_log_complete"`
@@ -76,7 +76,6 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		EpochEndsAt:        committed.Committee.Document.EndsAt.Time(),
 		View:               engine.View,
 		NotarizedView:      engine.NotarizedView,
-		RestartBlock:       r.findRestartBlock(),
 		Height:             committed.Header.Height,
 		BlockTime:          committed.Header.Time.Time(),
 		IsLogComplete:      engine.IsLogComplete,
@@ -90,6 +89,7 @@ func (r *Replica) GetStatus(now time.Time) Status {
 		NullifiedViewCount: engine.NullifiedViewCount,
 		VoteWriteSeconds:   engine.WriteLatency.Seconds(),
 	}
+	status.RestartBlock, _ = r.chain.FindRestartBlock(engine.NotarizedHash) // CheckRestart reports the error.
 	if status.IsRetired {
 		engine.Err = nil
 	}

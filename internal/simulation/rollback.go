@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -109,18 +108,9 @@ func (s *shard) holdCeremony() {
 	}
 }
 
-// proposeRestart returns the order of the validator that stores the newest block.
+// proposeRestart returns the order of a random validator.
 func (s *shard) proposeRestart() *ceremony.Order {
-	getBlockTime := func(h *host) protocol.Timestamp {
-		stored := h.process.replica.Chain()
-		if block := stored.GetPendingBlock(h.process.replica.GetStatus(h.getTime()).RestartBlock); block != nil {
-			return block.Header.Time
-		}
-		return stored.GetCommitted().Header.Time
-	}
-	proposer := slices.MaxFunc(s.validators, func(first, second *host) int {
-		return cmp.Compare(getBlockTime(first), getBlockTime(second))
-	})
+	proposer := drawElement(s.random, s.validators...)
 	status := proposer.process.replica.GetStatus(proposer.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(proposer.getTime()),

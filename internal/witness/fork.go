@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/ceremony"
 	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/peer"
 	"github.com/nalora/nalora/internal/store"
@@ -68,27 +69,50 @@ func (w *Witness) compareHeader(source peer.ID, shown *protocol.CertifiedHeader)
 		evidence.First, err = w.config.Chain.ProveHeader(min(shown.Header.Height, tip.Header.Height), tip)
 		isFork = err == nil && evidence.verifyFork(w.network, document) == nil
 	}, func() {
-		if isFork {
-			w.haltNode(evidence)
+		if !isFork {
+			return
+		}
+		w.haltNode(source, evidence)
+		if !w.IsHalted() && source != w.config.Self { // The peer is on an abandoned branch, and cannot build the evidence itself.
+			w.sendMessage(source, &message{evidence: evidence})
 		}
 	})
 }
 
-// handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked.
-func (w *Witness) handleEvidence(evidence *Evidence) error {
+// handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked. A halted peer repeats its
+// evidence, so that of a resolved fork is verified only once.
+func (w *Witness) handleEvidence(source peer.ID, evidence *Evidence) error {
 	document := w.getDocument()
-	if evidence.First.Certified.Header.Epoch != document.Epoch {
+	if evidence.First.Certified.Header.Epoch != document.Epoch || (w.abandonedPeers[source] && w.isResolved(evidence)) {
 		return nil
 	}
 	err := evidence.verifyFork(w.network, document)
 	if err == nil {
-		w.haltNode(evidence)
+		w.haltNode(source, evidence)
 	}
 	return err
 }
 
-func (w *Witness) haltNode(evidence *Evidence) {
-	if w.evidence == nil {
+// isResolved reports whether a restart ceremony lies between a certificate of evidence and the tip. The union has then chosen
+// this node's branch, and only the nodes of the other one halt.
+func (w *Witness) isResolved(evidence *Evidence) bool {
+	tip, first, second := w.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
+	return tip != nil && tip.Header.Epoch == first.Header.Epoch &&
+		tip.Certificate.Vote.View >= ceremony.MinViewJump &&
+		tip.Certificate.Vote.View-ceremony.MinViewJump >= min(first.Certificate.Vote.View, second.Certificate.Vote.View)
+}
+
+// haltNode takes verified evidence from source, and halts unless the fork is resolved.
+func (w *Witness) haltNode(source peer.ID, evidence *Evidence) {
+	switch {
+	case w.evidence != nil:
+	case w.isResolved(evidence):
+		if !w.abandonedPeers[source] {
+			w.abandonedPeers[source] = true
+			w.config.Logger.Warn("a peer holds a history that a restart ceremony has abandoned",
+				"peer", source, "evidence", evidence.String())
+		}
+	default:
 		w.evidence, w.exchangeAt = evidence, time.Time{}
 		w.config.Logger.Error("halting: the shard has two certified histories", "evidence", evidence.String())
 	}

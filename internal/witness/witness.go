@@ -65,6 +65,7 @@ type Witness struct {
 
 	evidence                  *Evidence // Non-nil once the node has halted.
 	isEvidenceSaved, isSaving bool
+	abandonedPeers            map[peer.ID]bool // Have shown a resolved fork, which is logged once.
 }
 
 // Open returns a witness, which has halted if config.SignerDirectory holds evidence of a fork.
@@ -72,7 +73,7 @@ func Open(config Config) (*Witness, error) {
 	committed := config.Chain.GetCommitted()
 	w := &Witness{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
-		credited: make(creditedHeaders, len(committed.Channels)),
+		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
 	}
 	if err := w.loadEvidence(); err != nil {
 		return nil, err
@@ -115,7 +116,7 @@ func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
 	var err error
 	switch {
 	case received.evidence != nil:
-		err = w.handleEvidence(received.evidence)
+		err = w.handleEvidence(from, received.evidence)
 	case !received.isRequest:
 		err = w.handleResponse(now, from, shard, received)
 	case shard != w.shard:

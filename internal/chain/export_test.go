@@ -1,0 +1,9 @@
+package chain
+
+import "github.com/nalora/nalora/protocol"
+
+// AppendVersion2Block appends block to the log as format version 2 did, without a marker. The next Open finds it.
+func (c *Chain) AppendVersion2Block(block *protocol.Block) error {
+	_, err := c.files.blocks.Append(block)
+	return err
+}
