@@ -31,14 +31,14 @@ type Account struct {
 	signingSlots *semaphore.Weighted
 
 	tokenMutex sync.Mutex
-	tokens     map[protocol.Scope]*protocol.ReadToken
+	tokens     map[protocol.Scope]cachedToken
 }
 
 // OpenAccount performs no I/O.
 func (c *Client) OpenAccount(config AccountConfig) *Account {
 	return &Account{
 		client: c, config: config, signingSlots: semaphore.NewWeighted(maxSenderInFlight),
-		tokens: map[protocol.Scope]*protocol.ReadToken{},
+		tokens: map[protocol.Scope]cachedToken{},
 	}
 }
 
@@ -47,6 +47,14 @@ func (a *Account) GetAddress() protocol.Address { return a.config.Address }
 
 // GetBalance is Client.GetBalance for this account.
 func (a *Account) GetBalance(ctx context.Context) (*Balance, error) {
+	balance, err := a.readBalance(ctx)
+	if a.forgetTokensIfRefused(err) { // The first token is signed before any response has shown the clock's offset.
+		return a.readBalance(ctx)
+	}
+	return balance, err
+}
+
+func (a *Account) readBalance(ctx context.Context) (*Balance, error) {
 	token, err := a.IssueToken(ctx, protocol.ScopeBalance)
 	if err != nil {
 		return nil, err

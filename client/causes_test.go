@@ -134,3 +134,13 @@ func TestClockIsBlamedOnlyIfEveryGatewayDisagreesWithIt(t *testing.T) {
 		require.Equal(t, test.expected, (&Client{connections: [][]*connection{opened}}).CheckClock(), name)
 	}
 }
+
+func TestOldSampleOfAnIdleGatewayDoesNotHideAWrongClock(t *testing.T) {
+	for idleTime, expected := range map[time.Duration]error{time.Hour: nil, 24 * time.Hour: &ClockError{-11 * time.Minute}} {
+		idle, active, date := &connection{}, &connection{}, time.Unix(1_800_000_000, 0).UTC()
+		idle.clockOffset.recordDate(date.Format(http.TimeFormat), date, date)
+		localTime := date.Add(idleTime - 11*time.Minute)
+		active.clockOffset.recordDate(date.Add(idleTime).Format(http.TimeFormat), localTime, localTime)
+		require.Equal(t, expected, (&Client{connections: [][]*connection{{idle, active}}}).CheckClock(), idleTime)
+	}
+}

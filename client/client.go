@@ -54,6 +54,7 @@ type Client struct {
 
 	tariffs     []atomic.Pointer[epochTariff] // By shard.
 	tariffCalls singleflight.Group
+	blockTimes  []atomic.Int64 // By shard: the highest verified protocol.Timestamp of a tariff or balance.
 
 	mutex  sync.Mutex
 	shards []*shardLanes // Each is nil until its first transaction.
@@ -65,7 +66,7 @@ func New(network *Network, options Options) (*Client, error) {
 	c := &Client{
 		store:   options.Checkpoints,
 		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
-		tariffs:  make([]atomic.Pointer[epochTariff], shardCount),
+		tariffs: make([]atomic.Pointer[epochTariff], shardCount), blockTimes: make([]atomic.Int64, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -153,7 +154,11 @@ type Balance = lightclient.Balance
 // GetBalance returns the current state of the account of token. On a stalled shard the error is a
 // *lightclient.StaleError, which holds the last verified state.
 func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Balance, error) {
-	return c.verifier.GetBalance(ctx, token)
+	balance, err := c.verifier.GetBalance(ctx, token)
+	if verified, _ := acceptStale(balance, err); verified != nil {
+		c.recordBlockTime(token.Address.Shard, verified.Header.Time)
+	}
+	return balance, err
 }
 
 // acceptStale converts the results of GetBalance for a caller that can use a state of any age.

@@ -30,6 +30,7 @@ type gatewayFault struct {
 	submitBody        []byte                // Is the whole body of each response to Submit.
 	entryDelay        time.Duration         // Precedes each page, which then has one entry.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
+	dateOffset        time.Duration         // Is added to the Date header.
 	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
 	alterKeys         func([]byte) []byte
 	alterProof        func(*api.ProvenReceipts)
@@ -61,6 +62,7 @@ func (g *mockGateway) newHandler() http.Handler {
 	mux.Handle(api.NewGatewayServiceHandler(g))
 	g.shard.RegisterChainHandlers(mux)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Date", time.Now().Add(g.getFault().dateOffset).UTC().Format(http.TimeFormat))
 		if g.getFault().isPaused {
 			<-request.Context().Done()
 			return

@@ -36,6 +36,13 @@ func (a *Account) Pay(ctx context.Context, payment Payment) (Result, error) {
 	return a.newSettlement(protocol.KindTransfer, payment).awaitResult(ctx)
 }
 
+// PayWithCallbacks is Pay for a caller that also shows the progress. Either of callbacks may be nil.
+func (a *Account) PayWithCallbacks(ctx context.Context, payment Payment, callbacks Callbacks) (Result, error) {
+	pending := a.newSettlement(protocol.KindTransfer, payment)
+	pending.callbacks = callbacks
+	return pending.awaitResult(ctx)
+}
+
 // SubmitPayment is Pay without the wait for the result. It blocks while 8,192 of the account's payments
 // have no receipt yet. After an error nothing was sent, and no callback runs.
 func (a *Account) SubmitPayment(ctx context.Context, payment Payment, callbacks Callbacks) error {

@@ -50,7 +50,7 @@ func (s *settlement) validateContent() (err error) {
 		}
 	}
 	validUntil := s.payment.ValidUntil
-	if !validUntil.IsZero() && (validUntil.Unix() < 0 || time.Until(validUntil) > protocol.MaxValidity) {
+	if !validUntil.IsZero() && (validUntil.Unix() < 0 || validUntil.Sub(s.account.client.estimateGatewayTime()) > protocol.MaxValidity) {
 		return fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now",
 			validUntil.Format(time.RFC3339), protocol.MaxValidity)
 	}
@@ -107,7 +107,7 @@ func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, 
 }
 
 func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
-	return s.account.client.awaitResult(ctx, &s.content, Callbacks{},
+	return s.account.client.awaitResult(ctx, &s.content, s.callbacks,
 		func(callbacks Callbacks) (Result, error) { return s.start(ctx, callbacks) })
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
@@ -62,18 +61,10 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
 	if err == nil {
 		c.tariffs[shard].Store(tariff)
+		c.recordBlockTime(shard, tariff.blockTime)
 	}
 	return tariff, err
 }
 
 // forgetTariff makes the next payment read the fee again, after a refusal suggests that it or the block time has changed.
 func (c *Client) forgetTariff(shard protocol.ShardID) { c.tariffs[shard].Store(nil) }
-
-// estimateBlockTime returns the local time, or a verified block time of shard if that is later. Expiry is measured in block time.
-func (c *Client) estimateBlockTime(shard protocol.ShardID) protocol.Timestamp {
-	now := protocol.NewTimestamp(time.Now())
-	if cached := c.tariffs[shard].Load(); cached != nil {
-		return max(now, cached.blockTime)
-	}
-	return now
-}

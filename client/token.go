@@ -2,13 +2,20 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/protocol"
 )
 
 // tokenLifetime is that of the tokens of IssueToken. Each is reused for half of it.
 const tokenLifetime = 20 * time.Minute
+
+type cachedToken struct {
+	token       *protocol.ReadToken
+	gatewayTime time.Time // Client.estimateGatewayTime when it was signed.
+}
 
 // SignToken returns a new read token. Whoever holds it can read the account until expiresAt.
 func (a *Account) SignToken(ctx context.Context, scope protocol.Scope, expiresAt time.Time) (_ *protocol.ReadToken, err error) {
@@ -17,18 +24,37 @@ func (a *Account) SignToken(ctx context.Context, scope protocol.Scope, expiresAt
 	return token, err
 }
 
-// IssueToken returns a short-lived read token, which it caches.
+// IssueToken returns a short-lived read token, which it caches. It is valid even if the local clock is wrong, once a
+// response has shown that.
 func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
 	a.tokenMutex.Lock()
 	defer a.tokenMutex.Unlock()
-	if token := a.tokens[scope]; token == nil || time.Until(token.ExpiresAt.Time()) < tokenLifetime/2 {
-		token, err := a.SignToken(ctx, scope, time.Now().Add(tokenLifetime))
-		if err != nil {
-			return nil, err
-		}
-		a.tokens[scope] = token
+	gatewayTime := a.client.estimateGatewayTime()
+	if cached, isCached := a.tokens[scope]; isCached && gatewayTime.Sub(cached.gatewayTime).Abs() <= tokenLifetime/2 {
+		return cached.token, nil
 	}
-	return a.tokens[scope], nil
+	now, err := a.client.estimateTokenTime(ctx, a.config.Address.Shard)
+	if err != nil {
+		return nil, err
+	}
+	token, err := a.SignToken(ctx, scope, now.Add(tokenLifetime))
+	if err != nil {
+		return nil, err
+	}
+	a.tokens[scope] = cachedToken{token, gatewayTime}
+	return token, nil
+}
+
+// forgetTokensIfRefused empties the cache, and reports true, if err is the refusal of a token while the local clock is wrong.
+func (a *Account) forgetTokensIfRefused(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	if !isRefusal || refusal.Code != api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN || a.client.CheckClock() == nil {
+		return false
+	}
+	a.tokenMutex.Lock()
+	defer a.tokenMutex.Unlock()
+	clear(a.tokens)
+	return true
 }
 
 // SignDelegation lets the holder of delegate read the account until expiresAt or the next key rotation.
