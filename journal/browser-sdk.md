@@ -43,3 +43,5 @@ In Chromium on loopback, navigation to a verified balance after 548 epochs took 
 The form is cleared as soon as a payment is signed, so a second tap finds nothing to send, at any speed. Deriving the key from the content was
 never an option: it merges two equal payments. Each pending payment has its own storage entry and Web Lock. A page that loads adopts
 only entries whose lock is free. Waiting for the lock instead would hand a payment to another tab whenever its own tab reloads.
+
+[Stored intents](wallet-intents.md) later replaced the locks.

@@ -123,6 +123,7 @@ func TestPageAndPackageOnTheDevnet(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	pageURL := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
 	t.Run("page", func(t *testing.T) { runScript(t, "page.js", pageURL) })
+	t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", pageURL) })
 	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL, signTwice(t, pageURL)) })
 	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
 }

@@ -15,13 +15,15 @@ export declare class Wallet {
     getTariff(): Promise<Tariff>;
     /** Returns a random key for a payment that has no name of its own. Store it before paying. */
     generateKey(): Promise<string>;
+    /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */
+    validatePayment(payment: Payment): Promise<void>;
     /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
-    pay(payment: Payment): Promise<KeyResult>;
+    pay(payment: Payment, onDebited?: () => void): Promise<KeyResult>;
     /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
     lookUpKey(key: string): Promise<KeyResult>;
     /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
     cancelKey(key: string): Promise<KeyResult>;
-    /** Signs a payment that expires after 10 minutes. It sends nothing. */
+    /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
     signPayment(payment: Payment): Promise<SignedPayment>;
     /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
     submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult>;

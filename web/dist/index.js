@@ -3,8 +3,15 @@ import { NaloraError } from "./types.js";
 export * from "./types.js";
 /** The period of a timer that exists only to keep Node.js running. */
 const keepAliveIntervalMs = 60_000;
-function encodePayment({ key, recipient, amount, reference, maxFee }) {
-    return { key, recipient: String(recipient), amount: String(amount), reference, maxFee: maxFee?.toString() };
+function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }) {
+    if (validUntil !== undefined && Number.isNaN(new Date(validUntil).getTime())) {
+        throw new NaloraError("invalid_input", `validUntil is ${validUntil}, expected a valid Date`); // JSON would encode it as no deadline.
+    }
+    return { key, recipient: String(recipient), amount: String(amount), reference, maxFee: maxFee?.toString(), validUntil };
+}
+/** The fee is not enumerable, because JSON.stringify throws on a bigint and callers store results as JSON. */
+function decodeResult(result) {
+    return Object.defineProperty(result, "fee", { value: BigInt(result.fee), enumerable: false });
 }
 function convertError({ code, message }) {
     throw new NaloraError(code, message);
@@ -67,25 +74,29 @@ export class Wallet {
     generateKey() {
         return this.#callMethod("generateKey");
     }
+    /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */
+    async validatePayment(payment) {
+        await this.#callMethod("validatePayment", encodePayment(payment));
+    }
     /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
-    pay(payment) {
-        return this.#callMethod("pay", encodePayment(payment));
+    async pay(payment, onDebited) {
+        return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
     }
     /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
     lookUpKey(key) {
-        return this.#callMethod("lookUpKey", key);
+        return this.#callMethod("lookUpKey", key).then(decodeResult);
     }
     /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
     cancelKey(key) {
-        return this.#callMethod("cancelKey", key);
+        return this.#callMethod("cancelKey", key).then(decodeResult);
     }
-    /** Signs a payment that expires after 10 minutes. It sends nothing. */
-    signPayment(payment) {
+    /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
+    async signPayment(payment) {
         return this.#callMethod("signPayment", encodePayment(payment));
     }
     /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
     submitPayment(payment, onDebited) {
-        return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited);
+        return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
     }
     /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
     async close() {

@@ -5,7 +5,7 @@ export interface Host {
     loadItem(key: string): Promise<string | null>;
     saveItem(key: string, value: string): Promise<void>;
 }
-export type MethodName = "getBalance" | "getTariff" | "generateKey" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "close";
+export type MethodName = "getBalance" | "getTariff" | "generateKey" | "validatePayment" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "close";
 export type WalletHandle = {
     address: string;
 } & Record<MethodName, (request: string, notify: () => void) => Promise<string>>;

@@ -80,6 +80,8 @@ export interface Payment {
     reference?: string;
     /** The highest fee that the payment may cost, in minor units. The default is the fee in force. */
     maxFee?: bigint;
+    /** The latest block time at which the payment can execute, at most 24 hours ahead. Count it from `Balance.time`. */
+    validUntil?: Date;
 }
 /** Store it as JSON until its result is final. Submitting it again can never pay twice. */
 export interface SignedPayment {
@@ -91,16 +93,20 @@ export interface SignedPayment {
 /**
  * - settled, rejected, not_executed: final and proved.
  * - debited: proved. The recipient's shard will credit it.
+ * - expired (only from `pay` with `validUntil`): proved. The key was unused after that time, and no fee was charged.
+ *   Stop repeating the call. It is not final for the key, which can still pay with a later `validUntil`.
  * - conflict: the key names a payment with another recipient, amount or reference.
  * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute.
  *   Repeat the call with the same key or SignedPayment.
  */
-export type Status = "settled" | "rejected" | "not_executed" | "debited" | "conflict" | "refused" | "unknown";
+export type Status = "settled" | "rejected" | "not_executed" | "debited" | "expired" | "conflict" | "refused" | "unknown";
 export interface PaymentResult {
     /** The transaction that executed, or else the newest one that was signed. Empty if there is none. */
     id: string;
     status: Status;
     isFinal: boolean;
+    /** The fee that is proved to be charged, in minor units, also for a rejection or a cancellation. It is not enumerable. */
+    readonly fee: bigint;
     /** Why it was rejected, or why the result is not final. */
     reason?: string;
 }

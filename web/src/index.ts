@@ -7,8 +7,16 @@ export * from "./types.js";
 /** The period of a timer that exists only to keep Node.js running. */
 const keepAliveIntervalMs = 60_000;
 
-function encodePayment({ key, recipient, amount, reference, maxFee }: Payment): object {
-  return { key, recipient: String(recipient), amount: String(amount), reference, maxFee: maxFee?.toString() };
+function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }: Payment): object {
+  if (validUntil !== undefined && Number.isNaN(new Date(validUntil).getTime())) {
+    throw new NaloraError("invalid_input", `validUntil is ${validUntil}, expected a valid Date`); // JSON would encode it as no deadline.
+  }
+  return { key, recipient: String(recipient), amount: String(amount), reference, maxFee: maxFee?.toString(), validUntil };
+}
+
+/** The fee is not enumerable, because JSON.stringify throws on a bigint and callers store results as JSON. */
+function decodeResult<Result extends PaymentResult>(result: Result): Result {
+  return Object.defineProperty(result, "fee", { value: BigInt(result.fee), enumerable: false });
 }
 
 function convertError({ code, message }: Pick<NaloraError, "code" | "message">): never {
@@ -80,29 +88,34 @@ export class Wallet {
     return this.#callMethod("generateKey");
   }
 
+  /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */
+  async validatePayment(payment: Payment): Promise<void> {
+    await this.#callMethod("validatePayment", encodePayment(payment));
+  }
+
   /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
-  pay(payment: Payment): Promise<KeyResult> {
-    return this.#callMethod("pay", encodePayment(payment));
+  async pay(payment: Payment, onDebited?: () => void): Promise<KeyResult> {
+    return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
   }
 
   /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
   lookUpKey(key: string): Promise<KeyResult> {
-    return this.#callMethod("lookUpKey", key);
+    return this.#callMethod("lookUpKey", key).then(decodeResult);
   }
 
   /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
   cancelKey(key: string): Promise<KeyResult> {
-    return this.#callMethod("cancelKey", key);
+    return this.#callMethod("cancelKey", key).then(decodeResult);
   }
 
-  /** Signs a payment that expires after 10 minutes. It sends nothing. */
-  signPayment(payment: Payment): Promise<SignedPayment> {
+  /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
+  async signPayment(payment: Payment): Promise<SignedPayment> {
     return this.#callMethod("signPayment", encodePayment(payment));
   }
 
   /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
   submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult> {
-    return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited);
+    return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
   }
 
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */

@@ -13,6 +13,7 @@ export type MethodName =
   | "getBalance"
   | "getTariff"
   | "generateKey"
+  | "validatePayment"
   | "pay"
   | "lookUpKey"
   | "cancelKey"

@@ -1,141 +1,210 @@
 // The wallet page of the devnet. It is not part of the npm package.
 
-import { type Network, type Tariff, Wallet, createSigner } from "./index.js";
-import { type PendingPayment, PendingPayments } from "./page_pending.js";
+import { type Network, Wallet, createSigner } from "./index.js";
+import { AccountState } from "./page_account.js";
+import { Payer } from "./page_payer.js";
+import { type Intent, IntentStore, loadKeys } from "./page_store.js";
+import { type Message, describeIntent, formatAmount, formatError, formatIntentState, parseAmount, validateReference } from "./page_text.js";
 
 const refreshIntervalMs = 2000;
+const paymentValidityMs = 10 * 60_000;
 const faucetAmount = "1000000";
-
-/** The tariff that the page shows, and so the one that a payment is signed under. */
-let shownTariff: Tariff | undefined;
 
 function findElement<T extends HTMLElement = HTMLElement>(id: string): T {
   return document.getElementById(id) as T;
 }
 
-function showText(id: string, text: string, state = ""): void {
-  const element = findElement(id);
-  element.textContent = text;
-  element.dataset["state"] = state;
+/** Leaves an unchanged element alone, so that a selection stays and screen readers do not repeat it. */
+function showMessage(element: HTMLElement, { text, state }: Message): void {
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
+  element.dataset["state"] = state ?? "";
+}
+
+function showText(id: string, text: string, state?: Message["state"]): void {
+  showMessage(findElement(id), { text, state });
 }
 
 function readInput(id: string): string {
   return findElement<HTMLInputElement>(id).value;
 }
 
-function formatAmount(tariff: Tariff, minorUnits: bigint): string {
-  return tariff.formatAmount(minorUnits).replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
-}
+/** Renders the account and the stored intents, and turns the form into an intent. */
+class WalletPage {
+  readonly #wallet: Wallet;
+  readonly #store: IntentStore;
+  readonly #payer: Payer;
+  readonly #account: AccountState;
+  /** What stands below the form until it is edited: the name of the intent that it stored, or a message. */
+  #formResult: string | Message = { text: "" };
+  #isSubmitting = false;
+  #endRefreshDelay = () => {};
 
-/** Returns the amount of the form in minor units. It is typed in the currency, if the network names one. */
-function parseAmount({ currency }: Tariff): bigint {
-  const decimals = currency?.decimals ?? 0;
-  // With three or more decimals, a comma could also separate thousands.
-  const [, whole, fraction = ""] = (decimals < 3 ? /^(\d+)(?:[.,](\d+))?$/ : /^(\d+)(?:\.(\d+))?$/).exec(readInput("amount").trim()) ?? [];
-  if (whole === undefined || fraction.length > decimals) {
-    const expected = decimals === 0 ? "a whole number" : `a number with at most ${decimals} decimals`;
-    throw new Error(`The amount must be ${expected}, without separators for thousands`);
+  constructor(wallet: Wallet, store: IntentStore) {
+    this.#wallet = wallet;
+    this.#store = store;
+    this.#payer = new Payer(wallet, store, () => {
+      this.#renderIntents();
+      this.#endRefreshDelay();
+    });
+    this.#account = new AccountState(wallet, this.#payer);
   }
-  return BigInt(whole + fraction.padEnd(decimals, "0"));
-}
 
-/** Shows what Send would cost. */
-function showCost(): void {
-  if (shownTariff === undefined) {
-    return;
+  /** Never resolves. faucetUrl is empty on a network without a faucet. */
+  async run(faucetUrl: string): Promise<void> {
+    const form = findElement<HTMLFormElement>("payment");
+    form.oninput = () => this.#setFormResult({ text: "" });
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      void this.#submitForm(form);
+    };
+    findElement("fund").hidden = faucetUrl === "";
+    findElement("fund").onclick = () => this.#requestFunds(new URL(faucetUrl).pathname);
+    this.#store.watchChanges(() => this.#syncIntents());
+    await this.#payer.syncIntents();
+    for (;;) {
+      const delay = new Promise<void>((resolve) => {
+        this.#endRefreshDelay = resolve;
+        setTimeout(resolve, refreshIntervalMs);
+      });
+      await this.#account.refresh();
+      this.#renderAccount();
+      await delay;
+    }
   }
-  const fee = formatAmount(shownTariff, shownTariff.fee);
-  try {
-    const amount = parseAmount(shownTariff);
-    showText("cost", `${formatAmount(shownTariff, amount)} plus a fee of ${fee}: ${formatAmount(shownTariff, amount + shownTariff.fee)}`);
-  } catch {
-    showText("cost", `Fee: ${fee}`); // Send reports an invalid amount.
+
+  async #syncIntents(): Promise<void> {
+    try {
+      await this.#payer.syncIntents();
+    } catch (error) {
+      const text = `The browser's storage failed: ${formatError(error)}. Reload the page to see the pending payments before you pay again.`;
+      this.#setFormResult({ text, state: "failed" });
+    }
   }
-}
 
-function formatError(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
-}
+  async #submitForm(form: HTMLFormElement): Promise<void> {
+    if (this.#isSubmitting) {
+      return;
+    }
+    this.#isSubmitting = true;
+    try {
+      const name = await this.#queueFormIntent();
+      form.reset(); // The second tap of a double tap finds no payment to send.
+      this.#setFormResult(name);
+      void this.#syncIntents();
+    } catch (error) {
+      this.#setFormResult({ text: `Not sent, and nothing was charged. ${formatError(error)}`, state: "failed" });
+    }
+    this.#isSubmitting = false;
+  }
 
-function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
+  /** Returns the name of the intent. No step performs I/O, so the intent is queued before the tab can close. */
+  async #queueFormIntent(): Promise<string> {
+    if (this.#account.verified === undefined) {
+      throw new Error("The balance and the fee are not verified yet");
+    }
+    const { balance, tariff } = this.#account.verified;
+    const [recipient, amount, reference] = [readInput("recipient").trim(), parseAmount(tariff, readInput("amount")), readInput("reference")];
+    validateReference(reference);
+    const reserved = this.#account.sumReservedAmounts();
+    if (amount + tariff.fee + reserved > balance.amount) {
+      const deduction = reserved === 0n ? "" : `, less ${formatAmount(tariff, reserved)} for payments that it may not include yet`;
+      const fee = formatAmount(tariff, tariff.fee);
+      throw new Error(`The amount plus the fee of ${fee} exceeds the balance of ${formatAmount(tariff, balance.amount)}${deduction}`);
+    }
+    await this.#wallet.validatePayment({ recipient, amount, reference });
+    const key = await this.#wallet.generateKey();
+    const validUntil = this.#account.estimateBlockTime() + paymentValidityMs;
+    const description = `${formatAmount(tariff, amount)} to ${recipient}${reference === "" ? "" : `, reference “${reference}”`}`;
+    this.#store.queueIntent({ key, recipient, amount: String(amount), reference, maxFee: String(tariff.fee), validUntil }, description);
+    return key;
+  }
 
-/** Returns this browser's key, which scripts can use but not read. */
-async function loadKeys(): Promise<CryptoKeyPair> {
-  const generated = (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"])) as CryptoKeyPair;
-  const opening = indexedDB.open("nalora-wallet", 1);
-  opening.onupgradeneeded = () => opening.result.createObjectStore("keys").add(generated, "wallet");
-  return awaitRequest((await awaitRequest(opening)).transaction("keys").objectStore("keys").get("wallet"));
-}
+  async #requestFunds(faucetPath: string): Promise<void> {
+    const button = findElement<HTMLButtonElement>("fund");
+    button.disabled = true;
+    try {
+      const body = JSON.stringify({ address: this.#wallet.address, amount: faucetAmount });
+      const response = await fetch(faucetPath, { method: "POST", body, headers: { "Content-Type": "application/json" } });
+      if (!response.ok) {
+        throw new Error(`status ${response.status}: ${await response.text()}`);
+      }
+      this.#endRefreshDelay();
+    } catch (error) {
+      this.#setFormResult({ text: `The faucet failed: ${formatError(error)}`, state: "failed" });
+    }
+    button.disabled = false;
+  }
 
-async function refreshBalance(wallet: Wallet): Promise<void> {
-  const startedAt = performance.now();
-  try {
-    const balance = await wallet.getBalance();
-    performance.measure("balance", { start: startedAt });
-    shownTariff = await wallet.getTariff();
-    showText("balance", formatAmount(shownTariff, balance.amount));
-    showText("unit", shownTariff.currency?.code ?? "minor units");
-    showCost();
+  #setFormResult(result: string | Message): void {
+    this.#formResult = result;
+    this.#renderCost();
+    this.#renderIntents();
+  }
+
+  #renderAccount(): void {
+    const { verified, error } = this.#account;
+    if (verified === undefined) {
+      return showText("proof", `Not verified: ${formatError(error)}`, "failed");
+    }
+    const { balance, tariff } = verified;
     const block = `epoch ${balance.epoch}, height ${balance.height}, ${balance.time.toLocaleTimeString()}`;
-    if (balance.isStale) {
-      showText("proof", `Stale: ${balance.clockWarning ?? `the shard has certified nothing since ${block}`}`, "failed");
+    if (error !== undefined) {
+      showText("proof", `Not verified since ${block}: ${formatError(error)}`, "failed");
+    } else if (balance.isStale) {
+      const cause = balance.clockWarning === undefined ? "the shard has certified nothing since" : "by this device's clock, the newest block is old:";
+      showText("proof", `Stale: ${cause} ${block}`, "failed");
     } else {
       showText("proof", `Verified ${balance.exists ? "" : "to have no account yet "}at ${block}`, "verified");
     }
-  } catch (error) {
-    showText("balance", "–");
-    showText("proof", `Not verified: ${formatError(error)}`, "failed");
+    showText("clock", balance.clockWarning === undefined ? "" : `Warning: ${balance.clockWarning}.`, "failed");
+    showText("balance", formatAmount(tariff, balance.amount));
+    showText("unit", tariff.currency?.code ?? "minor units");
+    findElement<HTMLFieldSetElement>("controls").disabled = false;
+    this.#renderCost();
+    this.#renderIntents();
   }
-}
 
-/** Runs action with the buttons disabled, shows its failure, and refreshes the balance. */
-async function runAction(wallet: Wallet, action: () => Promise<void>): Promise<void> {
-  const controls = findElement<HTMLFieldSetElement>("controls");
-  controls.disabled = true;
-  await action().catch((error) => showText("result", formatError(error), "failed"));
-  await refreshBalance(wallet);
-  controls.disabled = false;
-}
-
-/** Submits payment until its result is final. */
-async function finishPayment(wallet: Wallet, payment: PendingPayment): Promise<void> {
-  const subject = payment.description === undefined ? "" : ` (${payment.description})`;
-  for (;;) {
-    showText("result", `Sending${subject}: ${payment.id}`);
-    const showDebit = () => showText("result", `Debited, waiting for the recipient's shard${subject}: ${payment.id}`);
-    const result = await wallet.submitPayment(payment, showDebit);
-    const reason = result.reason === undefined ? "" : `. Reason: ${result.reason}`;
-    showText("result", `Payment ${result.status}${subject}: ${result.id}${reason}`, result.status === "settled" ? "verified" : "failed");
-    if (result.isFinal) {
+  /** Shows what Send would cost. */
+  #renderCost(): void {
+    const tariff = this.#account.verified?.tariff;
+    if (tariff === undefined) {
       return;
     }
-    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+    const fee = formatAmount(tariff, tariff.fee);
+    try {
+      const amount = parseAmount(tariff, readInput("amount"));
+      showText("cost", `${formatAmount(tariff, amount)} plus a fee of ${fee}: ${formatAmount(tariff, amount + tariff.fee)}`);
+    } catch {
+      showText("cost", `Fee: ${fee}`); // Send reports an invalid amount.
+    }
   }
-}
 
-/** Signs the payment of the form under a new key and the fee that is shown. */
-async function signFormPayment(wallet: Wallet): Promise<PendingPayment> {
-  const tariff = shownTariff;
-  if (tariff === undefined) {
-    throw new Error("The fee is not verified yet");
+  #formatState(intent: Intent): Message {
+    return formatIntentState(intent, this.#payer.getProgress(intent), this.#account.verified?.tariff);
   }
-  const [recipient, amount] = [readInput("recipient").trim(), parseAmount(tariff)];
-  const signed = await wallet.signPayment({ recipient, amount, reference: readInput("reference"), maxFee: tariff.fee });
-  return { ...signed, description: `${formatAmount(tariff, amount)} to ${recipient}` };
-}
 
-async function requestFunds(wallet: Wallet, faucetUrl: string): Promise<void> {
-  const body = JSON.stringify({ address: wallet.address, amount: faucetAmount });
-  const response = await fetch(faucetUrl, { method: "POST", body, headers: { "Content-Type": "application/json" } });
-  if (!response.ok) {
-    throw new Error(`The faucet answered ${response.status}: ${await response.text()}`);
+  #renderIntents(): void {
+    const { intents } = this.#payer;
+    const formIntent = intents.find(({ name }) => name === this.#formResult);
+    if (typeof this.#formResult !== "string") {
+      showMessage(findElement("result"), this.#formResult);
+    } else {
+      showMessage(findElement("result"), formIntent ? this.#formatState(formIntent) : { text: "Sending…", state: "pending" });
+    }
+    const pending = intents.filter((intent) => intent.outcome === undefined && intent !== formIntent).map(describeIntent);
+    showText("pending", pending.length === 0 ? "" : `Already being paid: ${pending.join("; ")}. Send makes another payment.`, "pending");
+
+    const list = findElement("payments");
+    findElement("activity").hidden = intents.length === 0;
+    [...list.children].slice(intents.length).forEach((row) => row.remove());
+    intents.forEach((intent, index) => {
+      const row = list.children[index] ?? list.appendChild(findElement<HTMLTemplateElement>("payment-row").content.children[0].cloneNode(true));
+      showMessage(row.children[0] as HTMLElement, this.#formatState(intent));
+      showMessage(row.children[1] as HTMLElement, { text: intent.outcome?.id ? `Transaction ${intent.outcome.id}` : "" });
+    });
   }
-  showText("result", "");
 }
 
 async function startPage(): Promise<void> {
@@ -144,30 +213,9 @@ async function startPage(): Promise<void> {
   const shard = Number(parameters.get("shard") ?? 0);
   const mode = parameters.has("strict") ? "strict" : "hops";
   const wallet = await Wallet.open({ network, shard, mode, signer: await createSigner(await loadKeys()), storage: localStorage });
-  const pending = new PendingPayments(network.id, wallet.address, (payment) => finishPayment(wallet, payment));
   showText("network", `${network.genesis.name}, shard ${shard} of ${network.genesis.shards.length}`);
   showText("address", wallet.address);
-  findElement("fund").hidden = network.faucet === "";
-  findElement("fund").onclick = () => runAction(wallet, () => requestFunds(wallet, new URL(network.faucet).pathname));
-  const form = findElement<HTMLFormElement>("payment");
-  form.oninput = showCost;
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    if (findElement<HTMLFieldSetElement>("controls").disabled) {
-      return;
-    }
-    void runAction(wallet, async () => {
-      const payment = await signFormPayment(wallet);
-      form.reset(); // A payment can settle between the taps of a double tap. The second one then finds no payment to send.
-      showCost();
-      await pending.addPayment(payment);
-    });
-  };
-  void runAction(wallet, () => pending.resumePayments());
-  for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
-    await refreshBalance(wallet);
-  }
+  await new WalletPage(wallet, await IntentStore.open(network.id, wallet.address)).run(network.faucet);
 }
 
 startPage().catch((error) => showText("proof", formatError(error), "failed"));

@@ -46,9 +46,17 @@ export async function sendPayment(page, recipient, amount) {
 /** @type {(page: Page, pageUrl: string) => Promise<void>} */
 export async function openFundedPage(page, pageUrl) {
   await page.goto(pageUrl);
-  await waitForText(page, "proof", "Verified to have no account yet");
+  await waitForText(page, "proof", /^(Verified to have no account yet|Stale: by this device.s clock)/);
   await page.click("#fund");
   await waitForText(page, "balance", /^(1,000,000|10,000\.00)/);
+}
+
+/** Returns another tab of the browser of page, once it can pay. @type {(page: Page, pageUrl: string) => Promise<Page>} */
+export async function openTab(page, pageUrl) {
+  const tab = await page.context().newPage();
+  await tab.goto(pageUrl);
+  await tab.locator("#send:enabled").waitFor();
+  return tab;
 }
 
 /**

@@ -79,11 +79,43 @@ void test("a fee above the limit is not charged, and the key stays usable", asyn
 void test("a payment that a slow clock signs is valid", async () => {
   const { devices, recipient } = await openDevices();
   mock.timers.enable({ apis: ["Date"], now: Date.now() - 11 * 60_000 });
-  // The first device has already compared the right clock with a gateway's.
-  const signed = await devices[1].signPayment({ recipient, amount: 1n });
-  assert.match((await devices[1].getBalance()).clockWarning ?? "", /clock is .* behind/);
+  const signed = await devices[0].signPayment({ recipient, amount: 1n });
+  assert.match((await devices[0].getBalance()).clockWarning ?? "", /clock is .* behind/);
   mock.timers.reset();
   assert.equal((await devices[0].submitPayment(signed)).status, "settled");
+});
+
+void test("a payment that a clock 2 days ahead signs is valid, and is not cancelled", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  mock.timers.enable({ apis: ["Date"], now: Date.now() + 48 * 3_600_000 });
+  const result = await wallet.submitPayment(await wallet.signPayment({ recipient, amount: 1n })).finally(() => mock.timers.reset());
+  assert.equal(result.status, "settled");
+});
+
+void test("the first balance that a clock 2 days behind reads is verified", async () => {
+  const wallet = await Wallet.open(await generateOptions(pageUrl, 0));
+  mock.timers.enable({ apis: ["Date"], now: Date.now() - 48 * 3_600_000 });
+  assert.match((await wallet.getBalance().finally(() => mock.timers.reset())).clockWarning ?? "", /clock is .* behind/);
+});
+
+void test("a deadline that has passed costs nothing, and results name the fee that was charged", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  const [payment, validUntil] = [{ key: "invoice-1", recipient, amount: 1n }, new Date(Date.now() - 60_000)];
+  await assert.rejects(wallet.validatePayment({ ...payment, validUntil: new Date(NaN) }), { code: "invalid_input" });
+  const results = [
+    await wallet.pay({ ...payment, validUntil }),
+    await wallet.pay(payment),
+    await wallet.pay({ ...payment, validUntil }),
+    await wallet.pay({ ...payment, amount: 2n }),
+    await wallet.pay({ key: "overdraft", recipient, amount: initialBalance }),
+    await wallet.cancelKey("cancelled"),
+  ];
+  assert.deepEqual(
+    results.map((result) => [result.status, result.fee]),
+    [["expired", 0n], ["settled", fee], ["settled", fee], ["conflict", 0n], ["rejected", fee], ["not_executed", fee]],
+  );
+  assert.equal(JSON.parse(JSON.stringify(results[1])).status, "settled");
+  assert.equal((await wallet.getBalance()).amount, initialBalance - 1n - 3n * fee);
 });
 
 void test("an expired payment is not_executed only after its key is cancelled", async () => {

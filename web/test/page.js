@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Wallet } from "@nalora/light-client";
-import { fillPayment, generateOptions, openFundedPage, runInBrowser, sendPayment, waitForText } from "./browser.js";
+import { fillPayment, generateOptions, openFundedPage, openTab, runInBrowser, sendPayment, waitForText } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -18,14 +18,6 @@ function testPage(name, runTest) {
       await runTest(page, await Wallet.open(await generateOptions(pageUrl, 1)));
     }),
   );
-}
-
-/** @type {(page: Page) => Promise<Page>} */
-async function openSecondTab(page) {
-  const tab = await page.context().newPage();
-  await tab.goto(pageUrl);
-  await tab.locator("#send:enabled").waitFor();
-  return tab;
 }
 
 testPage("the fee and the total are shown in the currency before paying", async (page, payee) => {
@@ -55,7 +47,7 @@ testPage("a reload after the payment executed shows its result and pays once", a
   await executed;
   await page.reload();
   await page.unrouteAll({ behavior: "ignoreErrors" });
-  await waitForText(page, "result", "Payment settled (25.00 EUR");
+  await waitForText(page, "payments", "Payment settled (25.00 EUR");
   await waitForText(page, "balance", "9,974.90 EUR");
 });
 
@@ -63,7 +55,7 @@ testPage("a double tap pays once, however fast the payment settles", async (page
   await fillPayment(page, payee.address, "1");
   await page.dblclick("#send");
   await waitForText(page, "result", "Payment settled");
-  await page.click("#send"); // It waits until the button is enabled again.
+  await page.click("#send");
   await page.evaluate((recipient) => {
     Object.assign(document.getElementById("recipient") ?? {}, { value: recipient });
     Object.assign(document.getElementById("amount") ?? {}, { value: "2" });
@@ -74,35 +66,36 @@ testPage("a double tap pays once, however fast the payment settles", async (page
   await waitForText(page, "balance", "9,996.80 EUR");
 });
 
-testPage("two tabs show only their own results", async (page, payee) => {
+testPage("the form of each tab shows only the result of its own payment", async (page, payee) => {
   const otherPayee = await Wallet.open(await generateOptions(pageUrl, 0));
-  const sent = new Promise((resolve) => page.route(submitRequests, (route) => route.abort().then(resolve, () => {})));
+  await page.route(submitRequests, (route) => route.abort()); // The first tab learns every result from the store.
+  await page.context().route(submitRequests, (route) => route.abort());
   await sendPayment(page, payee.address, "1");
-  await sent;
 
-  const tab = await openSecondTab(page);
-  assert.equal(await tab.textContent("#result"), "", "the new tab leaves the pending payment to its owner");
+  const tab = await openTab(page, pageUrl);
+  assert.equal(await tab.textContent("#result"), "");
   await sendPayment(tab, otherPayee.address, "2");
-  await waitForText(tab, "result", `Payment settled (2.00 EUR to ${otherPayee.address})`);
+  await waitForText(tab, "result", `Sending (2.00 EUR to ${otherPayee.address})`);
+  await waitForText(page, "pending", `2.00 EUR to ${otherPayee.address}`);
   await waitForText(page, "result", `Sending (1.00 EUR to ${payee.address})`);
   assert.equal((await payee.getBalance()).amount, 0n);
 
-  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.context().unrouteAll({ behavior: "ignoreErrors" });
+  await waitForText(page, "payments", `Payment settled (2.00 EUR to ${otherPayee.address})`);
   await waitForText(page, "result", `Payment settled (1.00 EUR to ${payee.address})`);
   await waitForText(tab, "balance", "9,996.80 EUR");
   await waitForText(tab, "result", `Payment settled (2.00 EUR to ${otherPayee.address})`);
 });
 
 testPage("equal payments are never merged", async (page, payee) => {
-  const tabs = [page, await openSecondTab(page)];
-  const results = new Set();
+  const tabs = [page, await openTab(page, pageUrl)];
   for (const expectedBalance of ["9,997.80 EUR", "9,995.60 EUR"]) {
     await Promise.all(tabs.map((tab) => sendPayment(tab, payee.address, "1")));
     for (const tab of tabs) {
       await waitForText(tab, "balance", expectedBalance);
       await waitForText(tab, "result", "Payment settled");
-      results.add(await tab.textContent("#result"));
     }
   }
-  assert.equal(results.size, 4, "each result names its own transaction");
+  await waitForText(page, "payments", /^(Payment settled.*?Transaction \w{64}){4}$/);
+  assert.equal(new Set(await page.locator("#payments small").allTextContents()).size, 4, "each result names its own transaction");
 });

@@ -27,7 +27,7 @@ void test("the old page pays, and the new one finishes the payment that it left 
 
     await page.unrouteAll({ behavior: "ignoreErrors" });
     await page.goto(pageUrl);
-    await waitForText(page, "result", "Payment settled");
+    await waitForText(page, "payments", "Payment settled");
     await waitForText(page, "balance", "997,380 minor units");
     assert.deepEqual(await page.evaluate(() => Object.keys(localStorage).filter((name) => name.includes("/pending/"))), []);
   }));

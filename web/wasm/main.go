@@ -29,16 +29,17 @@ func main() {
 				return nil, err
 			}
 			return map[string]any{
-				"address":       opened.account.GetAddress().String(),
-				"getBalance":    exportMethod(opened.getBalance),
-				"getTariff":     exportMethod(opened.getTariff),
-				"generateKey":   exportMethod(opened.generateKey),
-				"pay":           exportMethod(opened.pay),
-				"lookUpKey":     exportMethod(opened.lookUpKey),
-				"cancelKey":     exportMethod(opened.cancelKey),
-				"signPayment":   exportMethod(opened.signPayment),
-				"submitPayment": exportMethod(opened.submitPayment),
-				"close":         exportMethod(opened.close),
+				"address":         opened.account.GetAddress().String(),
+				"getBalance":      exportMethod(opened.getBalance),
+				"getTariff":       exportMethod(opened.getTariff),
+				"generateKey":     exportMethod(opened.generateKey),
+				"validatePayment": exportMethod(opened.validatePayment),
+				"pay":             exportMethod(opened.pay),
+				"lookUpKey":       exportMethod(opened.lookUpKey),
+				"cancelKey":       exportMethod(opened.cancelKey),
+				"signPayment":     exportMethod(opened.signPayment),
+				"submitPayment":   exportMethod(opened.submitPayment),
+				"close":           exportMethod(opened.close),
 			}, nil
 		}),
 		"formatAmount": js.FuncOf(func(_ js.Value, arguments []js.Value) any {

@@ -15,12 +15,16 @@ import (
 
 // paymentRequest is Payment of web/src/types.ts.
 type paymentRequest struct {
-	Key       *string          `json:"key"`
-	Recipient protocol.Address `json:"recipient"`
-	Amount    uint64           `json:"amount,string"`
-	Reference string           `json:"reference"`
-	MaxFee    *uint64          `json:"maxFee,string"`
+	Key        *string          `json:"key"`
+	Recipient  protocol.Address `json:"recipient"`
+	Amount     uint64           `json:"amount,string"`
+	Reference  string           `json:"reference"`
+	MaxFee     *uint64          `json:"maxFee,string"`
+	ValidUntil time.Time        `json:"validUntil"`
 }
+
+// statusExpired is the Status "expired" of web/src/types.ts.
+const statusExpired client.Status = "expired"
 
 // signedPayment is SignedPayment of web/src/types.ts. One that version 1 signed has a nonce instead of a key.
 type signedPayment struct {
@@ -34,6 +38,7 @@ type paymentResult struct {
 	Key     string        `json:"key,omitempty"`
 	ID      string        `json:"id"`
 	Status  client.Status `json:"status"`
+	Fee     uint64        `json:"fee,string"`
 	IsFinal bool          `json:"isFinal"`
 	Reason  string        `json:"reason,omitempty"`
 }
@@ -43,6 +48,10 @@ func convertResult(result client.Result) paymentResult {
 	if result.ID != (protocol.Hash{}) {
 		converted.ID = result.ID.String()
 	}
+	// Any other receipt is that of another payment, which used the key or nonce.
+	if receipt := result.Receipt; receipt != nil && (receipt.TransactionID == result.ID || receipt.Kind == protocol.ReceiptCancelled) {
+		converted.Fee = receipt.Fee
+	}
 	if result.Status == client.StatusRejected {
 		converted.Reason = result.Receipt.Reason.String()
 	} else if result.Err != nil {
@@ -51,17 +60,31 @@ func convertResult(result client.Result) paymentResult {
 	return converted
 }
 
-// preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.
-func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (payment client.Payment, err error) {
+// convertPayment validates request without I/O.
+func (w *wallet) convertPayment(request paymentRequest) (payment client.Payment, err error) {
 	payment = client.Payment{
-		Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference), MaxFee: request.MaxFee,
+		Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference),
+		MaxFee: request.MaxFee, ValidUntil: request.ValidUntil,
 	}
 	if err := w.account.ValidatePayment(payment); err != nil {
 		return payment, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
 	if request.Key != nil {
 		payment.Key = *request.Key
-		_, err := protocol.HashPaymentKey(w.account.GetAddress(), payment.Key) // An empty key must not mean a random one.
+		_, err = protocol.HashPaymentKey(w.account.GetAddress(), payment.Key) // An empty key must not mean a random one.
+	}
+	return payment, err
+}
+
+func (w *wallet) validatePayment(_ context.Context, request paymentRequest, _ func()) (any, error) {
+	_, err := w.convertPayment(request)
+	return nil, err
+}
+
+// preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.
+func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (client.Payment, error) {
+	payment, err := w.convertPayment(request)
+	if err != nil || request.Key != nil {
 		return payment, err
 	}
 	balance, _, err := w.readBalance(ctx)
@@ -90,13 +113,26 @@ func (w *wallet) generateKey(ctx context.Context, _ struct{}, _ func()) (any, er
 }
 
 // pay fails only before anything is sent. Later errors are the reason of a result, which holds the key.
-func (w *wallet) pay(ctx context.Context, request paymentRequest, _ func()) (any, error) {
+func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited func()) (any, error) {
 	payment, err := w.preparePayment(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	result, _ := w.account.Pay(ctx, payment)
+	result, _ := w.account.PayWithCallbacks(ctx, payment, client.Callbacks{OnDebited: func(client.Result) { notifyDebited() }})
+	validUntil := payment.ValidUntil
+	if result.Status == client.StatusRefused && !validUntil.IsZero() && w.hasPassed(ctx, protocol.NewTimestamp(validUntil)) {
+		// This reads a state at or above the block that hasPassed verified, so no signing can execute after it.
+		if areUsed, err := w.account.ListUsedKeys(ctx, []string{payment.Key}); err == nil && !areUsed[0] {
+			return paymentResult{Key: payment.Key, Status: statusExpired}, nil
+		}
+	}
 	return convertResult(result), nil
+}
+
+// hasPassed reports whether a verified block of the account's shard is later than validUntil. The local clock decides nothing.
+func (w *wallet) hasPassed(ctx context.Context, validUntil protocol.Timestamp) bool {
+	balance, _, err := w.readBalance(ctx)
+	return err == nil && balance.Header.Time > validUntil
 }
 
 func (w *wallet) lookUpKey(ctx context.Context, key string, _ func()) (any, error) {
@@ -156,7 +192,7 @@ func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notif
 // signs the payment again until its expiry, which renews a stale point, and cancels it from then on.
 func (w *wallet) resolveRefusal(ctx context.Context, transaction *protocol.Transaction, key string) (result client.Result) {
 	hashedKey, _ := protocol.HashPaymentKey(transaction.Sender, key) // It is zero without a key.
-	switch isExpired := time.Now().After(transaction.ValidUntil.Time()); {
+	switch isExpired := w.hasPassed(ctx, transaction.ValidUntil); {
 	case isExpired && transaction.PaymentKey.IsZero():
 		result, _ = w.account.CancelNonce(ctx, transaction.Nonce)
 	case transaction.PaymentKey.IsZero() || transaction.PaymentKey != hashedKey:
