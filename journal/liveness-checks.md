@@ -67,3 +67,6 @@ while the shard settled everything else in 130 ms.
 | Until the reference queue has served this transfer | Catches it. But a shard that sustains 80,000 per second has no queue, while the reference gains 2.2 s of allowance per second. |
 | 40 µs for each transfer that was really unsettled at its arrival | Catches both, but a shard that is too slow for 20,000 per second earns an allowance by its own backlog. |
 | **The smaller of the last two** | Never above the old allowance. `TestLivenessBoundsEachWaitByTheWorkAheadOfIt` has a case against each of the others. |
+
+`stall-small` passes the new check. `overload` does not: with 120,000 per second offered to four validators that settled 57,000 on a busy machine, 23,605 of 960,672 transfers were
+late (one run). Of those scheduled in the first second, the busiest firms' waited up to 11.9 s and other senders' at most 1.8 s, so later transfers overtake those of a busy account. The check was kept as it is.

@@ -114,3 +114,6 @@ Virtual time until every node has reached the tip of 41 blocks, with 5 ms per me
 | 7 | 20 | 17.0 to 21.2 s | 0.93 to 1.02 s |
 | 4, with snapshots preferred | 5 | 3.0 to 3.7 s | 0.60 to 0.76 s |
 | 7, with snapshots preferred | 5 | 3.3 to 4.6 s | 0.34 to 0.42 s |
+
+Real processes, four validators and a gateway, 200,000 transfers above the checkpoint and five flipped bits per node, restarted alternately from one copy: 6.4, 6.2 and 5.1 s
+before, and 5.0, 4.4 and 4.2 s after. The load average was over 150 on 32 cores, and each validator needed about 2.1 s of CPU time in both builds, so these runs mostly measure the replay.
