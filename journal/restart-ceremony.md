@@ -23,7 +23,7 @@ The view is the order's time in microseconds. A counter would be lost with the l
   read, no participant knew a final block: that is the risk which the union signs for.
 - The model's first version let a validator sign without a quorum's probe replies, and found a finalization and a nullification of one view after lost logs. The implementation already waited for those replies, and the guide now says to use an order once.
 - The search found no fork when signers could still vote below the order's view. We kept that rule, since the vote log enforces it anyway, but the model is no evidence for it.
-- Extending the highest *notarized* block was not enough. Certificates are stored in the vote logs, and reach `data/` later, so after the loss of all logs the last final block is on disk without any. An order now names the newest stored descendant.
+- Extending the highest *notarized* block was not enough. Certificates are stored in the vote logs, and reach `data/` later, so after the loss of all logs the last final block is on disk without any. An order then named the newest stored descendant, until [notarizations were stored](stored-notarizations.md).
   It may never have been notarized, which is harmless, since the ceremony's quorum notarizes it. If the stored blocks branch, the later time wins; that can be wrong if a leader's clock was ahead in a nullified view just before the loss.
 - Two shards that both need the ceremony would have waited for each other's fresh cursor for ever, and `--restored` in a common unit file does exactly that. An order can therefore name stalled shards, whose newest cursor counts. This is weaker: a block
   that such a shard has notarized but not finalized may credit more than its cursor shows. Its own ceremony then refuses, as long as the other shard's outbox is shorter.
