@@ -24,7 +24,8 @@ var (
 	// payableHeadingPattern matches the headings of numbers that somebody could take for the amount, unless
 	// componentHeadingPattern shows that they are a term of its calculation, a date or an identifier.
 	payableHeadingPattern = regexp.MustCompile(`(?i)amount|amt|betrag|montant|import[eo]|bedrag|valor|kwota|total|sum|zahlung|pay|` +
-		`(^|[^\pL])(net|due|final|owed|owing|outstanding|remaining|balance|transfer|take.?home|value|corrected|adjusted|revised|approved)`)
+		`(^|[^\pL])(net|due|final|owed|owing|outstanding|remaining|balance|transfer|take.?home|value|` +
+		`after|actual|disburs|remit|corrected|adjusted|revised|approved)`)
 	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount)s?` +
 		`(amount|amt|betrag|pay)?$|` +
 		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net)` +

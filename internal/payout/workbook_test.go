@@ -56,14 +56,23 @@ func formatTable(rows ...string) string {
 	return formatSheet(append([]string{formatRow("Recipient", "Amount", "Reference")}, rows...)...)
 }
 
+func formatLinks(links string) string {
+	return `<Relationships xmlns="http://schemas.openxmlformats.org/package/2006/relationships">` + links + "</Relationships>"
+}
+
 func (w testWorkbook) writeFile(t testing.TB) string {
+	const (
+		mainNamespace = `"http://schemas.openxmlformats.org/spreadsheetml/2006/main"`
+		linkURL       = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
+	)
 	parts := map[string]string{
-		"[Content_Types].xml": "<Types/>",
-		"_rels/.rels":         `<Relationships><Relationship Type="x/officeDocument" Target="xl/workbook.xml"/></Relationships>`,
-		"xl/styles.xml": `<styleSheet><numFmts><numFmt numFmtId="164" formatCode="` + html.EscapeString(w.numberFormat) + `"/></numFmts>` +
+		"[Content_Types].xml": `<Types xmlns="http://schemas.openxmlformats.org/package/2006/content-types"/>`,
+		"_rels/.rels":         formatLinks(`<Relationship Type="` + linkURL + `/officeDocument" Target="xl/workbook.xml"/>`),
+		"xl/styles.xml": "<styleSheet xmlns=" + mainNamespace + ">" +
+			`<numFmts><numFmt numFmtId="164" formatCode="` + html.EscapeString(w.numberFormat) + `"/></numFmts>` +
 			`<fonts><font/><font><strike/></font></fonts><cellXfs><xf/><xf numFmtId="164"/><xf fontId="1"/></cellXfs>` +
 			`<dxfs><dxf><numFmt formatCode="0,"/></dxf><dxf><font><b/></font></dxf></dxfs></styleSheet>`,
-		"xl/sharedStrings.xml": "<sst>" + w.sharedItems + "</sst>",
+		"xl/sharedStrings.xml": "<sst xmlns=" + mainNamespace + ">" + w.sharedItems + "</sst>",
 	}
 	var entries, links string
 	for index, content := range w.sheets {
@@ -73,10 +82,12 @@ func (w testWorkbook) writeFile(t testing.TB) string {
 		}
 		entries += fmt.Sprintf(`<sheet name="Sheet%d" sheetId="%[1]d" state=%q r:id="r%[1]d"/>`, index+1, state)
 		links += fmt.Sprintf(`<Relationship Id="r%d" Type="x/worksheet" Target="worksheets/sheet%[1]d.xml"/>`, index+1)
-		parts[fmt.Sprintf("xl/worksheets/sheet%d.xml", index+1)] = "<worksheet>" + expandAddresses(content) + "</worksheet>"
+		parts[fmt.Sprintf("xl/worksheets/sheet%d.xml", index+1)] = "<worksheet xmlns=" + mainNamespace + ">" +
+			expandAddresses(content) + "</worksheet>"
 	}
-	parts["xl/workbook.xml"] = `<workbook xmlns:r="r"><sheets>` + entries + "</sheets>" + w.settings + "</workbook>"
-	parts["xl/_rels/workbook.xml.rels"] = "<Relationships>" + links + "</Relationships>"
+	parts["xl/workbook.xml"] = `<workbook xmlns=` + mainNamespace + ` xmlns:r="` + linkURL + `"><sheets>` + entries + "</sheets>" +
+		w.settings + "</workbook>"
+	parts["xl/_rels/workbook.xml.rels"] = formatLinks(links)
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
@@ -172,6 +183,7 @@ func TestWorkbookReferenceIsTheDisplayedText(t *testing.T) {
 		{"1234567890123450", "", "error: cell C2: the number 1234567890123450 has more than the 15 digits"},
 		{formatTextCell("x", 1), ";;;", "error: its number format hides the value"},
 		{`<c s="1"><v>7</v></c>`, `General" x"`, "error: write the cell as text"},
+		{`<c s="1"><v>46538</v></c>`, `yyyy\-ww`, "error: write the cell as text"},
 		{`<c t="e"><v>#WERT!</v></c>`, "", "error: the spreadsheet's error #WERT!"},
 		{`<c t="d"><v>2027-05-31</v></c>`, "", "error: write it as text"},
 		{`<c><f>A1</f><v/></c>`, "", "error: cell C2: its formula has no current result"},
@@ -224,6 +236,20 @@ func TestWorkbookLayoutIsReadAsDisplayed(t *testing.T) {
 	options := minorUnits
 	options.AmountColumn = "B"
 	testWorkbook{sheets: []string{hideColumn(2) + twoAmounts}}.requireReading(t, options, "30")
+}
+
+func TestOutdatedFormulaResultIsConfirmed(t *testing.T) {
+	for cell, expected := range map[string]string{
+		"<c><f>B2*3</f><v>3</v></c>":                "1 3",
+		`<c t="str"><f>"x"&amp;B2</f><v>x1</v></c>`: "1 x1",
+		"<c><f>B2*3</f><v>4</v></c>":                "error: no current result",
+		"<c><f>B2*3</f><v>0</v></c>":                "error: no current result",
+		`<c t="str"><f>A2</f><v></v></c>`:           "error: no current result",
+		"<c><f>UNKNOWN(B2)</f><v>1</v></c>":         "error: no current result",
+	} {
+		sheet := formatTable(formatRow("@", "1", cell))
+		testWorkbook{sheets: []string{sheet}, settings: `<calcPr fullCalcOnLoad="1"/>`}.requireReading(t, minorUnits, expected)
+	}
 }
 
 func TestInvalidWorkbookIsRefused(t *testing.T) {
@@ -317,6 +343,20 @@ func TestDamagedWorkbookIsNeverMisread(t *testing.T) {
 			require.Equal(t, original.Rows, file.Rows, "offset %d", offset)
 		}
 	}
+}
+
+// FuzzReadWorkbook requires that a workbook is refused, or that its first row is paid as it is displayed.
+func FuzzReadWorkbook(f *testing.F) {
+	f.Add(formatRow("@", `<c s="1"><v>2</v></c>`, `<c s="1"><f>B2+1</f><v>2</v></c>`), `[$€-407]#,##0.00;(0);"-";@`)
+	f.Add(formatRow("@", "2", formatTextCell("x", 1)), "yyyy-mm-dd")
+	f.Fuzz(func(t *testing.T, rows, numberFormat string) {
+		workbook := testWorkbook{
+			sheets: []string{formatTable(formatRow("@", "1"), rows)}, numberFormat: numberFormat, settings: `<calcPr fullCalcOnLoad="1"/>`,
+		}
+		if file, err := payout.ReadFile(workbook.writeFile(t), majorUnits); err == nil {
+			require.Equal(t, payout.Row{Line: 2, Payment: payout.Payment{Recipient: recipient, Amount: 100}}, file.Rows[0])
+		}
+	})
 }
 
 func BenchmarkReadWorkbook(b *testing.B) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -42,7 +43,8 @@ type cellStyle struct {
 	customCode  string       // Empty for a built-in format.
 	plain       *plainFormat // Nil if the format displays a positive number as anything else than its digits.
 	changesText bool         // The format has a section that can add to text or hide it.
-	// isUnsupported marks a format that the workbook library misapplies: one with a condition, or with text beside General.
+	// isUnsupported marks a format that the workbook library misapplies: one with a condition, with text beside General,
+	// or with LibreOffice's codes for quarters, weeks and weekdays.
 	isUnsupported bool
 	isDate        bool
 	isStruck      bool
@@ -65,7 +67,9 @@ func newCellStyle(formatID int, customCode string) *cellStyle {
 	if sections[0] == "@" { // A number in a cell with the text format is displayed as by General.
 		sections[0] = "G"
 	}
-	style.isUnsupported = hasCondition || (strings.Contains(sections[0], literalMark) && generalPattern.MatchString(sections[0]))
+	isUnknownDateCode := func(token string) bool { return len(token) == 1 && strings.ContainsAny(token, "QWNqwn") }
+	style.isUnsupported = hasCondition || slices.ContainsFunc(formatTokenPattern.FindAllString(customCode, -1), isUnknownDateCode) ||
+		(strings.Contains(sections[0], literalMark) && generalPattern.MatchString(sections[0]))
 	if match := plainNumberPattern.FindStringSubmatch(sections[0]); match != nil && !hasCondition {
 		style.plain = &plainFormat{
 			isGeneral:   generalPattern.MatchString(sections[0]),
@@ -165,7 +169,8 @@ func (f *formatter) formatCell(cell sheetCell) (text string, err error) {
 	if cell.kind == kindText {
 		setValue = f.scratch.SetCellStr
 	}
-	if err := cmp.Or(setValue(sheetName, cellName, cell.value), f.scratch.SetCellStyle(sheetName, cellName, cellName, styleID)); err != nil {
+	err = cmp.Or(setValue(sheetName, cellName, cell.value), f.scratch.SetCellStyle(sheetName, cellName, cellName, styleID))
+	if err != nil {
 		return "", err
 	}
 	return f.scratch.GetCellValue(sheetName, cellName)

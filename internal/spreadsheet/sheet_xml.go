@@ -193,9 +193,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		return cell, err
 	case !isKnownType:
 		return cell, fmt.Errorf("unknown cell type %.20q", typeName)
-	// Libraries that cannot calculate store no result, or 0 together with a request to calculate.
-	case cell.isFormula && (!hasValue || (cell.value == "" && cell.kind != kindText) ||
-		(cell.value == "0" && s.book.Calculation.IsPending)):
+	case cell.isFormula && (!hasValue || s.isPlaceholder(cell)):
 		cell.kind, cell.value = kindUncalculated, "="+formula
 	case cell.kind == kindText:
 		cell.value = unescapeText(cell.value)
@@ -205,6 +203,14 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		return cell, err
 	}
 	return cell, nil
+}
+
+// isPlaceholder reports whether the value of a formula's cell is what a library stores when it cannot calculate the result.
+func (s *sheet) isPlaceholder(cell sheetCell) bool {
+	if s.book.Calculation.IsPending {
+		return cell.value == "" || cell.value == "0"
+	}
+	return cell.value == "" && cell.kind != kindText
 }
 
 func (s *sheet) resolveSharedStrings() error {

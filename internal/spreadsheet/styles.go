@@ -1,18 +1,22 @@
 package spreadsheet
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 )
 
 // stylesPart is the XML of the styles.
 type stylesPart struct {
-	Formats []formatElement `xml:"numFmts>numFmt"`
-	Fonts   []fontElement   `xml:"fonts>font"`
-	Styles  []struct {
-		FormatID  int  `xml:"numFmtId,attr"`
-		FontIndex uint `xml:"fontId,attr"`
-	} `xml:"cellXfs>xf"`
+	Formats   []formatElement `xml:"numFmts>numFmt"`
+	Fonts     []fontElement   `xml:"fonts>font"`
+	StyleList struct {
+		Styles []struct {
+			FormatID  int  `xml:"numFmtId,attr"`
+			FontIndex uint `xml:"fontId,attr"`
+		} `xml:"xf"`
+		Other *struct{} `xml:",any"` // It could hold a style, and shift the indexes of the later ones.
+	} `xml:"cellXfs"`
 	Overrides []struct {
 		Format formatElement `xml:"numFmt"`
 		Font   fontElement   `xml:"font"`
@@ -47,11 +51,14 @@ func readStyles(parts archive, name string) (result styleSheet, err error) {
 	if name != "" {
 		err = parts.unmarshalPart(name, &part)
 	}
+	if err == nil && part.StyleList.Other != nil {
+		err = errors.New("its list of styles has an element other than <xf>")
+	}
 	customCodes := map[int]string{}
 	for _, format := range part.Formats {
 		customCodes[format.ID] = format.Code
 	}
-	for _, entry := range part.Styles {
+	for _, entry := range part.StyleList.Styles {
 		style := newCellStyle(entry.FormatID, customCodes[entry.FormatID])
 		style.isStruck = entry.FontIndex < uint(len(part.Fonts)) && part.Fonts[entry.FontIndex].isStruck()
 		result.styles = append(result.styles, style)
