@@ -25,6 +25,7 @@ can propose the same block in two views, so the other certificates do not settle
 - **Quick restarts under new instances stall a shard.** Members refuse a new instance until the old one's lease ends, and a refused process marks its log as incomplete for good. In the simulator, two of four validators restarted
   within 50 ms under new instances, and the other two 400 ms later. All disks were intact, no block followed in 20 s, and all four reported `vote_logs_lost`. Containers that are recreated with new host names can do this.
   Marking the log only when the refusals outlast the lease would avoid it, but would trust a copy whose original stops within that time.
+  It has been fixed since: see [duplicate-process.md](duplicate-process.md).
 - **Two orders with the same `issued_at_us` get conflicting notarize votes.** The vote log records no block hash, so a restarted validator signs the second order in the same view. The simulator showed both votes. It takes a
   hand-edited order that the union approves.
 - **The first address cache could be lost in a power loss,** because its rename was not synced. With both shards' caches lost and their seeds cut off, the simulated shards exchanged no witness message.

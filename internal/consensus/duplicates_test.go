@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ func (c *testCluster) addCopy(original *testNode) *testNode {
 func (c *testCluster) startDuplicate(original *testNode) *testNode {
 	c.t.Helper()
 	duplicate := c.addCopy(original)
+	duplicate.fixedInstanceID = math.MaxUint64 // It would win a tie.
 	duplicate.start(false)
 	require.True(c.t, c.RunUntil(100*time.Millisecond, func() bool { return duplicate.getStatus().IsDuplicate }))
 	return duplicate
