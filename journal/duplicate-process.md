@@ -47,6 +47,7 @@ Each row removes one part from the finished code.
 | A refusal leaves the log complete | `TestOnlyAVoteOfTheOtherProcessMakesTheLogIncomplete` |
 
 A first version also withdrew a member's probe reply when that member refused. No test needed it, because a third of refusals discards the whole probe, so it was deleted.
+It also left the fence to the next ordinary message, which a candidate never sends. The candidate's test passed by the luck of its IDs, and failed once the second process was given the ID that wins a tie. The fence is now announced.
 
 ## Result
 
@@ -70,4 +71,5 @@ The simulator now gives every start a new ID, and passed seeds 5001 to 5600. Its
 ## Limits
 
 A process whose machine lost power keeps its claim until its connections fail or the challenge has waited 2 s. The simulator closes the connections of a dead process at once, so only a consensus test covers that wait.
+A member that restarts does not hear an idle candidate. If most members restart, a candidate's second process can therefore take over, and the first is refused when its epoch begins.
 A virtual machine that is cloned with its memory keeps its ID.
