@@ -47,3 +47,7 @@ untrusted: a future date would obtain tokens for the future. The first version t
 dates then invalidate the tokens of a correct clock. A token now counts from the median of the local time, the gateways' time and a verified block time. The page's deadline uses no wall clock: it is the newest block time plus monotonic time.
 
 A fast clock still marks each balance as stale. Trusting the gateways' date there would let them pass off an old balance.
+
+A fast clock also makes every epoch look overdue, so witnesses must confirm that it is open. The clock tests first ran with epochs of 2 s. With 400 ms of latency on two
+overloaded cores, 3 of 7 runs got no balance within 30 s, because each epoch ended before its confirmation. Accepting such a header would drop the defence against retired
+committees, so the rule stays, and those tests use epochs of 20 s. The other cases keep 2 s.

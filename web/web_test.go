@@ -124,6 +124,10 @@ func TestPageAndPackageOnTheDevnet(t *testing.T) {
 	pageURL := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
 	t.Run("page", func(t *testing.T) { runScript(t, "page.js", pageURL) })
 	t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", pageURL) })
+	t.Run("clock", func(t *testing.T) {
+		// Under a fast clock, witnesses must confirm that an epoch is open, so it must outlast several round trips.
+		runScript(t, "clock.js", startDevnet(t, program, "--epoch-duration=20s"))
+	})
 	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL, signTwice(t, pageURL)) })
 	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
 }

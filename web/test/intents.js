@@ -1,32 +1,16 @@
 // Usage: node intents.js PAGE_URL. The network is that of page.js. Every request to a gateway takes 400 ms longer.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { describe } from "node:test";
 import { fileURLToPath } from "node:url";
-import { Wallet } from "@nalora/light-client";
-import { fillPayment, generateOptions, openFundedPage, openTab, runInBrowser, sendPayment, waitForText } from "./browser.js";
+import { fillPayment, openTab, sendPayment, waitForText } from "./browser.js";
+import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 /** @typedef {import("playwright-core").BrowserContext} BrowserContext */
 
-const pageUrl = process.argv[2];
-const latencyMs = 400;
 const submitRequests = "**/Submit";
 const hourMs = 3_600_000;
-const isGatewayUrl = (/** @type {URL} */ url) => url.origin !== new URL(pageUrl).origin;
-
-/** @type {(name: string, runTest: (page: Page, payee: Wallet) => Promise<void>, setUp?: (page: Page) => Promise<unknown>) => void} */
-function testWithLatency(name, runTest, setUp) {
-  void test(name, () =>
-    runInBrowser(async (page) => {
-      await page.context().route(isGatewayUrl, (route) => sleep(latencyMs).then(() => route.continue()).catch(() => {}));
-      await setUp?.(page);
-      await openFundedPage(page, pageUrl);
-      await runTest(page, await Wallet.open(await generateOptions(pageUrl, 1)));
-    }),
-  );
-}
 
 /** Sends a payment whose submissions never reach a gateway. @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
 async function sendBlockedPayment(page, recipient, amount) {
@@ -180,21 +164,6 @@ void describe("payment intents", { concurrency: 3 }, () => {
     await waitForText(page, "result", `Payment settled (1.00 EUR to ${payee.address}, reference “${longest}”)`);
     await waitForText(page, "balance", "9,998.90 EUR");
   });
-
-  for (const [offsetHours, direction] of /** @type {const} */ ([[48, "ahead of"], [-48, "behind"]])) {
-    testWithLatency(`a wallet whose clock is 2 days ${direction} the network's warns and pays, also after the clock is set`, async (page, payee) => {
-      await waitForText(page, "clock", new RegExp(`clock is 4[78]h.* ${direction} `));
-      await sendPayment(page, payee.address, "1");
-      await waitForText(page, "result", "Payment settled (1.00 EUR");
-      await page.clock.setSystemTime(Date.now() - offsetHours * hourMs);
-      await sendPayment(page, payee.address, "2");
-      await waitForText(page, "result", "Payment settled (2.00 EUR");
-      await waitForText(page, "balance", "9,996.80 EUR");
-      await page.clock.setSystemTime(Date.now());
-      await page.locator("#clock:empty").waitFor({ state: "attached" });
-      await waitForText(page, "proof", /^Verified at/);
-    }, (page) => page.clock.setSystemTime(Date.now() + offsetHours * hourMs));
-  }
 
   testWithLatency("payments that the page of version 0.2 left pending are resumed, and a cancellation names its fee", async (page, payee) => {
     await sendBlockedPayment(page, payee.address, "25");
