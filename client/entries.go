@@ -24,13 +24,17 @@ const (
 	maxFailedRounds = 3
 )
 
-var errEntriesEnded = fmt.Errorf("%w: the stream ended early", lightclient.ErrIncomplete)
+var (
+	errEntriesEnded = fmt.Errorf("%w: the stream ended early", lightclient.ErrIncomplete)
+	errEntryGap     = errors.New("no gateway that responds stores the next entry")
+)
 
 // entryReader reads the entries of one account without a gap, across any number of gateways.
 type entryReader struct {
 	account     *Account
 	start, end  protocol.Timestamp // Hints for the gateway, or 0.
 	isFollowing bool
+	endsAtGap   bool // The reader ends with errEntryGap, instead of waiting for a gateway to repair its history.
 	handleEntry func(*protocol.Receipt) (isDone bool, err error)
 
 	sequence     uint64 // Of the last handled entry.
@@ -50,7 +54,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	}
 	for failedRounds := 1; ; failedRounds++ {
 		var errs []error
-		isRefused, initialMessageCount := true, r.messageCount
+		isRefused, hasGap, initialMessageCount := true, false, r.messageCount
 		for _, source := range failover.OrderEndpoints(sources) {
 			err := r.readStream(ctx, source)
 			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
@@ -60,11 +64,17 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 				return err
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
+			case r.endsAtGap && isHistoryIncomplete(err):
+				hasGap = true
+				continue
 			}
 			source.GetHealth().RecordFailure(time.Now(), err)
 			refusal, isRefusal := errors.AsType[*RefusalError](err)
 			isRefused = isRefused && isRefusal && refusal.RetryAfter == 0
 			errs = append(errs, fmt.Errorf("%s: %w", source, err))
+		}
+		if hasGap {
+			return errEntryGap
 		}
 		// A stream that worked may end with a refusal, because its token expired.
 		if r.messageCount > initialMessageCount {

@@ -23,6 +23,7 @@ const mockPageEntries = 7
 // gatewayFault is the misbehaviour of a mockGateway. The zero value is none.
 type gatewayFault struct {
 	hasExpiredEntries bool                  // A page is only its last entry, with the account in place of a receipt proof.
+	expiredCount      uint64                // Refuses to stream an account's entries up to this sequence number.
 	isPaused          bool                  // Answers nothing.
 	isWithholding     bool                  // Sends only heartbeats on result streams, and no entries on a feed.
 	refusal           *api.Refusal          // Answers each element of a result stream.
@@ -289,6 +290,9 @@ func (g *mockGateway) StreamEntries(
 		token, view, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
 		if err != nil {
 			return err
+		}
+		if sequence < g.getFault().expiredCount {
+			return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "expired").BuildError()
 		}
 		var page *api.StreamEntriesResponse
 		g.runLocked(ctx, func() { page = g.buildPage(token.Address, &sequence, protocol.Timestamp(request.GetStartTimeUs())) })

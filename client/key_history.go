@@ -192,6 +192,14 @@ func (a *Account) ListUsedKeys(ctx context.Context, keys []string) ([]bool, erro
 	if err := a.SyncKeys(ctx); err != nil {
 		return nil, err
 	}
+	return a.ListIndexedKeys(ctx, keys)
+}
+
+// ListIndexedKeys is ListUsedKeys as of a verified state that is no older than that of the last SyncKeys, for a caller with several lists.
+func (a *Account) ListIndexedKeys(ctx context.Context, keys []string) ([]bool, error) {
+	if err := a.awaitKeys(ctx, false); err != nil {
+		return nil, err
+	}
 	areUsed := make([]bool, len(keys))
 	for index, key := range keys {
 		paymentKey, err := protocol.HashPaymentKey(a.config.Address, key)

@@ -83,6 +83,12 @@ func (a *Account) CancelKey(ctx context.Context, key string) (Result, error) {
 	return a.newSettlement(protocol.KindCancel, Payment{Key: key, Recipient: a.config.Address}).awaitResult(ctx)
 }
 
+// SubmitCancellation is CancelKey without the wait for the result, as SubmitPayment is for Pay. It costs at most maxFee.
+func (a *Account) SubmitCancellation(ctx context.Context, key string, maxFee uint64, callbacks Callbacks) error {
+	_, err := a.newSettlement(protocol.KindCancel, Payment{Key: key, Recipient: a.config.Address, MaxFee: &maxFee}).start(ctx, callbacks)
+	return err
+}
+
 // CancelNonce is CancelKey for a nonce.
 func (a *Account) CancelNonce(ctx context.Context, nonce uint64) (Result, error) {
 	return a.newSettlement(protocol.KindCancel, Payment{Nonce: nonce, Recipient: a.config.Address}).awaitResult(ctx)

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -17,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/payout"
 	"github.com/nalora/nalora/protocol"
 )
@@ -26,6 +30,8 @@ type payOptions struct {
 	file                  payout.FileOptions
 	run                   payout.Options
 	outputPath, batchName string
+	followUpPath          string
+	maxFee                uint64
 }
 
 // payoutOutput is the JSON result of pay.
@@ -34,6 +40,8 @@ type payoutOutput struct {
 	payout.Summary
 	Currency    protocol.Currency `json:"currency,omitzero"`
 	ResultsPath string            `json:"results,omitzero"`
+	// FollowUpPath is the file with the withdrawn rows.
+	FollowUpPath string `json:"follow_up,omitzero"`
 	// A dry run has either what a real run would pay, or why it could check only the file.
 	Unpaid       *payout.Cost `json:"unpaid,omitzero"`
 	NetworkError string       `json:"network_error,omitzero"`
@@ -47,12 +55,14 @@ func newPayCommand() *cobra.Command {
 		Long: `Pay every row of a CSV or .xlsx file exactly once.
 
 The file has the columns recipient, amount and optionally reference. It is validated completely before
-anything is paid. After a crash, a timeout or a correction, run the same command again, on any host: the ledger
-pays no row of a batch twice. A file that repeats recent payments is refused, and so is a finished one without --batch.
-The exit code is 0 only if every row is settled.`,
+anything is paid, and the ledger then records its rows under the batch's name. After a crash or a timeout, run the
+same command again, on any host: no row is paid twice. Other rows under that name are refused; to correct unpaid rows,
+use --withdraw. A file that repeats recent payments is refused, and so is a finished one without --batch.
+The exit code is 0 only if every row is settled, or with --withdraw if every unpaid row is withdrawn.`,
 		Example: `  nalora pay may.csv --decimals 2 --dry-run
   nalora pay may.csv --decimals 2
-  nalora pay payroll.csv --batch june --allow-duplicates   # the same rows as last month`,
+  nalora pay payroll.csv --batch june --allow-duplicates   # the same rows as last month
+  nalora pay may.csv --decimals 2 --withdraw               # writes the unpaid rows to may.csv.follow-up.xlsx`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
 	}
@@ -61,35 +71,53 @@ The exit code is 0 only if every row is settled.`,
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
 	flags.StringVar(&options.batchName, "batch", "",
-		"the `name` of this payout; a batch pays each of its rows once (default: the name of FILE)")
+		"the `name` of this payout; a name has one set of rows, and pays each once (default: the name of FILE)")
+	flags.Uint64Var(&options.maxFee, "max-fee", 0,
+		"the highest fee per row, in minor `units` (default: the fee in force when the batch started)")
+	flags.BoolVar(&options.run.Withdraw, "withdraw", false,
+		"cancel every unpaid row, for one fee each, and write those rows to a follow-up file")
 	flags.BoolVar(&options.run.IsDryRun, "dry-run", false, "make every check and print the totals and fees, but pay nothing")
 	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false,
 		"pay this batch's unpaid rows even if they resemble recent payments")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
 	addDurationFlag(command, &options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
+	command.MarkFlagsMutuallyExclusive("withdraw", "retry-rejected")
 	return command
 }
 
-// applyDefaults names the batch and its results file after the input file at path.
-func (o *payOptions) applyDefaults(path string) error {
-	absolutePath, err := filepath.Abs(path)
-	o.run.IsBatchExplicit = o.batchName != ""
-	o.batchName = cmp.Or(o.batchName, absolutePath)
+// applyDefaults names the batch and its output files after the input file at path.
+func (o *payOptions) applyDefaults(command *cobra.Command, path string) {
+	if command.Flags().Changed("max-fee") {
+		o.run.MaxFee = &o.maxFee
+	}
+	// An empty --batch, as from an unset variable, is an error and not the default.
+	if o.run.IsBatchExplicit = command.Flags().Changed("batch"); !o.run.IsBatchExplicit {
+		o.batchName = filepath.Base(path)
+	}
 	stem := o.batchName
-	if filepath.IsAbs(stem) {
+	if !o.run.IsBatchExplicit || filepath.IsAbs(stem) {
 		stem = strings.TrimSuffix(filepath.Base(stem), filepath.Ext(stem))
 	}
 	o.outputPath = cmp.Or(o.outputPath, filepath.Join(filepath.Dir(path), strings.ReplaceAll(stem, "/", "-")+".results.csv"))
-	return err
+	// The file's name is the default name of the follow-up batch, so it is the same on every host, and differs between batches.
+	o.followUpPath = filepath.Join(filepath.Dir(path), escapeFileName(o.batchName)+".follow-up.xlsx")
+}
+
+// escapeFileName maps different batch names to different file names.
+func escapeFileName(batchName string) string {
+	const maxNameBytes = 200
+	name := strings.NewReplacer("%", "%25", "/", "%2F", `\`, "%5C", ":", "%3A").Replace(batchName)
+	if len(name) > maxNameBytes {
+		return fmt.Sprintf("%%%x", sha256.Sum256([]byte(batchName)))
+	}
+	return name
 }
 
 func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
-	if err := o.applyDefaults(path); err != nil {
-		return err
-	}
+	o.applyDefaults(command, path)
 	if err := o.checkOutputPath(path); err != nil {
 		return err
 	}
@@ -126,7 +154,11 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 			"The currency, the fee, the balance and earlier payments are not checked: "+networkErr.Error())
 	case o.run.IsDryRun:
 		o.run.OnStart = func(cost payout.Cost) error {
-			return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), Unpaid: &cost}, "It would pay "+o.formatCost(cost))
+			detail := "It would pay "
+			if o.run.Withdraw {
+				detail = "It would withdraw "
+			}
+			return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), Unpaid: &cost}, detail+o.formatCost(cost))
 		}
 		return payout.Run(command.Context(), journal, wallet.account, o.run)
 	}
@@ -150,7 +182,7 @@ func (o *payOptions) formatAmount(amount uint64) string {
 }
 
 func (o *payOptions) formatCost(cost payout.Cost) string {
-	return fmt.Sprintf("%s in %s, and %s in fees (%s per row)",
+	return fmt.Sprintf("%s in %s, and %s in fees (%s per row, and once to record the batch)",
 		o.formatAmount(cost.Amount), formatCount(cost.RowCount, "row"), o.formatAmount(cost.Fees), o.formatAmount(o.run.Tariff.Fee))
 }
 
@@ -186,9 +218,12 @@ func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary
 
 func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, payer payout.Payer) error {
 	var bar *progressbar.ProgressBar
+	verb := "Paying"
+	if o.run.Withdraw {
+		verb = "Withdrawing"
+	}
 	o.run.OnStart = func(cost payout.Cost) error {
-		initial := journal.Summarize()
-		o.printNotices(command, initial)
+		o.printNotices(command, journal.Summarize())
 		if _, err := os.Stat(o.outputPath); err != nil {
 			// This proves that the path is writable before anything is paid.
 			if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
@@ -196,9 +231,9 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 			}
 		}
 		if cost.RowCount > 0 && !isJSON(command) {
-			command.PrintErrf("Paying %s.\n", o.formatCost(cost))
+			command.PrintErrf("%s %s.\n", verb, o.formatCost(cost))
 		}
-		bar = newProgressBar(command, initial.RowCount-initial.StatusCounts[client.StatusSettled], "Paying")
+		bar = newProgressBar(command, max(1, cost.RowCount), verb)
 		return nil
 	}
 	o.run.OnProgress = func() { _ = bar.Add(1) }
@@ -206,30 +241,65 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	if bar == nil {
 		return runErr
 	}
-	_ = bar.Clear()
+	if _ = bar.Clear(); errors.Is(runErr, payout.ErrBatchConflict) {
+		return runErr
+	}
 	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
 		return errors.Join(runErr, err)
 	}
-	if err := errors.Join(runErr, o.reportSummary(command, journal.Summarize())); err != nil {
+	if err := errors.Join(runErr, o.reportSummary(command, journal)); err != nil {
 		return err
 	}
 	return journal.RecordFinish()
 }
 
-// reportSummary prints summary, and returns an error unless every row is settled.
-func (o *payOptions) reportSummary(command *cobra.Command, summary payout.Summary) error {
-	err := o.printOutput(command, payoutOutput{Summary: summary, ResultsPath: o.outputPath},
-		fmt.Sprintf("%s: %s. Settled %s of %s, with %s in fees.\nResults: %s", formatCount(summary.RowCount, "row"),
+// writeFollowUp writes the withdrawn rows, and returns a sentence about the file. It keeps an existing file, which may have corrections.
+func (o *payOptions) writeFollowUp(journal *payout.Journal) (string, error) {
+	var workbook bytes.Buffer
+	if err := journal.WriteFollowUp(&workbook, o.file.AmountFormat); err != nil {
+		return "", err
+	}
+	err := atomicfile.Create(o.followUpPath, workbook.Bytes(), 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Sprintf("\n%s already exists and was kept. Delete it to have the withdrawn rows written again.", o.followUpPath), nil
+	}
+	return fmt.Sprintf("\nThe withdrawn rows are in %s. Correct them there, and pay that file under its own name.", o.followUpPath), err
+}
+
+// reportSummary prints the summary of journal, and returns an error unless the run has completed what it was asked for.
+func (o *payOptions) reportSummary(command *cobra.Command, journal *payout.Journal) (err error) {
+	summary := journal.Summarize()
+	output := payoutOutput{Summary: summary, ResultsPath: o.outputPath}
+	rejectedCount, withdrawnCount := summary.StatusCounts[client.StatusRejected], summary.StatusCounts[payout.StatusWithdrawn]
+	var followUpText string
+	if o.run.Withdraw && journal.IsClosed() && withdrawnCount > 0 {
+		if followUpText, err = o.writeFollowUp(journal); err != nil {
+			return err
+		}
+		output.FollowUpPath = o.followUpPath
+	}
+	err = o.printOutput(command, output,
+		fmt.Sprintf("%s: %s. Settled %s of %s, with %s in fees.\nResults: %s%s", formatCount(summary.RowCount, "row"),
 			formatStatusCounts(summary), o.formatAmount(summary.SettledAmount), o.formatAmount(summary.Total), o.formatAmount(summary.Fees),
-			o.outputPath))
-	rejectedCount := summary.StatusCounts[client.StatusRejected]
-	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount
+			o.outputPath, followUpText))
+	openCount := summary.RowCount - summary.StatusCounts[client.StatusSettled] - rejectedCount - withdrawnCount
 	switch {
+	case o.run.Withdraw && journal.IsClosed():
+		return err
+	case summary.MissingReceiptCount > 0:
+		return fmt.Errorf("no gateway returned the receipt of %s that the batch has executed, so the result is unknown; "+
+			"if a repeat does not find it, use a gateway that keeps older receipts", formatCount(summary.MissingReceiptCount, "row"))
+	case o.run.Withdraw:
+		return errors.New("some unpaid rows are not withdrawn; run the same command again, which then writes the follow-up file")
 	case openCount > 0:
-		return fmt.Errorf("no final result for %s; run the same command again, which pays no row twice", formatCount(openCount, "row"))
+		return fmt.Errorf("no final result for %s; run the same command again, which pays no row twice, "+
+			"or add --withdraw to cancel what is unpaid", formatCount(openCount, "row"))
 	case rejectedCount > 0:
-		return fmt.Errorf("the ledger rejected %s; see %s, and then run again with --retry-rejected",
+		return fmt.Errorf("the ledger rejected %s; see %s, and then run again with --retry-rejected or --withdraw",
 			formatCount(rejectedCount, "row"), o.outputPath)
+	case withdrawnCount > 0:
+		return fmt.Errorf("this batch will never pay its %s; --withdraw writes the follow-up file",
+			formatCount(withdrawnCount, "withdrawn row"))
 	}
 	return err
 }

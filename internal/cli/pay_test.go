@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"crypto/sha256"
 	"encoding/csv"
 	"fmt"
 	"os"
@@ -54,9 +55,9 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--batch", "payout.csv", "--state", "empty", "--output", "payout.results.csv"}} {
 		summary := user.runJSON(append([]string{"pay", "payout.csv", "--decimals", "2"}, flags...)...)
 		require.Equal(t, map[string]any{"settled": float64(rowCount)}, summary["statuses"])
-		require.Equal(t, strconv.Itoa(3*rowCount), summary["fees"])
+		require.Equal(t, strconv.Itoa(3*(rowCount+1)), summary["fees"])
 	}
-	user.requireFailure("had paid 3000 of these 3000 rows", "pay", "payout.csv", "--decimals", "2", "--json")
+	user.requireFailure("had paid these 3000 rows", "pay", "payout.csv", "--decimals", "2", "--json")
 	results, err := os.ReadFile(user.joinPath("payout.results.csv"))
 	require.NoError(t, err)
 	references := map[string]string{}
@@ -64,7 +65,10 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 		require.Equal(t, fmt.Sprintf("'=%d", index), row["reference"])
 		references[row["id"]] = row["reference"]
 	}
-	debits := parseCSV(t, user.runCommand("statement"))
+	entries := parseCSV(t, user.runCommand("statement"))
+	commitment, debits := entries[:2], entries[2:]
+	require.Regexp(t, "^payout batch [0-9a-f]{48}$", commitment[0]["reference"])
+	require.Equal(t, []string{"-4", "1"}, []string{commitment[0]["balance_change"], commitment[1]["balance_change"]})
 	require.Len(t, debits, rowCount)
 	for _, row := range debits {
 		require.Equal(t, []string{references[row["id"]], "-13"}, []string{row["reference"], row["balance_change"]})
@@ -84,7 +88,7 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 	user.runCommand("wallet", "send", payees[0], "5")
 	require.NotContains(t, user.runJSON("statement", "--before", before, "--output", "may.csv"), "closing_balance")
 	require.Subset(t, user.runJSON("statement", "--before", before, "--output", "may.csv", "--balances"),
-		map[string]any{"opening_balance": "1000000000000", "closing_balance": strconv.Itoa(1_000_000_000_000 - 13*rowCount)})
+		map[string]any{"opening_balance": "1000000000000", "closing_balance": strconv.Itoa(1_000_000_000_000 - 13*rowCount - 3)})
 }
 
 func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
@@ -97,17 +101,20 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 	}
 	writePayout("may.csv", "1,007", "10,rent")
 	require.Contains(t, user.runCommand("pay", "may.csv", "--dry-run"), "2 rows for 11 minor units (2 pending)")
+	writePayout("may.csv", "10,rent", "100,late", "1,007")
 	batchName := user.runJSON("pay", "may.csv")["batch"].(string)
 
 	require.NoError(t, os.Remove(user.joinPath("may.results.csv")))
-	writePayout("may.csv", "10,rent", "100,late", "1,007")
-	user.runCommand("pay", "may.csv")
 	writePayout("copy.csv", "1,7", "10,rent", "100,late")
 	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--dry-run")
-	user.requireFailure("lacks or changes 1 of the rows", "pay", "copy.csv", "--batch", batchName)
-	user.requireFailure("lacks or changes 1 of the rows", "pay", "copy.csv", "--batch", "may.csv", "--state", "empty")
-	user.requireFailure("had paid 3 of these 3 rows", "pay", "may.csv", "--state", "empty")
 	user.requireFailure("on the ledger", "pay", "copy.csv", "--state", "empty")
+	user.requireFailure("had paid these 3 rows", "pay", "may.csv", "--state", "empty")
+	user.requireFailure("the batch name has 0 bytes", "pay", "may.csv", "--batch", "")
+	for _, rows := range [][]string{{"1,7", "10,rent", "100,late"}, {"1,007", "10,rent"}, {"1,007", "10,rent", "100,late", "100,late"}} {
+		writePayout("copy.csv", rows...)
+		user.requireFailure("the batch has other rows", "pay", "copy.csv", "--batch", batchName, "--allow-duplicates")
+		user.requireFailure("the batch has other rows", "pay", "copy.csv", "--batch", batchName, "--allow-duplicates", "--state", "empty")
+	}
 
 	// The payment keys belong to the account, not to its key file.
 	address := user.runJSON("wallet", "address")["address"].(string)
@@ -122,14 +129,17 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 		require.Equal(t, "june.results.csv",
 			user.runJSON("pay", "may.csv", "--wallet", nextWallet, "--batch", "june", "--allow-duplicates")["results"])
 	}
-	require.Equal(t, "222", user.readBalance("payee.key"))
+	for _, name := range []string{"/payroll/07/rows.csv", "/payroll/08/rows.csv", "/payroll/08/rows.csv"} {
+		user.runCommand("pay", "may.csv", "--wallet", nextWallet, "--batch", name, "--allow-duplicates")
+	}
+	require.Equal(t, "444", user.readBalance("payee.key"))
 
 	for _, arguments := range [][]string{{"statement"}, {"pay", "may.csv"}} {
 		for _, path := range []string{"payee.key", "may.csv", "net"} {
 			user.requireFailure("pass another --output", append(arguments, "--wallet", nextWallet, "--output", path)...)
 		}
 	}
-	require.Equal(t, "222", user.readBalance("payee.key"))
+	require.Equal(t, "444", user.readBalance("payee.key"))
 }
 
 func TestHostsThatShareOnlyKeyPayEachRowOnce(t *testing.T) {
@@ -154,8 +164,36 @@ func TestHostsThatShareOnlyKeyPayEachRowOnce(t *testing.T) {
 		})
 	}
 	require.NoError(t, hosts.Wait())
-	require.Len(t, user.runJSON("statement")["entries"], rowCount)
+	require.Len(t, user.runJSON("statement")["entries"], rowCount+2) // The commitment is a debit and a credit.
 	require.Equal(t, strconv.Itoa(7*rowCount), user.readBalance("payee.key"))
+}
+
+func TestWithdrawnRowsArePaidOnlyByFollowUp(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=3")
+	payee := user.createWallet("payee.key", "0")
+	user.writeFile("rows.csv", "recipient,amount,reference\n"+payee+",0.07,007\n"+payee+",10,=1+1\n")
+	buildArguments := func(batchName string, flags ...string) []string {
+		return append([]string{"pay", "rows.csv", "--decimals", "2", "--batch", batchName}, flags...)
+	}
+	user.requireFailure("pass --max-fee 3", buildArguments("april", "--max-fee", "2")...)
+	user.runCommand(buildArguments("april", "--max-fee", "3")...)
+	user.requireFailure("nothing to withdraw", buildArguments("2027/05", "--withdraw")...)
+
+	// This is the ledger after a run of the same rows has crashed before its first row.
+	digest := sha256.Sum256([]byte("2027/05"))
+	user.runCommand("wallet", "send", user.readAddress(network.Wallet), "1", "--key", fmt.Sprintf("payout-batch-%x", digest[:16]),
+		"--reference", parseCSV(t, user.runCommand("statement"))[0]["reference"])
+	const followUp = "2027%2F05.follow-up.xlsx"
+	require.Subset(t, user.runJSON(buildArguments("2027/05", "--withdraw")...),
+		map[string]any{"statuses": map[string]any{"withdrawn": 2.0}, "follow_up": followUp, "fees": "9"})
+	require.Contains(t, user.runCommand(buildArguments("2027/05", "--withdraw", "--state", "other")...), "already exists and was kept")
+	user.requireFailure("will never pay its 2 withdrawn rows", buildArguments("2027/05", "--retry-rejected", "--state", "empty")...)
+	require.Equal(t, "1007", user.readBalance("payee.key"))
+	user.runCommand("pay", followUp, "--decimals", "2", "--allow-duplicates")
+	user.requireFailure("had paid these 2 rows", "pay", followUp, "--decimals", "2", "--allow-duplicates", "--state", "other")
+	require.Equal(t, "2014", user.readBalance("payee.key"))
 }
 
 func TestDryRunWithoutNetworkChecksFile(t *testing.T) {
@@ -164,7 +202,7 @@ func TestDryRunWithoutNetworkChecksFile(t *testing.T) {
 	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=3")
 	user.writeFile("may.csv", "name,recipient,amount\nAnna,"+user.createWallet("payee.key", "0")+",2500\n")
 	require.Subset(t, user.runJSON("pay", "may.csv", "--dry-run"), map[string]any{
-		"unpaid": map[string]any{"rows": 1.0, "amount": "2500", "fees": "3"}, "ignored_columns": []any{"name"},
+		"unpaid": map[string]any{"rows": 1.0, "amount": "2500", "fees": "6"}, "ignored_columns": []any{"name"},
 	})
 	require.NoError(t, network.command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, network.command.Wait())
@@ -214,12 +252,12 @@ func TestAmountsAreShownInCurrency(t *testing.T) {
 	stdout, stderr, err := user.tryCommand("pay", "may.csv")
 	require.NoError(t, err, stderr)
 	require.Contains(t, stderr, "2500 is 25.00 EUR")
-	require.Contains(t, stderr, "Paying 25.00 EUR in 1 row, and 0.05 EUR in fees")
-	require.Contains(t, stdout, "Settled 25.00 EUR of 25.00 EUR, with 0.05 EUR in fees")
-	require.Contains(t, user.runCommand("statement", "--output", "may.xlsx"), "The balance changed by -25.05 EUR")
+	require.Contains(t, stderr, "Paying 25.00 EUR in 1 row, and 0.10 EUR in fees")
+	require.Contains(t, stdout, "Settled 25.00 EUR of 25.00 EUR, with 0.10 EUR in fees")
+	require.Contains(t, user.runCommand("statement", "--output", "may.xlsx"), "The balance changed by -25.10 EUR")
 	workbook, err := excelize.OpenFile(user.joinPath("may.xlsx"))
 	require.NoError(t, err)
 	rows, err := workbook.GetRows("Sheet1")
 	require.NoError(t, err)
-	require.Subset(t, rows[1], []string{"25.00 EUR", "0.05 EUR", "-25.05 EUR"})
+	require.Subset(t, rows[3], []string{"25.00 EUR", "0.05 EUR", "-25.05 EUR"})
 }

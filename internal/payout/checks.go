@@ -2,9 +2,8 @@ package payout
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -12,162 +11,134 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	// continuationWindow is how long a file's name is taken to mean the same payout.
-	continuationWindow = 24 * time.Hour
-	// maxSearchedEntries bounds the account's newest entries that are read from the ledger.
-	maxSearchedEntries = 100_000
-	// maxProbedAttempts bounds the attempts among which the key of an entry is searched.
-	maxProbedAttempts = 4
-	// runTimeMargin is how far a row of a run can lie outside the block times of the run's other rows.
-	runTimeMargin = protocol.Timestamp(time.Second / time.Microsecond)
-)
+// maxSearchedEntries bounds the account's newest entries that are read from the ledger.
+const maxSearchedEntries = 100_000
 
-var errSearchComplete = errors.New("every entry was searched")
-
-// checkBatch refuses a run whose keys may not mean what the user intends. entryCount is the account's.
-func (r *runner) checkBatch(ctx context.Context, unpaidIndexes []int, isInterrupted bool, entryCount uint64) error {
-	journal := r.journal
-	r.watchdog.pause()
-	removed := slices.Clone(journal.states[len(journal.File.Rows):])
-	removed = slices.DeleteFunc(removed, func(state RowState) bool { return !state.mayHavePaid() })
-	if len(removed) > 0 {
-		return r.describeRemovedRows(removed)
+// checkRun refuses a run that may not do what the user intends, and otherwise returns the cost of sending the rows at openIndexes.
+func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *protocol.Account) (Cost, error) {
+	if len(openIndexes) == 0 {
+		return Cost{}, r.checkFinishedBatch()
 	}
-	if !r.IsBatchExplicit && !isInterrupted {
-		if err := r.checkReusedFileName(); err != nil {
-			return err
-		}
+	// Under a mistyped name every row is unpaid, so the follow-up would have the paid rows too.
+	if r.Withdraw && r.journal.commitment == nil && !r.journal.hasSentRows() {
+		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",
+			r.journal.batchName)
 	}
-	finder := newDuplicateFinder(journal, unpaidIndexes)
-	if len(finder.indexes) == 0 {
-		return nil
+	if err := r.checkEarlierPayments(ctx, openIndexes, account.EntryCount); err != nil {
+		return Cost{}, err
 	}
-	if !r.AllowDuplicates {
-		if err := finder.searchJournals(); err != nil {
-			return err
-		}
+	if err := r.checkFee(); err != nil {
+		return Cost{}, err
 	}
-	isRemovedRow := journal.newRemovedRowFilter()
-	err := r.visitOtherDebits(ctx, entryCount, func(debit *protocol.Receipt, payment Payment) {
-		if isRemovedRow(debit, payment) {
-			removed = append(removed, RowState{rowID: rowID{Payment: payment}, Status: client.StatusDebited})
-		}
-		finder.addDebit(debit, payment)
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("search the account's entries: %w", err)
-	case len(removed) > 0:
-		return r.describeRemovedRows(removed)
-	case r.AllowDuplicates:
-		return nil
-	}
-	return finder.describeDuplicates(r.Tariff.Currency)
+	return r.computeCost(openIndexes, account.Balance)
 }
 
-// isInterrupted reports whether the file continues a run of this host that did not report success.
-func (j *Journal) isInterrupted() bool {
-	last, isStarted := j.catalog.findLastEvent(func(batchName string) bool { return batchName == j.batchName })
-	isOpen := func(state RowState) bool { return state.Status != client.StatusSettled }
-	if !isStarted || last.event == eventFinish || (last.event == eventStartWithoutKeys && !slices.ContainsFunc(j.states, isOpen)) {
-		return false
-	}
-	return time.Since(last.time.Time()) < continuationWindow || j.File.ModificationTime.Before(last.time.Time())
-}
-
-// checkReusedFileName fails if the file may be a new payout whose rows would be skipped because of its name.
-func (r *runner) checkReusedFileName() error {
+// checkFinishedBatch fails if the run would report success for a batch that only the name of its file identifies.
+// Next month's file can have the same name and the same rows.
+func (r *runner) checkFinishedBatch() error {
 	journal := r.journal
-	summary := journal.Summarize()
-	settledCount := summary.StatusCounts[client.StatusSettled]
-	last, isNameKnown := journal.catalog.findLastEvent(func(batchName string) bool { return getKeyScope(batchName) == journal.keyScope })
-	followsOtherPayout := isNameKnown && last.event != eventStart && (r.AllowDuplicates || !journal.isStarted())
-	first, _ := journal.getSettlementPeriod()
-	if settledCount == 0 || (settledCount < summary.RowCount && !followsOtherPayout && time.Since(first.Time()) < continuationWindow) {
+	isUnsettled := func(state RowState) bool {
+		return state.Status != client.StatusSettled && state.Reason != reasonNoReceipt
+	}
+	if r.IsBatchExplicit || journal.isInterrupted() || slices.ContainsFunc(journal.states, isUnsettled) {
 		return nil
 	}
-	return fmt.Errorf("a file named %s had paid %d of these %d rows by %s, and this run paid nothing.\n"+
+	period := "earlier"
+	if lastSettledTime := journal.Summarize().LastSettledTime; !lastSettledTime.IsZero() {
+		period = "by " + lastSettledTime.Format(time.RFC3339)
+	}
+	return fmt.Errorf("a file named %s had paid these %d rows %s, and this run paid nothing.\n"+
 		"If this is a new payout, pass a new --batch name, and --allow-duplicates.\n"+
-		"If it is that payout, pass --batch %q to skip those rows",
-		journal.keyScope, settledCount, summary.RowCount, summary.LastSettledTime.Format(time.RFC3339), journal.batchName)
+		"If it is that payout, pass --batch %q to write its results", journal.batchName, len(journal.states), period, journal.batchName)
 }
 
-// isStarted reports whether an earlier run on this host began the batch.
-func (j *Journal) isStarted() bool {
-	_, isFound := j.catalog.findLastEvent(func(batchName string) bool { return batchName == j.batchName })
-	return isFound
-}
-
-// getSettlementPeriod returns the block times of the file's first and last settled rows, or zeros.
-func (j *Journal) getSettlementPeriod() (first, last protocol.Timestamp) {
-	for _, state := range j.getFileStates() {
-		if state.Status == client.StatusSettled {
-			if last = max(last, state.Time); first == 0 || state.Time < first {
-				first = state.Time
-			}
-		}
+// checkEarlierPayments searches for other rows under the name of a batch without a commitment, and for duplicates in other batches.
+// Both share one pass over those of the account's entryCount entries that the gateways still store.
+func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, entryCount uint64) (err error) {
+	var legacy *legacyCheck
+	var finder *duplicateFinder
+	if r.journal.commitment == nil {
+		legacy, err = r.startLegacyCheck(ctx)
 	}
-	return first, last
-}
-
-// newRemovedRowFilter returns a test of whether a debit has paid a row of this batch that the file lacks. Payouts whose files
-// have one name share their keys, so without the journal only debits from the time of the file's other rows count for them.
-func (j *Journal) newRemovedRowFilter() func(debit *protocol.Receipt, payment Payment) bool {
-	start, end := protocol.Timestamp(0), protocol.Timestamp(math.MaxInt64)
-	if j.keyScope != j.batchName {
-		if start, end = j.getSettlementPeriod(); j.isStarted() || end == 0 {
-			return func(*protocol.Receipt, Payment) bool { return false }
-		}
-		start, end = start-runTimeMargin, end+runTimeMargin
+	if r.watchdog.pause(); err == nil && !r.AllowDuplicates && !r.Withdraw {
+		finder = newDuplicateFinder(r.journal, openIndexes)
+		err = finder.searchJournals()
 	}
-	return func(debit *protocol.Receipt, payment Payment) bool {
-		if debit.PaymentKey.IsZero() || debit.Time < start || debit.Time > end {
-			return false
-		}
-		id := rowID{Payment: payment}
-		if j.isInFile(id) {
-			id.occurrence = j.repeatCounts[payment] + 1
-		}
-		for attempt := range uint64(maxProbedAttempts) {
-			if key, _ := protocol.HashPaymentKey(debit.Account, id.deriveKey(j.keyScope, attempt)); key == debit.PaymentKey {
-				return true
-			}
-		}
-		return false
+	if err != nil || (legacy == nil && finder == nil) {
+		return err
 	}
-}
-
-// visitOtherDebits calls visitDebit for the transfers among the account's newest entries, except those of the file's rows.
-func (r *runner) visitOtherDebits(ctx context.Context, entryCount uint64, visitDebit func(*protocol.Receipt, Payment)) error {
-	if entryCount == 0 {
-		return nil
-	}
-	isOwnNonce := map[uint64]bool{}
-	for _, state := range r.journal.getFileStates() {
-		if state.mayHavePaid() {
-			isOwnNonce[state.Nonce] = true
-		}
+	afterSequence := entryCount - min(entryCount, maxSearchedEntries)
+	if legacy != nil && r.journal.hasSentRows() {
+		afterSequence = 0 // The batch exists, so its other rows can be of any age.
 	}
 	r.watchdog.reset()
-	err := r.payer.FollowEntries(ctx, entryCount-min(entryCount, maxSearchedEntries), func(entry *protocol.Receipt) error {
-		r.watchdog.reset()
-		if entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer && !isOwnNonce[entry.Nonce] {
-			visitDebit(entry, Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)})
+	if err := r.payer.ReadStoredEntries(ctx, afterSequence, entryCount, func(entry *protocol.Receipt) {
+		if r.watchdog.reset(); legacy != nil {
+			legacy.addEntry(entry)
 		}
-		if entry.Sequence >= entryCount {
-			return errSearchComplete
+		if finder != nil {
+			finder.addEntry(entry)
 		}
-		return nil
-	})
-	if errors.Is(err, errSearchComplete) {
-		return nil
+	}); err != nil {
+		return fmt.Errorf("search the account's entries: %w", err)
+	}
+	if legacy != nil {
+		err = legacy.describeConflict()
+	}
+	if err == nil && finder != nil {
+		err = finder.describeDuplicates(r.Tariff.Currency)
 	}
 	return err
 }
 
-func (r *runner) describeRemovedRows(states []RowState) error {
-	return fmt.Errorf("%s lacks or changes %d of the rows that batch %q has sent, such as %s (%s), and this run paid nothing.\n"+
-		"To continue that batch, restore those rows. To start another payout, pass a new --batch name",
-		r.journal.File.Path, len(states), r.journal.batchName, states[0].format(r.Tariff.Currency), states[0].Status)
+func getPayment(entry *protocol.Receipt) Payment {
+	return Payment{Recipient: entry.Counterparty, Amount: entry.Amount, Reference: string(entry.Reference)}
+}
+
+// checkFee sets feeLimit, and fails if the fee in force is higher.
+func (r *runner) checkFee() error {
+	if r.feeLimit = r.selectFeeLimit(); r.Tariff.Fee <= r.feeLimit {
+		return nil
+	}
+	formatAmount := r.Tariff.Currency.FormatAmount
+	return fmt.Errorf("the fee is %s per row, above the limit of %s for batch %q, and this run paid nothing. "+
+		"To accept it, pass --max-fee %d", formatAmount(r.Tariff.Fee), formatAmount(r.feeLimit), r.journal.batchName, r.Tariff.Fee)
+}
+
+// selectFeeLimit returns the highest fee that the user has accepted: MaxFee, or else the fee with which the batch started.
+func (r *runner) selectFeeLimit() uint64 {
+	if r.MaxFee != nil {
+		return *r.MaxFee
+	}
+	if r.journal.commitment != nil {
+		return r.journal.commitment.fee
+	}
+	for _, state := range r.journal.states {
+		if state.attempt == 0 && state.Time != 0 { // An earlier version has started the batch.
+			return state.Fee
+		}
+	}
+	return r.Tariff.Fee
+}
+
+// computeCost fails unless balance covers the rows at openIndexes and the fees.
+func (r *runner) computeCost(openIndexes []int, balance uint64) (Cost, error) {
+	cost, feeCount := Cost{RowCount: len(openIndexes)}, len(openIndexes)
+	if r.journal.commitment == nil {
+		feeCount++
+	}
+	for _, index := range openIndexes {
+		cost.Amount += r.journal.states[index].Amount
+	}
+	debitAmount := cost.Amount
+	if r.Withdraw {
+		debitAmount = 0
+	}
+	fees := new(big.Int).Mul(big.NewInt(int64(feeCount)), new(big.Int).SetUint64(r.Tariff.Fee))
+	if cost.Fees = fees.Uint64(); !fees.IsUint64() || debitAmount > balance || cost.Fees > balance-debitAmount {
+		formatAmount := r.Tariff.Currency.FormatAmount
+		return cost, fmt.Errorf("the unpaid rows need %s and %d fees of %s, but the balance is %s, and this run paid nothing",
+			formatAmount(debitAmount), feeCount, formatAmount(r.Tariff.Fee), formatAmount(balance))
+	}
+	return cost, nil
 }

@@ -1,12 +1,11 @@
 package payout
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -31,61 +30,45 @@ type duplicateFinder struct {
 	start   protocol.Timestamp
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches map[Payment]*earlierPayment
-	// isOwnKey has the open keys of those rows, which another host may have just used. It is built on first use.
+	// isOwnKey has the keys of the batch's rows up to their next attempts, which another host may have just used. It is built on first use.
 	isOwnKey map[protocol.PaymentKey]bool
-	// ownMatches has the paying rows of this batch by match key, if the file has gained rows.
-	ownMatches map[Payment]*RowState
+	// isOwnNonce has the nonces under which version 1 sent the batch's rows. Their debits have no key.
+	isOwnNonce map[uint64]bool
 }
 
 func newDuplicateFinder(journal *Journal, unpaidIndexes []int) *duplicateFinder {
 	finder := &duplicateFinder{
-		journal: journal, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)), matches: map[Payment]*earlierPayment{},
+		journal: journal, indexes: unpaidIndexes, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)),
+		matches: map[Payment]*earlierPayment{},
 	}
 	for _, index := range unpaidIndexes {
-		if journal.states[index].Status != client.StatusDebited {
-			finder.indexes = append(finder.indexes, index)
-			for _, key := range listMatchKeys(journal.states[index].Payment) {
-				finder.matches[key] = nil
-			}
+		for _, key := range listMatchKeys(journal.states[index].Payment) {
+			finder.matches[key] = nil
 		}
 	}
 	return finder
 }
 
-// searchJournals finds the payments of this host, those in flight included.
+// searchJournals finds the payments of this host's other batches, those in flight included.
 func (f *duplicateFinder) searchJournals() error {
 	journal := f.journal
-	if journal.isStarted() && slices.Contains(journal.isRecorded, false) {
-		f.indexOwnPayments()
-	}
 	isUnpaidFingerprint := make(map[uint64]bool, len(f.matches))
 	for key := range f.matches {
 		isUnpaidFingerprint[computeFingerprint(key)] = true
 	}
-	for _, batchName := range journal.catalog.listBatchesSince(f.start) {
-		if batchName == journal.batchName {
+	for _, journalName := range journal.catalog.listJournalsSince(f.start) {
+		if getBatchName(journalName) == journal.batchName {
 			continue
 		}
-		mayMatch, err := journal.catalog.hasAnyFingerprint(batchName, isUnpaidFingerprint)
+		mayMatch, err := journal.catalog.hasAnyFingerprint(journalName, isUnpaidFingerprint)
 		if mayMatch && err == nil {
-			err = f.searchBatch(batchName)
+			err = f.searchJournal(journalName)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (f *duplicateFinder) indexOwnPayments() {
-	f.ownMatches = map[Payment]*RowState{}
-	for index, isRecorded := range f.journal.isRecorded {
-		if state := &f.journal.states[index]; isRecorded && state.mayHavePaid() {
-			for _, key := range listMatchKeys(state.Payment) {
-				f.ownMatches[key] = state
-			}
-		}
-	}
 }
 
 func (f *duplicateFinder) resemblesUnpaidRow(payment Payment) bool {
@@ -105,11 +88,10 @@ func (f *duplicateFinder) addEarlierPayment(earlier earlierPayment) {
 	}
 }
 
-func (f *duplicateFinder) searchBatch(batchName string) error {
-	sharesKeys := getKeyScope(batchName) == f.journal.keyScope
+func (f *duplicateFinder) searchJournal(journalName string) error {
 	mayHavePaid := map[rowID]bool{}
-	log, err := f.journal.catalog.openJournalLog(batchName, func(state *RowState) {
-		if f.resemblesUnpaidRow(state.Payment) && (!sharesKeys || !f.journal.isInFile(state.rowID)) {
+	log, err := f.journal.catalog.openJournalLog(journalName, func(state *RowState) {
+		if f.resemblesUnpaidRow(state.Payment) {
 			mayHavePaid[state.rowID] = state.mayHavePaid()
 		}
 	})
@@ -118,36 +100,40 @@ func (f *duplicateFinder) searchBatch(batchName string) error {
 	}
 	for id, isEarlierPayment := range mayHavePaid {
 		if isEarlierPayment {
-			f.addEarlierPayment(earlierPayment{Payment: id.Payment, batchName: batchName})
+			f.addEarlierPayment(earlierPayment{Payment: id.Payment, batchName: getBatchName(journalName)})
 		}
 	}
 	return log.Close()
 }
 
-// addDebit considers an entry of the ledger, which also has the payments of other hosts and programs.
-func (f *duplicateFinder) addDebit(debit *protocol.Receipt, payment Payment) {
-	if debit.Time < f.start || !f.resemblesUnpaidRow(payment) {
+// addEntry considers an entry of the ledger, which also has the payments of other hosts and programs.
+func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
+	payment := getPayment(debit)
+	isTransfer := debit.Kind == protocol.ReceiptDebit && debit.Operation == protocol.KindTransfer
+	if !isTransfer || debit.Time < f.start || !f.resemblesUnpaidRow(payment) {
 		return
 	}
 	if f.isOwnKey == nil {
 		f.isOwnKey = map[protocol.PaymentKey]bool{}
-		for _, index := range f.indexes {
-			key, _ := protocol.HashPaymentKey(debit.Account, f.journal.deriveOpenKey(index))
-			f.isOwnKey[key] = true
+		f.isOwnNonce = map[uint64]bool{}
+		for _, state := range f.journal.states {
+			for attempt := range state.getOpenAttempt() + 2 {
+				key, _ := protocol.HashPaymentKey(debit.Account, state.deriveKey(f.journal.batchName, attempt))
+				f.isOwnKey[key] = true
+			}
+			if state.Nonce != 0 && state.Nonce <= protocol.KeyedNonceBase && state.mayHavePaid() {
+				f.isOwnNonce[state.Nonce] = true
+			}
 		}
 	}
-	if !f.isOwnKey[debit.PaymentKey] {
+	if !f.isOwnKey[debit.PaymentKey] && !f.isOwnNonce[debit.Nonce] {
 		f.addEarlierPayment(earlierPayment{Payment: payment, time: debit.Time})
 	}
 }
 
-// findEarlierPayment returns nil unless the row at index is a duplicate. Rows that a batch had from its start
-// are never duplicates of each other.
+// findEarlierPayment returns nil unless the row at index is a duplicate. The rows of one batch are never duplicates of each other.
 func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
 	for _, key := range listMatchKeys(f.journal.states[index].Payment) {
-		if own := f.ownMatches[key]; own != nil && !f.journal.isRecorded[index] {
-			return &earlierPayment{Payment: own.Payment, batchName: f.journal.batchName}
-		}
 		if match := f.matches[key]; match != nil {
 			return match
 		}
@@ -173,16 +159,14 @@ func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
 		if earlier.batchName != "" {
 			source = fmt.Sprintf("in batch %q", earlier.batchName)
 		}
-		if otherBatchName == "" && earlier.batchName != f.journal.batchName {
-			otherBatchName = earlier.batchName
-		}
+		otherBatchName = cmp.Or(otherBatchName, earlier.batchName)
 		fmt.Fprintf(&examples, "line %d: a payment %s is %s\n", f.journal.File.Rows[index].Line, source, earlier.format(currency))
 	}
 	if duplicateCount == 0 {
 		return nil
 	}
 	if otherBatchName != "" {
-		fmt.Fprintf(&examples, "To continue that batch with this file, and skip what it has paid, pass --batch %q.\n", otherBatchName)
+		fmt.Fprintf(&examples, "If this file has the rows of that batch, pass --batch %q to skip what it has paid.\n", otherBatchName)
 	}
 	return fmt.Errorf(
 		"recent payments resemble %d of the %d unpaid rows of %s, and this run paid nothing:\n%s"+

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSecondFileAfterSettledPayout(t *testing.T) {
-	const lacksRow, resembles = "lacks or changes 1 of the rows", "recent payments resemble"
+	const resembles = "recent payments resemble"
 	original := []string{"10 rent", "20 00123", "30", "30"}
 	for _, test := range []struct {
 		name             string
@@ -24,19 +24,6 @@ func TestSecondFileAfterSettledPayout(t *testing.T) {
 	}{
 		{name: "unchanged", file: buildFile("may", original...)},
 		{name: "sorted", file: buildFile("may", "30", "20 00123", "30", "10 rent")},
-		{name: "new row", file: buildFile("may", "40 late", "10 rent", "20 00123", "30", "30"), expectedPayments: 1},
-		{
-			name:          "pasted row",
-			file:          buildFile("may", "10 rent", "20 00123", "30", "30", "10 rent"),
-			expectedError: resembles + " 1 of the 1",
-		},
-		{
-			name:             "changed amount",
-			file:             buildFile("may", "11 rent", "20 00123", "30", "30"),
-			allowsDuplicates: true,
-			expectedError:    lacksRow,
-		},
-		{name: "removed identical row", file: buildFile("may", "10 rent", "20 00123", "30"), expectedError: lacksRow},
 		{name: "copy", file: buildFile("copy", original...), expectedError: `pass --batch "may"`},
 		{name: "copy with a changed amount", file: buildFile("copy", "11 rent"), expectedError: resembles},
 		{name: "copy with a converted reference", file: buildFile("copy", "20 123"), expectedError: resembles},
@@ -83,7 +70,7 @@ func TestRowInFlightIsDuplicate(t *testing.T) {
 	_, err = runPayout(t, fileSystem, buildFile("copy", "10 rent"), ledger, payout.Options{})
 	require.ErrorContains(t, err, `in batch "may" is 0.10 EUR`)
 	_, err = runPayout(t, fileSystem, buildFile("may", "10 other"), ledger, payout.Options{})
-	require.ErrorContains(t, err, "lacks or changes")
+	require.ErrorContains(t, err, otherRows)
 }
 
 func TestRejectedRowIsPaidByOnlyOneBatch(t *testing.T) {
@@ -92,11 +79,9 @@ func TestRejectedRowIsPaidByOnlyOneBatch(t *testing.T) {
 	_, err := runPayout(t, fileSystem, buildFile("may", "10 rent", "99 water"), ledger, payout.Options{})
 	require.NoError(t, err)
 	ledger.setStatus(client.StatusSettled)
-	_, err = runPayout(t, fileSystem, buildFile("may", "10 rent", "9 water"), ledger, payout.Options{})
-	require.NoError(t, err, "a rejected row can be corrected")
 	_, err = runPayout(t, fileSystem, buildFile("retry", "10 rent"), ledger, payout.Options{})
 	require.NoError(t, err, "a rejected row can move to another file")
-	_, err = runPayout(t, fileSystem, buildFile("may", "10 rent", "9 water"), ledger, payout.Options{RetryRejected: true})
+	_, err = runPayout(t, fileSystem, buildFile("may", "10 rent", "99 water"), ledger, payout.Options{RetryRejected: true})
 	require.ErrorContains(t, err, `in batch "retry"`)
-	require.Equal(t, map[string]int{"rent": 1, "water": 1}, ledger.paymentCounts)
+	require.Equal(t, map[string]int{"rent": 1}, ledger.paymentCounts)
 }

@@ -9,9 +9,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
 )
+
+// maxConcurrentImports is large because imports share requests.
+const maxConcurrentImports = 4096
 
 // ImportJournals records on the ledger the keys of the rows that the version 1 journals in directory have sent under nonces,
 // except those that expired unexecuted. Afterwards no host pays a row again, with or without the journals. It pays no row, can be
@@ -39,40 +43,60 @@ func importBatches(ctx context.Context, catalog *catalog, payer Payer, watchdog 
 	hasExpired := func(state *RowState) bool {
 		return state.validUntil < balance.Header.Time && balance.Account.Nonces.IsUnused(state.Nonce)
 	}
-	batchNames := map[string][]string{} // By key scope, the newest first.
-	for _, batchName := range catalog.listBatchesSince(0) {
-		batchNames[getKeyScope(batchName)] = append(batchNames[getKeyScope(batchName)], batchName)
+	journalNames := map[string][]string{} // By batch name, the newest first.
+	for _, journalName := range catalog.listJournalsSince(0) {
+		journalNames[getBatchName(journalName)] = append(journalNames[getBatchName(journalName)], journalName)
 	}
-	for keyScope, names := range batchNames {
+	for batchName, names := range journalNames {
 		watchdog.pause()
 		states, err := catalog.listSentRows(names)
 		if err != nil {
 			return importedCount, err
 		}
-		states = slices.DeleteFunc(states, hasExpired)
-		getKey := func(state *RowState) string { return state.deriveKey(keyScope, 0) }
-		imported, err := visitKeys(ctx, payer, watchdog, states, getKey, importUnused, func(state *RowState, key string) error {
-			payment := state.toClientPayment(key)
-			payment.Nonce = state.Nonce
+		count, err := importRows(ctx, payer, watchdog, batchName, slices.DeleteFunc(states, hasExpired))
+		if importedCount += count; err != nil {
+			return importedCount, fmt.Errorf("import the rows of batch %q: %w", names[0], cmp.Or(context.Cause(ctx), err))
+		}
+	}
+	return importedCount, catalog.appendRun(runRecord{event: eventImport})
+}
+
+func importRows(ctx context.Context, payer Payer, watchdog *watchdog, batchName string, states []*RowState) (importedCount int, _ error) {
+	keys := make([]string, len(states))
+	for index, state := range states {
+		keys[index] = state.deriveKey(batchName, 0)
+	}
+	isUsed, err := payer.ListUsedKeys(ctx, keys)
+	if err != nil {
+		return 0, err
+	}
+	watchdog.reset()
+	imports, importsContext := errgroup.WithContext(ctx)
+	imports.SetLimit(maxConcurrentImports)
+	for index := 0; index < len(states) && importsContext.Err() == nil; index++ {
+		if isUsed[index] {
+			continue
+		}
+		importedCount++
+		imports.Go(func() error {
+			defer watchdog.reset()
+			payment := states[index].toClientPayment(keys[index])
+			payment.Nonce = states[index].Nonce
 			if err := payer.ImportKey(ctx, payment); !errors.Is(err, client.ErrKeyConflict) { // A used key is what an import is for.
 				return err
 			}
 			return nil
 		})
-		if err != nil {
-			return importedCount, fmt.Errorf("import the rows of batch %q: %w", names[0], cmp.Or(context.Cause(ctx), err))
-		}
-		importedCount += len(imported)
 	}
-	return importedCount, catalog.appendEvent("", eventImport)
+	return importedCount, cmp.Or(imports.Wait(), context.Cause(ctx))
 }
 
-// listSentRows returns the rows that the batches have sent. They share their keys, so a row that several have belongs to the first.
-func (c *catalog) listSentRows(batchNames []string) (sent []*RowState, err error) {
+// listSentRows returns the rows that the journals have sent. They share their keys, so a row that several have belongs to the first.
+func (c *catalog) listSentRows(journalNames []string) (sent []*RowState, err error) {
 	isListed := map[rowID]bool{}
-	for _, batchName := range batchNames {
+	for _, journalName := range journalNames {
 		states := map[rowID]*RowState{}
-		log, err := c.openJournalLog(batchName, func(state *RowState) {
+		log, err := c.openJournalLog(journalName, func(state *RowState) {
 			if !isListed[state.rowID] {
 				states[state.rowID] = new(*state)
 			}

@@ -27,9 +27,7 @@ func copySample(t *testing.T, name string) vfs.FS {
 }
 
 func (l *mockLedger) executeUnderNonce(nonce uint64, reference string, status client.Status) {
-	l.setStatus(status)
-	l.executePayment(client.Payment{Recipient: recipient, Amount: 1, Reference: []byte(reference), Nonce: nonce})
-	l.setStatus(client.StatusSettled)
+	l.executePayment(client.Payment{Recipient: recipient, Amount: 1, Reference: []byte(reference), Nonce: nonce}, status)
 }
 
 func TestVersion1JournalOpens(t *testing.T) {

@@ -3,6 +3,9 @@ package payout
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,110 +15,124 @@ import (
 // Journal is what one host knows about a batch. No payment depends on it: any copy is safe, and so is none.
 // The caller must exclude other processes from its directory.
 type Journal struct {
-	File *File
-	// states has the rows of File in order, and after them the rows that the batch has sent and File lacks.
-	states     []RowState
+	File       *File
+	states     []RowState    // By row of File.
 	rowIndexes map[rowID]int // Into states.
-	// repeatCounts has the number of occurrences after the first, for the payments that File repeats.
-	repeatCounts map[Payment]uint64
+	commitment *commitment   // Nil until the ledger is known to have one.
+	// isLegacyFile states that version 1 or 2 has run a file at the path of File, with all its rows.
+	isLegacyFile bool
 
-	batchName, keyScope string
-	catalog             *catalog
-	log                 *store.Segments
-	changes             stateRecord // Not yet appended to log.
-	isRecorded          []bool      // By row of File: whether an earlier run had that row.
+	batchName, journalName string
+	absolutePath           string // Of File.
+	catalog                *catalog
+	log                    *store.Segments
+	changes                stateRecord // Not yet appended to log.
 }
 
 // OpenJournal returns the journal of the batch batchName in directory, with the states of the rows of file. It writes nothing.
 func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName string) (*Journal, error) {
-	if batchName == "" || len(batchName) > maxBatchNameBytes {
-		return nil, fmt.Errorf("the batch name has %d bytes, expected 1 to %d", len(batchName), maxBatchNameBytes)
+	if batchName == "" || len(batchName) > maxBatchNameBytes || strings.HasPrefix(batchName, opaqueNamePrefix) {
+		return nil, fmt.Errorf("the batch name has %d bytes, expected 1 to %d that do not start with NUL",
+			len(batchName), maxBatchNameBytes)
+	}
+	absolutePath, err := filepath.Abs(file.Path)
+	if err != nil {
+		return nil, err
 	}
 	catalog, err := openCatalog(fileSystem, directory)
 	if err != nil {
 		return nil, err
 	}
 	j := &Journal{
-		File: file, batchName: batchName, keyScope: getKeyScope(batchName), catalog: catalog,
-		changes: stateRecord{hasKeys: true}, isRecorded: make([]bool, len(file.Rows)),
+		File: file, batchName: batchName, journalName: getJournalName(batchName), absolutePath: absolutePath, catalog: catalog,
+		changes: stateRecord{hasKeys: true},
 	}
-	j.initializeStates()
-	j.log, err = catalog.openJournalLog(batchName, func(state *RowState) {
-		if index, isListed := j.rowIndexes[state.rowID]; isListed {
-			j.states[index] = *state
-			if index < len(file.Rows) {
-				j.isRecorded[index] = true
+	j.states, j.rowIndexes = buildPendingStates(file.Rows)
+	if run, isFound := catalog.findLastRun(j.journalName, eventCommit); isFound {
+		j.commitment = &run.commitment
+	}
+	if err = j.loadLegacyJournal(); err == nil {
+		j.log, err = catalog.openJournalLog(j.journalName, func(state *RowState) {
+			if index, isInFile := j.rowIndexes[state.rowID]; isInFile && state.Status != StatusPending {
+				j.states[index] = *state
 			}
-		} else if state.Status != StatusPending {
-			j.rowIndexes[state.rowID], j.states = len(j.states), append(j.states, *state)
-		}
-	})
+		})
+	}
 	if err != nil {
 		return nil, errors.Join(err, catalog.log.Close())
 	}
 	return j, nil
 }
 
-// initializeStates makes every row of the file pending.
-func (j *Journal) initializeStates() {
-	j.states = make([]RowState, len(j.File.Rows))
-	j.rowIndexes, j.repeatCounts = make(map[rowID]int, len(j.states)), map[Payment]uint64{}
-	for index, row := range j.File.Rows {
+// buildPendingStates numbers the occurrences of identical rows.
+func buildPendingStates(rows []Row) (states []RowState, rowIndexes map[rowID]int) {
+	states, rowIndexes = make([]RowState, len(rows)), make(map[rowID]int, len(rows))
+	repeatCounts := map[Payment]uint64{}
+	for index, row := range rows {
 		id := rowID{Payment: row.Payment}
-		if _, isRepeat := j.rowIndexes[id]; isRepeat {
-			j.repeatCounts[row.Payment]++
-			id.occurrence = j.repeatCounts[row.Payment]
+		if _, isRepeat := rowIndexes[id]; isRepeat {
+			repeatCounts[row.Payment]++
+			id.occurrence = repeatCounts[row.Payment]
 		}
-		j.states[index], j.rowIndexes[id] = RowState{rowID: id, Status: StatusPending}, index
+		states[index], rowIndexes[id] = RowState{rowID: id, Status: StatusPending}, index
 	}
+	return states, rowIndexes
 }
-
-// getFileStates returns the states of the rows of File.
-func (j *Journal) getFileStates() []RowState { return j.states[:len(j.File.Rows)] }
 
 // isInFile reports whether File has the row id.
 func (j *Journal) isInFile(id rowID) bool {
-	index, isListed := j.rowIndexes[id]
-	return isListed && index < len(j.File.Rows)
+	_, isListed := j.rowIndexes[id]
+	return isListed
+}
+
+func (j *Journal) hasSentRows() bool {
+	return slices.ContainsFunc(j.states, func(state RowState) bool { return state.Status != StatusPending })
 }
 
 // deriveOpenKey returns the key under which the row at index is paid next.
 func (j *Journal) deriveOpenKey(index int) string {
-	return j.states[index].deriveKey(j.keyScope, j.states[index].getOpenAttempt())
+	return j.states[index].deriveKey(j.batchName, j.states[index].getOpenAttempt())
 }
 
-func selectRows(states []RowState, isSelected func(*RowState) bool) (indexes []int) {
-	for index := range states {
-		if isSelected(&states[index]) {
+// selectRows returns the indexes of the states that isSelected accepts.
+func (j *Journal) selectRows(isSelected func(*RowState) bool) (indexes []int) {
+	for index := range j.states {
+		if isSelected(&j.states[index]) {
 			indexes = append(indexes, index)
 		}
 	}
 	return indexes
 }
 
-// recordStart durably lists the run in the catalog, and adds the file's new rows to the index and then to the journal.
-// It also saves the states at changedIndexes.
-func (j *Journal) recordStart(changedIndexes map[int]bool) error {
-	var fingerprints fingerprintRecord
-	for index, isRecorded := range j.isRecorded {
-		if !isRecorded {
+// recordStart durably lists the run in the catalog. The first run that knows the batch's commitment also stores it, and indexes the rows.
+func (j *Journal) recordStart() error {
+	if _, isStored := j.catalog.findLastRun(j.journalName, eventCommit); !isStored {
+		var fingerprints fingerprintRecord
+		for index := range j.states {
 			for _, key := range listMatchKeys(j.states[index].Payment) {
 				fingerprints = append(fingerprints, computeFingerprint(key))
 			}
 		}
-	}
-	err := errors.Join(j.catalog.appendEvent(j.batchName, eventStart), j.catalog.appendFingerprints(j.batchName, fingerprints))
-	for index := 0; index < len(j.states) && err == nil; index++ {
-		if changedIndexes[index] || (index < len(j.isRecorded) && !j.isRecorded[index]) {
-			err = j.saveState(index)
+		err := j.catalog.appendFingerprints(j.journalName, fingerprints)
+		if err == nil && j.commitment != nil {
+			err = j.catalog.appendRun(runRecord{journalName: j.journalName, event: eventCommit, commitment: *j.commitment})
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, j.syncRecords())
+	return j.catalog.appendRun(runRecord{journalName: j.journalName, event: eventStart})
 }
 
 // RecordFinish notes that a run has reported every row as settled, so that no later run continues it.
 func (j *Journal) RecordFinish() error {
-	return errors.Join(j.syncRecords(), j.catalog.appendEvent(j.batchName, eventFinish))
+	return errors.Join(j.syncRecords(), j.catalog.appendRun(runRecord{journalName: j.journalName, event: eventFinish}))
+}
+
+// isInterrupted reports whether this host's last run of the batch did not report success, and File was not written since.
+func (j *Journal) isInterrupted() bool {
+	last, isFound := j.catalog.findLastRun(j.journalName, eventStart, eventFinish)
+	return isFound && last.event == eventStart && !j.File.ModificationTime.After(last.time.Time())
 }
 
 // saveState is durable after the next syncRecords.

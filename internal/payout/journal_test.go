@@ -16,7 +16,9 @@ func FuzzStateRecord(f *testing.F) {
 	codectest.Fuzz(f, &stateRecord{hasKeys: true, states: []RowState{state}})
 }
 
-func FuzzRunRecord(f *testing.F) { codectest.Fuzz(f, &runRecord{"may", 1, eventStart}) }
+func FuzzRunRecord(f *testing.F) {
+	codectest.Fuzz(f, &runRecord{"may", 1, eventCommit, commitment{"payout batch 00", 3}})
+}
 
 func FuzzFingerprintRecord(f *testing.F) { codectest.Fuzz(f, &fingerprintRecord{1, 2}) }
 
@@ -26,7 +28,7 @@ func TestVersion1CatalogOpens(t *testing.T) {
 	catalog, err := openCatalog(vfs.Default, directory)
 	require.NoError(t, err)
 	defer catalog.log.Close()
-	require.Equal(t, []string{"sample"}, catalog.listBatchesSince(0))
+	require.Equal(t, []string{"sample"}, catalog.listJournalsSince(0))
 	matchKey := Payment{Recipient: protocol.NewAddress(1, protocol.PublicKey{1}), Reference: "1"}
 	isFound, err := catalog.hasAnyFingerprint("sample", map[uint64]bool{computeFingerprint(matchKey): true})
 	require.NoError(t, err)

@@ -3,7 +3,6 @@ package payout_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -21,21 +20,23 @@ var (
 // mockLedger gives each payment key, and each nonce that a key was imported for, one final result.
 type mockLedger struct {
 	mutex          sync.Mutex
-	balance        uint64
+	balance, fee   uint64
 	blockTime      protocol.Timestamp // Of the header that proves the balance.
 	keyResults     map[string]client.Result
 	importedNonces map[string]uint64
 	nonceResults   map[uint64]client.Result
 	paymentCounts  map[string]int // By reference.
 	debits         []protocol.Receipt
-	// decideStatus returns the outcome of a payment that has no result yet. If beforeReply fails, the reply is lost.
+	entries        []protocol.Receipt
+	expiredCount   uint64 // The number of entries whose receipts a retention has deleted.
+	// decideStatus returns the outcome of a row that has no result yet. If beforeReply fails, the reply is lost.
 	decideStatus func() client.Status
 	beforeReply  func() error
 }
 
 func newMockLedger() *mockLedger {
 	ledger := &mockLedger{
-		balance: 1 << 40, keyResults: map[string]client.Result{}, importedNonces: map[string]uint64{},
+		balance: 1 << 40, fee: fee, keyResults: map[string]client.Result{}, importedNonces: map[string]uint64{},
 		nonceResults: map[uint64]client.Result{}, paymentCounts: map[string]int{}, beforeReply: func() error { return nil },
 	}
 	ledger.setStatus(client.StatusSettled)
@@ -46,53 +47,74 @@ func (l *mockLedger) setStatus(status client.Status) {
 	l.decideStatus = func() client.Status { return status }
 }
 
+func (l *mockLedger) expireReceipts() { l.expiredCount = uint64(len(l.entries)) }
+
+func (l *mockLedger) GetAddress() protocol.Address { return payerAddress }
+
 func (l *mockLedger) GetBalance(context.Context) (*client.Balance, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	account := protocol.Account{Balance: l.balance, EntryCount: uint64(len(l.debits))}
+	account := protocol.Account{Balance: l.balance, EntryCount: uint64(len(l.entries))}
 	for nonce := range l.nonceResults {
 		account.Nonces.Use(nonce)
 	}
 	return &client.Balance{Account: account, Header: protocol.Header{Time: l.blockTime}}, nil
 }
 
-func (l *mockLedger) FollowEntries(_ context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {
+func (l *mockLedger) ReadStoredEntries(_ context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, debit := range l.debits[afterSequence:] {
-		if err := visitEntry(&debit); err != nil {
-			return err
-		}
+	for index := max(afterSequence, l.expiredCount); index < lastSequence; index++ {
+		visitEntry(&l.entries[index])
 	}
-	return errors.New("the feed would wait for another entry")
+	return nil
+}
+
+func (l *mockLedger) isUsed(key string) bool {
+	_, hasResult := l.keyResults[key]
+	return hasResult || l.importedNonces[key] != 0
 }
 
 func (l *mockLedger) ListUsedKeys(_ context.Context, keys []string) (isUsed []bool, _ error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, key := range keys {
-		_, hasResult := l.keyResults[key]
-		isUsed = append(isUsed, hasResult || l.importedNonces[key] != 0)
+		isUsed = append(isUsed, l.isUsed(key))
 	}
 	return isUsed, nil
 }
 
-func (l *mockLedger) findResult(key string) (result client.Result, isFound bool) {
-	if nonce := l.importedNonces[key]; nonce != 0 {
-		result, isFound = l.nonceResults[nonce]
+func (l *mockLedger) ListIndexedKeys(ctx context.Context, keys []string) ([]bool, error) {
+	return l.ListUsedKeys(ctx, keys)
+}
+
+// findResult returns an unknown result if key has executed and its receipt has expired.
+func (l *mockLedger) findResult(key string) (result client.Result, hasExecuted bool) {
+	nonce := l.importedNonces[key]
+	if nonce != 0 {
+		result, hasExecuted = l.nonceResults[nonce]
 	} else {
-		result, isFound = l.keyResults[key]
+		result, hasExecuted = l.keyResults[key]
 	}
-	return result, isFound
+	if !hasExecuted || result.Receipt.Sequence <= l.expiredCount {
+		result = client.Result{Status: client.StatusUnknown, Nonce: nonce, Err: client.ErrNotFound}
+	}
+	return result, hasExecuted
 }
 
 func (l *mockLedger) LookUpKey(_ context.Context, key string) (client.Result, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if result, isFound := l.findResult(key); isFound {
-		return result, nil
+	result, _ := l.findResult(key)
+	return result, result.Err
+}
+
+func (l *mockLedger) LookUpKeys(ctx context.Context, keys []string, visitResult func(int, client.Result)) error {
+	for index, key := range keys {
+		result, _ := l.LookUpKey(ctx, key)
+		visitResult(index, result)
 	}
-	return client.Result{Status: client.StatusUnknown, Nonce: l.importedNonces[key], Err: client.ErrNotFound}, client.ErrNotFound
+	return nil
 }
 
 func (l *mockLedger) ImportKey(_ context.Context, payment client.Payment) error {
@@ -102,20 +124,21 @@ func (l *mockLedger) ImportKey(_ context.Context, payment client.Payment) error 
 	return l.beforeReply()
 }
 
-// executePayment executes payment under its Nonce, or if that is 0 under its Key.
-func (l *mockLedger) executePayment(payment client.Payment) client.Result {
-	status := l.decideStatus()
-	if !status.IsFinal() {
-		return client.Result{Status: status}
-	}
+// executePayment gives payment the final status under its Nonce, or if that is 0 under its Key. With StatusNotExecuted, a payment
+// without an amount is a cancellation, and any other has lost its nonce.
+func (l *mockLedger) executePayment(payment client.Payment, status client.Status) client.Result {
 	receipt := &protocol.Receipt{
-		Kind: map[client.Status]protocol.ReceiptKind{
-			client.StatusSettled:     protocol.ReceiptDebit,
-			client.StatusRejected:    protocol.ReceiptRejected,
-			client.StatusNotExecuted: protocol.ReceiptCancelled,
-		}[status],
+		Kind:      protocol.ReceiptDebit,
 		Operation: protocol.KindTransfer, Account: payerAddress, Counterparty: payment.Recipient, Time: protocol.NewTimestamp(time.Now()),
-		Sequence: uint64(len(l.debits) + 1), Nonce: payment.Nonce, Amount: payment.Amount, Fee: fee, Reference: payment.Reference,
+		Sequence: uint64(len(l.entries) + 1), Nonce: payment.Nonce, Amount: payment.Amount, Fee: l.fee, Reference: payment.Reference,
+	}
+	switch {
+	case status == client.StatusRejected:
+		receipt.Kind = protocol.ReceiptRejected
+	case status == client.StatusNotExecuted && payment.Amount == 0:
+		receipt.Kind, receipt.Operation = protocol.ReceiptCancelled, protocol.KindCancel
+	case status == client.StatusNotExecuted:
+		receipt.Kind, receipt.Fee = protocol.ReceiptVoid, 0
 	}
 	if payment.Nonce == 0 {
 		receipt.Nonce = protocol.KeyedNonceBase + uint64(len(l.keyResults)) + 1
@@ -127,24 +150,41 @@ func (l *mockLedger) executePayment(payment client.Payment) client.Result {
 	} else {
 		l.nonceResults[payment.Nonce] = result
 	}
-	if status == client.StatusSettled {
+	l.entries = append(l.entries, *receipt)
+	if status == client.StatusSettled && payment.Recipient != payerAddress {
 		l.paymentCounts[string(payment.Reference)]++
 		l.debits = append(l.debits, *receipt)
 	}
 	return result
 }
 
-func (l *mockLedger) SubmitPayment(_ context.Context, payment client.Payment, callbacks client.Callbacks) error {
+// settlePayment returns the result of the key of payment. If it has none, the payment gets the status from decideStatus.
+func (l *mockLedger) settlePayment(payment client.Payment, decideStatus func() client.Status) client.Result {
+	if result, hasExecuted := l.findResult(payment.Key); hasExecuted {
+		return result
+	}
+	status := client.StatusRefused
+	if *payment.MaxFee >= l.fee {
+		status = decideStatus()
+	}
+	if !status.IsFinal() {
+		return client.Result{Status: status, Err: errors.New(string(status))}
+	}
+	payment.Nonce = l.importedNonces[payment.Key]
+	return l.executePayment(payment, status)
+}
+
+func (l *mockLedger) Pay(_ context.Context, payment client.Payment) (client.Result, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if payment.MaxFee == nil || *payment.MaxFee != fee {
-		return fmt.Errorf("the fee limit is not %d", fee)
-	}
-	result, isFound := l.findResult(payment.Key)
-	if !isFound {
-		payment.Nonce = l.importedNonces[payment.Key]
-		result = l.executePayment(payment)
-	}
+	result := l.settlePayment(payment, func() client.Status { return client.StatusSettled })
+	return result, result.Err
+}
+
+func (l *mockLedger) submitTransaction(payment client.Payment, decideStatus func() client.Status, callbacks client.Callbacks) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	result := l.settlePayment(payment, decideStatus)
 	if debited := result; result.Status == client.StatusSettled && result.Nonce%2 == 0 {
 		debited.Status = client.StatusDebited
 		callbacks.OnDebited(debited)
@@ -154,4 +194,20 @@ func (l *mockLedger) SubmitPayment(_ context.Context, payment client.Payment, ca
 	}
 	callbacks.OnResult(result)
 	return nil
+}
+
+func (l *mockLedger) SubmitPayment(_ context.Context, payment client.Payment, callbacks client.Callbacks) error {
+	return l.submitTransaction(payment, l.decideStatus, callbacks)
+}
+
+func (l *mockLedger) SubmitCancellation(_ context.Context, key string, maxFee uint64, callbacks client.Callbacks) error {
+	decideStatus := func() client.Status { return client.StatusNotExecuted }
+	return l.submitTransaction(client.Payment{Key: key, MaxFee: &maxFee}, decideStatus, callbacks)
+}
+
+func (l *mockLedger) sumFees() (sum uint64) {
+	for index := range l.entries {
+		sum += l.entries[index].Fee
+	}
+	return sum
 }

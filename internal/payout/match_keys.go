@@ -53,8 +53,8 @@ func (r *fingerprintRecord) Code(c *codec.Codec) {
 	codec.List(c, (*[]uint64)(r), maxRecordFingerprints, func(fingerprint *uint64, c *codec.Codec) { c.Uint64(fingerprint) })
 }
 
-func (c *catalog) openIndex(batchName string, visitRecord func(fingerprintRecord)) (*store.Segments, error) {
-	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", batchName),
+func (c *catalog) openIndex(journalName string, visitRecord func(fingerprintRecord)) (*store.Segments, error) {
+	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", journalName),
 		segmentBytes, 0, func(_ store.Position, record []byte) error {
 			var fingerprints fingerprintRecord
 			err := codec.Decode(record, &fingerprints)
@@ -62,14 +62,14 @@ func (c *catalog) openIndex(batchName string, visitRecord func(fingerprintRecord
 			return err
 		})
 	if err != nil {
-		return nil, fmt.Errorf("read the index of batch %q: %w", batchName, err)
+		return nil, fmt.Errorf("read the index of batch %q: %w", getBatchName(journalName), err)
 	}
 	return index, nil
 }
 
 // appendFingerprints is durable when it returns.
-func (c *catalog) appendFingerprints(batchName string, fingerprints fingerprintRecord) error {
-	index, err := c.openIndex(batchName, func(fingerprintRecord) {})
+func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprintRecord) error {
+	index, err := c.openIndex(journalName, func(fingerprintRecord) {})
 	if err != nil {
 		return err
 	}
@@ -81,8 +81,8 @@ func (c *catalog) appendFingerprints(batchName string, fingerprints fingerprintR
 	return errors.Join(index.Sync(), index.Close())
 }
 
-func (c *catalog) hasAnyFingerprint(batchName string, fingerprints map[uint64]bool) (isFound bool, err error) {
-	index, err := c.openIndex(batchName, func(record fingerprintRecord) {
+func (c *catalog) hasAnyFingerprint(journalName string, fingerprints map[uint64]bool) (isFound bool, err error) {
+	index, err := c.openIndex(journalName, func(record fingerprintRecord) {
 		isFound = isFound || slices.ContainsFunc(record, func(fingerprint uint64) bool { return fingerprints[fingerprint] })
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,14 +48,19 @@ func newFile(path string, rowCount int) *payout.File {
 	return buildFile(path, rows...)
 }
 
-// runPayout names the batch after the file. The name is explicit unless it is an absolute path.
+// runPayout names the batch after the file. The name is explicit unless the file has an absolute path.
 func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, ledger *mockLedger, options payout.Options) (payout.Summary, error) {
-	journal, err := payout.OpenJournal(fileSystem, "/state", file, file.Path)
+	options.IsBatchExplicit = options.IsBatchExplicit || !strings.HasPrefix(file.Path, "/")
+	return runBatch(t, fileSystem, file, filepath.Base(file.Path), ledger, options)
+}
+
+func runBatch(t *testing.T, fileSystem vfs.FS, file *payout.File, batchName string, ledger *mockLedger, options payout.Options,
+) (payout.Summary, error) {
+	journal, err := payout.OpenJournal(fileSystem, "/state", file, batchName)
 	if err != nil {
 		return payout.Summary{}, err
 	}
-	options.IsBatchExplicit = options.IsBatchExplicit || !strings.HasPrefix(file.Path, "/")
-	options.Tariff, options.ProgressTimeout = protocol.Tariff{Fee: fee, Currency: euro}, time.Hour
+	options.Tariff, options.ProgressTimeout = protocol.Tariff{Fee: ledger.fee, Currency: euro}, time.Hour
 	options.OnStart = func(payout.Cost) error { return nil }
 	options.OnProgress = func() {}
 	err = payout.Run(t.Context(), journal, ledger, options)
@@ -103,7 +109,7 @@ func TestNoStateOfDiskPaysRowTwice(t *testing.T) {
 			summary, err := runPayout(t, disk, file, ledger, payout.Options{RetryRejected: true})
 			if !errors.Is(err, errCrash) {
 				require.NoError(t, err)
-				require.EqualValues(t, fee*len(ledger.keyResults), summary.Fees, "every attempt's fee counts once")
+				require.EqualValues(t, ledger.sumFees(), summary.Fees, "every attempt's fee counts once")
 				settledCount = summary.StatusCounts[client.StatusSettled]
 			}
 		}
@@ -133,6 +139,7 @@ func TestConcurrentHostsPayEachRowOnce(t *testing.T) {
 
 // A payout that is repeated after an upgrade must derive the same keys.
 func TestPaymentKeysAreStable(t *testing.T) {
+	const commitmentKey = "payout-batch-6434c147e609eba2528a4bb355c76ef4"
 	ledger := newMockLedger()
 	ledger.setStatus(client.StatusRejected)
 	for range 2 {
@@ -141,17 +148,19 @@ func TestPaymentKeysAreStable(t *testing.T) {
 	}
 	require.Equal(t, []string{
 		"payout-44a5ca770c5254e2b98ca4cf8de03eea", "payout-6a4f23086b2301502cc06e584c1536c0",
-		"payout-846ed15c2003794d1e09e5088d5f8b6f", "payout-fbd7cb36086a54e8e22b7e3701a006c7",
+		"payout-846ed15c2003794d1e09e5088d5f8b6f", commitmentKey, "payout-fbd7cb36086a54e8e22b7e3701a006c7",
 	}, slices.Sorted(maps.Keys(ledger.keyResults)))
+	require.Equal(t, "payout batch 1e6e41b9740569e24d0e3c8d6a223d7ba1de2daba90757cc",
+		string(ledger.keyResults[commitmentKey].Receipt.Reference))
 }
 
 func TestBalanceMustCoverAmountsAndFees(t *testing.T) {
 	fileSystem, ledger := vfs.NewMem(), newMockLedger()
-	ledger.balance = 3*(1+fee) - 1
+	ledger.balance = 3*(1+fee) + fee - 1
 	_, err := runPayout(t, fileSystem, newFile("payout", 3), ledger, payout.Options{})
-	require.ErrorContains(t, err, "need 0.03 EUR and 3 fees of 0.03 EUR, but the balance is 0.11 EUR")
+	require.ErrorContains(t, err, "need 0.03 EUR and 4 fees of 0.03 EUR, but the balance is 0.14 EUR")
 	require.Empty(t, ledger.keyResults)
-	ledger.balance = 2 * (1 + fee)
+	ledger.balance = 2*(1+fee) + fee
 	_, err = runPayout(t, fileSystem, newFile("payout", 2), ledger, payout.Options{})
 	require.NoError(t, err, "the file can still be edited")
 	ledger.balance = 0
@@ -167,10 +176,10 @@ func TestRejectedRowsAreRetriedOnlyOnRequest(t *testing.T) {
 		expectedStatus client.Status
 		expectedFees   uint64
 	}{
-		{firstDisk, client.StatusRejected, 9},
-		{vfs.NewMem(), client.StatusRejected, 9},
-		{vfs.NewMem(), client.StatusSettled, 18},
-		{firstDisk, client.StatusSettled, 18}, // Its journal still has the rejections.
+		{firstDisk, client.StatusRejected, 12},
+		{vfs.NewMem(), client.StatusRejected, 12},
+		{vfs.NewMem(), client.StatusSettled, 21},
+		{firstDisk, client.StatusSettled, 21}, // Its journal still has the rejections.
 	} {
 		summary, err := runPayout(t, run.disk, file, ledger, payout.Options{RetryRejected: runIndex == 2})
 		require.NoError(t, err)
@@ -189,17 +198,21 @@ func TestRefusedRowKeepsItsKey(t *testing.T) {
 	}
 	_, err := runPayout(t, vfs.NewMem(), file, ledger, payout.Options{AllowDuplicates: true})
 	require.NoError(t, err)
-	require.Len(t, ledger.keyResults, 1, "a refusal is not final, so the row has not moved to a key that other hosts would not find")
+	require.Len(t, ledger.keyResults, 2, "a refusal is not final, so the row has not moved to a key that other hosts would not find")
 }
 
 func TestDryRunReadsLedgerAndChangesNothing(t *testing.T) {
-	fileSystem, ledger := vfs.NewMem(), newMockLedger()
-	_, err := runPayout(t, vfs.NewMem(), newFile("payout", 1), ledger, payout.Options{})
-	require.NoError(t, err)
-	summary, err := runPayout(t, fileSystem, newFile("payout", 2), ledger, payout.Options{IsDryRun: true})
-	require.NoError(t, err)
+	ledger, file := newMockLedger(), newFile("payout", 2)
+	requireRun(t, vfs.NewMem(), newFile("payout", 3), ledger, payout.Options{IsDryRun: true}, 0, "")
+	require.Empty(t, ledger.entries, "a dry run commits to no rows")
+	ledger.beforeReply = func() error {
+		ledger.setStatus(client.StatusRefused)
+		return nil
+	}
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 1, "")
+	ledger.setStatus(client.StatusSettled)
+	summary := requireRun(t, vfs.NewMem(), file, ledger, payout.Options{IsDryRun: true}, 0, "")
 	require.Equal(t, map[client.Status]int{client.StatusSettled: 1, payout.StatusPending: 1}, summary.StatusCounts)
-	require.Len(t, ledger.keyResults, 1)
 }
 
 func TestProgressTimeoutAppliesOnlyToNetwork(t *testing.T) {

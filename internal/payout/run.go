@@ -3,8 +3,8 @@ package payout
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math/big"
 	"runtime"
 	"slices"
 	"time"
@@ -24,30 +24,38 @@ const (
 
 // Payer is the part of client.Account that a payout uses.
 type Payer interface {
+	GetAddress() protocol.Address
 	GetBalance(ctx context.Context) (*client.Balance, error)
-	FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error
+	ReadStoredEntries(ctx context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error
 	ListUsedKeys(ctx context.Context, keys []string) ([]bool, error)
+	ListIndexedKeys(ctx context.Context, keys []string) ([]bool, error)
 	LookUpKey(ctx context.Context, key string) (client.Result, error)
+	LookUpKeys(ctx context.Context, keys []string, visitResult func(index int, result client.Result)) error
 	ImportKey(ctx context.Context, payment client.Payment) error
+	Pay(ctx context.Context, payment client.Payment) (client.Result, error)
 	SubmitPayment(ctx context.Context, payment client.Payment, callbacks client.Callbacks) error
+	SubmitCancellation(ctx context.Context, key string, maxFee uint64, callbacks client.Callbacks) error
 }
 
 // Options adjust a run.
 type Options struct {
-	Tariff protocol.Tariff // Its fee is each row's fee limit.
+	Tariff protocol.Tariff
+	// MaxFee is the highest fee of one transaction. If it is nil, the limit is the fee with which the batch started.
+	MaxFee *uint64
 	// IsBatchExplicit states that the user has named the batch. Otherwise it has the name of its file, which may be a coincidence.
 	IsBatchExplicit bool
 	RetryRejected   bool          // Pays the rows that the ledger has rejected.
+	Withdraw        bool          // Cancels every unpaid row instead of paying it.
 	AllowDuplicates bool          // Pays rows that resemble recent payments.
-	IsDryRun        bool          // Ends the run after its checks. It then signs and writes nothing.
+	IsDryRun        bool          // Ends the run after its checks. It then executes and writes nothing.
 	ProgressTimeout time.Duration // The run ends after this long without a result.
-	// OnStart is called after the checks, before any row is signed.
+	// OnStart is called after the checks, before any transaction can execute.
 	OnStart func(Cost) error
-	// OnProgress is called for each row that this run settles, or that the ledger rejects.
+	// OnProgress is called for each final result of a transaction of this run.
 	OnProgress func()
 }
 
-// Cost is what a run takes from the balance if every row that it sends is paid.
+// Cost describes the rows that a run pays or withdraws. Fees includes that of the commitment.
 type Cost struct {
 	RowCount int    `json:"rows"`
 	Amount   uint64 `json:"amount,string"`
@@ -62,24 +70,28 @@ type event struct {
 
 type runner struct {
 	Options
-	journal      *Journal
-	payer        Payer
-	watchdog     *watchdog
-	events       chan *event // Has room for every callback, so none blocks.
-	awaitedCount int         // The number of sent rows without a last result.
+	journal       *Journal
+	payer         Payer
+	watchdog      *watchdog
+	fileReference string // What the commitment to the file's rows has.
+	feeLimit      uint64
+	areKeysSynced bool        // The payer has read its keys since the run last sent rows.
+	events        chan *event // Has room for every callback, so none blocks.
+	awaitedCount  int         // The number of sent rows without a last result.
 }
 
-// Run pays every row of journal that is not yet paid or rejected. A nil error means that it has a last
+// Run pays every row of journal that is not yet paid, rejected or withdrawn. A nil error means that it has a last
 // result for each, which need not be settled: see Journal.Summarize.
 func Run(ctx context.Context, journal *Journal, payer Payer, options Options) error {
 	ctx, watchdog := startWatchdog(ctx, options.ProgressTimeout)
 	defer watchdog.close()
-	r := &runner{Options: options, journal: journal, payer: payer, watchdog: watchdog}
+	watchdog.pause()
+	r := &runner{
+		Options: options, journal: journal, payer: payer, watchdog: watchdog, fileReference: computeCommitmentReference(journal.File.Rows),
+	}
 	indexes, err := r.startRun(ctx)
-	for pass := 0; pass < maxPasses && err == nil && !options.IsDryRun; pass++ {
-		watchdog.reset()
-		err = r.payRows(ctx, indexes)
-		indexes = selectRows(journal.getFileStates(), func(state *RowState) bool { return state.Status == client.StatusNotExecuted })
+	for pass := 0; pass < maxPasses && len(indexes) > 0 && err == nil && !options.IsDryRun; pass++ {
+		indexes, err = r.runPass(ctx, indexes)
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -87,10 +99,12 @@ func Run(ctx context.Context, journal *Journal, payer Payer, options Options) er
 	return nil
 }
 
-// startRun learns from the ledger what is paid, and returns the rows to send unless a check refuses the run.
+// startRun learns from the ledger what is paid, commits the batch, and returns the rows to send, unless a check refuses the run.
 func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
+	journal := r.journal
 	if !r.IsDryRun {
-		if _, err := importBatches(ctx, r.journal.catalog, r.payer, r.watchdog); err != nil {
+		r.watchdog.reset()
+		if _, err := importBatches(ctx, journal.catalog, r.payer, r.watchdog); err != nil {
 			return nil, err
 		}
 	}
@@ -100,43 +114,60 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the payer's balance: %w", err)
 	}
-	isInterrupted := r.journal.isInterrupted()
-	changedIndexes, err := r.refreshStates(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("read which rows are paid: %w", err)
+	if err := r.readCommitment(ctx); err != nil {
+		return nil, err
 	}
-	indexes = selectRows(r.journal.getFileStates(), func(state *RowState) bool {
-		return state.Status != client.StatusSettled && (state.Status != client.StatusRejected || r.RetryRejected)
-	})
-	if err := r.checkBatch(ctx, indexes, isInterrupted, balance.Account.EntryCount); err != nil {
+	readIndexes, err := r.refreshStates(ctx, journal.selectRows(func(state *RowState) bool { return state.Status != client.StatusSettled }))
+	if err != nil {
 		return nil, err
 	}
 	r.watchdog.pause()
-	cost, err := r.computeCost(indexes, balance.Account.Balance)
-	if err == nil && !r.IsDryRun {
-		err = r.journal.recordStart(changedIndexes)
+	isSent := func(state *RowState) bool {
+		return state.isOpen() && (state.Status != client.StatusRejected || r.RetryRejected || r.Withdraw)
 	}
+	openIndexes := journal.selectRows(isSent)
+	cost, err := r.checkRun(ctx, openIndexes, &balance.Account)
+	if r.watchdog.pause(); err == nil {
+		err = r.OnStart(cost)
+	}
+	if err == nil && !r.IsDryRun && journal.commitment == nil && len(openIndexes) > 0 {
+		err = r.writeCommitment(ctx)
+	}
+	if r.watchdog.pause(); err != nil || r.IsDryRun {
+		return nil, err
+	}
+	// Sending a debited row again awaits its credit.
+	indexes = journal.selectRows(func(state *RowState) bool {
+		return isSent(state) || (state.Status == client.StatusDebited && !r.Withdraw)
+	})
+	return indexes, errors.Join(journal.recordStart(), r.saveStates(readIndexes))
+}
+
+// runPass sends the rows at indexes, and returns those that need their next key.
+func (r *runner) runPass(ctx context.Context, indexes []int) ([]int, error) {
+	r.watchdog.reset()
+	if err := r.payRows(ctx, indexes); err != nil {
+		return nil, err
+	}
+	r.areKeysSynced = false // Another host may have used the next key of a row that failed.
+	indexes = slices.DeleteFunc(indexes, func(index int) bool { return !r.journal.states[index].hasFailed() })
+	readIndexes, err := r.refreshStates(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
-	return indexes, r.OnStart(cost)
+	return slices.DeleteFunc(indexes, func(index int) bool {
+		status := r.journal.states[index].Status
+		return status != client.StatusNotExecuted && (status != client.StatusRejected || !r.Withdraw)
+	}), r.saveStates(readIndexes)
 }
 
-// computeCost fails unless balance covers the rows at indexes and their fees.
-func (r *runner) computeCost(indexes []int, balance uint64) (cost Cost, err error) {
+func (r *runner) saveStates(indexes []int) error {
 	for _, index := range indexes {
-		if state := &r.journal.states[index]; state.Status != client.StatusDebited {
-			cost.RowCount++
-			cost.Amount += state.Amount
+		if err := r.journal.saveState(index); err != nil {
+			return err
 		}
 	}
-	fees := new(big.Int).Mul(big.NewInt(int64(cost.RowCount)), new(big.Int).SetUint64(r.Tariff.Fee))
-	if cost.Fees = fees.Uint64(); !fees.IsUint64() || cost.Amount > balance || cost.Fees > balance-cost.Amount {
-		formatAmount := r.Tariff.Currency.FormatAmount
-		return cost, fmt.Errorf("the unpaid rows need %s and %d fees of %s, but the balance is %s, and this run paid nothing",
-			formatAmount(cost.Amount), cost.RowCount, formatAmount(r.Tariff.Fee), formatAmount(balance))
-	}
-	return cost, nil
+	return r.journal.syncRecords()
 }
 
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
@@ -155,15 +186,26 @@ func (r *runner) payRows(ctx context.Context, indexes []int) error {
 	return r.receiveUntil(ctx, func() bool { return r.awaitedCount == 0 })
 }
 
-// recordAttempts durably marks the rows as sent, so that a later run notices if one is edited while it is in flight.
+// recordAttempts durably marks the rows as sent, so that the search for duplicates finds them while they are in flight.
+// A cancellation is no attempt: a rejected row stays rejected until it has a receipt.
 func (r *runner) recordAttempts(indexes []int) error {
+	if r.Withdraw {
+		return nil
+	}
 	for _, index := range indexes {
 		r.journal.states[index].startAttempt()
-		if err := r.journal.saveState(index); err != nil {
-			return err
-		}
 	}
-	return r.journal.syncRecords()
+	return r.saveStates(indexes)
+}
+
+func (r *runner) submitRow(ctx context.Context, index int, callbacks client.Callbacks) error {
+	key := r.journal.deriveOpenKey(index)
+	if r.Withdraw {
+		return r.payer.SubmitCancellation(ctx, key, r.feeLimit, callbacks)
+	}
+	payment := r.journal.states[index].toClientPayment(key)
+	payment.MaxFee = &r.feeLimit
+	return r.payer.SubmitPayment(ctx, payment, callbacks)
 }
 
 func (r *runner) sendRows(ctx context.Context, indexes []int) error {
@@ -172,13 +214,11 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 	for part := range slices.Chunk(indexes, 1+len(indexes)/runtime.GOMAXPROCS(0)) {
 		signers.Go(func() error {
 			for _, index := range part {
-				payment := r.journal.states[index].toClientPayment(r.journal.deriveOpenKey(index))
-				payment.MaxFee = &r.Tariff.Fee
 				queueEvent := func(result client.Result, isLast bool) {
 					r.watchdog.reset()
 					events <- &event{index: index, result: result, isLast: isLast}
 				}
-				err := r.payer.SubmitPayment(ctx, payment, client.Callbacks{
+				err := r.submitRow(ctx, index, client.Callbacks{
 					OnDebited: func(result client.Result) { queueEvent(result, false) },
 					OnResult:  func(result client.Result) { queueEvent(result, true) },
 				})
@@ -211,12 +251,16 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 }
 
 func (r *runner) recordEvent(received *event) error {
-	state := &r.journal.states[received.index]
-	state.applyResult(received.result)
 	if received.isLast {
 		r.awaitedCount--
 	}
-	if state.Status == client.StatusSettled || state.Status == client.StatusRejected {
+	if r.Withdraw && received.result.Receipt == nil {
+		return nil
+	}
+	state := &r.journal.states[received.index]
+	state.startAttempt()
+	state.applyResult(received.result)
+	if received.result.Status.IsFinal() {
 		r.OnProgress()
 	}
 	return r.journal.saveState(received.index)

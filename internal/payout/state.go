@@ -3,7 +3,6 @@ package payout
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"path/filepath"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
@@ -11,8 +10,14 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// StatusPending is the status of a row that no run has signed.
-const StatusPending client.Status = "pending"
+// Statuses that only rows have.
+const (
+	StatusPending   client.Status = "pending"   // No run has signed the row.
+	StatusWithdrawn client.Status = "withdrawn" // Its key is cancelled, so no host pays it in this batch.
+)
+
+// reasonNoReceipt is the reason of an unknown row whose key is used.
+const reasonNoReceipt = "receipt_unavailable"
 
 const (
 	maxStatusBytes  = 128
@@ -30,21 +35,12 @@ type rowID struct {
 	occurrence uint64 // The number of identical rows above it.
 }
 
-// getKeyScope returns the part of batchName from which keys are derived. A path counts without its directory, which
-// differs between hosts.
-func getKeyScope(batchName string) string {
-	if filepath.IsAbs(batchName) {
-		return filepath.Base(batchName)
-	}
-	return batchName
-}
-
 // deriveKey returns the payment key of one attempt to pay the row. Changing this function would pay old batches again.
-func (r rowID) deriveKey(keyScope string, attempt uint64) string {
+func (r rowID) deriveKey(batchName string, attempt uint64) string {
 	var encoder codec.Codec
 	encoder.Reset(make([]byte, 0, 256))
 	encoder.Tag(tagRowKey)
-	encoder.String(&keyScope, maxBatchNameBytes)
+	encoder.String(&batchName, maxBatchNameBytes)
 	r.codePayment(&encoder)
 	encoder.Varint(&r.occurrence)
 	encoder.Varint(&attempt)
@@ -72,7 +68,13 @@ type RowState struct {
 
 // hasFailed reports whether a receipt proves that the current attempt paid nothing.
 func (s *RowState) hasFailed() bool {
-	return s.Status == client.StatusRejected || s.Status == client.StatusNotExecuted
+	return s.Status == client.StatusRejected || s.Status == client.StatusNotExecuted || s.Status == StatusWithdrawn
+}
+
+// isOpen reports whether the row can still be paid in its batch.
+func (s *RowState) isOpen() bool {
+	isPaid := s.Status == client.StatusSettled || s.Status == client.StatusDebited
+	return !isPaid && s.Status != StatusWithdrawn && s.Reason != reasonNoReceipt
 }
 
 // mayHavePaid reports whether the current attempt has paid or can still pay.
@@ -95,6 +97,9 @@ func (s *RowState) startAttempt() {
 
 // applyResult records a result of the current attempt.
 func (s *RowState) applyResult(result client.Result) {
+	if s.Reason == reasonNoReceipt && result.Receipt == nil {
+		return // The key stays used.
+	}
 	view := jsonview.NewResult(result)
 	if s.Status != client.StatusDebited {
 		s.Fee += view.Fee
@@ -102,8 +107,16 @@ func (s *RowState) applyResult(result client.Result) {
 		return // A proved debit is followed only by its credit.
 	}
 	s.Status, s.Reason, s.ID, s.Nonce = view.Status, view.Reason, view.ID, view.Nonce
+	s.detectWithdrawal()
 	if s.Status == client.StatusSettled || s.Status == client.StatusRejected {
 		s.Time = protocol.NewTimestamp(view.Time)
+	}
+}
+
+// detectWithdrawal distinguishes a cancellation from the other causes of StatusNotExecuted, after which a row is paid under its next key.
+func (s *RowState) detectWithdrawal() {
+	if s.Status == client.StatusNotExecuted && s.Reason == protocol.ReceiptCancelled.String() {
+		s.Status = StatusWithdrawn
 	}
 }
 
@@ -138,5 +151,6 @@ func (r *stateRecord) getState(index int) *RowState {
 	if !r.hasKeys && state.Status == client.StatusNotExecuted {
 		return &RowState{rowID: state.rowID, Status: StatusPending, Fee: state.Fee}
 	}
+	state.detectWithdrawal()
 	return state
 }

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+func isHistoryIncomplete(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && refusal.Code == historyIncomplete
+}
+
+// ReadStoredEntries calls visitEntry for the verified entries after the sequence number afterSequence, up to and including
+// lastSequence, in no particular order and possibly more than once. It omits the newest entry that no gateway stores, and may
+// omit any before it. So it works under a retention, and proves nothing about an entry's absence: ReadStatement does that.
+func (a *Account) ReadStoredEntries(ctx context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error {
+	// Only a refusal shows where the stored entries begin, so each one halves the range that is read next.
+	for count := lastSequence - min(afterSequence, lastSequence); count > 0; count = min(count, lastSequence-afterSequence) {
+		reader := &entryReader{
+			account: a, sequence: lastSequence - count, endsAtGap: true,
+			handleEntry: func(entry *protocol.Receipt) (isDone bool, _ error) {
+				visitEntry(entry)
+				return entry.Sequence >= lastSequence, nil
+			},
+		}
+		switch err := reader.readEntries(ctx); {
+		case err == nil:
+			lastSequence -= count
+		case errors.Is(err, errEntryGap):
+			count /= 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
