@@ -53,6 +53,7 @@ response. Imported keys are still resolved one by one.
 | --- | --- | --- |
 | faa490a | 9.2, 8.7, 4.5 s | 49.7, 24.8, 13.9 s |
 | With shared lookups | 12.3, 9.7, 5.7 s | 8.2, 6.6, 4.9 s |
+| The same at a load average of 20 to 24 | 3.7, 4.2, 4.3 s | 2.8, 2.7, 2.6 s |
 | The same at a load average of 78 to 87, before the next change | 3.7, 4.3, 4.6 s | 3.3, 3.8, 3.2 s |
 
 Each `ListUsedKeys` waits up to 250 ms for the next refresh of the index, and a run made up to four in a row. It now refreshes once. That gain was not measured separately.
