@@ -81,6 +81,7 @@ func (h *ledgerHistory) checkBalances(t *testing.T, openingBalance uint64) {
 func (h *ledgerHistory) buildFinalResult(key string, entry *protocol.Receipt) jsonview.Result {
 	result := jsonview.Result{
 		Key: key, ID: entry.TransactionID, Nonce: entry.Nonce, IsFinal: true, ISO20022: "RJCT", Fee: faultFee, Time: entry.Time.Time(),
+		PaymentKeyHash: entry.PaymentKey,
 	}
 	if entry.Kind == protocol.ReceiptCancelled {
 		result.Status, result.Reason = client.StatusNotExecuted, "cancelled"

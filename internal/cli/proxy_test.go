@@ -37,7 +37,7 @@ func (s *terminal) startProxy(flags ...string) *runningProxy {
 }
 
 // sendRequest returns the first JSON value of the response, with the status code under "http". It posts a non-empty body.
-func (p *runningProxy) sendRequest(t *testing.T, path, idempotencyKey, body string) (result map[string]any) {
+func (p *runningProxy) sendRequest(t testing.TB, path, idempotencyKey, body string) (result map[string]any) {
 	method := map[bool]string{true: http.MethodGet, false: http.MethodPost}[body == ""]
 	request, err := http.NewRequestWithContext(t.Context(), method, p.URL+path, strings.NewReader(body))
 	assert.NoError(t, err)

@@ -104,7 +104,7 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 }
 
 func (o *statementOptions) writeStatementFile(command *cobra.Command, account *client.Account) error {
-	if err := checkReplaceable(o.outputPath, statement.CSVHeader, statement.JSONHeader); err != nil {
+	if err := checkReplaceable(o.outputPath, statement.CSVHeaderPrefix, statement.JSONHeader); err != nil {
 		return err
 	}
 	var summary *jsonview.Statement

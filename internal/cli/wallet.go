@@ -148,7 +148,7 @@ func newWalletCommand() *cobra.Command {
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
-		newWalletTokenCommand(flags), newWalletDelegateCommand(flags))
+		newWalletTokenCommand(flags), newWalletDelegateCommand(flags), newWalletHashKeyCommand(flags))
 	command.Long = command.Short +
 		".\n\nEvery result is verified against the signatures of the shard's committee. Arguments and JSON count minor units."
 	flags.addFlags(command)

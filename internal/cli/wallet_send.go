@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
+	"github.com/nalora/nalora/internal/proxy"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -82,9 +83,12 @@ func reportSettlement(command *cobra.Command, currency protocol.Currency, result
 }
 
 // addIdentityFlags adds --key and --nonce, of which at most one may be given. It refuses an empty key, which the SDK
-// would replace with a new one.
+// would replace with a new one, and a repeated --key.
 func addIdentityFlags(command *cobra.Command, payment *client.Payment, keyUsage, nonceUsage string) {
 	command.Flags().Func("key", keyUsage, func(text string) error {
+		if payment.Key != "" {
+			return fmt.Errorf("--key is already %q, expected it once", payment.Key)
+		}
 		payment.Key = text
 		_, err := protocol.HashPaymentKey(protocol.Address{}, text)
 		return err
@@ -126,7 +130,9 @@ func announcePayment(ctx context.Context, run walletRun, verb string, payment *c
 		return protocol.Currency{}, err
 	}
 	tariff, err := run.client.GetTariff(ctx, run.account.GetAddress().Shard)
-	if err == nil && payment.Key == "" && payment.Nonce == 0 {
+	if err == nil && payment.Key != "" {
+		err = proxy.NewRequestKey(payment.Key).Check(ctx, run.account)
+	} else if err == nil && payment.Nonce == 0 {
 		payment.Key, err = run.account.GenerateKey(ctx)
 	}
 	if err != nil {
@@ -200,7 +206,7 @@ func newWalletCancelCommand(flags *walletFlags) *cobra.Command {
 		currency := run.readCurrency(ctx)
 		var result client.Result
 		if payment.Key != "" {
-			result, _ = run.account.CancelKey(ctx, payment.Key)
+			result, _ = proxy.NewRequestKey(payment.Key).Cancel(ctx, run.account)
 		} else {
 			result, _ = run.account.CancelNonce(ctx, payment.Nonce)
 		}
@@ -223,7 +229,7 @@ func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 		case (len(run.arguments) == 0) == (payment.Key == "" && payment.Nonce == 0):
 			return errors.New("expected either an ID, --key or --nonce")
 		case payment.Key != "":
-			result, err = run.account.LookUpKey(ctx, payment.Key)
+			result, err = proxy.NewRequestKey(payment.Key).LookUp(ctx, run.account)
 		case payment.Nonce != 0:
 			result, err = run.account.LookUpNonce(ctx, payment.Nonce)
 		default:

@@ -41,7 +41,8 @@ type Result struct {
 	Amount    uint64           `json:"amount,string,omitzero"`
 	Fee       uint64           `json:"fee,string,omitzero"`
 	Reference
-	Time time.Time `json:"time,omitzero"`
+	Time           time.Time           `json:"time,omitzero"`
+	PaymentKeyHash protocol.PaymentKey `json:"payment_key_hash,omitzero"` // As in Entry.
 }
 
 // NewResult converts result.
@@ -59,6 +60,7 @@ func NewResult(result client.Result) Result {
 		output.Reason = "key_used_by_" + receipt.TransactionID.String()
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptCancelled:
 		output.Reason, output.Fee, output.Time = receipt.Kind.String(), receipt.Fee, receipt.Time.Time()
+		output.PaymentKeyHash = receipt.PaymentKey
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptVoid:
 		output.Reason = "nonce_void"
 	case result.Status == client.StatusNotExecuted:
@@ -69,7 +71,7 @@ func NewResult(result client.Result) Result {
 			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
 		}
 		output.Amount = receipt.Amount
-		output.Fee = receipt.Fee
+		output.Fee, output.PaymentKeyHash = receipt.Fee, receipt.PaymentKey
 		output.Reference = newReference(receipt.Reference)
 		output.Time = cmp.Or(result.Credit, receipt).Time.Time()
 		if result.Status == client.StatusRejected {
@@ -124,6 +126,8 @@ type Entry struct {
 	ID     protocol.Hash `json:"id,omitzero"`
 	Nonce  uint64        `json:"nonce,omitzero"`  // The payer's.
 	Reason string        `json:"reason,omitzero"` // Of a rejection.
+	// PaymentKeyHash is protocol.HashPaymentKey of the account and the payment's key. Only the payer's entry has it.
+	PaymentKeyHash protocol.PaymentKey `json:"payment_key_hash,omitzero"`
 }
 
 // NewEntry converts receipt.
@@ -131,7 +135,7 @@ func NewEntry(receipt *protocol.Receipt) Entry {
 	entry := Entry{
 		Sequence: receipt.Sequence, Time: receipt.Time.Time(), Kind: receipt.Kind.String(), Counterparty: receipt.Counterparty,
 		Amount: receipt.Amount, Fee: receipt.Fee, BalanceChange: receipt.ComputeBalanceChange(),
-		Reference: newReference(receipt.Reference), ID: receipt.TransactionID, Nonce: receipt.Nonce,
+		Reference: newReference(receipt.Reference), ID: receipt.TransactionID, Nonce: receipt.Nonce, PaymentKeyHash: receipt.PaymentKey,
 	}
 	if receipt.Kind == protocol.ReceiptRejected {
 		entry.Reason = receipt.Reason.String()

@@ -1,13 +1,17 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/jsonview"
@@ -27,10 +31,12 @@ func newResultResponse(result client.Result, err error) (status int, body any, _
 	return http.StatusAccepted, jsonview.NewResult(result), nil
 }
 
-func parseAmount(name string, number json.Number) (uint64, error) {
-	amount, err := strconv.ParseUint(number.String(), 10, 64)
-	if err != nil {
-		return 0, newInvalidRequestError(fmt.Errorf("%s is %.40q, expected a whole number of minor units", name, number))
+// parseAmount accepts a JSON string or number that holds only a decimal integer.
+func parseAmount(name string, value jsontext.Value) (uint64, error) {
+	digits := strings.Trim(string(value), `"`)
+	amount, _ := strconv.ParseUint(digits, 10, 64)
+	if strconv.FormatUint(amount, 10) != digits {
+		return 0, newInvalidRequestError(fmt.Errorf("%s is %.40q, expected a whole number of minor units", name, digits))
 	}
 	return amount, nil
 }
@@ -38,9 +44,9 @@ func parseAmount(name string, number json.Number) (uint64, error) {
 func (s *server) decodePayment(request *http.Request) (payment client.Payment, err error) {
 	var body struct {
 		Recipient *protocol.Address `json:"recipient"`
-		Amount    json.Number       `json:"amount"`
+		Amount    jsontext.Value    `json:"amount"`
 		Reference string            `json:"reference"`
-		MaxFee    *json.Number      `json:"max_fee"`
+		MaxFee    *jsontext.Value   `json:"max_fee"`
 	}
 	if err := decodeRequest(request, &body); err != nil {
 		return payment, err
@@ -63,31 +69,39 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 }
 
 func (s *server) handlePayment(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	keys := request.Header.Values("Idempotency-Key")
-	if len(keys) != 1 || keys[0] == "" || len(keys[0]) > protocol.MaxPaymentKeyBytes {
-		return 0, nil, newInvalidRequestError(fmt.Errorf("expected one header Idempotency-Key with 1 to %d bytes that name this payment",
-			protocol.MaxPaymentKeyBytes))
+	key, err := readHeaderKey(request)
+	if err != nil {
+		return 0, nil, err
 	}
 	payment, err := s.decodePayment(request)
 	if err != nil {
 		return 0, nil, err
 	}
-	payment.Key = keys[0]
-	if err := s.Account.ValidatePayment(payment); err != nil && !errors.Is(err, client.ErrReadOnly) {
+	payment.Key = key.Name
+	if err := s.Account.ValidatePayment(payment); errors.Is(err, client.ErrReadOnly) {
+		return 0, nil, err
+	} else if err != nil {
 		return 0, nil, newInvalidRequestError(err)
+	}
+	if err := key.Check(ctx, s.Account); err != nil {
+		return 0, nil, err
 	}
 	return newResultResponse(s.Account.Pay(ctx, payment))
 }
 
 func (s *server) handleTransaction(ctx context.Context, request *http.Request) (status int, body any, err error) {
 	var signed struct {
-		Transaction []byte `json:"transaction"`
+		Transaction string `json:"transaction"`
 	}
 	if err := decodeRequest(request, &signed); err != nil {
 		return 0, nil, err
 	}
 	submission := client.Submission{Transaction: &protocol.Transaction{}}
-	if err := codec.Decode(signed.Transaction, submission.Transaction); err != nil {
+	encoded, err := base64.StdEncoding.DecodeString(signed.Transaction)
+	if err == nil {
+		err = codec.Decode(encoded, submission.Transaction)
+	}
+	if err != nil {
 		return 0, nil, newInvalidRequestError(fmt.Errorf("transaction: %w", err))
 	}
 	network := s.Client.GetNetwork()
@@ -110,11 +124,19 @@ func (s *server) handleIDLookup(ctx context.Context, request *http.Request) (sta
 }
 
 func (s *server) handleKeyLookup(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	return newResultResponse(s.Account.LookUpKey(ctx, request.PathValue("key")))
+	key, err := readPathKey(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	return newResultResponse(key.LookUp(ctx, s.Account))
 }
 
 func (s *server) handleKeyCancellation(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	return newResultResponse(s.Account.CancelKey(ctx, request.PathValue("key")))
+	key, err := readPathKey(request)
+	if err = cmp.Or(err, decodeRequest(request, &struct{}{})); err != nil {
+		return 0, nil, err
+	}
+	return newResultResponse(key.Cancel(ctx, s.Account))
 }
 
 func parseNonce(request *http.Request, limit uint64) (uint64, error) {
@@ -135,7 +157,7 @@ func (s *server) handleNonceLookup(ctx context.Context, request *http.Request) (
 
 func (s *server) handleNonceCancellation(ctx context.Context, request *http.Request) (status int, body any, err error) {
 	nonce, err := parseNonce(request, protocol.KeyedNonceBase)
-	if err != nil {
+	if err = cmp.Or(err, decodeRequest(request, &struct{}{})); err != nil {
 		return 0, nil, err
 	}
 	return newResultResponse(s.Account.CancelNonce(ctx, nonce))

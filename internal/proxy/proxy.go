@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path"
 	"time"
-	"unicode/utf8"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
@@ -72,14 +74,25 @@ func NewHandler(config Config) http.Handler {
 		"GET /v1/feed":                   s.handleFeed,
 		"/":                              handleUnknownEndpoint,
 	} {
-		routes.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set("Content-Type", "application/json")
-			if err := s.admitRequest(writer, request, handle); err != nil {
-				writeError(writer, err)
-			}
-		})
+		routes.Handle(pattern, s.wrapEndpoint(handle))
 	}
-	return routes
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// ServeMux would redirect a path with "//" or "/../" to that of another key.
+		if escapedPath := request.URL.EscapedPath(); path.Clean(escapedPath) != escapedPath {
+			s.wrapEndpoint(handleUnknownEndpoint)(writer, request)
+		} else {
+			routes.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (s *server) wrapEndpoint(handle endpointHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		if err := s.admitRequest(writer, request, handle); err != nil {
+			writeError(writer, err)
+		}
+	}
 }
 
 func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
@@ -133,18 +146,15 @@ func (s *server) wrapJSONHandler(handle jsonHandler) endpointHandler {
 	}
 }
 
+// decodeRequest refuses a body that parsers can read differently: one with a repeated or unknown name, a name in another case,
+// invalid UTF-8, a lone surrogate or trailing data. An empty body has no fields.
 func decodeRequest(request *http.Request, target any) error {
 	body, _ := io.ReadAll(request.Body) // admitRequest has buffered it.
-	if !utf8.Valid(body) {              // The decoder would silently alter the reference.
-		return newInvalidRequestError(errors.New("request body: expected UTF-8"))
+	if len(bytes.TrimSpace(body)) == 0 {
+		return nil
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	if err := jsonv2.Unmarshal(body, target, jsonv2.RejectUnknownMembers(true)); err != nil {
 		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
-	}
-	if decoder.More() {
-		return newInvalidRequestError(errors.New("request body: expected one JSON object"))
 	}
 	return nil
 }

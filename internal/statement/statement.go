@@ -26,8 +26,10 @@ const (
 
 // CSVHeader and JSONHeader start a statement. A workbook has the columns of CSVHeader.
 const (
-	CSVHeader  = "sequence,time,kind,counterparty,amount,fee,balance_change,reference,id,nonce,reason"
-	JSONHeader = `{"entries":[`
+	// CSVHeaderPrefix starts the statements of every release.
+	CSVHeaderPrefix = "sequence,time,kind,counterparty,amount,fee,balance_change,reference,id,nonce,reason"
+	CSVHeader       = CSVHeaderPrefix + ",payment_key_hash"
+	JSONHeader      = `{"entries":[`
 )
 
 // Request describes a statement.

@@ -48,17 +48,20 @@ const (
 // formatCells returns the columns of CSVHeader, with the reference unescaped.
 func formatCells(receipt *protocol.Receipt) []string {
 	entry := jsonview.NewEntry(receipt)
-	var counterparty, id, nonce string
+	var counterparty, id, nonce, paymentKeyHash string
 	if entry.Counterparty != (protocol.Address{}) {
 		counterparty = entry.Counterparty.String()
 	}
 	if entry.Nonce != 0 {
 		id, nonce = entry.ID.String(), strconv.FormatUint(entry.Nonce, 10)
 	}
+	if !entry.PaymentKeyHash.IsZero() {
+		paymentKeyHash = entry.PaymentKeyHash.String()
+	}
 	return []string{
 		strconv.FormatUint(entry.Sequence, 10), entry.Time.Format(time.RFC3339Nano), entry.Kind, counterparty,
 		strconv.FormatUint(entry.Amount, 10), strconv.FormatUint(entry.Fee, 10), strconv.FormatInt(entry.BalanceChange, 10),
-		string(receipt.Reference), id, nonce, entry.Reason,
+		string(receipt.Reference), id, nonce, entry.Reason, paymentKeyHash,
 	}
 }
 
