@@ -44,6 +44,12 @@ func (e *RefusalError) GetCodeName() string { return e.Code.FormatName() }
 // GetRetryAfter returns RetryAfter.
 func (e *RefusalError) GetRetryAfter() time.Duration { return e.RetryAfter }
 
+// canFollowStalePoint reports whether a signing with a newer key point may avoid the refusal. A gateway that lacks the blocks
+// after a stale point cannot tell that the key is unused.
+func (e *RefusalError) canFollowStalePoint() bool {
+	return e.Code == api.RefusalCode_REFUSAL_CODE_STALE_POINT || e.Code == historyIncomplete
+}
+
 // Is makes the code NOT_FOUND match ErrNotFound.
 func (e *RefusalError) Is(target error) bool {
 	return target == ErrNotFound && e.Code == api.RefusalCode_REFUSAL_CODE_NOT_FOUND

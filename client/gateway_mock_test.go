@@ -27,12 +27,14 @@ type gatewayFault struct {
 	isPaused          bool                  // Answers nothing.
 	isWithholding     bool                  // Sends only heartbeats on result streams, and no entries on a feed.
 	refusal           *api.Refusal          // Answers each element of a result stream.
+	resultRefusal     *api.Refusal          // Is a refusal that leaves the reads intact.
 	laggingView       *protocol.AccountView // Answers GetAccount.
 	submitBody        []byte                // Is the whole body of each response to Submit.
 	entryDelay        time.Duration         // Precedes each page, which then has one entry.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
 	dateOffset        time.Duration         // Is added to the Date header.
 	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
+	lacksOldBlocks    bool                  // Answers a stale point with HISTORY_INCOMPLETE.
 	alterKeys         func([]byte) []byte
 	alterProof        func(*api.ProvenReceipts)
 	selectEntries     func([]receiptLocation) []receiptLocation
@@ -97,9 +99,9 @@ func (g *mockGateway) streamAnswers(ctx context.Context, count int, send func([]
 	for fault.isWithholding && send(nil, nil) == nil {
 		time.Sleep(100 * time.Millisecond)
 	}
-	if fault.refusal != nil {
+	if refusal := cmp.Or(fault.refusal, fault.resultRefusal); refusal != nil {
 		return send([]*api.Refusal{
-			{Code: fault.refusal.GetCode(), RetryAfterMs: fault.refusal.GetRetryAfterMs(), Indexes: unanswered},
+			{Code: refusal.GetCode(), RetryAfterMs: refusal.GetRetryAfterMs(), Indexes: unanswered},
 		}, nil)
 	}
 	for len(unanswered) > 0 && !fault.isWithholding {
@@ -171,6 +173,9 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 		case errors.Is(err, ledger.ErrExpired):
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_EXPIRED, "%v", err)
 		case errors.Is(err, ledger.ErrStalePoint):
+			if g.getFault().lacksOldBlocks {
+				return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "%v", err)
+			}
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_STALE_POINT, "%v", err)
 		case errors.Is(err, ledger.ErrFuturePoint):
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "%v", err)

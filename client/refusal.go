@@ -42,7 +42,7 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 		}
 		switch hasAlternative := l.hasAvailableRoute(now, pending.refusedBy|pending.deferredBy); {
 		case isPermanent && hasBadSignature[index],
-			pending.endsIfStale && pending.debit == nil && refusal.Code == api.RefusalCode_REFUSAL_CODE_STALE_POINT:
+			pending.endsIfStale && pending.debit == nil && refusal.canFollowStalePoint():
 			ended = append(ended, pending)
 		case hasAlternative && pending.hasWaited && !isPermanent:
 			delayed = append(delayed, pending)
@@ -63,6 +63,6 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 	l.enqueueTransfers(delayed, max(delay, refusalRetryDelay))
 	l.releaseTransfers(ended)
 	for _, pending := range ended {
-		l.client.finishTransfer(pending, pending.newResult(StatusRefused, pending.refusal))
+		l.client.finishTransfer(pending, pending.newRefusedResult())
 	}
 }

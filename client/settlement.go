@@ -136,7 +136,8 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 	transaction, err := s.signContent(ctx)
 	if err == nil {
 		err = s.account.client.Submit(ctx, Submission{
-			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult, endsIfStale: s.endsIfStale && !s.isKeyUsed,
+			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult,
+			endsIfStale: s.endsIfStale && !s.isKeyUsed && !s.content.PaymentKey.IsZero(),
 		})
 	}
 	if err != nil {
@@ -172,19 +173,20 @@ func (s *settlement) handleResult(result Result) {
 		s.account.recordKeyReceipt(result.Receipt)
 	}
 	var refusalCode api.RefusalCode
-	if refusal, isRefusal := errors.AsType[*RefusalError](result.Err); isRefusal && result.Status == StatusRefused {
-		refusalCode = refusal.Code
+	var isPointStale bool
+	if refusal, isRefusal := errors.AsType[*RefusalError](result.Err); isRefusal && result.Receipt == nil {
+		refusalCode, isPointStale = refusal.Code, refusal.canFollowStalePoint()
 	}
 	switch {
 	case result.Status == StatusImported && s.content.Kind != protocol.KindImport:
 		s.imported = result.Receipt
 		s.content.PaymentKey, s.content.KeyPoint, s.content.Nonce = protocol.PaymentKey{}, 0, s.imported.ImportedNonce
 		s.signAgain(Result{ID: result.ID, Status: StatusUnknown}, nil)
-	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && s.isKeyUsed:
+	case isPointStale && s.isKeyUsed:
 		result.Status = StatusUnknown
 		result.Err = fmt.Errorf("the account has used the key, and no gateway has its receipt: %w", result.Err)
 		s.reportResult(s.callbacks.OnResult, result)
-	case refusalCode == api.RefusalCode_REFUSAL_CODE_STALE_POINT && !s.content.PaymentKey.IsZero():
+	case isPointStale && !s.content.PaymentKey.IsZero():
 		s.signAgain(result, func(ctx context.Context) error { return s.renewPoint(ctx, result.Err) })
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_EXPIRED && s.payment.ValidUntil.IsZero() && s.callerContext.Err() == nil:
 		s.signAgain(result, func(ctx context.Context) error { return s.renewValidity(ctx, result.Err) })

@@ -90,6 +90,14 @@ func (s *Submission) newResult(status Status, cause error) Result {
 	return Result{ID: s.Transaction.ID, Nonce: s.Transaction.Nonce, Status: status, Err: cause}
 }
 
+// newRefusedResult returns the result of the newest refusal. A gateway without the history cannot tell whether the payment has executed.
+func (t *transfer) newRefusedResult() Result {
+	if t.refusal.Code == historyIncomplete {
+		return t.newResult(StatusUnknown, t.refusal)
+	}
+	return t.newResult(StatusRefused, t.refusal)
+}
+
 // classifyReceipt returns the result that receipt, which consumes the transaction, proves.
 func (s *Submission) classifyReceipt(receipt *protocol.Receipt) Result {
 	result := s.newResult(lightclient.ClassifyReceipt(s.Transaction, receipt), nil)
@@ -191,7 +199,7 @@ func (c *Client) abandonTransfer(pending *transfer, cause error) {
 		result.Err = cause
 		c.finishTransfer(pending, result)
 	case pending.refusal != nil && !pending.isExposed:
-		c.finishTransfer(pending, pending.newResult(StatusRefused, pending.refusal))
+		c.finishTransfer(pending, pending.newRefusedResult())
 	default:
 		c.finishTransfer(pending, pending.newResult(StatusUnknown, cause))
 	}

@@ -27,11 +27,11 @@ const (
 // cluster is two shards of four validators and three gateways, on loopback and in this process.
 type cluster struct {
 	*devnet.Network
-	t               testing.TB
-	ctx             context.Context
-	gateways        []*devnet.Node // Of shard 0.
-	maxCatchUpBytes uint64
-	stoppers        map[*devnet.Node]func()
+	t         testing.TB
+	ctx       context.Context
+	gateways  []*devnet.Node // Of shard 0.
+	overrides gateway.Overrides
+	stoppers  map[*devnet.Node]func()
 }
 
 func newCluster(t *testing.T, configure func(*cluster)) *cluster {
@@ -80,7 +80,7 @@ func (c *cluster) startNodes(nodes ...*devnet.Node) {
 		var running sync.WaitGroup
 		running.Go(func() {
 			if node.Role == devnet.RoleGateway {
-				assert.NoError(c.t, gateway.RunWithCatchUpLimit(ctx, node.Config, c.maxCatchUpBytes))
+				assert.NoError(c.t, gateway.RunWithOverrides(ctx, node.Config, c.overrides))
 			} else {
 				assert.NoError(c.t, validator.Run(ctx, node.Config, validator.Options{}))
 			}

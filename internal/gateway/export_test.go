@@ -7,8 +7,11 @@ import (
 	"github.com/nalora/nalora/internal/config"
 )
 
-// RunWithCatchUpLimit lets a test provoke a snapshot sync on a short chain.
-var RunWithCatchUpLimit = runGateway
+// Overrides lets a test provoke a snapshot sync on a short chain, and fill the disk.
+type Overrides = overrides
+
+// RunWithOverrides is Run with Overrides.
+var RunWithOverrides = runGateway
 
 // WriteExpiredCertificate makes settings name the files of an expired certificate.
 func WriteExpiredCertificate(t *testing.T, settings *config.Gateway) {

@@ -112,7 +112,9 @@ func TestResultsSurviveARestartAnEmptyDiskAndDamage(t *testing.T) {
 func TestGatewayThatJoinsBySnapshotRestoresTheReceiptsBeforeIt(t *testing.T) {
 	const paymentCount = 12
 	commitLogPath := filepath.Join(t.TempDir(), "commits")
-	c := newCluster(t, func(c *cluster) { c.maxCatchUpBytes, c.gateways[1].Config.Testing.CommitLog = 32<<10, commitLogPath })
+	c := newCluster(t, func(c *cluster) {
+		c.overrides.MaxCatchUpBytes, c.gateways[1].Config.Testing.CommitLog = 32<<10, commitLogPath
+	})
 	c.startNodes(c.gateways[0])
 	account := c.openAccount(c.gateways[0], client.Options{})
 	var expected []protocol.Receipt

@@ -72,7 +72,7 @@ func (c *cluster) requireUsedKeys(t testing.TB, account *client.Account, keyCoun
 
 func TestKeysAreServedAfterARestartAndAfterASnapshot(t *testing.T) {
 	const keyCount = 300
-	c := newCluster(t, func(c *cluster) { c.maxCatchUpBytes = 1 })
+	c := newCluster(t, func(c *cluster) { c.overrides.MaxCatchUpBytes = 1 })
 	restarted, late := c.gateways[0], c.gateways[1]
 	c.startNodes(restarted)
 	c.waitForStatus(restarted, (*api.GetStatusResponse).GetHistoryComplete)

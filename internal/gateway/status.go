@@ -59,6 +59,9 @@ func listConditions(now time.Time, loop *component, certificates *certificateSto
 	if loop.follower.GetView() == nil {
 		conditions = append(conditions, health.CodeCatchingUp.NewCondition("it is at height %d", height))
 	}
+	if err := loop.data.archive.GetSyncError(); err != nil && blocks.Err() == nil { // The node reports the chain's error.
+		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
+	}
 	// The node reports missing blocks, and a retention deletes the receipts before the first block.
 	if missingHeight := loop.data.archive.FindMissingHeight(max(1, blocks.GetFirstHeight())); missingHeight <= height &&
 		blocks.IsHistoryComplete() {

@@ -21,10 +21,10 @@ func openTestStorage(t *testing.T, network *ledgertest.Network, fileSystem vfs.F
 		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
 		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
 		Limits:          chain.Limits{CheckpointBlocks: 4},
-	})
+	}, 0)
 	require.NoError(t, err)
 	opened.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
-		require.NoError(t, follower.ArchiveResult(opened.archive, results[0]))
+		follower.ArchiveResult(opened.archive, results[0])
 	})
 	return opened
 }

@@ -24,6 +24,8 @@ const (
 	keyIndexDirectory     = "key-index"
 
 	defaultSegmentBytes = 256 << 20
+	// defaultMaxBufferedBytes leaves room in the log's buffer for the blocks that are already being imported.
+	defaultMaxBufferedBytes = store.MaxBufferedBytes / 2
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
 	defaultFlushEntries = 1 << 18
 	// maxRecoveredEntries bounds the memory of an Open that rebuilds the index.
@@ -37,6 +39,8 @@ type Config struct {
 	// FlushEntries is the number of index entries at which Sync writes the index. 0 selects the default.
 	FlushEntries int
 	SegmentBytes uint64 // The size of a log file. 0 selects the default.
+	// MaxBufferedBytes is the size of the unwritten receipts at which CheckCapacity fails. 0 selects the default.
+	MaxBufferedBytes int
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
 	Logger         *slog.Logger // Optional.
@@ -52,6 +56,7 @@ type Archive struct {
 	repair   repairState
 
 	syncMutex sync.Mutex
+	syncErr   atomic.Pointer[error] // The result of the last Sync.
 
 	queueMutex         sync.Mutex
 	queue              []queuedBlock
@@ -66,6 +71,7 @@ type Archive struct {
 func Open(config Config) (*Archive, error) {
 	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, defaultMaxBufferedBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	a, point := &Archive{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
 	var err error
@@ -73,6 +79,7 @@ func Open(config Config) (*Archive, error) {
 		return nil, fmt.Errorf("open archive %s: %w", config.Directory, err)
 	}
 	a.coverage.Store(&point.coverage)
+	a.syncErr.Store(new(error))
 	if a.keys, err = a.openKeyLog(); err == nil {
 		if err = a.recoverLog(point.position); err != nil {
 			err = errors.Join(err, a.keys.close())

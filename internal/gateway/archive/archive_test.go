@@ -44,7 +44,7 @@ func openArchive(t testing.TB, fileSystem vfs.FS) *Archive {
 
 func addResults(t testing.TB, target *Archive, results ...*ledger.Result) {
 	for _, result := range results {
-		require.NoError(t, target.Add(result.Version.Header.Height, result.Receipts, result.ReceiptTree.ReadNode))
+		target.Add(result.Version.Header.Height, result.Receipts, result.ReceiptTree.ReadNode)
 	}
 }
 
@@ -248,7 +248,7 @@ func fillArchive(b *testing.B, blockCount int, alterDebit func(*protocol.Receipt
 		}
 		ids = append(ids, receipts[0].TransactionID)
 		b.StartTimer()
-		require.NoError(b, target.Add(height+1, receipts, tree.ReadNode))
+		target.Add(height+1, receipts, tree.ReadNode)
 		if height%5 == 4 {
 			require.NoError(b, target.Sync())
 			require.NoError(b, target.index.Compact(b.Context()))

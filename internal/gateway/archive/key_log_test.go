@@ -41,7 +41,7 @@ func generateKeyedBlocks(transferCounts ...int) (blocks keyedBlocks) {
 
 func (b keyedBlocks) addHeights(t testing.TB, target *Archive, heights ...uint64) {
 	for _, height := range heights {
-		require.NoError(t, target.Add(height, b[height-1], merkle.NewTree(make([]protocol.Hash, len(b[height-1]))).ReadNode))
+		target.Add(height, b[height-1], merkle.NewTree(make([]protocol.Hash, len(b[height-1]))).ReadNode)
 	}
 }
 
@@ -87,10 +87,10 @@ func TestReceiptIsFoundByKeyOnlyInItsOwnAccount(t *testing.T) {
 	blocks, target := generateKeyedBlocks(100), openArchive(t, vfs.NewMem())
 	blocks.addHeights(t, target, 1)
 	for _, receipt := range blocks[0] {
-		match, err := target.NewReader(1).FindByKey(receipt.Account, receipt.PaymentKey)
+		match, err := target.NewReader(1).FindByKey(receipt.Account, receipt.PaymentKey, 0)
 		require.NoError(t, err)
 		require.Equal(t, receipt.TransactionID, match.Receipt.TransactionID)
-		_, err = target.NewReader(1).FindByKey(protocol.Address{KeyHash: [20]byte{9}}, receipt.PaymentKey)
+		_, err = target.NewReader(1).FindByKey(protocol.Address{KeyHash: [20]byte{9}}, receipt.PaymentKey, 0)
 		require.ErrorIs(t, err, ErrNotFound)
 	}
 }
@@ -161,7 +161,7 @@ func TestKeysOutliveTheReceiptsThatRetentionDeletes(t *testing.T) {
 	require.NoError(t, target.Close())
 	target, err = Open(config)
 	require.NoError(t, err)
-	_, err = target.NewReader(4).FindByKey(blocks[0][0].Account, blocks[0][0].PaymentKey)
+	_, err = target.NewReader(4).FindByKey(blocks[0][0].Account, blocks[0][0].PaymentKey, 0)
 	require.ErrorIs(t, err, ErrIncomplete)
 	blocks.requireKeys(t, target)
 }

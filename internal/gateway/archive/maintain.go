@@ -31,8 +31,12 @@ func (a *Archive) Sync() error {
 	if err != nil {
 		a.repair.failedWriteCount.Add(1)
 	}
+	a.syncErr.Store(&err)
 	return err
 }
+
+// GetSyncError returns the result of the last Sync.
+func (a *Archive) GetSyncError() error { return *a.syncErr.Load() }
 
 func (a *Archive) flushWithRetention() error {
 	firstHeight, floor, err := a.findRetentionBoundary()

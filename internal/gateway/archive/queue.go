@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"fmt"
 	"slices"
 
+	"github.com/nalora/nalora/internal/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -20,19 +22,28 @@ type queuedBlock struct {
 
 // Add accepts the receipts of the finalized block at height, whose tree readNode reads, and ignores a
 // height that it already has. Maintain encodes and indexes them on another goroutine, but every later
-// Reader and Sync includes them. Add fails only while a failing disk has let the write buffer fill up.
-func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) error {
+// Reader and Sync includes them. While the disk fails they stay in memory, so the caller must stop when CheckCapacity fails.
+func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode protocol.NodeReader) {
 	a.queueMutex.Lock()
 	a.queue = append(a.queue, queuedBlock{height: height, receipts: receipts, readNode: readNode})
 	a.queuedReceiptCount += len(receipts)
 	isFull := len(a.queue) > maxQueuedBlocks || a.queuedReceiptCount > maxQueuedReceipts
 	a.queueMutex.Unlock()
 	if isFull {
-		return a.storeQueued()
+		_ = a.storeQueued() // After a failure, which Maintain reports, the blocks stay queued.
 	}
 	select {
 	case a.queued <- struct{}{}:
 	default:
+	}
+}
+
+// CheckCapacity returns an error from the time that a failing disk has let Config.MaxBufferedBytes wait until a Sync has written them.
+func (a *Archive) CheckCapacity() error {
+	if err := a.GetSyncError(); err != nil {
+		if bufferedBytes := a.log.CountBufferedBytes(); bufferedBytes >= a.config.MaxBufferedBytes {
+			return fmt.Errorf("%w with %d bytes of receipts: %w", store.ErrBufferFull, bufferedBytes, err)
+		}
 	}
 	return nil
 }

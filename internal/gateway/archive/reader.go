@@ -15,8 +15,12 @@ import (
 
 // Lookup errors.
 var (
-	ErrNotFound   = errors.New("no such receipt")
+	// ErrNotFound means that no block up to the reader's height has the receipt.
+	ErrNotFound = errors.New("no such receipt")
+	// ErrIncomplete means that the receipt may be in a block that the archive lacks.
 	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
+	// ErrExpired is an ErrIncomplete that will not end, because the archive lacks only blocks beyond its retention.
+	ErrExpired = fmt.Errorf("%w, because of its retention", ErrIncomplete)
 )
 
 // Match is a stored receipt.
@@ -34,11 +38,10 @@ func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
 // Reader answers the lookups of one request as of one height. It keeps every chunk that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
-	archive    *Archive
-	height     uint64
-	unusable   store.RangeSet
-	missingErr error // The result of a lookup without a match.
-	chunks     map[store.Position]*chunkRecord
+	archive  *Archive
+	height   uint64
+	coverage *coverage // At the reader's creation.
+	chunks   map[store.Position]*chunkRecord
 }
 
 // NewReader returns a Reader of the blocks up to height.
@@ -46,14 +49,32 @@ func (a *Archive) NewReader(height uint64) *Reader {
 	if slices.ContainsFunc(a.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
 		_ = a.storeQueued() // After a failure, which Maintain reports, heights are missing.
 	}
-	stored := a.coverage.Load()
-	reader := &Reader{
-		archive: a, height: height, unusable: stored.unusable, missingErr: ErrNotFound, chunks: map[store.Position]*chunkRecord{},
+	return &Reader{archive: a, height: height, coverage: a.coverage.Load(), chunks: map[store.Position]*chunkRecord{}}
+}
+
+// explainMiss returns the error of a lookup that has found no match for a receipt that cannot be below minHeight. A repair or the
+// retention can add and remove blocks during a lookup, so absence requires them both before and after it.
+func (r *Reader) explainMiss(minHeight uint64) error {
+	current := r.archive.coverage.Load()
+	findMissing := func(first uint64) uint64 {
+		return min(r.coverage.heights.FindMissing(first), current.heights.FindMissing(first))
 	}
-	if missingHeight := stored.heights.FindMissing(1); missingHeight <= height {
-		reader.missingErr = fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
+	missingHeight, firstKept := findMissing(minHeight), current.firstHeight
+	if missingHeight > r.height {
+		return ErrNotFound
 	}
-	return reader
+	if getFirstHeight := r.archive.config.GetFirstHeight; getFirstHeight != nil {
+		firstKept = max(firstKept, getFirstHeight())
+	}
+	if missingHeight = findMissing(max(minHeight, firstKept)); missingHeight > r.height {
+		return fmt.Errorf("%w: it keeps the heights from %d on", ErrExpired, firstKept)
+	}
+	return fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
+}
+
+// isMiss reports whether err is a result of explainMiss.
+func isMiss(err error) bool {
+	return errors.Is(err, ErrNotFound) || (errors.Is(err, ErrIncomplete) && !errors.Is(err, store.ErrDamaged))
 }
 
 // readChunks reads the chunks of locations that the reader does not have yet.
@@ -109,7 +130,7 @@ func (r *Reader) scanMatches(key, first, last uint64, groupSize int, visit func(
 		return readErr == nil
 	}
 	err := r.archive.index.Scan(key, first, last, func(entry index.Entry) bool {
-		if !r.unusable.Contains(entry.Value >> chunkLevel) {
+		if !r.coverage.unusable.Contains(entry.Value >> chunkLevel) {
 			locations = append(locations, entry.Value)
 		}
 		return len(locations) < groupSize || visitGroup()
@@ -128,7 +149,7 @@ func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receip
 		return found.Receipt == nil
 	})
 	if err == nil && found.Receipt == nil {
-		err = r.missingErr
+		err = r.explainMiss(1)
 	}
 	return found, err
 }
@@ -137,17 +158,24 @@ func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receip
 func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 	key, ordinal := splitID(&id)
 	if key == blockListKey { // Its entries point to blocks, not to chunks.
-		return Match{}, r.missingErr
+		return Match{}, r.explainMiss(1)
 	}
 	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
 }
 
-// FindByKey returns the receipt that used a payment key of sender.
-func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentKey) (Match, error) {
+// FindByKey returns the receipt that used a payment key of sender. The caller knows that the key is not among the first point keys
+// of sender, so its absence depends only on the blocks from the next key on.
+func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentKey, point uint64) (Match, error) {
 	key, ordinal := splitPaymentKey(computeAccountKey(&sender), &paymentKey)
-	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool {
+	match, err := r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.PaymentKey == paymentKey
 	})
+	if isMiss(err) && !errors.Is(err, ErrNotFound) {
+		if next, nextErr := r.FindByNonce(sender, protocol.KeyedNonceBase+point+1); nextErr == nil && !next.Receipt.PaymentKey.IsZero() {
+			err = r.explainMiss(next.Height)
+		}
+	}
+	return match, err
 }
 
 // ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
@@ -162,7 +190,7 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.UsesNonce() && receipt.Nonce == nonce
 	})
-	if !errors.Is(err, r.missingErr) {
+	if !isMiss(err) {
 		return match, err
 	}
 	// One receipt voids nonces of one window, and later receipts void higher ones, so only the lowest
@@ -195,7 +223,7 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 			return missingCount > 0
 		})
 	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
-		err = r.missingErr
+		err = r.explainMiss(1)
 	}
 	return matches, err
 }
@@ -205,7 +233,7 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeReader, err error) {
 	var block blockRecord
 	if matches[0].IsAnchor() {
-		return 0, nil, fmt.Errorf("%w: the block of entry %d has expired", ErrIncomplete, matches[0].Receipt.Sequence)
+		return 0, nil, fmt.Errorf("%w: the block of entry %d has expired", ErrExpired, matches[0].Receipt.Sequence)
 	}
 	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
 		return 0, nil, r.archive.checkRead(err)

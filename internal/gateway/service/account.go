@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -89,6 +90,8 @@ func (s *Service) findReceipt(ctx context.Context, view *follower.View, find fun
 		if err == nil {
 			summary = summarizeReceipt(match.Receipt)
 			proof, err = s.proveMatch(view, reader, match)
+		} else if errors.Is(err, archive.ErrNotFound) {
+			err = cmp.Or(s.checkFollowing(), err)
 		}
 		return cmp.Or(err, httplimit.ChargeResponse(ctx, len(proof)))
 	})
@@ -127,7 +130,8 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	account := state.Proof.Account
 	isKeyed := nonce > protocol.KeyedNonceBase && nonce-protocol.KeyedNonceBase <= countPaymentKeys(account)
 	if !isKeyed && (account == nil || account.Nonces.IsUnused(nonce)) {
-		return nil, fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height)
+		return nil, cmp.Or(s.checkFollowing(),
+			fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}
 	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {
 		return reader.FindByNonce(token.Address, nonce)

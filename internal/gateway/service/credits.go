@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ func (s *Service) WatchCredits(
 	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
 ) error {
 	credits, err := s.parseCredits(request.GetCredits())
-	if err != nil {
+	if err = cmp.Or(err, s.checkFollowing()); err != nil {
 		return err
 	}
 	reply := s.newReplyStream(len(credits), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {

@@ -1,9 +1,7 @@
 package service
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -89,20 +87,29 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	if startTime == 0 {
 		return nil
 	}
-	return e.service.historyLane.runWork(ctx, func() (err error) {
+	return e.service.historyLane.runWork(ctx, func() error {
 		reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
-		// An entry that is not stored counts as earlier, so a recent period needs no older history. The archive keeps
-		// each account's newest expired entry. If the search ends next to another missing one, the first page fails.
-		earlierCount := sort.Search(int(entryCount-e.sentSequence), func(offset int) bool {
-			matches, readErr := reader.ListEntries(e.token.Address, e.sentSequence+1+uint64(offset), 1)
-			if !errors.Is(readErr, archive.ErrIncomplete) {
-				err = cmp.Or(err, readErr)
-			}
-			return readErr == nil && matches[0].Receipt.Time >= startTime
-		})
+		earlierCount, err := countEarlierEntries(reader, e.token.Address, e.sentSequence, entryCount, startTime)
 		e.sentSequence += uint64(max(0, earlierCount-1))
 		return err
 	})
+}
+
+// countEarlierEntries returns the number of entries of account after afterSequence that precede startTime. An entry that is not
+// stored counts as earlier, so a recent period needs no older history: the archive keeps each account's newest expired entry. The
+// search fails if it ends next to another missing one, which can be in the period.
+func countEarlierEntries(
+	reader *archive.Reader, account protocol.Address, afterSequence, entryCount uint64, startTime protocol.Timestamp,
+) (earlierCount int, err error) {
+	earlierCount = sort.Search(int(entryCount-afterSequence), func(offset int) bool {
+		matches, readErr := reader.ListEntries(account, afterSequence+1+uint64(offset), 1)
+		isInPeriod := readErr == nil && matches[0].Receipt.Time >= startTime
+		if !isInPeriod {
+			err = readErr // The last such call is for the entry that precedes the result.
+		}
+		return isInPeriod
+	})
+	return earlierCount, err
 }
 
 // sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.

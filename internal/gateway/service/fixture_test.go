@@ -96,7 +96,6 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		Pool:           pool.Config{Network: f, Executor: f.loop, VerifierCount: 2},
 		IsCaughtUp:     func(time.Time) bool { return f.isCaughtUp.Load() },
 		ObserveLatency: func(time.Duration) {},
-		Fail:           func(err error) { t.Error(err) },
 	})
 	f.service = New(Config{
 		Genesis:         network.Genesis,

@@ -30,7 +30,7 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 		return nil, err
 	}
 	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {
-		return reader.FindByKey(token.Address, key)
+		return reader.FindByKey(token.Address, key, 0)
 	})
 	if err != nil {
 		return nil, err

@@ -17,11 +17,12 @@ import (
 )
 
 var (
-	errMalformed   = errors.New("invalid request")
-	errTooLarge    = errors.New("request is too large")
-	errWrongShard  = errors.New("wrong shard")
-	errNotCaughtUp = errors.New("the gateway is behind the client")
-	errPending     = errors.New("no result yet, repeat the request")
+	errMalformed    = errors.New("invalid request")
+	errTooLarge     = errors.New("request is too large")
+	errWrongShard   = errors.New("wrong shard")
+	errNotCaughtUp  = errors.New("the gateway is behind the client")
+	errNotFollowing = errors.New("the gateway has stopped following its shard until its disk accepts writes")
+	errPending      = errors.New("no result yet, repeat the request")
 )
 
 // refusalCauses lists the errors that a client may see. The first match decides.
@@ -41,6 +42,7 @@ var refusalCauses = []struct {
 	{api.ErrTooManyFields, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
 	{errWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
 	{errNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{errNotFollowing, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{follower.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{protocol.ErrInvalidToken, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN},
 	{protocol.ErrWrongNetwork, api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK},
@@ -69,7 +71,11 @@ var refusalCauses = []struct {
 func (s *Service) buildRefusal(err error) *api.Refusal {
 	for _, cause := range refusalCauses {
 		if errors.Is(err, cause.err) {
-			return api.NewRefusal(cause.code, "%s", err)
+			refusal := api.NewRefusal(cause.code, "%s", err)
+			if errors.Is(err, archive.ErrExpired) {
+				refusal.RetryAfterMs = 0
+			}
+			return refusal
 		}
 	}
 	s.errorLog.Do(func() { s.config.Logger.Error("request failed", "error", err) })

@@ -21,7 +21,7 @@ func (f *fixture) applyRetention(firstHeight uint64) {
 	})
 	require.NoError(f.t, err)
 	for _, result := range f.source.Results[1:] {
-		require.NoError(f.t, follower.ArchiveResult(pruned, result))
+		follower.ArchiveResult(pruned, result)
 	}
 	require.NoError(f.t, pruned.Sync())
 	f.service.config.Archive = pruned

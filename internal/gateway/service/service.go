@@ -127,6 +127,15 @@ func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
 	})
 }
 
+// checkFollowing returns an error while a failing disk keeps the gateway from following its shard. It can then neither
+// deliver a new result nor tell that there is none.
+func (s *Service) checkFollowing() error {
+	if s.config.Archive.CheckCapacity() != nil { // Its text names files.
+		return errNotFollowing
+	}
+	return nil
+}
+
 // WriteRefusal answers request with refusal, in the protocol of the request.
 func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
 	s.metrics.countRefusal(refusal.GetCode(), 1)

@@ -71,6 +71,9 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, life
 	if err := checkElementCount("transactions", len(encoded)); err != nil {
 		return err
 	}
+	if err := s.checkFollowing(); err != nil {
+		return err
+	}
 	client := httplimit.GetClient(ctx)
 	isSuspect := client.IsSuspect()
 	if isSuspect && !s.suspectRate.AllowN(time.Now(), len(encoded)) {
@@ -198,7 +201,7 @@ func findConsumer(reader *archive.Reader, transaction *protocol.Transaction, cau
 	isUsed := errors.Is(cause, ledger.ErrNonceUsed) || errors.Is(cause, ledger.ErrKeyUsed) || errors.Is(cause, pool.ErrConsumed)
 	switch {
 	case !transaction.PaymentKey.IsZero(): // The state holds only recent keys, so any cause can hide an older use.
-		match, err = reader.FindByKey(transaction.Sender, transaction.PaymentKey)
+		match, err = reader.FindByKey(transaction.Sender, transaction.PaymentKey, transaction.KeyPoint)
 	case isUsed:
 		match, err = reader.FindByNonce(transaction.Sender, transaction.Nonce)
 	default:
@@ -207,8 +210,10 @@ func findConsumer(reader *archive.Reader, transaction *protocol.Transaction, cau
 	switch isAbsent := errors.Is(err, archive.ErrNotFound); {
 	case isUsed && isAbsent:
 		return match, errUseUncertified
-	case !isUsed && (isAbsent || errors.Is(err, archive.ErrIncomplete)):
+	case isAbsent:
 		return match, cause
+	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(err, archive.ErrIncomplete):
+		return match, cause // The state has checked every key after the transaction's point.
 	}
 	return match, err
 }
