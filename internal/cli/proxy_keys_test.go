@@ -135,7 +135,8 @@ func TestBodyWithTwoReadingsIsRefused(t *testing.T) {
 			require.Equal(t, "invalid_request", f.proxy.sendRequest(t, path, "", body)["code"], path)
 		}
 	}
-	require.Subset(t, f.proxy.sendRequest(t, "/v1/payments", "invoice", start+`"amount": 7, "max_fee": null, "reference":"\ud83d\ude00"}`+"\n"),
+	body := start + `"amount": 7, "max_fee": null, "reference":"\ud83d\ude00"}` + "\n"
+	require.Subset(t, f.proxy.sendRequest(t, "/v1/payments", "invoice", body),
 		map[string]any{"status": "settled", "amount": "7", "reference": "😀"})
 }
 

@@ -10,7 +10,8 @@ import (
 
 func newWalletHashKeyCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use: "hash-key KEY...", Short: "Print the payment_key_hash that a statement shows for each payment key", Args: cobra.MinimumNArgs(1),
+		Use: "hash-key KEY...", Short: "Print the payment_key_hash that a statement shows for each payment key",
+		Args: cobra.MinimumNArgs(1),
 		Long: "It prints one line for each KEY, and contacts no gateway.",
 	}
 	payerText := command.Flags().String("address", "", "the payer's `address` (default: the wallet's)")

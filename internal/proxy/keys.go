@@ -121,7 +121,8 @@ func (k RequestKey) Cancel(ctx context.Context, account *client.Account) (client
 func (k RequestKey) LookUp(ctx context.Context, account *client.Account) (client.Result, error) {
 	result, err := account.LookUpKey(ctx, k.Name)
 	if errors.Is(err, client.ErrNotFound) {
-		if refusal := k.Check(ctx, account); errors.Is(refusal, protocol.ErrInvalidPaymentKey) || errors.Is(refusal, client.ErrKeyConflict) {
+		refusal := k.Check(ctx, account)
+		if errors.Is(refusal, protocol.ErrInvalidPaymentKey) || errors.Is(refusal, client.ErrKeyConflict) {
 			return client.Result{Err: refusal}, refusal
 		}
 	}

@@ -19,7 +19,8 @@ func TestWorkbookKeepsEscapeSequencesAndThePaymentKeyHash(t *testing.T) {
 	references := []string{"_x0041_x0042_", "_x0041_x0042_x0043_", "_x005F_x0041_", "_x005f_", "__x0041__x0042", "a_b <&>"}
 	paymentKey := protocol.PaymentKey{0x12, 0x34}
 	for _, reference := range references {
-		require.NoError(t, writer.writeEntry(&protocol.Receipt{Kind: protocol.ReceiptDebit, Reference: []byte(reference), PaymentKey: paymentKey}))
+		debit := &protocol.Receipt{Kind: protocol.ReceiptDebit, Reference: []byte(reference), PaymentKey: paymentKey}
+		require.NoError(t, writer.writeEntry(debit))
 	}
 	require.NoError(t, writer.finishStatement(nil))
 

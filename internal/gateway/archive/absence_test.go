@@ -31,9 +31,11 @@ func (b keyedBlocks) requireNoFalseAbsence(t *testing.T, reader *Reader) {
 
 func TestRetentionDuringALookupIsNotAbsence(t *testing.T) {
 	blocks, firstHeight := generateKeyedBlocks(20, 20, 20, 20), uint64(1)
-	target, err := Open(Config{FS: vfs.NewMem(), Directory: "archive", FlushEntries: 1, GetFirstHeight: func() uint64 { return firstHeight }})
+	target, err := Open(Config{
+		FS: vfs.NewMem(), Directory: "archive", FlushEntries: 1, GetFirstHeight: func() uint64 { return firstHeight },
+	})
 	require.NoError(t, err)
-	blocks.addHeights(t, target, 1, 2, 3, 4)
+	blocks.addHeights(target, 1, 2, 3, 4)
 	reader := target.NewReader(4)
 	firstHeight = 3
 	require.NoError(t, target.Sync())
@@ -46,7 +48,7 @@ func TestKeyIsAbsentOnlyIfAllBlocksAfterThePointAreStored(t *testing.T) {
 	blocks := generateKeyedBlocks(20, 20, 20, 20)
 	target, err := Open(Config{FS: vfs.NewMem(), Directory: "archive"})
 	require.NoError(t, err)
-	blocks.addHeights(t, target, 1, 3, 4)
+	blocks.addHeights(target, 1, 3, 4)
 	reader := target.NewReader(4)
 	blocks.requireNoFalseAbsence(t, reader)
 	for index, expected := range []error{ErrIncomplete, ErrIncomplete, ErrNotFound, ErrNotFound} {
@@ -67,7 +69,7 @@ func TestNoDamagedFileMakesAReceiptAbsent(t *testing.T) {
 	intact := vfs.NewMem()
 	original := openArchive(t, intact)
 	for height := range uint64(4) {
-		blocks.addHeights(t, original, height+1)
+		blocks.addHeights(original, height+1)
 		require.NoError(t, original.Sync())
 	}
 	require.NoError(t, original.Close())
@@ -84,7 +86,7 @@ func TestNoDamagedFileMakesAReceiptAbsent(t *testing.T) {
 				storetest.CopyFiles(t, intact, "archive", copied, "archive")
 				damageFile(t, copied)
 				target := openArchive(t, copied)
-				blocks.addHeights(t, target, 5, 6)
+				blocks.addHeights(target, 5, 6)
 				blocks.requireNoFalseAbsence(t, target.NewReader(6))
 				earlierReader, readCount := target.NewReader(6), 0
 				require.NoError(t, target.Scrub(func(int) error {

@@ -42,7 +42,7 @@ func openArchive(t testing.TB, fileSystem vfs.FS) *Archive {
 	return opened
 }
 
-func addResults(t testing.TB, target *Archive, results ...*ledger.Result) {
+func addResults(target *Archive, results ...*ledger.Result) {
 	for _, result := range results {
 		target.Add(result.Version.Header.Height, result.Receipts, result.ReceiptTree.ReadNode)
 	}
@@ -74,10 +74,10 @@ func TestEveryReceiptIsFoundAndProvedAfterAPowerLoss(t *testing.T) {
 	source, fileSystem := buildChain(t, 0, 1, 21, 22, 100, 0, 43, 5), vfs.NewCrashableMem()
 	target := openArchive(t, fileSystem)
 	for height, result := range source.Results[1:] {
-		addResults(t, target, result)
+		addResults(target, result)
 		crashed := openArchive(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		require.Equal(t, uint64(height+1), crashed.FindMissingHeight(1))
-		addResults(t, crashed, source.Results[1:height+2]...)
+		addResults(crashed, source.Results[1:height+2]...)
 		requireResults(t, crashed.NewReader(uint64(height+1)), source.Results[:height+2]...)
 		require.NoError(t, target.Sync())
 	}
@@ -98,14 +98,14 @@ func TestBlockWithoutItsLastChunkIsNotCovered(t *testing.T) {
 	target = openArchive(t, fileSystem)
 	_, err = target.NewReader(1).FindByID(result.Receipts[0].TransactionID)
 	require.ErrorIs(t, err, ErrIncomplete)
-	addResults(t, target, result)
+	addResults(target, result)
 	require.NoError(t, target.Close())
 	requireResults(t, openArchive(t, fileSystem).NewReader(1), result)
 }
 
 func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
 	source, target := buildChain(t, 10, 10, 10, 10), openArchive(t, vfs.NewMem())
-	addResults(t, target, source.Results[1], source.Results[4])
+	addResults(target, source.Results[1], source.Results[4])
 	skipped := source.Results[2].Receipts[0]
 	reader := target.NewReader(4)
 	requireResults(t, reader, source.Results[1], source.Results[4])
@@ -116,7 +116,7 @@ func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
 	_, err = reader.ListEntries(skipped.Account, 1, int(skipped.Sequence))
 	require.ErrorIs(t, err, ErrIncomplete)
 
-	addResults(t, target, source.Results[2:]...)
+	addResults(target, source.Results[2:]...)
 	requireResults(t, target.NewReader(4), source.Results...)
 	_, err = target.NewReader(4).FindByID(protocol.Hash{1})
 	require.ErrorIs(t, err, ErrNotFound)
@@ -137,7 +137,7 @@ func TestRetentionDeletesOldReceiptsAndNeverNewerOnes(t *testing.T) {
 	require.NoError(t, err)
 	// Heights 2 and 3 are backfilled, so the log holds height 4 before them.
 	for _, step := range []struct{ height, firstHeight uint64 }{{1, 1}, {4, 1}, {2, 1}, {3, 3}, {5, 3}, {6, 5}, {7, 5}} {
-		addResults(t, target, source.Results[step.height])
+		addResults(target, source.Results[step.height])
 		firstHeight = step.firstHeight
 		require.NoError(t, target.Sync())
 		if step.height > 1 && firstHeight < 5 {
@@ -163,7 +163,7 @@ func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
 	sender := source.GetAccount(1)
 	for _, nonce := range []uint64{3, protocol.NonceWindow + 1, protocol.NonceWindow + 10, 2*protocol.NonceWindow + 5} {
 		validUntil := source.State.Head().Header.Time.Add(protocol.MaxValidity)
-		addResults(t, target, source.AppendTransactions(source.Network.SignTransfer(sender, sender.Address, 1, nonce, validUntil)))
+		addResults(target, source.AppendTransactions(source.Network.SignTransfer(sender, sender.Address, 1, nonce, validUntil)))
 	}
 	for nonce, expectedHeight := range map[uint64]uint64{
 		1:                        2,
@@ -189,9 +189,9 @@ func TestCommittedSampleOpens(t *testing.T) {
 		require.NoError(t, os.RemoveAll(directory))
 		sample, err := Open(Config{FS: vfs.Default, Directory: directory, FlushEntries: 1})
 		require.NoError(t, err)
-		addResults(t, sample, source.Results[1])
+		addResults(sample, source.Results[1])
 		require.NoError(t, sample.Sync())
-		addResults(t, sample, source.Results[2:]...)
+		addResults(sample, source.Results[2:]...)
 		require.NoError(t, sample.Close())
 	}
 	fileSystem := vfs.NewMem()

@@ -39,7 +39,7 @@ func generateKeyedBlocks(transferCounts ...int) (blocks keyedBlocks) {
 	return blocks
 }
 
-func (b keyedBlocks) addHeights(t testing.TB, target *Archive, heights ...uint64) {
+func (b keyedBlocks) addHeights(target *Archive, heights ...uint64) {
 	for _, height := range heights {
 		target.Add(height, b[height-1], merkle.NewTree(make([]protocol.Hash, len(b[height-1]))).ReadNode)
 	}
@@ -76,7 +76,7 @@ func (b keyedBlocks) requireKeys(t *testing.T, target *Archive) {
 func TestKeysAreListedFromMemoryAndFromRecordsOfAnySize(t *testing.T) {
 	blocks, target := generateKeyedBlocks(1, 20, 3*maxRecordKeys, 0, 70, 5), openArchive(t, vfs.NewMem())
 	for height := range uint64(len(blocks)) {
-		blocks.addHeights(t, target, height+1)
+		blocks.addHeights(target, height+1)
 		blocks[:height+1].requireKeys(t, target)
 		require.NoError(t, target.Sync())
 		blocks[:height+1].requireKeys(t, target)
@@ -85,7 +85,7 @@ func TestKeysAreListedFromMemoryAndFromRecordsOfAnySize(t *testing.T) {
 
 func TestReceiptIsFoundByKeyOnlyInItsOwnAccount(t *testing.T) {
 	blocks, target := generateKeyedBlocks(100), openArchive(t, vfs.NewMem())
-	blocks.addHeights(t, target, 1)
+	blocks.addHeights(target, 1)
 	for _, receipt := range blocks[0] {
 		match, err := target.NewReader(1).FindByKey(receipt.Account, receipt.PaymentKey, 0)
 		require.NoError(t, err)
@@ -110,19 +110,19 @@ func TestKeysSurviveAFailureOrPowerLossAtEachWriteOfAFlush(t *testing.T) {
 			}
 			return nil
 		})))
-		blocks.addHeights(t, target, 1)
+		blocks.addHeights(target, 1)
 		require.NoError(t, target.Sync())
-		blocks.addHeights(t, target, 2)
+		blocks.addHeights(target, 2)
 		remainingWrites = failedWrite
 		_ = target.Sync()
 		hasFailed, remainingWrites = crashed != nil, -1
 		blocks[:2].requireKeys(t, target)
-		blocks.addHeights(t, target, 3)
+		blocks.addHeights(target, 3)
 		require.NoError(t, target.Sync())
 		blocks.requireKeys(t, openArchive(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})))
 		if hasFailed {
 			restarted := openArchive(t, crashed)
-			blocks.addHeights(t, restarted, 2, 3) // As the chain's replay does.
+			blocks.addHeights(restarted, 2, 3) // As the chain's replay does.
 			blocks.requireKeys(t, restarted)
 			require.NoError(t, restarted.Sync())
 			blocks.requireKeys(t, restarted)
@@ -132,7 +132,7 @@ func TestKeysSurviveAFailureOrPowerLossAtEachWriteOfAFlush(t *testing.T) {
 
 func TestKeysInAGapAreIncompleteUntilItIsBackfilled(t *testing.T) {
 	blocks, target := generateKeyedBlocks(60, 10, 10, 60, 10), openArchive(t, vfs.NewMem())
-	blocks.addHeights(t, target, 1, 4)
+	blocks.addHeights(target, 1, 4)
 	require.NoError(t, target.Sync())
 	_, err := target.NewReader(4).ListKeys(protocol.Address{}, 0, len(blocks[:4].listKeys(protocol.Address{}))/paymentKeyBytes)
 	require.ErrorIs(t, err, ErrIncomplete)
@@ -140,7 +140,7 @@ func TestKeysInAGapAreIncompleteUntilItIsBackfilled(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, blocks[3:].listKeys(protocol.Address{})[:5*paymentKeyBytes], keys)
 
-	blocks.addHeights(t, target, 5, 2, 3)
+	blocks.addHeights(target, 5, 2, 3)
 	blocks.requireKeys(t, target)
 	require.NoError(t, target.keys.flush())
 	blocks.requireKeys(t, target)
@@ -155,7 +155,7 @@ func TestKeysOutliveTheReceiptsThatRetentionDeletes(t *testing.T) {
 	require.NoError(t, err)
 	for firstHeight < 4 {
 		firstHeight++
-		blocks.addHeights(t, target, firstHeight)
+		blocks.addHeights(target, firstHeight)
 		require.NoError(t, target.Sync())
 	}
 	require.NoError(t, target.Close())
@@ -173,9 +173,9 @@ func TestCommittedSampleWithKeysOpens(t *testing.T) {
 		require.NoError(t, os.RemoveAll(directory))
 		sample, err := Open(Config{FS: vfs.Default, Directory: directory, FlushEntries: 1})
 		require.NoError(t, err)
-		blocks.addHeights(t, sample, 1)
+		blocks.addHeights(sample, 1)
 		require.NoError(t, sample.Sync())
-		blocks.addHeights(t, sample, 2)
+		blocks.addHeights(sample, 2)
 		require.NoError(t, sample.Close())
 	}
 	fileSystem := vfs.NewMem()

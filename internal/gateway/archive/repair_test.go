@@ -57,7 +57,7 @@ func TestDamageCostsOnlyTheReceiptsOfItsBlock(t *testing.T) {
 	source, disk := buildChain(t, 20, 40, 1, 20), storetest.NewDisk()
 	original := openSmallArchive(t, disk, new(uint64(1)))
 	for _, result := range source.Results[1:] {
-		addResults(t, original, result)
+		addResults(original, result)
 		require.NoError(t, original.Sync())
 	}
 	forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
@@ -69,7 +69,7 @@ func TestDamageCostsOnlyTheReceiptsOfItsBlock(t *testing.T) {
 			lost := source.Results[missing[0].Begin]
 			_, err := target.NewReader(4).FindByID(lost.Receipts[0].TransactionID)
 			require.ErrorIs(t, err, ErrIncomplete)
-			addResults(t, target, lost)
+			addResults(target, lost)
 		}
 		requireResults(t, target.NewReader(4), source.Results...)
 	})
@@ -79,7 +79,7 @@ func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
 	source, disk := buildChain(t, 20, 20), storetest.NewDisk()
 	target := openSmallArchive(t, disk, new(uint64(1)))
 	for _, result := range source.Results[1:] {
-		addResults(t, target, result)
+		addResults(target, result)
 		require.NoError(t, target.Sync())
 	}
 	require.NoError(t, disk.Remove(storetest.ListFiles(t, disk, "archive/receipts")[0]))
@@ -89,7 +89,7 @@ func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
 	require.Equal(t, store.Health{DamagedRecords: 1}, target.GetHealth())
 	requireResults(t, target.NewReader(2), source.Results[2])
 	scrubArchive(t, target)
-	addResults(t, target, source.Results[1])
+	addResults(target, source.Results[1])
 	require.NoError(t, target.Sync())
 	require.Equal(t, store.Health{RepairedRecords: 1}, target.GetHealth())
 }
@@ -108,7 +108,7 @@ func TestLookupDetectsAFlippedBitWithoutTheScrubber(t *testing.T) {
 	} {
 		disk := storetest.NewDisk()
 		target := openArchive(t, disk)
-		blocks.addHeights(t, target, 1)
+		blocks.addHeights(target, 1)
 		require.NoError(t, target.Sync())
 		storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, "archive/"+directory)[0], 800)
 		require.Zero(t, target.GetHealth(), directory)
@@ -124,14 +124,14 @@ func TestLostKeysAreRestoredEvenIfTheirReceiptsHaveExpired(t *testing.T) {
 		blocks, disk := generateKeyedBlocks(10, 10, 10, 10), storetest.NewDisk()
 		original := openSmallArchive(t, disk, &firstHeight)
 		for height := range uint64(4) {
-			blocks.addHeights(t, original, height+1)
+			blocks.addHeights(original, height+1)
 			require.NoError(t, original.Sync())
 		}
 		forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
 			for _, missing := range target.ListMissingHeights(firstHeight, 4) {
 				require.True(t, strings.Contains(path, "/receipts/") || (firstHeight > 1 && strings.Contains(path, "/keys/")))
 				for height := missing.Begin; height < missing.End; height++ {
-					blocks.addHeights(t, target, height)
+					blocks.addHeights(target, height)
 				}
 			}
 			require.NoError(t, target.Sync())
@@ -146,7 +146,7 @@ func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
 	newestExpired := map[protocol.Address]protocol.Receipt{}
 	for _, result := range source.Results[1:] {
 		target := openSmallArchive(t, fileSystem, &firstHeight)
-		addResults(t, target, result)
+		addResults(target, result)
 		firstHeight = max(result.Version.Header.Height, 3) - 2
 		require.NoError(t, target.Sync())
 		for _, receipt := range source.Results[firstHeight-1].Receipts {
