@@ -1,6 +1,7 @@
 version: "2"
 
 run:
+  build-tags: [external]
   allow-parallel-runners: true
   relative-path-mode: gomod
 

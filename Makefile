@@ -5,17 +5,25 @@ BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 FUZZ_TIME ?= 10s
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
-.PHONY: build docs web test test-tools race mutations fuzz lint format cross-compile release check-install check-upgrade clean
+WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
+
+.PHONY: build docs web test test-external test-tools race mutations fuzz lint format cross-compile release check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-test: test-tools web/node_modules
-	PATH="$$PWD/bin:$$PATH"; promtool check config deploy/prometheus/prometheus.yml && promtool test rules deploy/prometheus/alerts_test.yml
+# Needs only Go.
+test:
 	go test -timeout 30m ./...
 
+# The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
+test-external: test-tools web/node_modules
+	$(WITH_TOOLS) promtool check config deploy/prometheus/prometheus.yml
+	$(WITH_TOOLS) promtool test rules deploy/prometheus/alerts_test.yml
+	$(WITH_TOOLS) go test -timeout 30m -tags external -run '^TestExternal' ./...
+
 test-tools:
-	scripts/install-test-tools
+	scripts/fetch-test-tools
 
 web/node_modules: web/package-lock.json
 	cd web && npm ci --no-audit --no-fund
@@ -24,7 +32,7 @@ web/node_modules: web/package-lock.json
 web: web/node_modules
 	cd web && npm run build
 
-race: test-tools web/node_modules
+race:
 	go test -race -timeout 60m ./...
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
@@ -39,8 +47,8 @@ fuzz:
 		done; \
 	done
 
-lint: test-tools web/node_modules
-	go vet ./...
+lint: web/node_modules
+	go vet -tags external ./...
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(GOLANGCI_LINT) run
 	cd api && $(BUF) lint
@@ -73,4 +81,4 @@ check-upgrade:
 	scripts/check-upgrade
 
 clean:
-	rm -rf bin dist
+	rm -rf bin dist .tools

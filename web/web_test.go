@@ -1,3 +1,5 @@
+//go:build external
+
 package web_test
 
 import (
@@ -30,7 +32,7 @@ func runScript(t *testing.T, name string, arguments ...string) []byte {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, "node", append([]string{filepath.Join("test", name)}, arguments...)...).CombinedOutput()
-	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test` installs:\n%s", output)
+	require.NoError(t, err, "this test needs Chromium and web/node_modules, which `make test-external` fetches:\n%s", output)
 	return output
 }
 
@@ -82,7 +84,7 @@ func (g historyGateway) servePage(t *testing.T) (pageURL string) {
 	return gateways[0].URL + web.WalletPath
 }
 
-func TestPageWakesAfterEighteenMonths(t *testing.T) {
+func TestExternalPageWakesAfterEighteenMonths(t *testing.T) {
 	shard := clienttest.NewShards(t, ledgertest.NewNetwork(ledgertest.Options{
 		Stakes: []uint64{20, 15, 7, 6, 5, 5, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1},
 		Time:   protocol.NewTimestamp(time.Now().Add(-(sleepEpochs*24 + 1) * time.Hour)),
@@ -104,7 +106,7 @@ func TestPageWakesAfterEighteenMonths(t *testing.T) {
 	require.Regexp(t, "^Not verified: .*invalid signature", readVerdict(lyingURL))
 }
 
-func TestEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
+func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{Time: protocol.NewTimestamp(time.Now())})
 	// The delay of a second block makes the histories differ even if both servers read one time from the clock.
 	serveHistory := func(delay time.Duration) string {
@@ -117,7 +119,7 @@ func TestEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 	runScript(t, "fork.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
 }
 
-func TestPageAndPackageOnTheDevnet(t *testing.T) {
+func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "nalora")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
 	require.NoError(t, err, "%s", output)

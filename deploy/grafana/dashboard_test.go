@@ -1,3 +1,5 @@
+//go:build external
+
 // Package grafana_test checks the syntax of the dashboard. The gateway's tests check its metric names against running nodes.
 package grafana_test
 
@@ -12,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestQueriesAreValidPromQL(t *testing.T) {
+func TestExternalQueriesAreValidPromQL(t *testing.T) {
 	content, err := os.ReadFile("nalora.json")
 	require.NoError(t, err)
 	var dashboard struct {
@@ -39,5 +41,5 @@ func TestQueriesAreValidPromQL(t *testing.T) {
 	require.NoError(t, err)
 	t.Setenv("PATH", binDirectory+string(os.PathListSeparator)+os.Getenv("PATH"))
 	output, err := exec.CommandContext(t.Context(), "promtool", "check", "rules", "--lint=none", path).CombinedOutput()
-	require.NoError(t, err, "`make test-tools` installs promtool; its output: %s", output)
+	require.NoError(t, err, "`make test-external` fetches promtool; its output: %s", output)
 }

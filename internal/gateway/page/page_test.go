@@ -1,3 +1,5 @@
+//go:build external
+
 package page
 
 import (
@@ -50,7 +52,7 @@ func renderDocument(t *testing.T, url string) string {
 		arguments = append(arguments, "--no-sandbox") // Chromium does not start as root otherwise.
 	}
 	output, err := exec.CommandContext(t.Context(), cmp.Or(os.Getenv("CHROMIUM"), "chromium"), append(arguments, url)...).Output()
-	require.NoError(t, err, "this test needs Chromium, which `make test` installs")
+	require.NoError(t, err, "this test needs Chromium, which `make test-external` fetches")
 	return string(output)
 }
 
@@ -65,7 +67,7 @@ func listRows(document string) (rows [][]string) {
 	return rows
 }
 
-func TestPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
+func TestExternalPageShowsCertifyingStalledAndUnreachableShards(t *testing.T) {
 	const nowMicros = 100_000_000
 	genesis := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 6}).Genesis
 	genesis.Name = "<img src=x>"
