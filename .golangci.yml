@@ -44,7 +44,7 @@ linters:
     depguard:
       rules:
         protocol:
-          files: ["${base-path}/protocol/**", "!$test"]
+          files: ["${base-path}/protocol/**", "!**/simdgen/**", "!$test"]
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: imports point towards protocol}
             - {pkg: github.com/nalora/nalora/api, desc: imports point towards protocol}
@@ -56,18 +56,18 @@ linters:
           files: ["${base-path}/lightclient/**", "${base-path}/client/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/nalora/nalora/internal/atomicfile
+            - github.com/nalora/nalora/internal/storage/atomicfile
             - github.com/nalora/nalora/internal/config
-            - github.com/nalora/nalora/internal/failover
-            - github.com/nalora/nalora/internal/genesis
-            - github.com/nalora/nalora/internal/jsbridge
-            - github.com/nalora/nalora/internal/keyindex
+            - github.com/nalora/nalora/internal/sdk/failover
+            - github.com/nalora/nalora/internal/config/genesis
+            - github.com/nalora/nalora/internal/sdk/jsbridge
+            - github.com/nalora/nalora/internal/sdk/keyindex
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}
             - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}
         deterministic:
           files:
-            - "**/internal/{ceremony,chain,consensus,directory,fetch,health,ledger,mempool,merkle,relay,replica,statesync,witness}/**"
+            - "**/internal/core/**"
             - "!$test"
           deny:
             - {pkg: net, desc: use peer.Network}
@@ -76,22 +76,20 @@ linters:
         product:
           files:
             - "**/*.go"
-            - "!**/{cmd/nalora-bench,internal/byzantine,internal/scenario,internal/simulation}/**"
+            - "!**/{cmd/nalora-bench,internal/verification}/**"
             - "!$test"
           deny:
-            - {pkg: github.com/nalora/nalora/internal/scenario, desc: only nalora-bench links the benchmark}
-            - {pkg: github.com/nalora/nalora/internal/simulation, desc: only nalora-bench links the simulator}
-            - {pkg: github.com/nalora/nalora/internal/byzantine, desc: only nalora-bench links Byzantine behaviors}
+            - {pkg: github.com/nalora/nalora/internal/verification, desc: only nalora-bench links the benchmark and the simulator}
         consensus:
-          files: ["**/internal/consensus/**", "!$test"]
+          files: ["**/internal/core/consensus/**", "!$test"]
           deny:
-            - {pkg: github.com/nalora/nalora/internal/ledger, desc: consensus knows nothing of accounts}
-            - {pkg: github.com/nalora/nalora/internal/chain, desc: consensus knows nothing of accounts}
+            - {pkg: github.com/nalora/nalora/internal/core/ledger, desc: consensus knows nothing of accounts}
+            - {pkg: github.com/nalora/nalora/internal/core/chain, desc: consensus knows nothing of accounts}
         ledger:
-          files: ["**/internal/ledger/**", "!$test"]
+          files: ["**/internal/core/ledger/**", "!$test"]
           deny:
-            - {pkg: github.com/nalora/nalora/internal/peer, desc: the ledger knows nothing of networks}
-            - {pkg: github.com/nalora/nalora/internal/consensus, desc: the ledger knows nothing of networks}
+            - {pkg: github.com/nalora/nalora/internal/core/peer, desc: the ledger knows nothing of networks}
+            - {pkg: github.com/nalora/nalora/internal/core/consensus, desc: the ledger knows nothing of networks}
     forbidigo:
       analyze-types: true
       forbid:
@@ -121,7 +119,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^(protocol|internal/(ceremony|chain|consensus|directory|fetch|health|ledger|mempool|merkle|relay|replica|statesync|witness))/
+        path-except: ^(protocol|internal/core)/
       - linters: [forbidigo]
         path: _test\.go$
       - linters: [funlen, gocognit]

@@ -37,7 +37,7 @@ race:
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:
-	go test -count=1 -timeout 0 -v -run MutationsAreCaught ./internal/simulation -mutation-seeds 20000
+	go test -count=1 -timeout 0 -v -run MutationsAreCaught ./internal/verification/simulation -mutation-seeds 20000
 
 # Runs each fuzz target for FUZZ_TIME. `make test` runs only their seed inputs.
 fuzz:

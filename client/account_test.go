@@ -14,8 +14,8 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/ledger/ledgertest"
-	"github.com/nalora/nalora/internal/proxy"
+	"github.com/nalora/nalora/internal/cli/wallet/proxy"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"

@@ -13,7 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 )
 
 // refuseAsIncomplete makes the gateways of shard 0 answer every transaction with HISTORY_INCOMPLETE and retryAfter.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/failover"
-	"github.com/nalora/nalora/internal/keyindex"
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/internal/sdk/keyindex"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"

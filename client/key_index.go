@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/nalora/nalora/internal/keyindex"
+	"github.com/nalora/nalora/internal/sdk/keyindex"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )

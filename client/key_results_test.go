@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 

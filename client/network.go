@@ -6,7 +6,7 @@ import (
 	"net/url"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/internal/sdk/failover"
 )
 
 // A gateway is replaced when it delivers no verified result for latencyFactor times the lane's usual

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/internal/sdk/failover"
 )
 
 // Bounds of the transfers that one lane has in flight at one gateway.

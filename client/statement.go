@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nalora/nalora/internal/failover"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"syscall/js"
 
-	"github.com/nalora/nalora/internal/jsbridge"
+	"github.com/nalora/nalora/internal/sdk/jsbridge"
 )
 
 // dialTCP is nil, because the host opens the connections.

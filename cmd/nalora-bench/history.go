@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/atomicfile"
-	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/host"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/host"
 )
 
 func newHistoryCommand() *cobra.Command {
@@ -21,11 +21,11 @@ func newHistoryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			s, err := scenario.ReadFile(arguments[0], flags.overrides)
+			s, err := benchmark.ReadFile(arguments[0], flags.overrides)
 			if err != nil {
 				return err
 			}
-			inventory, err := scenario.ReadInventory(inventoryPath, s)
+			inventory, err := benchmark.ReadInventory(inventoryPath, s)
 			if err != nil {
 				return err
 			}

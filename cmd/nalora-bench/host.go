@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/host"
-	"github.com/nalora/nalora/internal/scenario/record"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/host"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
 
 func newHostCommand() *cobra.Command {
@@ -34,7 +34,7 @@ func newHostCommand() *cobra.Command {
 			if options.Scenario.Network.HistoryEpochs > 0 && options.HistoryPath == "" {
 				return errors.New("network.history_epochs is above 0, so --history must name the output of the history command")
 			}
-			if options.Inventory, err = scenario.ReadInventory(inventoryPath, options.Scenario); err != nil {
+			if options.Inventory, err = benchmark.ReadInventory(inventoryPath, options.Scenario); err != nil {
 				return err
 			}
 			if err := flags.completeOptions(command); err != nil {

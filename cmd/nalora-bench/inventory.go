@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/host"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/host"
 )
 
 const defaultFirstPort = 7400
@@ -22,7 +22,7 @@ func newInventoryCommand() *cobra.Command {
 		Use: "inventory SCENARIO.toml --hosts FILE --output FILE", Args: cobra.ExactArgs(1),
 		Short: "Assign the processes of a scenario to a list of hosts",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			s, err := scenario.ReadFile(arguments[0], flags.overrides)
+			s, err := benchmark.ReadFile(arguments[0], flags.overrides)
 			if err != nil {
 				return err
 			}
@@ -30,19 +30,19 @@ func newInventoryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			machines, err := scenario.ParseMachines(text)
+			machines, err := benchmark.ParseMachines(text)
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsPath, err)
 			}
-			inventory, err := scenario.AssignProcesses(s, machines, firstPort)
+			inventory, err := benchmark.AssignProcesses(s, machines, firstPort)
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsPath, err)
 			}
 			spec := host.NewSpec(s, time.Now())
 			inventory.AllocationsHashes = spec.ComputeAllocationsHashes()
 			command.Printf("%d nodes, %d load and %d wallet processes on %d hosts\n",
-				len(s.ListNodes()), inventory.CountProcesses(scenario.RoleLoad),
-				inventory.CountProcesses(scenario.RoleWallets), len(machines))
+				len(s.ListNodes()), inventory.CountProcesses(benchmark.RoleLoad),
+				inventory.CountProcesses(benchmark.RoleWallets), len(machines))
 			return config.EncodeFile(outputPath, inventory)
 		},
 	}

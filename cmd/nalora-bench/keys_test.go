@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nalora/nalora/internal/scenario/report"
+	"github.com/nalora/nalora/internal/verification/benchmark/report"
 )
 
 // Each shard remembers 8 keys, so the transfers that waited for the end of the stall have stale points and are signed again.

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/history"
-	"github.com/nalora/nalora/internal/scenario/record"
-	"github.com/nalora/nalora/internal/scenario/report"
-	"github.com/nalora/nalora/internal/scenario/workload"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+	"github.com/nalora/nalora/internal/verification/benchmark/report"
+	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
 
 func newMergeCommand() *cobra.Command {
@@ -27,7 +27,7 @@ func newMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			inventory, err := scenario.ReadInventory(inventoryPath, s)
+			inventory, err := benchmark.ReadInventory(inventoryPath, s)
 			if err != nil {
 				return err
 			}
@@ -74,10 +74,10 @@ func readRecords(paths []string, fingerprint string) (hosts []*record.Host, err 
 
 // checkRecords writes the output files and the summary. It returns an error unless the run passed.
 func checkRecords(
-	command *cobra.Command, s *scenario.Scenario, schedule *workload.Schedule,
-	inventory *scenario.Inventory, hosts []*record.Host, outputDirectory string,
+	command *cobra.Command, s *benchmark.Scenario, schedule *workload.Schedule,
+	inventory *benchmark.Inventory, hosts []*record.Host, outputDirectory string,
 ) error {
-	merged, err := history.Merge(s, schedule, hosts, inventory.CountProcesses(scenario.RoleLoad))
+	merged, err := history.Merge(s, schedule, hosts, inventory.CountProcesses(benchmark.RoleLoad))
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/scenario/report"
+	"github.com/nalora/nalora/internal/verification/benchmark/report"
 )
 
 func TestPhonesSettleEveryWalletTransferThroughAStall(t *testing.T) {

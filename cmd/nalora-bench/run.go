@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/scenario"
-	"github.com/nalora/nalora/internal/scenario/host"
-	"github.com/nalora/nalora/internal/scenario/record"
-	"github.com/nalora/nalora/internal/scenario/report"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/host"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+	"github.com/nalora/nalora/internal/verification/benchmark/report"
 )
 
 // hostFlags are the flags of the commands that start processes.
@@ -34,11 +34,11 @@ func (f *hostFlags) register(command *cobra.Command) {
 func (f *hostFlags) completeOptions(command *cobra.Command) (err error) {
 	endpoints := f.options.Inventory.ListEndpoints()
 	for _, name := range f.profiles {
-		var process scenario.Process
+		var process benchmark.Process
 		if err := process.UnmarshalText([]byte(name)); err != nil {
 			return fmt.Errorf("--profile: %w", err)
 		}
-		if _, exists := endpoints[process]; !exists || process.Role == scenario.RoleWallets {
+		if _, exists := endpoints[process]; !exists || process.Role == benchmark.RoleWallets {
 			return fmt.Errorf("--profile: the run has no node or load process %s", process)
 		}
 		if !slices.Contains(f.options.Profiles, process) {
@@ -63,7 +63,7 @@ func newRunCommand() *cobra.Command {
 			if options.Scenario, options.Schedule, err = flags.readScenario(arguments[0]); err != nil {
 				return err
 			}
-			options.Inventory = scenario.NewLocalInventory(options.Scenario)
+			options.Inventory = benchmark.NewLocalInventory(options.Scenario)
 			options.HostName = options.Inventory.Hosts[0].Name
 			if err := flags.completeOptions(command); err != nil {
 				return err

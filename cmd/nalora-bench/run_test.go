@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nalora/nalora/internal/byzantine"
-	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/scenario/check"
-	"github.com/nalora/nalora/internal/scenario/report"
+	"github.com/nalora/nalora/internal/testnet/devnet"
+	"github.com/nalora/nalora/internal/verification/benchmark/check"
+	"github.com/nalora/nalora/internal/verification/benchmark/report"
+	"github.com/nalora/nalora/internal/verification/byzantine"
 )
 
 // childVariable makes the test binary act as nalora-bench, because a run executes its own program.

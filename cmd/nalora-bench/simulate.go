@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/byzantine"
-	"github.com/nalora/nalora/internal/simulation"
+	"github.com/nalora/nalora/internal/verification/byzantine"
+	"github.com/nalora/nalora/internal/verification/simulation"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/simulation"
+	"github.com/nalora/nalora/internal/verification/simulation"
 )
 
 func runSimulateCommand(t *testing.T, arguments ...string) ([]byte, error) {

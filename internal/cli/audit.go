@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/audit"
-	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/cli/operator/audit"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/genesis"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/protocol"
 )

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/protocol"
 )
 

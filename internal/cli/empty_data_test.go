@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 // The validator restarts in epoch 0, whose consensus key it has erased.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/gateway"
-	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/node/keys"
 )
 
 // NewGatewayCommand returns the command that runs a gateway.

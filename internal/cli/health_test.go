@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 func TestPausedMembersAreNamedAndPermitNoOtherPause(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/provision"
+	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/protocol"
 )
 

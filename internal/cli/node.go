@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 // NewNodeCommand returns the command that runs a validator.

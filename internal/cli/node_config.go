@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/replica"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/core/replica"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/validator"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 )
 
 func reserveAddress(t testing.TB) string {

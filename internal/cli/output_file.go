@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nalora/nalora/internal/atomicfile"
-	"github.com/nalora/nalora/internal/spreadsheet"
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 
 // checkReplaceable fails unless path is absent, empty, or an earlier output of the same command, which

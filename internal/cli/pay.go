@@ -20,8 +20,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/atomicfile"
-	"github.com/nalora/nalora/internal/payout"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/payout"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
 )
 
 // addInputFlags adds the flags that state how a payout file is read.

@@ -17,10 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/httpserver"
-	"github.com/nalora/nalora/internal/proxy"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/ceremony"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/consensus"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 )
 
 const (

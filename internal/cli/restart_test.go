@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 func TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag(t *testing.T) {

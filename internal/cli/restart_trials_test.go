@@ -19,12 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/consensus"
-	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/validator"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 // joinAsValidator has the union admit the joiner with the resolution of nonce, and bonds its stake.

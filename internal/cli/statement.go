@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/jsonview"
-	"github.com/nalora/nalora/internal/spreadsheet"
-	"github.com/nalora/nalora/internal/statement"
+	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/cli/wallet/statement"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol"
 )
 

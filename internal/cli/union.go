@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/genesis"
-	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/genesis"
-	"github.com/nalora/nalora/internal/provision"
+	"github.com/nalora/nalora/internal/cli/operator/provision"
+	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/provision"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/provision"
+	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
 

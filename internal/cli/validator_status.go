@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/replica"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/replica"
+	"github.com/nalora/nalora/internal/node/validator"
 )
 
 const (

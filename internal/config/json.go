@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 
 // DecodeJSONFile parses the JSON object at path into target, which must have a field named version. It

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/nalora/nalora/internal/atomicfile"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 
 // DecodeFile parses the TOML file at path into target. It refuses unknown keys, and its errors name

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/node"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/gateway"
-	"github.com/nalora/nalora/internal/validator"
+	"github.com/nalora/nalora/internal/node/validator"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/lightclient"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 )
 
 func hasFailedWrite(status *api.GetStatusResponse) bool {

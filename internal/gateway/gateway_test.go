@@ -19,10 +19,10 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/commitlog"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/devnet"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/node/commitlog"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )

@@ -15,9 +15,9 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway"
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

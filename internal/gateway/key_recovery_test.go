@@ -15,7 +15,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/devnet"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/lightclient"
 )
 

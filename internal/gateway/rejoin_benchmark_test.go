@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/devnet"
-	"github.com/nalora/nalora/internal/replica"
+	"github.com/nalora/nalora/internal/core/replica"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 )
 
 // encodeClientHello returns the first message of a peer's TLS handshake, with the forged ticket of a committee member.

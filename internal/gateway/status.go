@@ -6,10 +6,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/internal/node"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 const metricPrefix = "nalora_gateway_"

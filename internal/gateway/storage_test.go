@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/internal/ledger"
-	"github.com/nalora/nalora/internal/ledger/ledgertest"
-	"github.com/nalora/nalora/internal/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/fairshare"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol"
 )
 

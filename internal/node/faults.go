@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"os"
 
-	"github.com/nalora/nalora/internal/transport"
+	"github.com/nalora/nalora/internal/node/transport"
 )
 
 const maxFaultRulesBytes = 1 << 20

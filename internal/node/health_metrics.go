@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/health"
 )
 
 func TestBlockedLoopIsNotReadyAndReportsNoStake(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/nalora/nalora/internal/chain"
-	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/internal/transport"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/node/transport"
 )
 
 // Interceptor stands between a node's component and the transport, in both directions.

@@ -21,17 +21,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/directory"
-	"github.com/nalora/nalora/internal/eventloop"
-	"github.com/nalora/nalora/internal/genesis"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/keys"
-	"github.com/nalora/nalora/internal/latency"
-	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/internal/store"
-	"github.com/nalora/nalora/internal/transport"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/discovery"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/node/eventloop"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/node/transport"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -149,8 +149,8 @@ func (n *Node) openTransport(context.Context) (err error) {
 }
 
 // NewDirectoryConfig returns the configuration of this node's directory, which publishes to the transport.
-func (n *Node) NewDirectoryConfig(archive directory.Archive) directory.Config {
-	return directory.Config{
+func (n *Node) NewDirectoryConfig(archive discovery.Archive) discovery.Config {
+	return discovery.Config{
 		Genesis: n.Genesis, Shard: n.Config.Shard, Key: n.Key, Address: n.Config.Advertise,
 		Seeds: n.listSeeds(n.Config), Upstreams: convertPeers(n.Config.Upstreams), Followers: n.Config.Followers,
 		FS: vfs.Default, Path: filepath.Join(n.Config.DataDirectory, directoryCacheFile), Archive: archive,
@@ -159,8 +159,8 @@ func (n *Node) NewDirectoryConfig(archive directory.Archive) directory.Config {
 }
 
 // OpenDirectory opens the directory that NewDirectoryConfig describes.
-func (n *Node) OpenDirectory(archive directory.Archive) (*directory.Directory, error) {
-	return directory.Open(n.NewDirectoryConfig(archive))
+func (n *Node) OpenDirectory(archive discovery.Archive) (*discovery.Directory, error) {
+	return discovery.Open(n.NewDirectoryConfig(archive))
 }
 
 // Run drives role until ctx ends and all background work has finished. It returns the cause that ctx was

@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/chain"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/genesis"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/keys"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/directory"
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/ledger"
-	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/core/discovery"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -18,7 +18,7 @@ import (
 type Role struct {
 	Name      string // "validator" or "gateway". It is part of the names of metrics.
 	Component peer.Component
-	Directory *directory.Directory
+	Directory *discovery.Directory
 	// ListConditions omits the conditions of the chain and of the configuration, which the node adds.
 	ListConditions func(now time.Time) []health.Condition
 	// GetVote returns the position of a validator's newest notarize vote. It is nil for a gateway.

@@ -11,21 +11,21 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nalora/nalora/internal/atomicfile"
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/directory"
+	"github.com/nalora/nalora/internal/core/discovery"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 
 const seedsRefreshInterval = time.Second
 
-func convertPeers(peers []config.Peer) (contacts []directory.Contact) {
+func convertPeers(peers []config.Peer) (contacts []discovery.Contact) {
 	for _, configured := range peers {
-		contacts = append(contacts, directory.Contact(configured))
+		contacts = append(contacts, discovery.Contact(configured))
 	}
 	return contacts
 }
 
-func (n *Node) listSeeds(settings *config.Node) []directory.Contact {
+func (n *Node) listSeeds(settings *config.Node) []discovery.Contact {
 	seeds, err := settings.LoadSeeds()
 	if err != nil {
 		n.Logger.Warn("ignoring the saved seeds", "error", err)

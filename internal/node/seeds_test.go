@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
-	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/core/peer"
 )
 
 func TestSeedsListTheOwnShardAsConfiguration(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/nalora/nalora/internal/health"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 func registerStorageMetrics(registerer prometheus.Registerer, getHealth func() store.Health) {

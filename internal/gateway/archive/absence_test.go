@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )

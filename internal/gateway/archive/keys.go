@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/nalora/nalora/internal/gateway/index"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/internal/gateway/index"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

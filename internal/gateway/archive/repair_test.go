@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/store"
-	"github.com/nalora/nalora/internal/store/storetest"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/internal/gateway/index"
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

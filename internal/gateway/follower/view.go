@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nalora/nalora/internal/fairshare"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 // A pacer's rate is the estimated CPU time that it admits per second and core. The real cost depends on the certificate,

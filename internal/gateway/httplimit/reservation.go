@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/fairshare"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 // refusalTimeout bounds the time for which a refused or revoked request holds memory outside of any budget.

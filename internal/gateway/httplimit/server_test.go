@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/fairshare"
 	"github.com/nalora/nalora/internal/httpserver"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 const waitTimeout = httpserver.WriteTimeout / 2

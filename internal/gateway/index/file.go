@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 // A run file is a sequence of pages: up to pageEntries entries of three big-endian integers, zero

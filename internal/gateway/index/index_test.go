@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 

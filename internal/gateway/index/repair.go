@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nalora/nalora/internal/store"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol/codec"
 )
 

@@ -17,7 +17,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/nalora/nalora/internal/core/mempool"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/gateway/subscription"
-	"github.com/nalora/nalora/internal/mempool"
-	"github.com/nalora/nalora/internal/peer"
-	"github.com/nalora/nalora/internal/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/mempool"
-	"github.com/nalora/nalora/internal/peer"
+	"github.com/nalora/nalora/internal/core/mempool"
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol/codec"
 )
 

@@ -4,7 +4,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nalora/nalora/internal/fairshare"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 const (

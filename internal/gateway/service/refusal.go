@@ -7,12 +7,12 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/pool"
 	"github.com/nalora/nalora/internal/gateway/subscription"
-	"github.com/nalora/nalora/internal/ledger"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/chain"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
-	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/protocol"
 )
 

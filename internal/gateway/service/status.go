@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway/follower"
-	"github.com/nalora/nalora/internal/health"
 	"github.com/nalora/nalora/protocol/codec"
 )
 

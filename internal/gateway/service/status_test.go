@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/health"
+	"github.com/nalora/nalora/internal/core/health"
 )
 
 var fixtureHealth = health.Summary{

@@ -2,7 +2,7 @@ package service
 
 import (
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/ledger"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
 

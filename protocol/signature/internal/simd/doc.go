@@ -13,4 +13,4 @@
 // under the purego build tag.
 package simd
 
-//go:generate go run github.com/nalora/nalora/internal/simdgen kernels_amd64.s
+//go:generate go run github.com/nalora/nalora/protocol/signature/internal/simdgen kernels_amd64.s

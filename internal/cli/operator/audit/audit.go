@@ -1,0 +1,155 @@
+// Package audit verifies the stored chains of some or all shards without trusting the nodes that wrote them.
+//
+// For each shard it follows the stake documents from the genesis, verifies every stored block's
+// certificate, signatures and ancestry of the tip, and re-executes the blocks. It then compares both ends of each channel,
+// so that money in flight is accounted for by debits that really exist, and adds up the supply.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/protocol"
+)
+
+// ErrViolation reports verified blocks that contradict each other or the supply.
+var ErrViolation = errors.New("audit failed")
+
+// Report is the result of an audit that passed. Held + InFlight - CreditedLater + NetExported equals Supply.
+type Report struct {
+	Network     protocol.NetworkID `json:"network"`
+	NetworkName string             `json:"network_name"`
+	Shards      []ShardReport      `json:"shards"`
+	// Unchecked describes what the audited data did not allow to verify.
+	Unchecked []string `json:"unchecked"`
+	// IsComplete is set if every shard of the network was audited.
+	IsComplete bool   `json:"complete"`
+	Supply     uint64 `json:"supply,string"` // Of the audited shards at the genesis.
+	Held       uint64 `json:"held,string"`   // Balances, bonds and withdrawals.
+	// InFlight is debited and not yet credited. CreditedLater is credited, but its debit is above the
+	// source's audited height. Both count only channels between audited shards.
+	InFlight      uint64 `json:"in_flight,string"`
+	CreditedLater uint64 `json:"credited_later,string"`
+	// NetExported is the amount sent to shards that were not audited, less the amount received from
+	// them. It is zero if IsComplete.
+	NetExported int64 `json:"net_exported,string"`
+}
+
+// ShardReport describes the audit of one shard.
+type ShardReport struct {
+	Shard  protocol.ShardID `json:"shard"`
+	Height uint64           `json:"height"`
+	Epoch  uint64           `json:"epoch"`
+	Hash   protocol.Hash    `json:"header_hash"`
+	// ExecutedFrom is the height of the state on which re-execution started. It is 0 unless blocks are
+	// missing because of retention or an unfinished backfill.
+	ExecutedFrom     uint64 `json:"executed_from"`
+	BlockCount       uint64 `json:"verified_blocks"`
+	TransactionCount uint64 `json:"verified_transactions"`
+	Held             uint64 `json:"held,string"`
+}
+
+// VerifyChains audits one chain.Config per shard, all of one network. It only reads. Concurrent calls
+// of reportProgress tell how many of all blocks have been verified since the previous call.
+func VerifyChains(
+	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64),
+) (report *Report, err error) {
+	configs = slices.SortedFunc(slices.Values(configs), func(a, b chain.Config) int { return cmp.Compare(a.Shard, b.Shard) })
+	if err := checkConfigs(configs); err != nil {
+		return nil, err
+	}
+	// Opening all chains together keeps the heights of running nodes close to one instant.
+	auditors := make([]*shardAuditor, len(configs))
+	defer func() {
+		for _, auditor := range auditors {
+			if auditor != nil {
+				err = errors.Join(err, auditor.chain.Close())
+			}
+		}
+	}()
+	var opening errgroup.Group
+	for index, config := range configs {
+		opening.Go(func() (err error) {
+			auditors[index], err = openShard(config)
+			return err
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return nil, err
+	}
+	channels, totalBlockCount := pairChannels(auditors), uint64(0)
+	for _, auditor := range auditors {
+		totalBlockCount += auditor.report.Height + 1 - auditor.chain.GetFirstHeight()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, auditor := range auditors {
+		group.Go(func() error {
+			if err := auditor.auditShard(ctx, func(blockCount uint64) { reportProgress(blockCount, totalBlockCount) }); err != nil {
+				return fmt.Errorf("shard %d in %s: %w", auditor.config.Shard, auditor.config.Directory, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return sumSupply(auditors, channels)
+}
+
+func checkConfigs(sorted []chain.Config) error {
+	if len(sorted) == 0 {
+		return errors.New("no shard to audit")
+	}
+	network := sorted[0].Genesis.ComputeNetworkID()
+	for index, config := range sorted {
+		if config.Genesis.ComputeNetworkID() != network {
+			return fmt.Errorf("%w: %s and %s have different genesis files", protocol.ErrWrongNetwork, sorted[0].Directory, config.Directory)
+		}
+		if index > 0 && config.Shard == sorted[index-1].Shard {
+			return fmt.Errorf("%s and %s both hold shard %d; give one node per shard",
+				sorted[index-1].Directory, config.Directory, config.Shard)
+		}
+	}
+	return nil
+}
+
+func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
+	genesis := auditors[0].config.Genesis
+	report := &Report{
+		Network: genesis.ComputeNetworkID(), NetworkName: genesis.Name, Unchecked: []string{},
+		IsComplete: len(auditors) == len(genesis.Shards),
+	}
+	for shard := range protocol.ShardID(len(genesis.Shards)) {
+		if !slices.ContainsFunc(auditors, func(auditor *shardAuditor) bool { return auditor.config.Shard == shard }) {
+			report.Unchecked = append(report.Unchecked, fmt.Sprintf("shard %d: everything, because none of its nodes was given", shard))
+		}
+	}
+	for _, auditor := range auditors {
+		report.Unchecked = append(report.Unchecked, auditor.listUnchecked()...)
+		report.Shards = append(report.Shards, auditor.report)
+		report.Supply += genesis.Shards[auditor.config.Shard].Supply
+		report.Held += auditor.report.Held
+		for peerShard, record := range auditor.tip.Channels {
+			if auditor.outboxes[peerShard] == nil {
+				report.NetExported += int64(record.SentAmount - record.ReceivedAmount)
+			}
+		}
+	}
+	for _, audited := range channels {
+		if err := audited.compareEnds(); err != nil {
+			return nil, err
+		}
+		report.InFlight += audited.sent.laterAmount
+		report.CreditedLater += audited.received.laterAmount
+	}
+	if total := report.Held + report.InFlight - report.CreditedLater + uint64(report.NetExported); total != report.Supply {
+		return nil, fmt.Errorf("%w: the shards add up to %d, the supply is %d", ErrViolation, total, report.Supply)
+	}
+	return report, nil
+}

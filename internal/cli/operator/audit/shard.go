@@ -1,0 +1,228 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// signatureBatchCount is the number of transactions whose signatures one job verifies.
+	signatureBatchCount = 4096
+	// maxListedRecords bounds the damaged records that an error names.
+	maxListedRecords = 10
+)
+
+// shardAuditor holds the progress of one shard's audit.
+type shardAuditor struct {
+	config chain.Config
+	chain  *chain.Chain
+	tip    *ledger.Version
+	report ShardReport
+	// The ends of the channels with each peer shard; nil for a shard that is not audited.
+	outboxes, inboxes []*channelEnd
+
+	state *ledger.State
+}
+
+func openShard(config chain.Config) (*shardAuditor, error) {
+	opened, err := chain.OpenReadOnly(config)
+	if err != nil {
+		return nil, err
+	}
+	tip := opened.GetCommitted()
+	if tip.Header.Height == 0 && opened.GetHealth().DamagedRecords == 0 {
+		return nil, errors.Join(fmt.Errorf("%s holds no finalized block", config.Directory), opened.Close())
+	}
+	return &shardAuditor{
+		config: config, chain: opened, tip: tip,
+		report:   ShardReport{Shard: config.Shard, Height: tip.Header.Height, Epoch: tip.Header.Epoch, Hash: tip.Hash},
+		outboxes: make([]*channelEnd, len(tip.Channels)), inboxes: make([]*channelEnd, len(tip.Channels)),
+	}, nil
+}
+
+func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(blockCount uint64)) error {
+	if err := a.checkDamage(ctx); err != nil {
+		return err
+	}
+	documents, err := a.verifyEpochs()
+	if err != nil {
+		return err
+	}
+	if err := a.chain.VerifyAncestry(ctx); errors.Is(err, chain.ErrConflict) {
+		return fmt.Errorf("%w: %w", ErrViolation, err)
+	} else if err != nil {
+		return err
+	}
+	if a.state, err = a.chain.LoadOldestState(); err != nil {
+		return err
+	}
+	start := a.state.Committed()
+	a.report.ExecutedFrom = start.Header.Height
+	for peerShard, record := range start.Channels {
+		a.outboxes[peerShard].setStart(start.Outboxes[peerShard], record.SentAmount)
+		a.inboxes[peerShard].setStart(start.Inboxes[peerShard], record.ReceivedAmount)
+	}
+	signatures, ctx := errgroup.WithContext(ctx)
+	signatures.SetLimit(runtime.GOMAXPROCS(0))
+	err = a.verifyBlocks(ctx, documents, signatures, reportProgress)
+	if signatureErr := signatures.Wait(); signatureErr != nil {
+		return signatureErr
+	} else if err != nil {
+		return err
+	}
+	if reached := a.state.Committed(); reached.Hash != a.tip.Hash {
+		return fmt.Errorf("%w: re-execution ends at height %d with the header %s, expected %s",
+			ErrViolation, reached.Header.Height, reached.Hash, a.tip.Hash)
+	}
+	a.report.Held = a.state.SumHoldings()
+	for _, record := range a.tip.Channels {
+		a.report.Held -= record.SentAmount - record.ReceivedAmount
+	}
+	return a.checkHoldings()
+}
+
+// checkDamage reads every record of the chain.
+func (a *shardAuditor) checkDamage(ctx context.Context) error {
+	firstIDs, err := a.chain.Scrub(ctx)
+	if err != nil || len(firstIDs) == 0 {
+		return err
+	}
+	var names []string
+	for _, id := range firstIDs[:min(len(firstIDs), maxListedRecords)] {
+		names = append(names, id.String())
+	}
+	return fmt.Errorf("%w (record count %d): %s. A running node repairs them from any copy; "+
+		"those that its status keeps counting as missing_records are lost on every node that it can reach",
+		store.ErrDamaged, a.chain.GetHealth().DamagedRecords, strings.Join(names, ", "))
+}
+
+// listUnchecked describes what the stored data did not allow the audit to verify.
+func (a *shardAuditor) listUnchecked() (unchecked []string) {
+	describe := func(format string, arguments ...any) {
+		unchecked = append(unchecked, fmt.Sprintf("shard %d: ", a.config.Shard)+fmt.Sprintf(format, arguments...))
+	}
+	if firstHeight := a.chain.GetFirstHeight(); firstHeight > 1 {
+		describe("blocks 1 to %d, which retention has deleted", firstHeight-1)
+	}
+	for _, gap := range a.chain.ListGaps() {
+		if gap.NextBlock < gap.End {
+			describe("blocks %d to %d, which have not been backfilled", gap.NextBlock, gap.End-1)
+		}
+		if gap.NextHash < gap.End {
+			describe("that the blocks below %d are ancestors of the tip, because header hashes have not been backfilled", gap.NextHash)
+		}
+	}
+	if a.report.ExecutedFrom > 0 {
+		describe("the execution of blocks 1 to %d; a certificate proves the state after them", a.report.ExecutedFrom)
+	}
+	return unchecked
+}
+
+// verifyEpochs follows the stake documents from the genesis to the tip, and returns them by epoch.
+func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
+	documents := []*protocol.StakeDocument{&a.config.Genesis.BuildCommittee(a.config.Shard).Document}
+	for epoch := range a.tip.Committee.Document.Epoch {
+		change, err := a.chain.ReadEpochChange(epoch)
+		if err == nil {
+			err = change.Verify(a.tip.Header.Network, documents[epoch])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("end of epoch %d: %w", epoch, err)
+		}
+		documents = append(documents, new(change.Next.Document))
+	}
+	return documents, a.chain.Tip().Verify(a.tip.Header.Network, documents[a.tip.Header.Epoch])
+}
+
+// verifyBlocks verifies every stored block, and starts the checks of their signatures in signatures.
+func (a *shardAuditor) verifyBlocks(
+	ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64),
+) error {
+	var transactions []*protocol.Transaction
+	for height := a.chain.FindStoredHeight(1); height <= a.tip.Header.Height; height = a.chain.FindStoredHeight(height) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		blocks, err := a.readBlocks(height, documents)
+		if err != nil {
+			return fmt.Errorf("blocks from height %d: %w", height, err)
+		}
+		for _, block := range blocks {
+			if err := a.executeBlock(block); err != nil {
+				return err
+			}
+			transactions = append(transactions, block.Body.Transactions...)
+			a.report.TransactionCount += uint64(len(block.Body.Transactions))
+		}
+		if batch := transactions; len(batch) >= signatureBatchCount {
+			signatures.Go(func() error { return verifySignatures(batch) })
+			transactions = nil
+		}
+		height += uint64(len(blocks))
+		a.report.BlockCount += uint64(len(blocks))
+		reportProgress(uint64(len(blocks)))
+	}
+	return verifySignatures(transactions)
+}
+
+func verifySignatures(transactions []*protocol.Transaction) error {
+	if invalidIndexes := protocol.FindInvalidSignatures(transactions); len(invalidIndexes) > 0 {
+		return fmt.Errorf("%w: %w of the finalized transaction %s",
+			ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
+	}
+	return nil
+}
+
+// readBlocks returns the blocks from height up to the next certificate, which it verifies.
+func (a *shardAuditor) readBlocks(height uint64, documents []*protocol.StakeDocument) ([]*protocol.Block, error) {
+	run, err := a.chain.ReadRun(height, 1)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := run.Verify(a.tip.Header.Network, documents[min(run.Last.Certified.Header.Epoch, a.tip.Header.Epoch)])
+	if err == nil && blocks[0].Header.Height != height {
+		err = fmt.Errorf("%w: the stored block has height %d", ErrViolation, blocks[0].Header.Height)
+	}
+	return blocks, err
+}
+
+// executeBlock re-executes a block above the oldest state.
+func (a *shardAuditor) executeBlock(block *protocol.Block) error {
+	if block.Header.Height <= a.report.ExecutedFrom {
+		return nil
+	}
+	result, err := a.state.Replay(block)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrViolation, err)
+	}
+	a.state.Commit()
+	for destination, entries := range result.Outbox {
+		a.outboxes[destination].addEntries(entries)
+	}
+	for index := range block.Body.Slices {
+		slice := &block.Body.Slices[index]
+		a.inboxes[slice.Source.Header.Shard].addEntries(slice.Entries)
+	}
+	if block.Header.IsClosing() {
+		return a.checkHoldings()
+	}
+	return nil
+}
+
+func (a *shardAuditor) checkHoldings() error {
+	if holdings, supply := a.state.SumHoldings(), a.config.Genesis.Shards[a.config.Shard].Supply; holdings != supply {
+		return fmt.Errorf("%w: at height %d the holdings and net transfers add up to %d, the shard's supply is %d",
+			ErrViolation, a.state.Committed().Header.Height, holdings, supply)
+	}
+	return nil
+}

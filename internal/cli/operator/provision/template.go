@@ -1,0 +1,51 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Template is what a new node takes from an existing node of its shard. It holds no key.
+type Template struct {
+	settings    *config.Node
+	genesis     *protocol.Genesis
+	allocations protocol.Allocations
+}
+
+// LoadTemplate reads the configuration at path, and the genesis and allocations that it names.
+func LoadTemplate(path string) (_ *Template, err error) {
+	template := &Template{}
+	if template.settings, err = config.Load(path); err != nil {
+		return nil, err
+	}
+	if template.genesis, err = genesis.Load(template.settings.Genesis); err != nil {
+		return nil, err
+	}
+	template.allocations, err = genesis.LoadAllocations(template.settings.Allocations)
+	return template, err
+}
+
+// InitializeNode is the function InitializeNode for a node that joins the template's network.
+func (t *Template) InitializeNode(directory string, settings *config.Node, owner *protocol.Address) (*Identity, error) {
+	if t.settings.Shard != settings.Shard {
+		return nil, fmt.Errorf("the template is for shard %d, the new node is on shard %d", t.settings.Shard, settings.Shard)
+	}
+	settings.Seeds, _ = t.settings.LoadSeeds() // Another user's signer directory is unreadable, which leaves the configured seeds.
+	if owner != nil {
+		settings.Followers = t.settings.Followers
+	} else {
+		settings.Upstreams = t.settings.Upstreams
+	}
+	identity, err := InitializeNode(directory, settings, owner)
+	if err != nil {
+		return nil, err
+	}
+	return identity, errors.Join(
+		genesis.Write(filepath.Join(directory, settings.Genesis), t.genesis),
+		genesis.WriteAllocations(filepath.Join(directory, settings.Allocations), t.allocations))
+}

@@ -1,0 +1,92 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const maxRecordFingerprints = 1 << 16
+
+var tagFingerprints = codec.Tag{Domain: "PF", Version: 1}
+
+// listMatchKeys returns partial copies of payment. Two payments resemble each other if they share one: they
+// have the same recipient and reference, or the same recipient and amount, with references that are empty or
+// that a spreadsheet may have rewritten, such as 00123 as 123.
+func listMatchKeys(payment Payment) (keys []Payment) {
+	if payment.Reference != "" {
+		keys = append(keys, Payment{Recipient: payment.Recipient, Reference: payment.Reference})
+	}
+	if payment.Reference == "" || spreadsheet.IsConvertible(payment.Reference) {
+		keys = append(keys, Payment{Recipient: payment.Recipient, Amount: payment.Amount})
+	}
+	return keys
+}
+
+func (p *Payment) codePayment(c *codec.Codec) {
+	p.Recipient.Code(c)
+	c.Varint(&p.Amount)
+	c.String(&p.Reference, protocol.MaxReferenceBytes)
+}
+
+// computeFingerprint hashes a match key. A collision only costs reading a journal.
+func computeFingerprint(matchKey Payment) uint64 {
+	var encoder codec.Codec
+	matchKey.codePayment(&encoder)
+	hash := fnv.New64a()
+	hash.Write(encoder.Buffer())
+	return hash.Sum64()
+}
+
+// fingerprintRecord is one record of a batch's index. The index has a fingerprint of every match key of the
+// batch's rows, so that a search for duplicates reads only the journals that can hold one.
+type fingerprintRecord []uint64
+
+func (r *fingerprintRecord) Code(c *codec.Codec) {
+	c.Tag(tagFingerprints)
+	codec.List(c, (*[]uint64)(r), maxRecordFingerprints, func(fingerprint *uint64, c *codec.Codec) { c.Uint64(fingerprint) })
+}
+
+func (c *catalog) openIndex(journalName string, visitRecord func(fingerprintRecord)) (*store.Segments, error) {
+	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", journalName),
+		segmentBytes, 0, func(_ store.Position, record []byte) error {
+			var fingerprints fingerprintRecord
+			err := codec.Decode(record, &fingerprints)
+			visitRecord(fingerprints)
+			return err
+		})
+	if err != nil {
+		return nil, fmt.Errorf("read the index of batch %q: %w", getBatchName(journalName), err)
+	}
+	return index, nil
+}
+
+// appendFingerprints is durable when it returns.
+func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprintRecord) error {
+	index, err := c.openIndex(journalName, func(fingerprintRecord) {})
+	if err != nil {
+		return err
+	}
+	for record := range slices.Chunk(fingerprints, maxRecordFingerprints) {
+		if _, err := index.Append(&record); err != nil {
+			return errors.Join(err, index.Close())
+		}
+	}
+	return errors.Join(index.Sync(), index.Close())
+}
+
+func (c *catalog) hasAnyFingerprint(journalName string, fingerprints map[uint64]bool) (isFound bool, err error) {
+	index, err := c.openIndex(journalName, func(record fingerprintRecord) {
+		isFound = isFound || slices.ContainsFunc(record, func(fingerprint uint64) bool { return fingerprints[fingerprint] })
+	})
+	if err != nil {
+		return false, err
+	}
+	return isFound, index.Close()
+}

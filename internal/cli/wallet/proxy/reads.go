@@ -1,0 +1,121 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/cli/wallet/statement"
+	"github.com/nalora/nalora/lightclient"
+)
+
+// handleBalance answers 503 with the last verified balance if the shard is stalled.
+func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int, body any, err error) {
+	balance, err := s.Account.GetBalance(ctx)
+	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
+		return http.StatusServiceUnavailable, map[string]any{
+			"code":          "stale",
+			"error":         err.Error(),
+			"last_verified": jsonview.NewBalance(stale.Balance, true),
+		}, nil
+	} else if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, jsonview.NewBalance(balance, false), nil
+}
+
+func (s *server) handleTariff(ctx context.Context, _ *http.Request) (status int, body any, err error) {
+	tariff, err := s.Client.GetTariff(ctx, s.Account.GetAddress().Shard)
+	return http.StatusOK, jsonview.Tariff(tariff), err
+}
+
+// streamWriter sends each write at once.
+type streamWriter struct {
+	http.ResponseWriter
+	hasStarted bool
+}
+
+func (w *streamWriter) Write(data []byte) (int, error) {
+	w.hasStarted = true
+	length, err := w.ResponseWriter.Write(data)
+	return length, errors.Join(err, http.NewResponseController(w.ResponseWriter).Flush())
+}
+
+// finishStream breaks the connection if err follows the status line, so that no HTTP client takes the
+// part that it received for a complete response.
+func (w *streamWriter) finishStream(err error) error {
+	if err != nil && w.hasStarted {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}
+
+// parseQuery refuses unknown parameters, because ignoring a mistyped bound would answer another question.
+func parseQuery(request *http.Request, names ...string) (url.Values, error) {
+	// A query decodes "+" as a space, but here it only occurs in a time zone offset.
+	query, err := url.ParseQuery(strings.ReplaceAll(request.URL.RawQuery, "+", "%2B"))
+	if err != nil {
+		return nil, newInvalidRequestError(err)
+	}
+	for name, values := range query {
+		if !slices.Contains(names, name) || len(values) > 1 {
+			return nil, newInvalidRequestError(fmt.Errorf("parameter %.40q is unknown or repeated, expected %s",
+				name, strings.Join(names, ", ")))
+		}
+	}
+	return query, nil
+}
+
+func (s *server) handleStatement(writer http.ResponseWriter, request *http.Request) error {
+	query, err := parseQuery(request, "from", "before", "balances")
+	if err != nil {
+		return err
+	}
+	period, err := statement.ParsePeriod(query.Get("from"), query.Get("before"))
+	if err != nil {
+		return newInvalidRequestError(err)
+	}
+	needsBalances, err := strconv.ParseBool(cmp.Or(query.Get("balances"), "false"))
+	if err != nil {
+		return newInvalidRequestError(errors.New("balances: expected true or false"))
+	}
+	stream := &streamWriter{ResponseWriter: writer}
+	_, err = statement.Write(request.Context(), stream, s.Account, statement.Request{
+		Period:        period,
+		Format:        statement.FormatJSON,
+		NeedsBalances: needsBalances,
+	})
+	return stream.finishStream(err)
+}
+
+func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) error {
+	query, err := parseQuery(request, "after")
+	if err != nil {
+		return err
+	}
+	afterSequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
+	if err != nil {
+		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
+	defer cancel()
+	if err := s.Account.CheckSequence(ctx, afterSequence); errors.Is(err, client.ErrUnknownSequence) {
+		return newInvalidRequestError(fmt.Errorf("after: %w", err))
+	} else if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/x-ndjson")
+	stream := &streamWriter{ResponseWriter: writer}
+	if _, err = stream.Write(nil); err == nil { // Sends the status line without waiting for an entry.
+		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence)
+	}
+	return stream.finishStream(err)
+}

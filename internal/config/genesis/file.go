@@ -1,0 +1,63 @@
+// Package genesis builds a network's genesis and reads and writes its files: the public genesis file,
+// and one private allocations file per shard.
+package genesis
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// FileName is the conventional name of the genesis file.
+const FileName = "genesis.json"
+
+const fileVersion = 1
+
+type genesisFile struct {
+	Version int `json:"version"`
+	protocol.Genesis
+}
+
+// GetAllocationsFileName returns the conventional name of the allocations file of shard.
+func GetAllocationsFileName(shard protocol.ShardID) string {
+	return fmt.Sprintf("allocations-%d.bin", shard)
+}
+
+// Load reads and validates a genesis file.
+func Load(path string) (*protocol.Genesis, error) {
+	var file genesisFile
+	if err := config.DecodeJSONFile(path, fileVersion, &file); err != nil {
+		return nil, fmt.Errorf("read the genesis file: %w", err)
+	}
+	if err := file.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &file.Genesis, nil
+}
+
+// Write atomically writes a genesis file.
+func Write(path string, genesis *protocol.Genesis) error {
+	return config.EncodeJSONFile(path, genesisFile{Version: fileVersion, Genesis: *genesis})
+}
+
+// LoadAllocations reads an allocations file. ledger.NewState checks the result against the genesis.
+func LoadAllocations(path string) (protocol.Allocations, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf(`read the allocations file (key "allocations"): %w`, err)
+	}
+	var allocations protocol.Allocations
+	if err := codec.Decode(data, &allocations); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return allocations, nil
+}
+
+// WriteAllocations atomically writes an allocations file that only its owner can read.
+func WriteAllocations(path string, allocations protocol.Allocations) error {
+	return atomicfile.WriteBytes(path, codec.Encode(&allocations), 0o600)
+}

@@ -1,0 +1,188 @@
+package chain
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
+)
+
+const (
+	// One job re-executes about replayJobCost transactions. A block counts as replayBlockCost more.
+	replayJobCost   = 1 << 14
+	replayBlockCost = 64
+	// replayCheckpointCost is the work after which the progress is saved.
+	replayCheckpointCost = 1 << 22
+	// About one of replayBaseSpacing checkpoints stays as a replay base.
+	replayBaseSpacing = 64
+)
+
+// replay is the blocks above base and below end, which are still owed to Config.OnBackfill. Its end identifies it.
+type replay struct {
+	base checkpoint
+	end  uint64
+}
+
+// replayer re-executes stored blocks on a second state for Config.OnBackfill, one replay at a time.
+type replayer struct {
+	task
+	active      replay            // The replay to which state belongs.
+	nextHeights map[uint64]uint64 // The height at which each replay has stopped, by its end.
+	// While a job runs, it owns the next group.
+	state       *ledger.State
+	unsavedCost int
+}
+
+func (r *replayer) getNextHeight(owed *replay) uint64 {
+	return max(owed.base.header.Height+1, r.nextHeights[owed.end])
+}
+
+// setReplay adds owed, or replaces the replay with its end.
+func (m *manifest) setReplay(owed replay) {
+	m.removeReplay(owed.end)
+	m.replays = append(m.replays, owed)
+}
+
+func (m *manifest) removeReplay(end uint64) {
+	m.replays = slices.DeleteFunc(m.replays, func(other replay) bool { return other.end == end })
+}
+
+// RequestReplay makes Config.OnBackfill receive the finalized blocks of heights again, unless the first is already
+// owed to it. Execution starts at the newest state below them, which may be the genesis.
+func (c *Chain) RequestReplay(heights store.Range) {
+	if c.replayer.isRunning || slices.ContainsFunc(c.manifest.Load().replays, func(owed replay) bool {
+		return c.replayer.getNextHeight(&owed) <= heights.Begin && heights.Begin < owed.end
+	}) {
+		return
+	}
+	c.restartReplay(replay{base: c.findReplayBase(heights.Begin), end: heights.End})
+}
+
+// keepReplayBase keeps the checkpoint of point if the chain has passed a multiple of replayBaseSpacing intervals since the last one.
+func (c *Chain) keepReplayBase(next *manifest, point *restartPoint) {
+	limits, previous := &c.config.Limits, &next.restart
+	blockSpacing, byteSpacing := replayBaseSpacing*limits.CheckpointBlocks, replayBaseSpacing*max(limits.CheckpointBytes, point.bytes)
+	if c.config.OnBackfill != nil && (point.header.Height/blockSpacing > previous.header.Height/blockSpacing ||
+		point.replayPosition/byteSpacing > previous.replayPosition/byteSpacing) {
+		next.replayBases = append(next.replayBases, point.checkpoint)
+	}
+}
+
+// findReplayBase returns the newest checkpoint below height whose successor retention has not deleted, or else the genesis.
+func (c *Chain) findReplayBase(height uint64) (found checkpoint) {
+	stored := c.manifest.Load()
+	recent := []checkpoint{c.saved[fallbackManifest].Load().restart.checkpoint, stored.restart.checkpoint}
+	for _, base := range slices.Concat(stored.replayBases, recent) {
+		if baseHeight := base.header.Height; found.header.Height < baseHeight && baseHeight < height && baseHeight+1 >= stored.firstHeight {
+			found = base
+		}
+	}
+	return found
+}
+
+// restartReplay begins owed at its base. If that is the genesis, the backfill fetches the blocks that retention has deleted.
+func (c *Chain) restartReplay(owed replay) {
+	c.config.Logger.Info("re-executing blocks", "first_height", owed.base.header.Height+1, "last_height", owed.end-1)
+	delete(c.replayer.nextHeights, owed.end)
+	c.updateManifest(true, func(next *manifest) {
+		next.setReplay(owed)
+		if owed.base.id != 0 || next.firstHeight == 1 {
+			return
+		}
+		first, deleted := next.firstHeight, Gap{NextHash: next.firstHeight, NextBlock: 1, End: next.firstHeight}
+		next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool {
+			if gap.End <= first { // It lacks only hashes.
+				deleted.NextHash = min(deleted.NextHash, gap.NextHash)
+			}
+			return gap.End <= first
+		})
+		next.gaps, next.firstHeight, next.backfillEnd = slices.Insert(next.gaps, 0, deleted), 1, max(next.backfillEnd, first)
+		clear(c.maintenance.reclaimedHeights)
+	})
+	if c.replayer.active.end == owed.end {
+		c.replayer.active = replay{}
+	}
+}
+
+// canReplay reports whether the block at height is stored and not known to be damaged.
+func (c *Chain) canReplay(stored *manifest, height uint64) bool {
+	return stored.hasBlock(height) && !c.damage.isDamaged(kindBlock+RecordID(height))
+}
+
+// selectReplay continues the active replay, unless that waits for a block and another can advance.
+func (c *Chain) selectReplay(stored *manifest) (isFound bool) {
+	r := &c.replayer
+	isReady := func(owed replay) bool { return c.canReplay(stored, r.getNextHeight(&owed)) }
+	if !slices.Contains(stored.replays, r.active) {
+		r.state, r.unsavedCost = nil, 0 // It is finished, has expired or has restarted.
+	} else if isReady(r.active) {
+		return true
+	}
+	index := slices.IndexFunc(stored.replays, isReady)
+	if index >= 0 {
+		r.active, r.state, r.unsavedCost = stored.replays[index], nil, 0
+	}
+	return index >= 0
+}
+
+func (c *Chain) startReplay(now time.Time) {
+	stored, r := c.manifest.Load(), &c.replayer
+	if c.config.OnBackfill == nil || !r.isIdle(now) || !c.selectReplay(stored) {
+		return
+	}
+	id, owed := c.reserveID(), r.active
+	c.runTask(&r.task, "re-execute stored blocks", func() (err error) {
+		if err := c.replayBlocks(stored, owed); err != nil || r.unsavedCost < replayCheckpointCost {
+			return err
+		}
+		owed.base, err = (&checkpointJob{chain: c, id: id, snapshot: r.state.Snapshot()}).writeAll()
+		return err
+	}, func(err error) {
+		c.releaseID(id)
+		if r.state != nil {
+			r.nextHeights[owed.end] = r.state.Committed().Header.Height + 1
+		}
+		switch {
+		case !slices.Contains(c.manifest.Load().replays, r.active):
+		case r.state == nil && errors.Is(err, store.ErrDamaged):
+			c.restartReplay(replay{base: c.findReplayBase(owed.base.header.Height), end: owed.end})
+		case err != nil:
+		case r.nextHeights[owed.end] >= owed.end:
+			delete(r.nextHeights, owed.end)
+			c.updateManifest(true, func(next *manifest) { next.removeReplay(owed.end) })
+		case owed.base.id == id:
+			r.active, r.unsavedCost = owed, 0
+			c.updateManifest(true, func(next *manifest) { next.setReplay(owed) })
+		}
+	})
+}
+
+func (c *Chain) replayBlocks(stored *manifest, owed replay) (err error) {
+	r := &c.replayer
+	if r.state == nil {
+		if r.state, err = c.loadCheckpoint(owed.base); err != nil {
+			return err
+		}
+	}
+	maxCost := r.unsavedCost + replayJobCost
+	firstHeight := r.state.Committed().Header.Height + 1
+	for height := firstHeight; height < owed.end && c.canReplay(stored, height) && r.unsavedCost < maxCost; height++ {
+		block, err := c.ReadBlock(height)
+		if err != nil {
+			return err
+		}
+		result, err := r.state.ReplayStored(block)
+		if err != nil {
+			return err
+		}
+		if err := c.config.OnBackfill(result); err != nil {
+			r.state.Rollback()
+			return err
+		}
+		r.state.Commit()
+		r.unsavedCost += replayBlockCost + len(result.Receipts)
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Finalize commits the block that certificate names, and its ancestors. The caller has verified the
+// certificate. Finalize does nothing if the tip's certificate is for the same or a later view.
+func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error {
+	vote := &certificate.Vote
+	if vote.Kind != protocol.VoteFinalize {
+		return fmt.Errorf("%w: vote kind %d is not a finalization", protocol.ErrInvalidCertificate, vote.Kind)
+	}
+	if tip := c.Tip(); tip != nil {
+		newest := &tip.Certificate.Vote
+		// A closing block can be finalized in several views.
+		if vote.HeaderHash == newest.HeaderHash || vote.Epoch < newest.Epoch || (vote.Epoch == newest.Epoch && vote.View <= newest.View) {
+			return nil
+		}
+	}
+	path, err := c.executePath(vote.HeaderHash, c.state.Replay)
+	if err != nil {
+		return err
+	}
+	for index, previousPosition := 0, c.finalPosition; index < len(path); index++ {
+		pending := path[index]
+		// Retention needs the blocks in order of height, and this one may precede a parent that was lost and fetched again.
+		if pending.position < previousPosition {
+			if pending.position, err = c.files.blocks.Append(c.speculative[index].Block); err != nil {
+				return err
+			}
+		}
+		previousPosition = pending.position
+		record := commitRecord{header: pending.header, blockPosition: pending.position}
+		if index == len(path)-1 {
+			record.certificate = certificate
+		}
+		if pending.commitPosition, err = c.files.blocks.Append(&record); err != nil {
+			return err
+		}
+		c.files.heightIndex.Put(pending.header.Height, location{position: pending.commitPosition}.encodeRow())
+	}
+	results, err := c.commitPath(path, certificate)
+	if err != nil {
+		return err
+	}
+	c.announceCommit(now, results)
+	return nil
+}
+
+func (c *Chain) announceCommit(now time.Time, results []*ledger.Result) {
+	tip := c.Tip()
+	for _, listener := range c.listeners {
+		listener(now, results, tip)
+	}
+	c.Maintain(now)
+}
+
+// executePath returns the unfinalized blocks up to hash, and ensures that the speculative stack
+// starts with them. It keeps their executed descendants.
+func (c *Chain) executePath(hash protocol.Hash, replayBlock blockReplayer) ([]*pendingBlock, error) {
+	path, err := c.findPath(hash)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(path) == 0:
+		return nil, fmt.Errorf("%w: block %s is already final", ErrConflict, hash)
+	case len(path) <= len(c.speculative) && c.speculative[len(path)-1].Version.Hash == hash:
+		return path, nil
+	}
+	return path, c.moveHead(hash, replayBlock)
+}
+
+// commitPath commits the oldest speculative blocks, updates everything derived from them and
+// publishes the new view. After an error nothing is committed.
+func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certificate) ([]*ledger.Result, error) {
+	results := slices.Clone(c.speculative[:len(path)])
+	version := results[len(results)-1].Version
+	next := &view{
+		version: version, tip: &protocol.CertifiedHeader{Header: version.Header, Certificate: *certificate},
+		outboxes: slices.Clone(c.view.Load().outboxes),
+	}
+	if version.Header.IsClosing() {
+		if err := c.storeEpoch(next.buildEpochRecord(), &c.documents); err != nil {
+			return nil, err
+		}
+	}
+	for index, result := range results {
+		c.state.Commit()
+		if position := path[index].position; position != backfilledPosition {
+			c.finalPosition = position
+		}
+		c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, result.Version.Hash)
+		for destination, entries := range result.Outbox {
+			next.outboxes[destination].appendEntries(entries, result.OutboxLeaves[destination])
+		}
+	}
+	for destination := range next.outboxes {
+		next.outboxes[destination].dropAcknowledged(version.Channels[destination].Acknowledged)
+		next.outboxes[destination].spillPages(c.files.outbox, c.config.Limits.ResidentOutboxPages)
+	}
+	c.speculative = slices.Delete(c.speculative, 0, len(path))
+	c.prunePending()
+	c.view.Store(next)
+	return results, nil
+}
+
+// buildEpochRecord requires that the tip is a closing block.
+func (v *view) buildEpochRecord() *epochRecord {
+	return &epochRecord{protocol.EpochChange{Closing: *v.tip, Next: *v.version.Committee}, *v.version.BuildChannelTable()}
+}
+
+// storeEpoch stores a verified record, and extends documents by the document that it names.
+func (c *Chain) storeEpoch(record *epochRecord, documents *protocol.Frontier) error {
+	err := c.appendEpochRecord(record)
+	if err == nil {
+		c.getAccumulator(kindDocumentNode).appendLeaf(documents, protocol.HashValue(&record.change.Next.Document))
+	}
+	return err
+}
+
+func (c *Chain) appendEpochRecord(record *epochRecord) error {
+	position, err := c.files.epochs.Append(record)
+	if err == nil {
+		c.files.epochIndex.Put(record.change.Closing.Header.Epoch, location{position: position}.encodeRow())
+	}
+	return err
+}

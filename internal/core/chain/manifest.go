@@ -1,0 +1,222 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const maxGaps = 1 << 16
+
+// manifest is the root of the stored data. It is immutable once published.
+type manifest struct {
+	genesisHeader protocol.Header
+	restart       restartPoint
+	ends          logEnds
+	firstHeight   uint64 // Retention has deleted the blocks below it.
+	gaps          []Gap  // In ascending order.
+	backfillEnd   uint64 // The backfill log holds only blocks below it.
+	replays       []replay
+	// replayBases are old checkpoints, in ascending order, that bound the work of RequestReplay.
+	replayBases []checkpoint
+
+	// The rest is not stored.
+	revision uint64
+	encoded  []byte // Only of a saved manifest.
+	// requiredRevision must be saved before a vote, because the block log is unreadable without it.
+	requiredRevision uint64
+	garbage          garbage
+}
+
+// checkpoint names a stored ledger snapshot. ID 0 is the genesis state, which is not stored.
+type checkpoint struct {
+	id     uint64
+	header protocol.Header
+	bytes  uint64
+}
+
+// restartPoint is the state from which Open replays the block log.
+type restartPoint struct {
+	checkpoint
+	certificate    *protocol.Certificate // Nil at height 0.
+	outboxes       []outbox
+	replayPosition store.Position
+	outboxFloor    store.Position // The lowest position of the outbox log that a restart needs.
+}
+
+// logEnds are positions up to which the derived logs were durable when the manifest was saved.
+type logEnds struct {
+	backfill, epochs, outbox store.Position
+}
+
+// garbage describes the files that become unreachable once a manifest is saved.
+type garbage struct {
+	nextCheckpointID           uint64   // Checkpoints from this ID on are newer than the manifest.
+	liveCheckpointIDs          []uint64 // In use, or being written.
+	outboxFloor                store.Position
+	blocksFloor, backfillFloor store.Position
+}
+
+func (p *checkpoint) Code(c *codec.Codec) {
+	c.Varint(&p.id)
+	p.header.Code(c)
+	c.Varint(&p.bytes)
+}
+
+func (m *manifest) Code(c *codec.Codec) {
+	// Version 1 holds one replay, whose end is zero if there is none. Version 2 appends the others, and replayBases.
+	var first replay
+	others := m.replays[min(1, len(m.replays)):]
+	if len(m.replays) > 0 {
+		first = m.replays[0]
+	}
+	isExtended := c.ExtensibleTag(tagManifest, len(others)+len(m.replayBases) > 0)
+	m.genesisHeader.Code(c)
+	m.restart.Code(c)
+	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
+	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox).Code)
+	first.base.Code(c)
+	for _, field := range [...]*uint64{
+		&m.restart.replayPosition, &m.restart.outboxFloor, &m.ends.backfill, &m.ends.epochs, &m.ends.outbox,
+		&m.firstHeight, &m.backfillEnd, &first.end,
+	} {
+		c.Varint(field)
+	}
+	codec.List(c, &m.gaps, maxGaps, (*Gap).Code)
+	if isExtended {
+		codec.List(c, &others, maxGaps, func(owed *replay, c *codec.Codec) {
+			owed.base.Code(c)
+			c.Varint(&owed.end)
+		})
+		if codec.List(c, &m.replayBases, maxGaps, (*checkpoint).Code); len(others)+len(m.replayBases) == 0 {
+			c.Failf("a manifest of version 2 uses none of its fields")
+		}
+	}
+	if c.IsDecoding() && (first != replay{} || len(others) > 0) {
+		m.replays = append([]replay{first}, others...)
+	}
+}
+
+func (m *manifest) findStoredHeight(minHeight uint64) uint64 {
+	height := max(minHeight, m.firstHeight)
+	for _, gap := range m.gaps {
+		if gap.NextBlock <= height && height < gap.End {
+			height = gap.End
+		}
+	}
+	return height
+}
+
+func (m *manifest) hasBlock(height uint64) bool { return m.findStoredHeight(height) == height }
+
+// listCheckpointIDs returns the checkpoints that m refers to.
+func (m *manifest) listCheckpointIDs() []uint64 {
+	ids := []uint64{m.restart.id}
+	for _, owed := range m.replays {
+		ids = append(ids, owed.base.id)
+	}
+	for _, base := range m.replayBases {
+		ids = append(ids, base.id)
+	}
+	return ids
+}
+
+// updateManifest publishes a copy of the manifest with the effects of modify. Maintain saves it if
+// shouldSave is set; otherwise it is saved with a later revision.
+func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
+	next := *c.manifest.Load()
+	next.revision++
+	next.gaps, next.replays, next.replayBases = slices.Clone(next.gaps), slices.Clone(next.replays), slices.Clone(next.replayBases)
+	modify(&next)
+	next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
+	next.ends = logEnds{backfill: c.files.backfill.GetEnd(), epochs: c.files.epochs.GetEnd(), outbox: c.files.outbox.GetEnd()}
+
+	reservations := c.maintenance.reservations
+	next.garbage.nextCheckpointID = c.maintenance.nextID
+	next.garbage.liveCheckpointIDs = append(slices.Collect(maps.Keys(reservations)), next.listCheckpointIDs()...)
+	next.garbage.outboxFloor = slices.Min(append(slices.Collect(maps.Values(reservations)), next.restart.outboxFloor))
+	if shouldSave {
+		c.maintenance.dueRevision = next.revision
+	}
+	c.manifest.Store(&next)
+}
+
+// saveManifest makes the newest manifest and everything that it refers to durable, and then deletes
+// what it no longer refers to. It runs off the loop.
+func (c *Chain) saveManifest() error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	newest := c.manifest.Load()
+	if c.savedRevision.Load() >= newest.revision {
+		return nil
+	}
+	if err := c.files.syncAll(); err != nil {
+		return err
+	}
+	if c.config.BeforeCheckpoint != nil {
+		if err := c.config.BeforeCheckpoint(); err != nil {
+			return fmt.Errorf("prepare the checkpoint at height %d: %w", newest.restart.header.Height, err)
+		}
+	}
+	if saved := c.saved[currentManifest].Load(); saved.restart.id != newest.restart.id &&
+		!c.damage.isDamaged(kindCheckpoint+RecordID(saved.restart.id)) {
+		if err := c.writeManifest(fallbackManifest, saved); err != nil {
+			return err
+		}
+	}
+	if err := c.writeManifest(currentManifest, newest.newSavedManifest()); err != nil {
+		return err
+	}
+	c.savedRevision.Store(newest.revision)
+	unreachable, fallback := newest.garbage, c.saved[fallbackManifest].Load()
+	unreachable.liveCheckpointIDs = append(fallback.listCheckpointIDs(), unreachable.liveCheckpointIDs...)
+	if fallback.restart.id != 0 {
+		unreachable.outboxFloor = min(unreachable.outboxFloor, fallback.restart.outboxFloor)
+		unreachable.blocksFloor = min(unreachable.blocksFloor, fallback.restart.replayPosition)
+	}
+	if err := c.files.removeGarbage(unreachable); err != nil {
+		c.config.Logger.Warn("cannot delete obsolete chain files", "error", err)
+	}
+	return nil
+}
+
+// newSavedManifest returns the entry of Chain.saved for m. It does not keep the outboxes' pages in memory.
+func (m manifest) newSavedManifest() *manifest {
+	m.encoded = codec.Encode(&m)
+	m.restart.outboxes = nil
+	return &m
+}
+
+// writeManifest requires saveMutex.
+func (c *Chain) writeManifest(index uint64, saved *manifest) error {
+	err := c.files.manifests[index].Rewrite([][]byte{saved.encoded})
+	if err == nil {
+		c.saved[index].Store(saved)
+	}
+	return err
+}
+
+func (f *files) removeGarbage(unreachable garbage) error {
+	ids, err := f.listCheckpoints()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if id < unreachable.nextCheckpointID && !slices.Contains(unreachable.liveCheckpointIDs, id) {
+			if err := f.fileSystem.RemoveAll(f.getCheckpointPath(id)); err != nil {
+				return err
+			}
+		}
+	}
+	if err := f.outbox.RemoveBefore(unreachable.outboxFloor); err != nil {
+		return err
+	}
+	if err := f.backfill.RemoveBefore(unreachable.backfillFloor); err != nil {
+		return err
+	}
+	return f.blocks.RemoveBefore(unreachable.blocksFloor)
+}

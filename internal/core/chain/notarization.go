@@ -1,0 +1,89 @@
+package chain
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var tagNotarizationRecord = codec.Tag{Domain: "FN", Version: 1}
+
+// notarizationRecord is an entry of a validator's block log. One precedes each finalize vote, so the block logs of a quorum
+// name every final block even if all vote logs are lost.
+type notarizationRecord struct {
+	// certificate is nil in the marker that precedes each block. The marker distinguishes a block that has no
+	// notarization from one of format version 2, which stored none.
+	certificate *protocol.Certificate
+}
+
+func (r *notarizationRecord) Code(c *codec.Codec) {
+	c.Tag(tagNotarizationRecord)
+	codec.Optional(c, &r.certificate, (*protocol.Certificate).Code)
+}
+
+func isNotarizationRecord(record []byte) bool {
+	return bytes.HasPrefix(record, []byte("N"+tagNotarizationRecord.Domain))
+}
+
+// notarizationState summarizes the notarization records of the block log.
+type notarizationState struct {
+	highest  *protocol.Certificate // Nil if there is none.
+	position store.Position        // Of the record of highest.
+	// marker is the position of the newest record without a certificate, or nil.
+	marker *store.Position
+}
+
+// isAbove reports whether certificate, which may be nil, is of a later view than view in epoch.
+func isAbove(certificate *protocol.Certificate, epoch, view uint64) bool {
+	return certificate != nil && (certificate.Vote.Epoch > epoch || (certificate.Vote.Epoch == epoch && certificate.Vote.View > view))
+}
+
+func (s *notarizationState) isRaisedBy(certificate *protocol.Certificate) bool {
+	return s.highest == nil || isAbove(certificate, s.highest.Vote.Epoch, s.highest.Vote.View)
+}
+
+// StoreNotarization appends a verified notarization to the block log, unless one of the same or a later view is stored.
+// Its block may be missing. Sync makes it durable.
+func (c *Chain) StoreNotarization(notarization *protocol.Certificate) error {
+	if !c.notarizations.isRaisedBy(notarization) {
+		return nil
+	}
+	position, err := c.files.blocks.Append(&notarizationRecord{notarization})
+	if err == nil {
+		c.notarizations.highest, c.notarizations.position = notarization, position
+	}
+	return err
+}
+
+// GetNotarizationAbove returns the highest stored notarization if it is later than both the tip and view in epoch, or nil.
+func (c *Chain) GetNotarizationAbove(epoch, view uint64) *protocol.Certificate {
+	highest, tip := c.notarizations.highest, c.Tip()
+	if !isAbove(highest, epoch, view) || highest.Vote.Epoch < c.GetCommitted().Committee.Document.Epoch ||
+		(tip != nil && !isAbove(highest, tip.Header.Epoch, tip.Certificate.Vote.View)) {
+		return nil
+	}
+	return highest
+}
+
+func (c *Chain) recoverNotarization(position store.Position, encoded []byte) error {
+	var record notarizationRecord
+	if err := codec.Decode(encoded, &record); err != nil {
+		return fmt.Errorf("read the notarization record at position %d: %w", position, err)
+	}
+	state := &c.notarizations
+	if record.certificate == nil {
+		state.marker = &position
+		return nil
+	}
+	if !state.isRaisedBy(record.certificate) {
+		return nil
+	}
+	// A scan that continues after damage can mistake the content of a block for records.
+	if !c.stranded.isLogDamaged || record.certificate.Verify(c.network, &c.state.Committed().Committee.Document) == nil {
+		state.highest, state.position = record.certificate, position
+	}
+	return nil
+}

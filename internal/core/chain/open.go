@@ -1,0 +1,162 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Open loads the newest checkpoint and replays the stored blocks after it. If that checkpoint or its manifest is
+// damaged, it starts from the previous one, or else from the genesis. It discards nothing.
+func Open(config Config) (*Chain, error) {
+	if err := store.MakeDirectory(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	lock, err := config.FS.Lock(config.FS.PathJoin(config.Directory, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which another process may be using: %w", config.Directory, err)
+	}
+	c, err := load(config)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
+	}
+	c.lock = lock
+	c.state.PrepareMigration()
+	return c, nil
+}
+
+// OpenReadOnly is Open for tools. It takes no lock and never writes, so it
+// can read the directory of a running node. The result supports only reads and Close.
+func OpenReadOnly(config Config) (*Chain, error) {
+	c, err := load(config)
+	if err != nil {
+		return nil, fmt.Errorf("read the chain in %s: %w", config.Directory, err)
+	}
+	return c, nil
+}
+
+// load builds a Chain from the files. It writes nothing.
+func load(config Config) (*Chain, error) {
+	config = config.applyDefaults()
+	c := &Chain{
+		config: config, network: config.Genesis.ComputeNetworkID(), files: newFiles(config.FS, config.Directory),
+		pending: map[protocol.Hash]*pendingBlock{}, replayer: replayer{nextHeights: map[uint64]uint64{}},
+		maintenance: maintenance{reservations: map[uint64]store.Position{}, reclaimedHeights: map[uint64]uint64{}},
+	}
+	c.damage.state.Store(new(damageState))
+	if err := c.recoverChain(); err != nil {
+		return nil, errors.Join(err, c.files.close())
+	}
+	return c, nil
+}
+
+func (c *Chain) recoverChain() error {
+	stored, state, err := c.loadRestartPoint()
+	if err != nil {
+		return err
+	}
+	c.manifest.Store(stored)
+	c.installState(state, &stored.restart)
+
+	ids, err := c.files.listCheckpoints()
+	if err != nil {
+		return err
+	}
+	for index := range c.saved { // The ID of a deleted checkpoint stays registered as damaged.
+		ids = append(ids, c.saved[index].Load().listCheckpointIDs()...)
+	}
+	c.maintenance.nextID = slices.Max(ids) + 1
+	segmentBytes := c.config.Limits.SegmentBytes
+	if err := c.files.openDerivedLogs(segmentBytes, stored.ends); err != nil {
+		return err
+	}
+	if c.files.blocks, err = store.ListSegments(c.config.FS, c.files.getPath("blocks"), segmentBytes); err != nil {
+		return err
+	}
+	return c.replayLogs(stored.restart.replayPosition)
+}
+
+// loadRestartPoint returns the newest manifest whose checkpoint is intact, and its state. It sets c.saved to the
+// manifests on disk, so that a damaged checkpoint counts as repaired only once none of them names it.
+func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, err error) {
+	var candidates [manifestCount + 1]*manifest // Nil if unreadable.
+	for index := range uint64(manifestCount) {
+		if candidates[index], err = c.readManifest(index); err != nil {
+			return nil, nil, err
+		}
+	}
+	if candidates[currentManifest] == nil && candidates[fallbackManifest] != nil && candidates[fallbackManifest].restart.id != 0 {
+		_ = c.checkRead(kindManifest+currentManifest, fmt.Errorf("%w: only the fallback manifest exists", store.ErrNotFound))
+	}
+	empty := &manifest{firstHeight: 1}
+	candidates[manifestCount] = empty
+	for index := 0; state == nil; index++ {
+		if stored = candidates[index]; stored == nil {
+			continue
+		}
+		if state, err = c.loadCheckpoint(stored.restart.checkpoint); errors.Is(err, store.ErrDamaged) {
+			_ = c.checkRead(kindCheckpoint+RecordID(stored.restart.id), err)
+		} else if err != nil {
+			return nil, nil, err
+		}
+	}
+	if version := state.Committed(); stored.restart.id == 0 {
+		stored.genesisHeader, stored.restart.header = version.Header, version.Header
+		stored.restart.outboxes = make([]outbox, len(version.Channels))
+		c.getAccumulator(kindDocumentNode).putFrontier(version.Documents)
+	}
+	empty.genesisHeader = stored.genesisHeader
+	c.saved[currentManifest].Store(cmp.Or(candidates[currentManifest], stored).newSavedManifest())
+	c.saved[fallbackManifest].Store(cmp.Or(candidates[fallbackManifest], empty).newSavedManifest())
+	return stored, state, nil
+}
+
+// readManifest returns nil if the manifest does not exist or is damaged.
+func (c *Chain) readManifest(index uint64) (*manifest, error) {
+	log, records, err := store.OpenLog(c.config.FS, c.files.getPath(manifestNames[index]))
+	c.files.manifests[index] = log
+	if errors.Is(c.checkRead(kindManifest+RecordID(index), err), store.ErrDamaged) {
+		return nil, nil
+	} else if len(records) == 0 {
+		return nil, err
+	}
+	stored := new(manifest)
+	if err := codec.Decode(records[0], stored); err != nil {
+		return nil, fmt.Errorf("read the manifest: %w", err)
+	}
+	return stored, c.checkOrigin(&stored.genesisHeader)
+}
+
+func (c *Chain) checkOrigin(header *protocol.Header) error {
+	if header.Network != c.network || header.Shard != c.config.Shard {
+		return fmt.Errorf("%w: the data is for shard %d of network %s, expected shard %d of network %s",
+			protocol.ErrWrongNetwork, header.Shard, header.Network, c.config.Shard, c.network)
+	}
+	return nil
+}
+
+// installState makes state, which is at point, the committed state.
+func (c *Chain) installState(state *ledger.State, point *restartPoint) {
+	version := state.Committed()
+	if c.config.ShouldOmitReceipts {
+		state.OmitReceipts()
+	}
+	c.state = state
+	c.speculative = nil
+	c.history = version.History.Clone()
+	c.documents = version.Documents.Clone()
+	c.getAccumulator(kindHistoryNode).putFrontier(c.history)
+	c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, version.Hash)
+	c.prunePending()
+	next := &view{version: version, outboxes: point.outboxes}
+	if point.certificate != nil {
+		next.tip = &protocol.CertifiedHeader{Header: version.Header, Certificate: *point.certificate}
+	}
+	c.view.Store(next)
+}

@@ -1,0 +1,166 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// backfilledPosition is the position of a pending block that only the backfill log holds. It occurs only during Open.
+const backfilledPosition store.Position = math.MaxUint64
+
+// replayLogs repeats the finalizations of the block log from position on. It takes the blocks that a snapshot skipped,
+// and repaired ones, from the backfill log.
+func (c *Chain) replayLogs(position store.Position) error {
+	err := c.files.blocks.Recover(position, store.Visitor{
+		VisitRecord: c.recoverRecord,
+		VisitDamage: func(store.Range) error {
+			c.stranded.isLogDamaged = true
+			return nil
+		},
+	})
+	if err == nil {
+		err = c.replayBackfill(math.MaxUint64)
+	}
+	// A backfilled run that continued past its snapshot has no certificate, but the manifest of that snapshot has.
+	if point := &c.saved[currentManifest].Load().restart; err == nil && point.certificate != nil {
+		_, err = c.replayFinalization(&protocol.CertifiedHeader{Header: point.header, Certificate: *point.certificate})
+	}
+	if err == nil {
+		err = c.moveBackfilledBlocks()
+	}
+	if c.findStrandedCommit(time.Time{}); c.stranded.lostHeight.Load() != 0 {
+		c.config.Logger.Error("stored data is damaged; fetching the block from peers", "height", c.stranded.lostHeight.Load())
+	}
+	return errors.Join(err, c.files.heightIndex.Close()) // The next read follows the path again.
+}
+
+// recoverRecord repeats the effect of one record of the block log.
+func (c *Chain) recoverRecord(position store.Position, record []byte) error {
+	if isCommitRecord(record) {
+		return c.recoverCommit(position, record)
+	}
+	if isNotarizationRecord(record) {
+		return c.recoverNotarization(position, record)
+	}
+	block := new(protocol.Block)
+	if err := codec.Decode(record, block); err != nil {
+		return fmt.Errorf("read the block at position %d: %w", position, err)
+	}
+	if block.Header.Height > c.state.Committed().Header.Height && (len(c.stranded.commits) == 0 || len(c.pending) < maxStrandedBlocks) {
+		c.addPending(protocol.HashValue(&block.Header), block, position)
+	}
+	return c.checkOrigin(&block.Header)
+}
+
+func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
+	var record commitRecord
+	if err := codec.Decode(encoded, &record); err != nil {
+		return fmt.Errorf("read the commit record at position %d: %w", position, err)
+	}
+	hash := protocol.HashValue(&record.header)
+	pending := c.pending[hash]
+	if pending == nil && !c.stranded.isLogDamaged {
+		return nil // The checkpoint covers the block.
+	}
+	if pending != nil {
+		pending.commitPosition = position
+		c.files.heightIndex.Put(record.header.Height, location{position: position}.encodeRow())
+	}
+	if record.certificate == nil {
+		return nil
+	}
+	certified := &protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+	isFinal, err := c.replayFinalization(certified)
+	if err == nil && !isFinal && len(c.stranded.commits) == 0 {
+		if err = c.replayBackfill(record.header.Height); err == nil {
+			isFinal, err = c.replayFinalization(certified)
+		}
+	}
+	if !isFinal && len(c.stranded.commits) < maxStrandedBlocks {
+		c.stranded.commits = append(c.stranded.commits, certified)
+	}
+	return err
+}
+
+// replayFinalization commits the blocks up to certified, unless one of them or its commit record is missing.
+func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal bool, err error) {
+	committed, hash := c.state.Committed(), protocol.HashValue(&certified.Header)
+	if certified.Header.Height <= committed.Header.Height {
+		return true, nil
+	}
+	path, err := c.findPath(hash)
+	if err != nil || certified.Header.Epoch != committed.Committee.Document.Epoch ||
+		slices.ContainsFunc(path, func(block *pendingBlock) bool { return block.commitPosition == 0 }) {
+		return false, nil
+	}
+	if path, err = c.executePath(hash, c.state.ReplayStored); err != nil {
+		return false, err
+	}
+	results, err := c.commitPath(path, &certified.Certificate)
+	if c.config.OnReplay != nil {
+		for _, result := range results {
+			c.config.OnReplay(result)
+		}
+	}
+	return err == nil, err
+}
+
+// replayBackfill replays the blocks up to lastHeight that the height index locates in the backfill log. It stops at the
+// first height that it cannot read. Blocks after the last certificate stay pending, with backfilledPosition.
+func (c *Chain) replayBackfill(lastHeight uint64) error {
+	for height := c.state.Committed().Header.Height + 1; height <= lastHeight; height++ {
+		row, err := c.files.heightIndex.Get(height)
+		found, record, block := decodeLocation(row), new(commitRecord), new(protocol.Block)
+		if err == nil && !found.isBackfilled {
+			continue
+		}
+		if err == nil {
+			err = decodeRecord(c.files.backfill, found.position, record, func() bool { return record.header.Height == height })
+		}
+		hash := protocol.HashValue(&record.header)
+		if err == nil {
+			isExpected := func() bool { return protocol.HashValue(&block.Header) == hash }
+			err = decodeRecord(c.files.backfill, record.blockPosition, block, isExpected)
+		}
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if c.pending[hash] == nil {
+			c.pending[hash] = &pendingBlock{hash: hash, header: block.Header, position: backfilledPosition, block: block}
+		}
+		c.pending[hash].commitPosition = found.position
+		c.extendBackfill(height+1, false)
+		if record.certificate != nil {
+			isFinal, err := c.replayFinalization(&protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate})
+			if !isFinal {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// moveBackfilledBlocks appends the blocks that replayBackfill has left pending to the block log, like all unfinalized ones.
+func (c *Chain) moveBackfilledBlocks() (err error) {
+	blocks := slices.DeleteFunc(slices.Collect(maps.Values(c.pending)), func(pending *pendingBlock) bool {
+		return pending.position != backfilledPosition
+	})
+	slices.SortFunc(blocks, func(first, second *pendingBlock) int { return cmp.Compare(first.header.Height, second.header.Height) })
+	for _, pending := range blocks {
+		if pending.position, err = c.files.blocks.Append(pending.block); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package chain
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Retention deletes only blocks and their headers. Epoch records, the accumulators and the
+// unacknowledged outboxes, which channels and wallets need however old they are, have their own files.
+
+// retentionBoundary is the oldest block to keep. The zero value keeps everything.
+type retentionBoundary struct {
+	height   uint64
+	position store.Position // Of the block in the block log, or zero if it is in the backfill log.
+}
+
+func (c *Chain) isExpired(header, newest *protocol.Header) bool {
+	return c.config.Retention > 0 && header.Time.Add(c.config.Retention) < newest.Time
+}
+
+// findRetentionBoundary returns the newest stored block that has expired at newest. That block stays,
+// as the proof to a joining node that it needs no older one. It runs off the loop.
+func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retentionBoundary, err error) {
+	stored := c.manifest.Load()
+	if c.config.Retention == 0 {
+		return boundary, nil
+	}
+	sort.Search(int(newest.Height-min(stored.firstHeight, newest.Height)), func(offset int) bool {
+		height := stored.findStoredHeight(stored.firstHeight + uint64(offset))
+		if err != nil || height >= newest.Height {
+			return true
+		}
+		record, log, readErr := c.readCommitRecord(height)
+		if !errors.Is(readErr, ErrUnavailable) { // A damaged block only moves the boundary down.
+			err = readErr
+		}
+		if readErr != nil || !c.isExpired(&record.header, newest) {
+			return true
+		}
+		boundary = retentionBoundary{height: height}
+		if log == c.files.blocks {
+			boundary.position = record.blockPosition
+		}
+		return false
+	})
+	return boundary, err
+}
+
+// applyRetention makes the blocks below boundary unreachable in next.
+func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
+	// Blocks that are owed to Config.OnBackfill stay until all of them have expired.
+	if boundary.height <= next.firstHeight || slices.ContainsFunc(next.replays, func(owed replay) bool {
+		return owed.base.header.Height < boundary.height && boundary.height < owed.end
+	}) {
+		return
+	}
+	next.firstHeight = boundary.height
+	next.replays = slices.DeleteFunc(next.replays, func(owed replay) bool { return owed.end <= boundary.height })
+	next.replayBases = slices.DeleteFunc(next.replayBases, func(base checkpoint) bool { return base.header.Height+1 < boundary.height })
+	for index := range next.gaps {
+		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
+	}
+	next.garbage.blocksFloor = min(boundary.position, next.restart.replayPosition)
+	if boundary.height >= next.backfillEnd {
+		next.garbage.backfillFloor = c.files.backfill.GetEnd()
+	}
+}

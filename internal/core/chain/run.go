@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Limits of one Run. A single block may exceed MaxRunBytes.
+const (
+	MaxRunBlocks = 1024
+	MaxRunBytes  = peer.MaxPayloadBytes / 2
+)
+
+// Run is a sequence of consecutive finalized blocks of one epoch that proves itself. The blocks stay
+// encoded, so that a receiver decodes none before it has checked the certificate.
+type Run struct {
+	// Last proves the last block: by its own certificate, unless the next one is too far ahead.
+	Last   protocol.HeaderProof
+	Blocks [][]byte
+}
+
+// NewRun returns the blocks of one finalization as a Run, or nil if there are none or too many.
+func NewRun(results []*ledger.Result, tip *protocol.CertifiedHeader) *Run {
+	if len(results) == 0 || len(results) > MaxRunBlocks {
+		return nil
+	}
+	run, totalBytes := &Run{Last: protocol.HeaderProof{Certified: *tip}}, 0
+	for _, result := range results {
+		capacity := 1024
+		for _, transaction := range result.Block.Body.Transactions {
+			capacity += len(transaction.Bytes())
+		}
+		block := codec.Append(make([]byte, 0, capacity), result.Block)
+		totalBytes += len(block)
+		if totalBytes > MaxRunBytes {
+			return nil
+		}
+		run.Blocks = append(run.Blocks, block)
+	}
+	return run
+}
+
+// Code implements codec.Value.
+func (r *Run) Code(c *codec.Codec) {
+	r.Last.Code(c)
+	codec.List(c, &r.Blocks, MaxRunBlocks, func(block *[]byte, c *codec.Codec) { c.Bytes(block, peer.MaxPayloadBytes) })
+}
+
+// Verify checks r against the trusted document of its epoch, and returns its blocks, of which there
+// is at least one. It checks no transaction signature.
+func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocument) ([]*protocol.Block, error) {
+	if err := r.Last.Certified.Verify(network, document); err != nil {
+		return nil, err
+	}
+	last, err := r.Last.VerifyInclusion()
+	if err != nil {
+		return nil, err
+	}
+	if len(r.Blocks) == 0 {
+		return nil, fmt.Errorf("%w: the run has no block", protocol.ErrInvalidProof)
+	}
+	blocks := make([]*protocol.Block, len(r.Blocks))
+	expectedHash := protocol.HashValue(last)
+	for index := len(blocks) - 1; index >= 0; index-- {
+		block := new(protocol.Block)
+		if err := codec.Decode(r.Blocks[index], block); err != nil {
+			return nil, err
+		}
+		if protocol.HashValue(&block.Header) != expectedHash || block.Header.Epoch != document.Epoch {
+			return nil, fmt.Errorf("%w: block %d of the run is not the finalized block %s of epoch %d",
+				protocol.ErrInvalidProof, index, expectedHash, document.Epoch)
+		}
+		if err := checkBodyHash(block); err != nil {
+			return nil, err
+		}
+		blocks[index], expectedHash = block, block.Header.ParentHash
+	}
+	return blocks, nil
+}
+
+// ReadRun returns the blocks from firstHeight on, up to the first certificate after targetBytes, the
+// end of their epoch or the tip. It is safe off the loop.
+func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
+	run, totalBytes, certifiedCount := new(Run), 0, 0
+	for height := firstHeight; len(run.Blocks) < MaxRunBlocks; height++ {
+		record, block, err := c.readEncodedBlock(height)
+		if errors.Is(err, ErrUnavailable) && height > firstHeight {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		totalBytes += len(block)
+		if totalBytes > MaxRunBytes && height > firstHeight {
+			break
+		}
+		run.Blocks = append(run.Blocks, block)
+		if record.certificate != nil {
+			run.Last.Certified = protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+			certifiedCount = len(run.Blocks)
+			if totalBytes >= targetBytes || record.header.IsClosing() {
+				break
+			}
+		}
+	}
+	if certifiedCount > 0 {
+		run.Blocks = run.Blocks[:certifiedCount]
+		return run, nil
+	}
+	var err error
+	run.Last, err = c.proveInEpoch(firstHeight + uint64(len(run.Blocks)) - 1)
+	return run, err
+}
+
+// proveInEpoch proves the header at height under the newest certificate of its own epoch.
+func (c *Chain) proveInEpoch(height uint64) (protocol.HeaderProof, error) {
+	header, err := c.ReadHeader(height)
+	if err != nil {
+		return protocol.HeaderProof{}, err
+	}
+	under := c.Tip()
+	if under.Header.Epoch > header.Epoch {
+		change, err := c.ReadEpochChange(header.Epoch)
+		if err != nil {
+			return protocol.HeaderProof{}, err
+		}
+		under = &change.Closing
+	}
+	return c.ProveHeader(height, under)
+}
+
+// EstimateBytesFrom returns the approximate size of the blocks from height to the tip, or zero if the
+// block at height is not in the block log. It is safe off the loop.
+func (c *Chain) EstimateBytesFrom(height uint64) uint64 {
+	row, err := c.files.heightIndex.Get(height)
+	found := decodeLocation(row)
+	if err != nil || c.checkBlockStored(height) != nil || found.isBackfilled {
+		return 0
+	}
+	return c.files.blocks.GetEnd() - found.position
+}

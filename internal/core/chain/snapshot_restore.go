@@ -1,0 +1,273 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Restore verifies a snapshot from untrusted sources part by part, stores it as a checkpoint, and
+// installs it. Until the certificate is verified it holds only the header and one answer.
+type Restore struct {
+	chain  *Chain
+	id     uint64
+	next   PartID
+	layout snapshotLayout
+
+	tip           protocol.CertifiedHeader
+	isTipVerified bool                // Until then, tip and layout are only the source's claims.
+	committee     *protocol.Committee // The newest verified one.
+	documents     protocol.Frontier
+	restorer      *ledger.Restorer
+	writer        checkpointWriter
+	outboxes      []outbox
+	verified      protocol.Frontier // Of the entries of the outbox that is being received.
+	state         *ledger.State     // Set after the last part.
+}
+
+// BeginRestore starts the download of a snapshot above the committed height.
+func (c *Chain) BeginRestore() *Restore {
+	committed := c.state.Committed()
+	return &Restore{
+		chain: c, id: c.reserveID(),
+		next:      PartID{Kind: PartHeader, Height: committed.Header.Height + 1, Index: committed.Committee.Document.Epoch},
+		committee: committed.Committee, documents: c.documents.Clone(), outboxes: make([]outbox, len(committed.Channels)),
+	}
+}
+
+// GetNextRequest returns the request whose answer AddParts expects.
+func (r *Restore) GetNextRequest() PartRequest {
+	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotAnswerBytes}
+}
+
+// AddParts verifies and stores an encoded PartList off the loop, and then calls done. No other method may be
+// called in between. The Restore has ended if done receives isFinished. An error without it means that the answer to
+// an interchangeable request was invalid, and that another source may answer the next request.
+func (r *Restore) AddParts(answer []byte, done func(now time.Time, isFinished bool, err error)) {
+	var answerErr error
+	r.chain.startJob(func() error {
+		wasInterchangeable := r.next.IsInterchangeable()
+		err := r.addAnswer(answer)
+		if wasInterchangeable && r.next.IsInterchangeable() && errors.Is(err, ledger.ErrInvalidSnapshot) {
+			answerErr, err = err, nil
+		}
+		if r.writer.segments != nil {
+			err = errors.Join(err, r.writer.segments.Close()) // The next write reopens it.
+		}
+		return err
+	}, func(now time.Time, err error) {
+		isFinished := err != nil || r.state != nil
+		if err != nil {
+			r.Abort()
+		} else if r.state != nil {
+			r.installSnapshot(now)
+		}
+		if err = errors.Join(answerErr, err); err != nil {
+			err = fmt.Errorf("snapshot at height %d: %w", r.tip.Header.Height, err)
+		}
+		done(now, isFinished, err)
+	})
+}
+
+// Abort ends an unfinished Restore, and schedules the deletion of its files.
+func (r *Restore) Abort() {
+	r.chain.releaseID(r.id)
+	if r.restorer != nil {
+		r.chain.updateManifest(true, func(*manifest) {})
+	}
+}
+
+func (r *Restore) addAnswer(answer []byte) error {
+	var parts PartList
+	if err := codec.Decode(answer, &parts); err != nil {
+		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
+	}
+	request, byteCount, hasNextPart := r.GetNextRequest(), uint64(0), true
+	for index, part := range parts {
+		// The last part is refused before it is added, so that another source can still send it.
+		_, hasLaterPart := r.layout.findNextPart(r.next)
+		if !hasNextPart || (r.next.IsInterchangeable() && !hasLaterPart && index+1 < len(parts)) {
+			return fmt.Errorf("%w: the answer continues after the last part", ledger.ErrInvalidSnapshot)
+		}
+		if err := r.addPart(part); err != nil {
+			return err
+		}
+		byteCount += uint64(len(part))
+		r.next, hasNextPart = r.layout.findNextPart(r.next)
+	}
+	if request.Kind <= PartEpoch {
+		if err := r.chain.files.epochs.Sync(); err != nil {
+			return err
+		}
+	}
+	if !hasNextPart {
+		return r.finishState()
+	}
+	if byteCount < request.MinBytes {
+		return fmt.Errorf("%w: an answer of %d bytes, expected at least %d", ledger.ErrInvalidSnapshot, byteCount, request.MinBytes)
+	}
+	return nil
+}
+
+func (r *Restore) addPart(part []byte) error {
+	switch r.next.Kind {
+	case PartHeader:
+		return r.addHeader(part)
+	case PartEpoch:
+		return r.addEpoch(part)
+	case PartManifest:
+		return r.addManifest(part)
+	case PartChunk:
+		return r.addChunk(part)
+	default:
+		return r.addOutboxEntries(part)
+	}
+}
+
+func (r *Restore) addHeader(part []byte) error {
+	if err := codec.Decode(part, &r.tip); err != nil {
+		return err
+	}
+	header := &r.tip.Header
+	if header.Height < r.next.Height || header.Epoch < r.committee.Document.Epoch {
+		return fmt.Errorf("%w: it is not above the committed height %d", ledger.ErrInvalidSnapshot, r.next.Height-1)
+	}
+	r.layout.height, r.layout.finalEpoch = header.Height, header.Epoch
+	if header.IsClosing() {
+		r.layout.finalEpoch++
+	}
+	return r.verifyTip()
+}
+
+// verifyTip verifies the header if the newest verified committee is that of its epoch.
+func (r *Restore) verifyTip() error {
+	document := &r.committee.Document
+	if document.Epoch != r.tip.Header.Epoch {
+		return nil
+	}
+	err := r.tip.Verify(r.chain.network, document)
+	r.isTipVerified = err == nil
+	return err
+}
+
+func (r *Restore) addEpoch(part []byte) error {
+	record := new(epochRecord)
+	if err := codec.Decode(part, record); err != nil {
+		return err
+	}
+	if err := record.verifyRecord(r.chain.network, &r.committee.Document); err != nil {
+		return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
+	}
+	r.committee = new(record.change.Next)
+	if r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
+		// The chain has advanced meanwhile and stores this epoch itself.
+		r.documents.AppendLeaf(protocol.HashValue(&r.committee.Document))
+	} else if err := r.chain.storeEpoch(record, &r.documents); err != nil {
+		return err
+	}
+	return r.verifyTip()
+}
+
+func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protocol.StakeDocument) error {
+	if err := r.change.Verify(network, document); err != nil {
+		return err
+	}
+	return r.verifyChannels()
+}
+
+func (r *epochRecord) verifyChannels() error {
+	if r.channels.ComputeTree() != r.change.Closing.Header.Channels {
+		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
+	}
+	return nil
+}
+
+func (r *Restore) addManifest(part []byte) (err error) {
+	if !r.isTipVerified {
+		return fmt.Errorf("%w: no verified committee has the header's epoch %d", ledger.ErrInvalidSnapshot, r.tip.Header.Epoch)
+	}
+	if r.documents.ComputeTree() != r.tip.Header.Documents {
+		return fmt.Errorf("%w: its header commits to other stake documents", ledger.ErrInvalidSnapshot)
+	}
+	if r.restorer, err = ledger.NewRestorer(r.chain.config.Genesis, &r.tip.Header, part); err != nil {
+		return err
+	}
+	if r.writer, err = r.chain.createCheckpoint(r.id); err != nil {
+		return err
+	}
+	r.layout.chunkCount, r.layout.channels = uint64(r.restorer.CountChunks()), r.restorer.Version().Channels
+	return r.writer.writeRecord(part)
+}
+
+func (r *Restore) addChunk(part []byte) error {
+	if err := r.restorer.AddChunk(int(r.next.Index), part); err != nil {
+		return err
+	}
+	return r.writer.writeRecord(part)
+}
+
+func (r *Restore) addOutboxEntries(encoded []byte) error {
+	var part outboxPart
+	if err := codec.Decode(encoded, &part); err != nil {
+		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
+	}
+	box := &r.outboxes[r.next.Destination]
+	tree := r.layout.channels[r.next.Destination].Outbox
+	isFirstPart, verified := box.getSize() == 0, r.verified.Clone()
+	if isFirstPart {
+		verified = part.base.Clone()
+	}
+	expected := min(tree.Size-r.next.Index, outboxEntriesPerPart)
+	if verified.Size != r.next.Index || uint64(len(part.entries)) != expected {
+		return fmt.Errorf("%w: %d outbox entries from index %d, expected %d from %d",
+			ledger.ErrInvalidSnapshot, len(part.entries), verified.Size, expected, r.next.Index)
+	}
+	leaves := protocol.HashEach(part.entries)
+	verified = verified.Extend(leaves...)
+	if err := verified.VerifyPrefix(tree, part.remainder); err != nil {
+		return fmt.Errorf("%w: outbox for shard %d: %w", ledger.ErrInvalidSnapshot, r.next.Destination, err)
+	}
+	if r.verified = verified; isFirstPart {
+		box.base = part.base
+	}
+	box.appendEntries(part.entries, leaves)
+	box.spillPages(r.chain.files.outbox, r.chain.config.Limits.ResidentOutboxPages)
+	return r.chain.files.outbox.Sync()
+}
+
+func (r *Restore) finishState() (err error) {
+	if err := r.writer.segments.Sync(); err != nil {
+		return err
+	}
+	r.state, err = r.restorer.Finish()
+	return err
+}
+
+// installSnapshot replaces the chain's state, unless the chain has reached the snapshot by itself.
+func (r *Restore) installSnapshot(now time.Time) {
+	c, header := r.chain, &r.tip.Header
+	firstSkipped := c.state.Committed().Header.Height + 1
+	if header.Height < firstSkipped {
+		r.Abort()
+		return
+	}
+	point := restartPoint{
+		checkpoint: checkpoint{id: r.id, header: *header, bytes: r.writer.segments.GetEnd()}, certificate: &r.tip.Certificate,
+		outboxes: r.outboxes, replayPosition: c.findReplayPosition(), outboxFloor: findOutboxFloor(r.outboxes, c.files.outbox.GetEnd()),
+	}
+	c.releaseID(r.id)
+	c.updateManifest(true, func(next *manifest) {
+		if c.config.OnBackfill != nil {
+			next.setReplay(replay{base: next.restart.checkpoint, end: header.Height + 1})
+		}
+		next.restart, next.requiredRevision, next.backfillEnd = point, next.revision, header.Height+1
+		next.gaps = append(next.gaps, Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})
+	})
+	c.installState(r.state, &point)
+	c.config.Logger.Info("installed a snapshot", "height", header.Height, "epoch", header.Epoch, "first_skipped_height", firstSkipped)
+	c.announceCommit(now, nil)
+}

@@ -1,0 +1,181 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// A download joins a snapshot younger than snapshotReuseAge instead of taking a new one.
+	snapshotReuseAge    = time.Second
+	snapshotIdleTimeout = 15 * time.Second
+	// maxSnapshotAge bounds the time for which a download keeps acknowledged outbox pages on disk.
+	maxSnapshotAge = time.Hour
+
+	// Typical sizes in a snapshot.
+	accountBytes     = 112
+	outboxEntryBytes = 96
+)
+
+// servedSnapshot is a copy of the committed state that other nodes are downloading.
+type servedSnapshot struct {
+	*view
+	id                uint64
+	state             *ledger.Snapshot
+	createdAt, usedAt time.Time
+	jobCount          int // The jobs that are reading state.
+	// requests holds the newest request of each peer that uses the snapshot. A peer uses at most one.
+	requests map[peer.ID]PartRequest
+}
+
+// EstimateSnapshotBytes returns the approximate size of a snapshot of the committed state. It omits the recent
+// payment keys, which are a small fraction of the blocks that added them. It is safe off the loop.
+func (c *Chain) EstimateSnapshotBytes() uint64 {
+	committed := c.GetCommitted()
+	byteCount := committed.Header.Accounts.Size * accountBytes
+	for index := range committed.Channels {
+		byteCount += committed.Channels[index].CountBacklog() * outboxEntryBytes
+	}
+	return byteCount
+}
+
+// ServeParts encodes the requested parts off the loop and passes them to done. A request for PartHeader takes
+// a snapshot of the committed state, so the receiver has few blocks to replay afterwards, and gives up the
+// requester's earlier snapshot. An interchangeable part needs no earlier request if its height is served or committed.
+func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest, done func(now time.Time, parts PartList, err error)) {
+	var joined *servedSnapshot
+	if request.IsInterchangeable() {
+		if joined = c.findSnapshot(request.Height); joined == nil && request.Height == c.GetCommitted().Header.Height {
+			joined = c.selectSnapshot(now, request.Height)
+		}
+	}
+	snapshot := joined
+	for _, served := range c.served {
+		// The response to a repeated request may be on its way, so the requester must keep that snapshot.
+		if previous, isUsed := served.requests[requester]; joined == nil && isUsed && (request.Kind != PartHeader || request == previous) {
+			snapshot = served
+		} else {
+			delete(served.requests, requester)
+		}
+	}
+	if snapshot == nil && request.Kind == PartHeader {
+		snapshot = c.selectSnapshot(now, request.Height)
+	}
+	if snapshot == nil || (request.Kind != PartHeader && request.Height != snapshot.tip.Header.Height) {
+		done(now, nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, request.Height))
+		return
+	}
+	snapshot.requests[requester], snapshot.usedAt = request, now
+	request.Height = snapshot.tip.Header.Height
+	snapshot.jobCount++
+	c.expireSnapshots(now)
+	var parts PartList
+	c.startJob(func() (err error) {
+		parts, err = c.encodeParts(snapshot, request)
+		return err
+	}, func(now time.Time, err error) {
+		snapshot.jobCount--
+		done(now, parts, err)
+	})
+}
+
+// MayTakeSnapshot reports whether serving request may take a new snapshot.
+func (c *Chain) MayTakeSnapshot(request PartRequest) bool {
+	return request.Kind == PartHeader || (request.Height == c.GetCommitted().Header.Height && c.findSnapshot(request.Height) == nil)
+}
+
+// findSnapshot returns the served snapshot at height, or nil.
+func (c *Chain) findSnapshot(height uint64) *servedSnapshot {
+	if index := slices.IndexFunc(c.served, func(served *servedSnapshot) bool { return served.tip.Header.Height == height }); index >= 0 {
+		return c.served[index]
+	}
+	return nil
+}
+
+// selectSnapshot returns a recent snapshot at or above minHeight, or nil.
+func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot {
+	current := c.view.Load()
+	if current.tip == nil || current.tip.Header.Height < minHeight {
+		return nil
+	}
+	if count := len(c.served); count > 0 {
+		newest := c.served[count-1]
+		if newest.tip.Header.Height >= minHeight && (newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge) {
+			return newest
+		}
+	}
+	taken := &servedSnapshot{
+		view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
+	}
+	c.served = append(c.served, taken)
+	return taken
+}
+
+func (c *Chain) expireSnapshots(now time.Time) {
+	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
+		isUnused := len(snapshot.requests) == 0 || now.Sub(snapshot.usedAt) > snapshotIdleTimeout
+		isExpired := snapshot.jobCount == 0 && (isUnused || now.Sub(snapshot.createdAt) > maxSnapshotAge)
+		if isExpired {
+			c.releaseID(snapshot.id)
+			snapshot.state.Release()
+		}
+		return isExpired
+	})
+}
+
+func (c *Chain) encodeParts(snapshot *servedSnapshot, request PartRequest) (parts PartList, err error) {
+	layout := snapshotLayout{
+		height: request.Height, finalEpoch: snapshot.version.Committee.Document.Epoch,
+		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.version.Channels,
+	}
+	var byteCount uint64
+	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
+		part, err := c.encodePart(snapshot, id)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, part)
+		byteCount += uint64(len(part))
+	}
+	return parts, nil
+}
+
+func (c *Chain) encodePart(snapshot *servedSnapshot, id PartID) ([]byte, error) {
+	switch id.Kind {
+	case PartHeader:
+		return codec.Encode(snapshot.tip), nil
+	case PartEpoch:
+		record, err := c.readEpochRecord(id.Index)
+		if err != nil {
+			return nil, err
+		}
+		return codec.Encode(record), nil
+	case PartManifest:
+		return snapshot.state.EncodeManifest(), nil
+	case PartChunk:
+		if id.Index >= uint64(snapshot.state.CountChunks()) {
+			return nil, fmt.Errorf("%w: chunk %d", ErrUnavailable, id.Index)
+		}
+		return snapshot.state.EncodeChunk(int(id.Index)), nil
+	default:
+		return c.encodeOutboxPart(snapshot, id)
+	}
+}
+
+func (c *Chain) encodeOutboxPart(snapshot *servedSnapshot, id PartID) (encoded []byte, err error) {
+	if int(id.Destination) >= len(snapshot.outboxes) {
+		return nil, fmt.Errorf("%w: outbox for shard %d", ErrUnavailable, id.Destination)
+	}
+	box := &snapshot.outboxes[id.Destination]
+	part := outboxPart{base: box.base}
+	part.entries, part.remainder, err = box.readRange(c.newPageReader(id.Destination), id.Index, outboxEntriesPerPart, box.getSize())
+	if err != nil {
+		return nil, err
+	}
+	return codec.Encode(&part), nil
+}

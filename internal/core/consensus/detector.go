@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// failureDetector records when each member was last heard, and how quickly it responds. It outlives epochs.
+type failureDetector struct {
+	links map[peer.ID]*link
+	// resumedAt is the end of the last pause of this process. Messages may have been waiting during it.
+	resumedAt time.Time
+}
+
+type link struct {
+	watchedAt time.Time // Messages have been expected since then.
+	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
+	roundTrip time.Duration
+}
+
+// watchMembers replaces the watched members by ids. It keeps the record of each that was watched before.
+func (d *failureDetector) watchMembers(now time.Time, ids []peer.ID) {
+	links := make(map[peer.ID]*link, len(ids))
+	for _, id := range ids {
+		links[id] = cmp.Or(d.links[id], &link{watchedAt: now})
+	}
+	d.links = links
+}
+
+func (d *failureDetector) recordMessage(now time.Time, from peer.ID) {
+	if sender := d.links[from]; sender != nil {
+		sender.heardAt = now
+	}
+}
+
+// getSilenceStart returns the time since which id has sent nothing, although this process was listening.
+func (d *failureDetector) getSilenceStart(id peer.ID) time.Time {
+	member := d.links[id]
+	return peer.PickLatest(peer.PickLatest(member.heardAt, member.watchedAt), d.resumedAt)
+}
+
+// getSilenceDeadline returns the time from which the member at memberIndex counts as failed.
+func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
+	heartbeatInterval := pingInterval
+	if e.epoch.isLeader(memberIndex) {
+		heartbeatInterval = leaderHeartbeatInterval
+	}
+	return e.detector.getSilenceStart(e.epoch.members[memberIndex].id).Add(e.timing.getSilenceTimeout(heartbeatInterval))
+}
+
+// isOnline is the one test of whether the member at memberIndex is running and connected. An ignored member is not.
+func (e *Engine) isOnline(now time.Time, memberIndex int) bool {
+	return memberIndex == e.epoch.selfIndex ||
+		(now.Before(e.getSilenceDeadline(memberIndex)) && !e.offenders.IsIgnored(now, e.epoch.members[memberIndex].id))
+}
+
+// sendHeartbeat broadcasts a ping when one is due. Between pings, a leader broadcasts its status unless another
+// broadcast has carried it recently.
+func (e *Engine) sendHeartbeat(now time.Time) {
+	epoch := e.epoch
+	if !epoch.isMember() {
+		return
+	}
+	if e.pollDeadline(now, e.nextPingAt) {
+		e.nextPingAt = now.Add(pingInterval)
+		e.broadcastMessage(now, &Message{PingTime: e.getPingTime(now)})
+	}
+	if epoch.isLeader(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
+		e.broadcastMessage(now, &Message{})
+	}
+}
+
+// getPingTime returns the microseconds since this process started, counting from 1.
+func (e *Engine) getPingTime(now time.Time) uint64 {
+	return uint64(now.Sub(e.startedAt).Microseconds()) + 1
+}
+
+func (e *Engine) answerPing(to peer.ID, pingTime uint64) {
+	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
+}
+
+// recordPong updates the round trip to the median of the other members by stake, or lower, so that a third of all
+// stake responds no faster. Under a third therefore cannot raise it beyond the round trips of the others.
+func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
+	epoch, links, pingTime := e.epoch, e.detector.links, e.getPingTime(now)
+	microseconds := pingTime - min(pong.PingTime, pingTime) + pong.WriteMicroseconds
+	links[from].roundTrip = time.Duration(min(microseconds, uint64(livenessBound.Microseconds()))) * time.Microsecond
+	members := slices.DeleteFunc(slices.Clone(epoch.members), func(member memberState) bool { return member.id == e.config.Self })
+	slices.SortFunc(members, func(first, second memberState) int {
+		return cmp.Compare(links[first.id].roundTrip, links[second.id].roundTrip)
+	})
+	otherStake := epoch.sumStake(func(index int) bool { return index != epoch.selfIndex })
+	for index, stake := 0, uint64(0); stake <= otherStake/2 && protocol.IntersectsQuorums(otherStake-stake, epoch.totalStake); index++ {
+		stake += members[index].stake
+		e.timing.roundTrip = links[members[index].id].roundTrip
+	}
+}

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// handleOtherEpoch keeps a message of the next epoch, or tells a sender that is waiting in an earlier
+// epoch to catch up.
+func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int) {
+	isNullify := func(vote SignedVote) bool { return vote.Vote.Kind == protocol.VoteNullify }
+	if index, isMember := e.epoch.memberIndexes[from]; isMember && message.Sender.Epoch < e.epoch.number && !message.Sender.CanPropose {
+		e.epoch.members[index].status = SenderStatus{} // It has restarted from an old disk.
+	}
+	switch epoch := message.Sender.Epoch; {
+	case epoch > e.epoch.number:
+		if !slices.Contains(e.laterEpochSources, from) {
+			e.laterEpochSources = append(e.laterEpochSources, from)
+		}
+		if epoch == e.epoch.number+1 {
+			e.earlyMessages.addMessage(from, message, byteCount)
+		}
+	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
+		e.sendMessage(from, &Message{})
+	}
+}
+
+type earlyMessage struct {
+	from      peer.ID
+	message   *Message
+	byteCount int
+}
+
+// earlyMessageBuffer holds messages of the next epoch that overtook the closing certificate.
+type earlyMessageBuffer struct {
+	messages []earlyMessage
+}
+
+func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int) {
+	senderMessageCount, senderByteCount := 1, byteCount
+	for _, early := range b.messages {
+		if early.from == from {
+			senderMessageCount++
+			senderByteCount += early.byteCount
+		}
+	}
+	if senderMessageCount <= maxEarlyMessagesPerSender && senderByteCount <= maxEarlyBytesPerSender {
+		b.messages = append(b.messages, earlyMessage{from, message, byteCount})
+	}
+}
+
+// takeMessages empties the buffer and returns the messages that belong to epoch.
+func (b *earlyMessageBuffer) takeMessages(epoch uint64) []earlyMessage {
+	messages := b.messages
+	*b = earlyMessageBuffer{}
+	return slices.DeleteFunc(messages, func(early earlyMessage) bool { return early.message.Sender.Epoch != epoch })
+}

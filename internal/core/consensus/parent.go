@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// fetchOverdueParent asks the signers for the block that the current view extends, from one view timeout before a block is
+// overdue. Faulty leaders could otherwise certify their blocks without the honest leader and some of its voters, and its
+// view would time out while they fetch them. A lagging validator's deadlines say nothing about the shard.
+func (e *Engine) fetchOverdueParent(now time.Time) {
+	epoch := e.epoch
+	if epoch.isLagging || !e.pollDeadline(now, e.getOverdueTime().Add(-e.timing.getViewTimeout())) {
+		return
+	}
+	if parentView, isKnown := epoch.findParentView(); isKnown && parentView > epoch.committedView {
+		certificate := epoch.getBlockCertificate(parentView)
+		e.config.Application.FetchBlock(now, certificate.Vote.HeaderHash, e.selectSigners(certificate))
+	}
+}
+
+// selectSigners returns signers of certificate with a third of the stake, so that one is honest and holds its block. It
+// starts after this validator's index, so that the members ask different ones.
+func (e *Engine) selectSigners(certificate *protocol.Certificate) (signers []peer.ID) {
+	epoch, stake := e.epoch, uint64(0)
+	for offset := 1; offset < len(epoch.members) && !protocol.IntersectsQuorums(stake, epoch.totalStake); offset++ {
+		if index := (epoch.selfIndex + offset) % len(epoch.members); certificate.HasSigner(index) {
+			signers, stake = append(signers, epoch.members[index].id), stake+epoch.members[index].stake
+		}
+	}
+	return signers
+}

@@ -1,0 +1,151 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+type responderState uint8
+
+const (
+	responderSilent responderState = iota
+	responderIncomplete
+	responderComplete // Restarted, with a complete log.
+	responderActive
+)
+
+// probeRound collects the replies to one nonce. A member's later reply replaces its earlier one.
+type probeRound struct {
+	nonce       uint64
+	responders  []responderState  // By member index.
+	replyViews  []uint64          // The view of each reply, by member index.
+	instanceIDs []peer.InstanceID // The instance that sent each reply, by member index.
+	isCounted   []bool            // By member index. See repeatProbeForLostLogs.
+	sentAt      time.Time
+	coldSince   time.Time // Zero unless the replies so far satisfy the cold condition.
+}
+
+func (e *Engine) sendProbe(now time.Time) {
+	recovery := &e.recovery
+	if recovery.probe == nil {
+		if !e.pollDeadline(now, recovery.nextProbeAt) {
+			return
+		}
+		recovery.probe = &probeRound{
+			nonce:      e.config.Random.Uint64() | 1,
+			responders: make([]responderState, len(e.epoch.members)), replyViews: make([]uint64, len(e.epoch.members)),
+			instanceIDs: make([]peer.InstanceID, len(e.epoch.members)), isCounted: make([]bool, len(e.epoch.members)),
+		}
+	}
+	probe := recovery.probe
+	if !e.pollDeadline(now, probe.sentAt.Add(e.timing.getGracePeriod())) {
+		return
+	}
+	probe.sentAt = now
+	payload := e.encodeMessage(&Message{ProbeNonce: probe.nonce})
+	for _, id := range e.epoch.otherMemberIDs {
+		e.config.Network.Send(id, peer.TopicConsensus, payload)
+	}
+}
+
+func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
+	epoch := e.epoch
+	if !epoch.isMember() || e.log.isAheadOf(epoch.number) || isAnsweredRecently(now, epoch.probeAnsweredAt[prober]) {
+		return
+	}
+	epoch.probeAnsweredAt[prober] = now
+	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
+		epoch.probers.AddPenalty(now, prober)
+		epoch.proberFenceView = epoch.view + fenceDistance
+		// The prober's absence may explain the failed views, so they are no evidence that the timeout is too short.
+		e.timing.backoffLevel, epoch.overdueViewCount = 0, 0
+	}
+	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
+	if index, isMember := epoch.memberIndexes[prober]; isMember {
+		reply.ProberVote = epoch.members[index].newestVote
+	}
+	var certificates []*protocol.Certificate
+	for _, view := range [...]uint64{epoch.finalizedView, epoch.notarizedView, epoch.view - 1} {
+		certificates = epoch.appendCertificates(certificates, view)
+	}
+	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.nullifyVotes, ProbeReply: reply})
+}
+
+// addProbeReply runs after the certificates of message have been applied.
+func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
+	reply := message.ProbeReply
+	vote := reply.ProberVote
+	if vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
+		e.distrustLog(&vote.Vote)
+	}
+	probe := e.recovery.probe
+	if probe == nil || reply.Nonce != probe.nonce {
+		return
+	}
+	instanceID, earlierIDs := message.Sender.Instance.ID, e.recovery.earlierInstanceIDs
+	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = message.Sender.View, instanceID
+	probe.isCounted[memberIndex] = reply.IsLogComplete || (earlierIDs != nil && earlierIDs[memberIndex] == instanceID)
+	switch {
+	case message.Sender.isActiveIn(message.Sender.View):
+		probe.responders[memberIndex] = responderActive
+		if e.detectWithheldNullify(now, memberIndex) {
+			probe.responders[memberIndex] = responderComplete
+		}
+	case reply.IsLogComplete:
+		probe.responders[memberIndex] = responderComplete
+	default:
+		probe.responders[memberIndex] = responderIncomplete
+	}
+}
+
+// endProbeRound discards the replies, and schedules a probe with a new nonce.
+func (e *Engine) endProbeRound(nextProbeAt time.Time) {
+	recovery := &e.recovery
+	recovery.earlierInstanceIDs, recovery.probe, recovery.nextProbeAt = recovery.probe.instanceIDs, nil, nextProbeAt
+}
+
+// repeatProbeForLostLogs reports whether the quorum of replies needs a member with an incomplete log that has not also replied to the
+// previous probe, and then schedules another. Members that reply to both were incomplete at the same time, so the fault model bounds
+// their stake. A single long round could collect members that lost their logs one after the other.
+func (e *Engine) repeatProbeForLostLogs(now time.Time) bool {
+	epoch, probe := e.epoch, e.recovery.probe
+	countedStake := epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || probe.isCounted[index] })
+	if protocol.IsQuorum(countedStake, epoch.totalStake) {
+		return false
+	}
+	if e.pollDeadline(now, probe.sentAt.Add(periodicInterval)) { // A member answers at a limited rate.
+		e.endProbeRound(now)
+		e.nextTickAt = now
+	}
+	return true
+}
+
+// discountOldLogs runs before the replies are counted. A signer of the newest finalization whose reply is not from a later view has
+// forgotten its vote, although it does not know yet.
+func (e *Engine) discountOldLogs() {
+	probe, finalization := e.recovery.probe, e.epoch.getCertificate(e.epoch.finalizedView, protocol.VoteFinalize)
+	for index, state := range probe.responders {
+		if state == responderComplete && finalization != nil && finalization.HasSigner(index) &&
+			probe.replyViews[index] <= finalization.Vote.View {
+			probe.responders[index] = responderIncomplete
+		}
+	}
+}
+
+// detectWithheldNullify reports whether a member that claims to be active has let a view outlast its timeout
+// without a nullify vote, which a probe reply would carry. Counting it as active would keep every probe warm,
+// and the fenced validators waiting for ever.
+func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
+	epoch, member := e.epoch, &e.epoch.members[memberIndex]
+	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
+	timeout := warmWait // Without an active quorum, an active member nullifies at once.
+	if !e.isShortOfActiveStake(now) {
+		timeout = IdleInterval + e.timing.getViewTimeout()
+	}
+	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex) {
+		member.hasWithheldNullify = true
+	}
+	return member.hasWithheldNullify
+}

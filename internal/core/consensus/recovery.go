@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// fenceDistance is how far above the highest view that a probe finds this validator can have signed. A vote
+// in view v needs a certificate for v-1, whose signers all stored one for v-2, and a probe reaches one of them.
+const fenceDistance = 2
+
+// recoveryState starts anew in every epoch until it reaches PhaseRecovered.
+type recoveryState struct {
+	phase       Phase
+	fence       uint64
+	catchUpView uint64 // The finalized view at the time when the fence was set.
+	hasCaughtUp bool   // The tip has reached catchUpView.
+	caughtUpAt  time.Time
+	isCold      bool // The outcome of the newest probe.
+	// lacksCompleteLogs means that a quorum has replied to the current probe, with complete logs below a third of the stake.
+	lacksCompleteLogs bool
+	incompleteSince   time.Time
+	isWitnessed       bool // A quorum has replied to the current probe, and the wait for witnesses has ended.
+	probe             *probeRound
+	nextProbeAt       time.Time
+	// earlierInstanceIDs holds, by member index, the instance that replied to the previous probe.
+	earlierInstanceIDs []peer.InstanceID
+	// probedHash names the block that the current view extended when the fence was set, or is zero if that was unknown.
+	probedHash protocol.Hash
+}
+
+func (e *Engine) advanceRecovery(now time.Time) {
+	recovery, epoch := &e.recovery, e.epoch
+	if recovery.phase >= PhaseActive {
+		return
+	}
+	// A candidate never nullifies, so it has no use for later probes.
+	if epoch.isMember() || (recovery.phase == PhaseProbing && e.config.Application.IsValidator(e.config.Self)) {
+		e.sendProbe(now)
+		e.evaluateProbe(now)
+	}
+	if recovery.phase == PhaseFenced && epoch.committedView >= recovery.catchUpView {
+		if !recovery.hasCaughtUp {
+			recovery.hasCaughtUp, recovery.caughtUpAt = true, now
+		}
+		if epoch.isMember() {
+			e.fetchParent(now) // The first vote above the fence will probably need that block.
+		}
+		if epoch.view > recovery.fence {
+			recovery.isCold, recovery.probe = false, nil
+			e.setPhase(PhaseActive)
+		}
+	}
+}
+
+func (e *Engine) setPhase(phase Phase) {
+	e.recovery.phase = phase
+	if phase >= PhaseActive {
+		e.audibleSince = time.Time{} // Nobody is being probed.
+	}
+	e.config.Logger.Info("recovery advanced", "phase", phase.String(), "epoch", e.epoch.number, "view", e.epoch.view,
+		"fence", e.recovery.fence, "is_cold", e.recovery.isCold, "is_log_complete", e.log.signer.IsComplete)
+}
+
+// evaluateProbe ends the probe round if it is warm or cold. The first such round sets the fence.
+func (e *Engine) evaluateProbe(now time.Time) {
+	recovery, epoch, probe := &e.recovery, e.epoch, e.recovery.probe
+	if probe == nil || e.instances.isDuplicate {
+		return
+	}
+	e.updateAudibleSince(now)
+	if e.log.isAheadOf(epoch.number) {
+		e.config.Application.InquireWitnesses() // If no member has the blocks either, a gateway may.
+		recovery.incompleteSince = time.Time{}
+		return
+	}
+	e.discountOldLogs()
+	if epoch.isMember() {
+		probe.responders[epoch.selfIndex] = responderIncomplete
+		if e.log.signer.IsComplete {
+			probe.responders[epoch.selfIndex] = responderComplete
+		}
+	}
+	sumStakeFrom := func(lowest responderState) uint64 {
+		return epoch.sumStake(func(index int) bool { return probe.responders[index] >= lowest })
+	}
+	// A third alone can consist of Byzantine members and one stale honest member, whose replies bound no forgotten vote.
+	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
+	if hasQuorum && e.repeatProbeForLostLogs(now) {
+		return
+	}
+	isWarm := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
+	hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) && !epoch.hasSuccessor
+	if !hasQuorum || isWarm || hasCompleteThird || recovery.incompleteSince.IsZero() {
+		recovery.incompleteSince = now
+	}
+	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= warmWait // Outdated replies have been replaced by then.
+	if !isWarm {
+		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
+		if !hasQuorum || !hasCompleteThird {
+			probe.coldSince = time.Time{}
+			return
+		}
+		if probe.coldSince.IsZero() {
+			probe.coldSince = now
+		}
+		if !recovery.isWitnessed || (e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait))) {
+			return
+		}
+	}
+	recovery.isCold = !isWarm
+	recovery.incompleteSince = time.Time{}
+	e.endProbeRound(now.Add(e.timing.getGracePeriod()))
+	if recovery.phase == PhaseProbing {
+		e.setFence()
+	}
+}
+
+func (e *Engine) setFence() {
+	recovery, epoch := &e.recovery, e.epoch
+	recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
+	recovery.fence = max(recovery.fence, e.log.signer.View) // A restart vote skips views.
+	if parentView, isKnown := epoch.findParentView(); isKnown {
+		recovery.probedHash, _ = epoch.getBlockHash(parentView)
+	}
+	e.setPhase(PhaseFenced)
+}
+
+// canTurnWarm reports whether the active responders, and the members that may still reply as active, hold a third of the stake.
+func (e *Engine) canTurnWarm(now time.Time) bool {
+	epoch, responders := e.epoch, e.recovery.probe.responders
+	return protocol.IntersectsQuorums(epoch.sumStake(func(index int) bool {
+		isAwaited := responders[index] == responderSilent && epoch.members[index].status.isActiveIn(epoch.view)
+		return responders[index] == responderActive || (isAwaited && !e.hasIgnoredProbes(now, index))
+	}), epoch.totalStake)
+}
+
+// updateAudibleSince runs in every Tick of a probe round. Silence counts only while a quorum is audible, because
+// otherwise this validator's own connections may be the cause.
+func (e *Engine) updateAudibleSince(now time.Time) {
+	epoch, oldest := e.epoch, now.Add(-2*e.timing.getGracePeriod())
+	audibleStake := epoch.sumStake(func(index int) bool {
+		return index == epoch.selfIndex || e.detector.links[epoch.members[index].id].heardAt.After(oldest)
+	})
+	if e.audibleSince.IsZero() || !protocol.IsQuorum(audibleStake, epoch.totalStake) {
+		e.audibleSince = now
+	}
+}
+
+// hasIgnoredProbes reports whether the member at memberIndex has been silent for warmWait while it was being probed. That
+// time spans probe rounds and epochs, so the wait for active responders runs while this validator, or another, is catching up.
+func (e *Engine) hasIgnoredProbes(now time.Time, memberIndex int) bool {
+	return now.Sub(peer.PickLatest(e.detector.getSilenceStart(e.epoch.members[memberIndex].id), e.audibleSince)) >= warmWait
+}
+
+// confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its
+// view is above the fence, no earlier process of this validator can have reached a later epoch.
+func (e *Engine) confirmRecovery() {
+	if phase := e.recovery.phase; phase != PhaseProbing && phase != PhaseRecovered && e.epoch.committedView > e.recovery.fence {
+		e.finishRecovery()
+	}
+}
+
+// confirmRecoveryAtClosing runs when closing has ended the current epoch. Every view after a finalization of that block extends
+// it. So if the probed view extended another block, no earlier process has seen the epoch end.
+func (e *Engine) confirmRecoveryAtClosing(closing *protocol.Certificate) {
+	if hash := e.recovery.probedHash; hash != (protocol.Hash{}) && hash != closing.Vote.HeaderHash && !e.epoch.hasSuccessor {
+		e.finishRecovery()
+	}
+}
+
+func (e *Engine) finishRecovery() {
+	e.recovery = recoveryState{fence: e.recovery.fence, hasCaughtUp: true}
+	e.log.setComplete(true)
+	e.setPhase(PhaseRecovered)
+}

@@ -1,0 +1,362 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// backUpDisk returns a function that restores the current content of the node's disk.
+func (n *testNode) backUpDisk() (restore func()) {
+	records, headers, tip := slices.Clone(n.records), maps.Clone(n.headers), n.tip
+	return func() { n.records, n.headers, n.tip = records, headers, tip }
+}
+
+// requireConsistentVotes checks all votes that the node's processes have ever sent.
+func (n *testNode) requireConsistentVotes(t *testing.T) {
+	t.Helper()
+	notarized := map[[2]uint64]protocol.Hash{}
+	for _, vote := range n.sentVotes {
+		if key := [2]uint64{vote.Epoch, vote.View}; vote.Kind == protocol.VoteNotarize {
+			if hash, isKnown := notarized[key]; isKnown {
+				require.Equal(t, hash, vote.HeaderHash, "view %d", vote.View)
+			}
+			notarized[key] = vote.HeaderHash
+		}
+	}
+}
+
+func TestStalledShardResumesWithAnyDisk(t *testing.T) {
+	for _, disk := range []string{"current", "old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			restores := []func(){c.nodes[0].backUpDisk(), c.nodes[1].backUpDisk()}
+			c.requireBlocks(10, time.Second)
+			c.killNodes(c.nodes[:2]...)
+			c.requireStall(20 * time.Second)
+			for index, node := range c.nodes[:2] {
+				switch disk {
+				case "old":
+					restores[index]()
+				case "empty":
+					node.wipeDisk()
+				}
+			}
+			c.startNodes(c.nodes[:2]...)
+			t.Logf("first block after %s", c.requireBlocks(1, time.Second))
+			c.requireRecovery(time.Second, c.nodes...)
+			assert.True(t, c.nodes[0].getStatus().IsLogComplete)
+		})
+	}
+}
+
+func TestWholeCommitteeSurvivesPowerLossAtEveryStep(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.epochDuration = 700 * time.Millisecond
+	for offset := time.Duration(0); offset < 60*time.Millisecond; offset += time.Millisecond {
+		c.RunFor(offset)
+		c.killNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.requireBlocks(2, 3*time.Second)
+	}
+	for _, node := range c.nodes {
+		node.requireConsistentVotes(t)
+	}
+	assert.Empty(t, c.evidence)
+}
+
+func TestRestartedValidatorOnlyNullifiesUpToItsFence(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[3]
+	for range 10 {
+		c.RunFor(time.Duration(c.random.IntN(100)) * time.Millisecond)
+		highestSignedView := node.sentVotes[len(node.sentVotes)-1].View
+		node.wipeDisk()
+		node.sentVotes = nil
+		node.start(false)
+		c.requireRecovery(2*time.Second, node)
+		c.requireBlocks(3, time.Second)
+		require.GreaterOrEqual(t, node.engine.recovery.fence, highestSignedView)
+		for _, vote := range node.sentVotes {
+			require.True(t, vote.View > node.engine.recovery.fence || vote.Kind == protocol.VoteNullify, "%+v", vote)
+		}
+	}
+}
+
+func TestIdleShardProducesBlocksForARestartedValidator(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasWork = false
+	c.requireBlocks(5, 6*time.Second)
+	c.startNodes(c.nodes[6])
+	c.requireRecovery(300*time.Millisecond, c.nodes[6])
+}
+
+func TestNoProbeSucceedsWithoutAThirdOfCompleteLogs(t *testing.T) {
+	for name, startNode := range map[string]func(node *testNode){
+		"empty":    func(node *testNode) { node.wipeDisk(); node.start(false) },
+		"restored": func(node *testNode) { node.start(true); node.start(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			c.killNodes(c.nodes...)
+			for _, node := range c.nodes[:5] {
+				startNode(node)
+			}
+			c.startNodes(c.nodes[5:]...)
+			c.requireStall(10 * time.Second)
+			for _, node := range c.nodes {
+				assert.Equal(t, PhaseProbing, node.getStatus().Phase)
+			}
+		})
+	}
+}
+
+func TestColdProbeWaitsForActiveResponders(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.killNodes(c.nodes[:5]...)
+	c.RunFor(time.Second)
+	c.startNodes(c.nodes[:3]...) // 48% restarted and 26% active.
+	c.RunFor(warmWait - 50*time.Millisecond)
+	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
+	c.requireBlocks(1, time.Second)
+}
+
+// startColdProbeBehindLaggard leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
+func startColdProbeBehindLaggard(t *testing.T) *testCluster {
+	c := newTestCluster(t, []uint64{1, 1, 1, 1})
+	c.epochDuration = 2 * time.Second
+	c.startNodes(c.nodes...)
+	c.RunFor(3 * time.Second)
+	c.killNodes(c.nodes[0], c.nodes[1], c.nodes[3])
+	c.RunFor(time.Second)
+	c.nodes[0].wipeDisk()
+	c.nodes[0].isFetching = true
+	c.startNodes(c.nodes[:2]...)
+	return c
+}
+
+func TestWaitForActiveRespondersOverlapsCatchingUp(t *testing.T) {
+	c := startColdProbeBehindLaggard(t)
+	c.requireStall(2 * warmWait)
+	c.nodes[0].isFetching = false
+	c.requireBlocks(1, warmWait/2)
+}
+
+func TestSilenceDuringAPartitionDoesNotShortenTheWaitForActiveResponders(t *testing.T) {
+	c := startColdProbeBehindLaggard(t)
+	c.requireStall(2 * warmWait)
+	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return true })
+	c.requireStall(warmWait)
+	c.nodes[0].isFetching, c.getDelay = false, fixDelay(time.Millisecond)
+	c.RunFor(warmWait - 50*time.Millisecond)
+	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
+	assert.Equal(t, PhaseProbing, c.nodes[1].getStatus().Phase)
+	c.requireBlocks(1, time.Second)
+}
+
+func TestResponderThatWithholdsItsVotesCannotKeepProbesWarm(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.nodes[0].withholdsVotes = true
+	c.startNodes(c.nodes[2:]...) // Node 1 is active with 15%, and node 0 claims another 20%.
+	c.requireStall(time.Second)
+	c.requireBlocks(1, 4*time.Second)
+}
+
+func TestPeersExposeAnOldVoteLog(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[4]
+	restore := node.backUpDisk()
+	c.requireBlocks(5, time.Second)
+	c.killNodes(c.nodes[0], c.nodes[1], node)
+	restore()
+	node.start(false)
+	assert.True(t, node.getStatus().IsLogComplete)
+	c.RunFor(100 * time.Millisecond)
+	node.start(false)
+	assert.False(t, node.getStatus().IsLogComplete)
+}
+
+func TestFullDiskStopsVotesUntilWritesSucceed(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	node := c.nodes[0]
+	node.diskErr, node.sentVotes = syscall.ENOSPC, nil
+	assert.Less(t, c.requireBlocks(20, 3*time.Second), time.Second)
+	require.ErrorIs(t, node.getStatus().Err, syscall.ENOSPC)
+	c.killNodes(c.nodes[1])
+	node.sentVotes = nil
+	c.requireStall(5 * time.Second)
+	assert.Empty(t, node.sentVotes)
+	node.diskErr = nil
+	c.requireBlocks(1, 3*time.Second)
+	assert.NoError(t, node.getStatus().Err)
+}
+
+func TestVoteLogStaysBounded(t *testing.T) {
+	c := startTestCluster(t, []uint64{1})
+	c.requireBlocks(maxLogBytes/250, time.Hour)
+	assert.Less(t, len(slices.Concat(c.nodes[0].records...)), maxLogBytes+4096)
+	assert.Less(t, len(c.nodes[0].engine.epoch.views), 2*viewWindow)
+	c.startNodes(c.nodes...)
+	c.requireBlocks(1, time.Second)
+}
+
+func TestStalledShardPassesTheFenceWithoutATimeout(t *testing.T) {
+	for name, restartedIndexes := range map[string][]int{"other members": {3, 4, 5}, "leaders": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, stallStakes)
+			c.waitForTurn(c.nodes[0])
+			var restarted []*testNode
+			for _, index := range restartedIndexes {
+				restarted = append(restarted, c.nodes[index])
+			}
+			c.killNodes(restarted...)
+			c.requireStall(10 * time.Second)
+			c.startNodes(restarted...)
+			c.requireBlocks(1, timing{}.getCollectorWait())
+		})
+	}
+}
+
+func TestFencedMemberFetchesTheNextParent(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.dropMessages(func(_, _ *testNode, message *Message) bool {
+		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize
+	})
+	c.RunFor(200 * time.Millisecond)
+	node, epoch := c.nodes[3], c.nodes[0].engine.epoch
+	c.killNodes(c.nodes[2:]...)
+	c.RunFor(time.Second)
+	parentHash, _ := epoch.getBlockHash(epoch.notarizedView)
+	delete(node.headers, parentHash)
+	node.start(false)
+	c.nodes[0].withholdsVotes, c.nodes[1].withholdsVotes = true, true
+	require.True(t, c.RunUntil(time.Second, func() bool { return node.headers[parentHash] != nil }))
+	assert.Equal(t, PhaseFenced, node.getStatus().Phase)
+}
+
+func TestSilentWitnessDelaysAColdStartOnce(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasSilentWitness = true
+	c.killNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	c.requireStall(warmWait - 150*time.Millisecond)
+	c.requireBlocks(1, 500*time.Millisecond)
+}
+
+func TestSilentWitnessDoesNotDelayAWarmStart(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.hasSilentWitness = true
+	c.startNodes(c.nodes[6])
+	c.requireRecovery(warmWait/2, c.nodes[6])
+}
+
+func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	var restores []func()
+	for _, node := range c.nodes {
+		restores = append(restores, node.backUpDisk())
+	}
+	c.requireBlocks(10, time.Second)
+	c.killNodes(c.nodes...)
+	for index, node := range c.nodes {
+		restores[index]()
+		node.sentVotes = nil
+	}
+	c.hasSilentWitness = true
+	c.startNodes(c.nodes...)
+	c.RunFor(warmWait / 4)
+	c.nodes[6].engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
+	c.requireStall(10 * time.Second)
+	for _, node := range c.nodes {
+		assert.Empty(t, node.sentVotes)
+		assert.True(t, node.getStatus().LacksFinalizedBlock)
+		assert.True(t, node.getStatus().LacksCompleteLogs)
+	}
+}
+
+func TestVoteLogKeepsItsNewestBlocksAcrossRewrites(t *testing.T) {
+	c := startTestCluster(t, []uint64{1})
+	node := c.nodes[0]
+	c.requireBlocks(3*maxRetainedBlocks, time.Minute)
+	c.killNodes(node)
+	node.start(true)
+	node.start(false)
+	blocks := node.engine.TakeVotedBlocks()
+	require.Len(t, blocks, maxRetainedBlocks)
+	assert.GreaterOrEqual(t, blocks[len(blocks)-1].Header.Height, node.tip.Certified.Header.Height)
+}
+
+func TestBlockLogIsSyncedOncePerFinalizeVote(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.requireBlocks(3, time.Second)
+	node := c.nodes[3]
+	node.blockSyncCount = 0
+	c.requireBlocks(20, 3*time.Second)
+	assert.InDelta(t, 20, node.blockSyncCount, 1)
+}
+
+func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.start(true)
+	}
+	c.requireStall(time.Second)
+	status := c.nodes[0].getStatus()
+	order := &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+	for _, node := range c.nodes {
+		node.restart = order
+	}
+	c.startNodes(c.nodes...)
+	engine := c.nodes[0].engine
+	require.True(t, c.RunUntil(time.Second, func() bool { return engine.epoch.view > order.View }))
+	late := &protocol.Certificate{Vote: protocol.Vote{Network: testNetworkID, View: order.BlockView + 1, Kind: protocol.VoteFinalize}}
+	for index, node := range c.nodes {
+		late.AddSignature(index, node.key.Sign(codec.Encode(&late.Vote)))
+	}
+	engine.AddWitnessedFinalization(c.getTime(), late, peer.ID{1})
+	require.NoError(t, engine.verifyAndAddCertificate(c.getTime(), late, peer.ID{1}))
+	require.LessOrEqual(t, engine.epoch.finalizedView, order.BlockView)
+	c.requireRecovery(time.Second, c.nodes...)
+}
+
+func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.start(true)
+	}
+	c.requireStall(time.Second)
+	status := c.nodes[0].getStatus()
+	var restores []func()
+	for _, node := range c.nodes {
+		node.restart = &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+		restores = append(restores, node.backUpDisk())
+	}
+	c.startNodes(c.nodes...)
+	c.requireBlocks(10, 3*time.Second)
+	c.killNodes(c.nodes...)
+	for _, restore := range restores {
+		restore()
+	}
+	c.nodes[2].restart, c.nodes[3].restart = nil, nil
+	c.startNodes(c.nodes...)
+	c.requireStall(time.Second)
+	for _, node := range c.nodes[:2] {
+		require.True(t, node.engine.restart.hasVoted)
+		node.engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
+	}
+	c.RunFor(time.Second)
+	for _, node := range c.nodes {
+		assert.False(t, node.getStatus().IsLogComplete)
+	}
+}

@@ -1,0 +1,15 @@
+// Package recoverymodel is an abstract model of restart recovery on top of stake-weighted Simplex. Its tests search it
+// for forks and stalls, and are the evidence for the safety table of docs/internals/recovery.md.
+//
+// The model holds only votes, certificates, vote logs, probes and the restart ceremony.
+// The adversary schedules every step, and Byzantine validators sign every vote and reply to probes as active in view 0.
+// A crash is a restart followed by any period without a step. Blocks, and certificates below the highest known one,
+// are assumed to be fetchable. The simulator covers what the model leaves out.
+//
+// A lost log counts as faulty only until its validator has recovered, so one run can lose far more than a third of the
+// logs. Besides forks, the search reports a fence below a vote of an earlier process, which is a fork's first step.
+//
+// Validators are named A to F in traces. In a validatorSet, bit 0 is A. For a longer search, run
+//
+//	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 30000000
+package recoverymodel

@@ -1,0 +1,67 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// AddWitnessedFinalization applies a verified finalization that a gateway or another shard has shown. It ignores one of
+// another epoch.
+func (e *Engine) AddWitnessedFinalization(now time.Time, finalization *protocol.Certificate, source peer.ID) {
+	e.followTip(now)
+	if vote := &finalization.Vote; e.belongsToEpoch(vote) && vote.View > e.epoch.finalizedView && !e.isAbandonedView(vote.View) {
+		e.epoch.isBehindWitness = true
+		e.addCertificate(now, finalization, source)
+	}
+}
+
+// InspectLaterCertificate examines an unverified certificate of a later epoch, whose committee is unknown. This validator's own
+// signature in it proves that the epoch exists.
+func (e *Engine) InspectLaterCertificate(certificate *protocol.Certificate) {
+	epoch, vote := e.epoch, &certificate.Vote
+	if !epoch.isMember() || vote.Network != e.config.NetworkID || vote.Shard != epoch.committee.Document.Shard ||
+		vote.Epoch <= max(epoch.number, e.log.signer.Epoch) {
+		return
+	}
+	key, encodedVote := epoch.committee.Document.Members[epoch.selfIndex].ConsensusKey, codec.Encode(vote)
+	if slices.ContainsFunc(certificate.Signatures, func(signed protocol.Signature) bool { return key.Verify(encodedVote, &signed) }) {
+		epoch.isBehindWitness, epoch.hasSuccessor = true, true
+		e.distrustLog(vote)
+	}
+}
+
+// awaitWitnesses reports whether all witnesses have responded, or have had warmWait to do so. A process waits once, and
+// again only after an epoch in which a witness knew more than the committee.
+func (e *Engine) awaitWitnesses(now time.Time) (isDone bool) {
+	if e.witnessDeadline.IsZero() {
+		e.witnessDeadline = now.Add(warmWait)
+	}
+	return e.config.Application.InquireWitnesses() || e.pollDeadline(now, e.witnessDeadline)
+}
+
+// detectForgottenVote examines a valid certificate for a signature of this validator that its log lacks.
+func (e *Engine) detectForgottenVote(certificate *protocol.Certificate) {
+	if e.epoch.isMember() && certificate.HasSigner(e.epoch.selfIndex) && e.isForgottenVote(&certificate.Vote) {
+		e.distrustLog(&certificate.Vote)
+	}
+}
+
+// isForgottenVote reports whether this validator's signature of vote would contradict its complete log or its fence.
+func (e *Engine) isForgottenVote(vote *protocol.Vote) bool {
+	recovery := &e.recovery
+	isAboveFence := recovery.phase != PhaseProbing && vote.View > recovery.fence
+	return e.log.lacksVote(vote) && (isAboveFence || e.log.signer.IsComplete)
+}
+
+// distrustLog marks the log as incomplete, and discards a fence that may rest on it.
+func (e *Engine) distrustLog(vote *protocol.Vote) {
+	e.config.Logger.Warn("the vote log lacks a vote of this validator, so it is an old copy", "epoch", vote.Epoch, "view", vote.View)
+	e.log.setComplete(false)
+	if e.recovery.phase != PhaseProbing {
+		e.recovery = recoveryState{}
+	}
+}

@@ -1,0 +1,69 @@
+package crosscheck
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// maxScannedBlocks bounds the blocks that a start reads to find the newest slice of each other shard.
+const maxScannedBlocks = 4096
+
+// creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil.
+type creditedHeaders []*protocol.CertifiedHeader
+
+func pickHigher(first, second *protocol.CertifiedHeader) *protocol.CertifiedHeader {
+	if first == nil || (second != nil && second.Header.Height > first.Header.Height) {
+		return second
+	}
+	return first
+}
+
+func (h creditedHeaders) addSlices(added []protocol.Slice) {
+	for index := range added {
+		source := added[index].Source // A copy, so that the slice's entries are released.
+		h[source.Header.Shard] = pickHigher(h[source.Header.Shard], &source)
+	}
+}
+
+// findCreditedHeader returns the newest header of source that a stored block carries, or nil. An unfinalized block counts, because
+// it may be final with all its certificates lost.
+func (w *Witness) findCreditedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
+	headers := slices.Clone(w.credited)
+	for _, hash := range w.config.Chain.ListPendingHashes() {
+		if block := w.config.Chain.GetPendingBlock(hash); block != nil {
+			headers.addSlices(block.Body.Slices)
+		}
+	}
+	return headers[source]
+}
+
+// loadCreditedHeaders reads the newest blocks off the loop, until it has a header of every shard that has sent a slice.
+func (w *Witness) loadCreditedHeaders() {
+	committed := w.config.Chain.GetCommitted()
+	var missingShards []int
+	for shard, channel := range committed.Channels {
+		if channel.Inbox.Size > 0 || channel.Acknowledged > 0 {
+			missingShards = append(missingShards, shard)
+		}
+	}
+	if len(missingShards) == 0 {
+		return
+	}
+	found, tipHeight := make(creditedHeaders, len(w.credited)), committed.Header.Height
+	w.config.Executor.Go(func() {
+		for height := tipHeight; len(missingShards) > 0 && height > 0 && tipHeight-height < maxScannedBlocks; height-- {
+			block, err := w.config.Chain.ReadBlock(height)
+			if err != nil {
+				return // Older blocks are deleted or not backfilled, and other members answer too.
+			}
+			found.addSlices(block.Body.Slices)
+			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found[shard] != nil })
+		}
+	}, func(time.Time) {
+		for shard, header := range found {
+			w.credited[shard] = pickHigher(w.credited[shard], header)
+		}
+	})
+}

@@ -1,0 +1,16 @@
+// Package crosscheck exchanges certified headers between the nodes that hold certificates of a shard: its validators, its
+// gateways, and the validators of other shards, which have credited its slices.
+//
+// It serves two purposes. A validator whose whole committee has restarted asks for the newest certificate of its shard,
+// because all their disks may be old copies. And every node compares its tip with its peers', so that two certified
+// histories of the current epoch halt all nodes that learn of them.
+//
+// Invariants:
+//   - Only a certificate that verifies under the committee of the local chain, or that holds the validator's own
+//     signature, has any effect. An invalid, old or missing response can only withhold one.
+//   - Evidence of a fork verifies by itself, and a halt lasts until the operator removes its file.
+//   - A restart ceremony resolves every earlier fork of its epoch, for the nodes that have committed a block after it.
+//   - Each peer has at most one message in progress.
+//
+// The package is deterministic, and every method must be called on the event loop.
+package crosscheck

@@ -1,0 +1,106 @@
+package crosscheck
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var (
+	tagMessage    = codec.Tag{Domain: "WM", Version: 1}
+	tagEvidence   = codec.Tag{Domain: "WF", Version: 1}
+	messagePrefix = encodeTag(tagMessage)
+)
+
+func encodeTag(tag codec.Tag) []byte {
+	var c codec.Codec
+	c.Tag(tag)
+	return c.Buffer()
+}
+
+// IsMessage reports whether a payload of peer.TopicDirectory belongs to this package.
+func IsMessage(payload []byte) bool { return bytes.HasPrefix(payload, messagePrefix) }
+
+// message is a request, a response or a report of a fork. All of it is about the requester's shard.
+type message struct {
+	isRequest bool
+	epoch     uint64 // The epoch whose committee the requester can verify.
+	// header is the requester's tip, or the responder's newest header up to the end of epoch.
+	header   *protocol.CertifiedHeader
+	cursor   *Cursor // Only in a response from another shard.
+	evidence *Evidence
+}
+
+func (m *message) Code(c *codec.Codec) {
+	c.Tag(tagMessage)
+	c.Bool(&m.isRequest)
+	c.Varint(&m.epoch)
+	codec.Optional(c, &m.header, (*protocol.CertifiedHeader).Code)
+	codec.Optional(c, &m.cursor, (*Cursor).code)
+	codec.Optional(c, &m.evidence, (*Evidence).Code)
+}
+
+// Cursor is another shard's certified record of its channel with this shard.
+type Cursor struct {
+	Tip     protocol.CertifiedHeader
+	Channel protocol.ChannelProof
+}
+
+func (u *Cursor) code(c *codec.Codec) {
+	u.Tip.Code(c)
+	u.Channel.Code(c)
+}
+
+// Evidence proves two final headers that cannot belong to one history.
+type Evidence struct {
+	First, Second protocol.HeaderProof
+}
+
+// Code implements codec.Value.
+func (e *Evidence) Code(c *codec.Codec) {
+	c.Tag(tagEvidence)
+	e.First.Code(c)
+	e.Second.Code(c)
+}
+
+var errNoFork = errors.New("the headers of the evidence do not conflict")
+
+// hasConflict reports whether the headers differ at one height, or whether the higher certificate is not the later one.
+func (e *Evidence) hasConflict() bool {
+	first, second := getProvedHeader(&e.First), getProvedHeader(&e.Second)
+	lower, higher := &e.First.Certified, &e.Second.Certified
+	return (first.Height == second.Height && *first != *second) ||
+		(lower.Header.Height < higher.Header.Height && lower.Certificate.Vote.View >= higher.Certificate.Vote.View)
+}
+
+// verifyFork checks that the committee of document has certified both histories.
+func (e *Evidence) verifyFork(network protocol.NetworkID, document *protocol.StakeDocument) error {
+	if !e.hasConflict() {
+		return errNoFork
+	}
+	for _, proof := range [...]*protocol.HeaderProof{&e.First, &e.Second} {
+		if _, err := proof.VerifyInclusion(); err != nil {
+			return err
+		}
+		if err := proof.Certified.Verify(network, document); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Evidence) String() string {
+	first, second := getProvedHeader(&e.First), getProvedHeader(&e.Second)
+	return fmt.Sprintf("in epoch %d, block %s at height %d conflicts with block %s at height %d",
+		e.First.Certified.Header.Epoch, protocol.HashValue(first), first.Height, protocol.HashValue(second), second.Height)
+}
+
+func getProvedHeader(proof *protocol.HeaderProof) *protocol.Header {
+	if proof.Ancestor != nil {
+		return proof.Ancestor
+	}
+	return &proof.Certified.Header
+}

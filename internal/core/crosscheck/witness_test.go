@@ -1,0 +1,146 @@
+package crosscheck
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var gatewayID = peer.ID{1}
+
+// fixture is a validator at height 3 of shard 0, with one gateway. branch has other blocks from height 1 on.
+type fixture struct {
+	*chaintest.Node
+	witness         *Witness
+	branch          *ledgertest.Chain
+	observedHeights []uint64
+}
+
+func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
+	return f.GetCommitted().Committee
+}
+func (*fixture) GetEpochChange(protocol.ShardID, uint64) *protocol.EpochChange { return nil }
+func (*fixture) ListFollowers() []peer.ID                                      { return []peer.ID{gatewayID} }
+func (*fixture) Send(peer.ID, peer.Topic, []byte)                              {}
+
+// FindShard places the keys of GetCommittee in shard 1.
+func (f *fixture) FindShard(id peer.ID) (protocol.ShardID, bool) {
+	return 1, slices.Contains(f.GetCommittee(1).Directory.NodeKeys, id)
+}
+
+func newFixture(t *testing.T, shardCount int) *fixture {
+	t.Helper()
+	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: shardCount})
+	f := &fixture{Node: chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{}), branch: network.NewChain(t, 0)}
+	for range 6 {
+		chaintest.AppendTransfers(f.Reference, 0, 1)
+		chaintest.AppendTransfers(f.branch, 0, 2)
+	}
+	f.AdvanceTo(3)
+	var err error
+	f.witness, err = Open(Config{
+		Chain: f.Chain, Directory: f, Network: f, Executor: f.Executor, Random: rand.New(rand.NewPCG(1, 1)),
+		Logger: slog.New(slog.DiscardHandler), FS: f.Disk, SignerDirectory: "/", ListSources: func() []peer.ID { return nil },
+		ObserveHeader: func(_ time.Time, certified *protocol.CertifiedHeader, _ peer.ID) {
+			f.observedHeights = append(f.observedHeights, certified.Header.Height)
+		},
+	})
+	require.NoError(t, err)
+	return f
+}
+
+func (f *fixture) receiveMessage(from peer.ID, received *message) error {
+	f.Now = f.Now.Add(time.Hour) // Any penalty has ended.
+	err := f.witness.Handle(f.Now, from, codec.Encode(received))
+	f.Executor.RunAll(f.Now)
+	return err
+}
+
+func corruptSignature(certified *protocol.CertifiedHeader) *protocol.CertifiedHeader {
+	var corrupt protocol.CertifiedHeader
+	_ = codec.Decode(codec.Encode(certified), &corrupt)
+	corrupt.Certificate.Signatures[0][0]++
+	return &corrupt
+}
+
+func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
+	f := newFixture(t, 1)
+	require.False(t, f.witness.Inquire())
+	require.NoError(t, f.receiveMessage(peer.ID{2}, &message{header: f.Reference.CertifyHeight(6)}))
+	err := f.receiveMessage(gatewayID, &message{header: corruptSignature(f.Reference.CertifyHeight(6))})
+	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
+	require.False(t, f.witness.Inquire())
+	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.Reference.CertifyHeight(5)}))
+	assert.True(t, f.witness.Inquire())
+	assert.Equal(t, []uint64{5}, f.observedHeights)
+}
+
+func TestOnlyValidEvidenceHalts(t *testing.T) {
+	f := newFixture(t, 1)
+	buildEvidence := func(first, second *protocol.CertifiedHeader) *message {
+		return &message{evidence: &Evidence{protocol.HeaderProof{Certified: *first}, protocol.HeaderProof{Certified: *second}}}
+	}
+	own, other := f.Reference.CertifyHeight(2), f.branch.CertifyHeight(2)
+	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, header: own}))
+	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, header: corruptSignature(other)}))
+	require.ErrorIs(t, f.receiveMessage(gatewayID, buildEvidence(own, own)), errNoFork)
+	require.ErrorIs(t, f.receiveMessage(gatewayID, buildEvidence(own, f.Reference.CertifyHeight(3))), errNoFork)
+	require.ErrorIs(t, f.receiveMessage(gatewayID, buildEvidence(own, corruptSignature(other))), protocol.ErrInvalidSignature)
+	falseAncestor := buildEvidence(f.Reference.CertifyHeight(3), own)
+	falseAncestor.evidence.First.Ancestor = &other.Header
+	require.ErrorIs(t, f.receiveMessage(gatewayID, falseAncestor), protocol.ErrInvalidProof)
+	require.False(t, f.witness.IsHalted())
+	require.NoError(t, f.receiveMessage(gatewayID, buildEvidence(own, other)))
+	assert.True(t, f.witness.IsHalted())
+}
+
+func TestHigherHeaderOfAnotherBranchHaltsOnceTheTipReachesIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.witness.Inquire()
+	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.branch.CertifyHeight(5)}))
+	require.False(t, f.witness.IsHalted())
+	f.AdvanceToTip()
+	f.witness.Tick(f.Now)
+	f.Executor.RunAll(f.Now)
+	assert.True(t, f.witness.IsHalted())
+}
+
+func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Reference.CloseEpoch()
+	chaintest.AppendTransfers(f.Reference, 0, 1)
+	f.AdvanceToTip()
+	own := protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(2)}
+	other := protocol.HeaderProof{Certified: *f.branch.CertifyHeight(2)}
+	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{own, other}}))
+	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, epoch: 1, header: &other.Certified}))
+	assert.False(t, f.witness.IsHalted())
+}
+
+func TestUnrequestedResponsesOfAnotherShardDoNotEndTheInquiry(t *testing.T) {
+	f := newFixture(t, 2)
+	f.witness.Inquire()
+	f.witness.Tick(f.Now)
+	require.NoError(t, f.receiveMessage(gatewayID, &message{}))
+	members := f.GetCommittee(1).Directory.NodeKeys
+	for _, id := range members[responsesPerShard:] {
+		require.NoError(t, f.receiveMessage(id, &message{}))
+	}
+	require.False(t, f.witness.Inquire())
+	for _, id := range members[:responsesPerShard] {
+		require.NoError(t, f.receiveMessage(id, &message{}))
+	}
+	assert.True(t, f.witness.Inquire())
+}

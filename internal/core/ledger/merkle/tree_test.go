@@ -1,0 +1,49 @@
+package merkle_test
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+func makeLeaves(first, count int) []protocol.Hash {
+	leaves := make([]protocol.Hash, count)
+	for index := range leaves {
+		binary.BigEndian.PutUint64(leaves[index][:], uint64(first+index))
+	}
+	return leaves
+}
+
+func TestUpdateMatchesARebuiltTree(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := makeLeaves(0, rapid.IntRange(0, 700).Draw(t, "size"))
+		tree := merkle.NewTree(slices.Clone(expected))
+		for round := 1; round <= 6; round++ {
+			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
+			size := rapid.IntRange(0, 700).Draw(t, "size")
+			stride := rapid.IntRange(1, 800).Draw(t, "stride")
+			replacements := makeLeaves(1000*round, size)
+			var indexes []uint32
+			var leaves []protocol.Hash
+			for index := range size {
+				if index >= len(expected) || (index+round)%stride == 0 {
+					indexes, leaves = append(indexes, uint32(index)), append(leaves, replacements[index])
+				} else {
+					replacements[index] = expected[index]
+				}
+			}
+			tree.Update(size, indexes, leaves)
+			expected = replacements
+			if size > 0 {
+				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")
+				require.NoError(t, protocol.NewTree(expected).VerifyLeaf(index, expected[index], tree.ProveLeaves(index)))
+			}
+		}
+	})
+}

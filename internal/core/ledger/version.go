@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Version is the state after one block, apart from the accounts. It is immutable and safe to share.
+type Version struct {
+	Header protocol.Header
+	Hash   protocol.Hash
+	// Committee certifies the next block. After a closing block it is the new committee.
+	Committee *protocol.Committee
+	Registry  *protocol.Registry
+	// History and Documents are the frontiers of the header's trees of the same names.
+	History   protocol.Frontier
+	Documents protocol.Frontier
+
+	// The following slices are indexed by peer shard. For the own shard, Channels holds the zero record,
+	// the frontiers are empty and PeerDocuments holds the document of Committee.
+	Channels      []protocol.Channel
+	Outboxes      []protocol.Frontier
+	Inboxes       []protocol.Frontier
+	PeerDocuments []*protocol.StakeDocument // The only committee whose slices are accepted.
+
+	private *privateState // Nil after a block of version 1, and at height 0.
+}
+
+// Result is the outcome of one block. It is immutable, and its byte slices alias the block's body.
+type Result struct {
+	Version     *Version
+	Block       *protocol.Block
+	Receipts    []protocol.Receipt // Nil after State.OmitReceipts.
+	ReceiptTree *merkle.Tree       // Its leaves are the hashes of the receipts.
+	// Outbox holds, by destination shard, the entries that the block appended, and OutboxLeaves their hashes.
+	Outbox       [][]protocol.OutboxEntry
+	OutboxLeaves [][]protocol.Hash
+	// Skipped lists the candidate transactions that had no effect, in their order.
+	Skipped []Skip
+	// SkippedSlices and SkippedNotices give the reason for each of the other skipped candidates.
+	SkippedSlices  []error
+	SkippedNotices []error
+}
+
+// Skip is a candidate transaction that did not execute. Err wraps a sentinel of this package or of protocol.
+type Skip struct {
+	ID  protocol.Hash
+	Err error
+}
+
+// setCommittee records committee as the one that certifies the next block.
+func (v *Version) setCommittee(committee *protocol.Committee) {
+	v.Committee, v.PeerDocuments[v.Header.Shard] = committee, &committee.Document
+	v.Documents = v.Documents.Extend(v.Registry.DocumentHash)
+}
+
+func (v *Version) isVersion1() bool { return v.private == nil }
+
+// countRecords returns the number of accounts, plus one for the list head.
+func (v *Version) countRecords() int {
+	if v.isVersion1() {
+		return int(v.Header.Accounts.Size)
+	}
+	return int(v.Header.Accounts.Size / 2)
+}
+
+// GetTariff returns the tariff of the next block.
+func (v *Version) GetTariff() protocol.Tariff {
+	return protocol.Tariff{Fee: v.Registry.Parameters.Fee, Currency: v.Registry.Currency}
+}
+
+// BuildChannelTable returns the leaves of Header.Channels. Unlike Channels, they disclose no amount in version 2.
+func (v *Version) BuildChannelTable() *protocol.ChannelTable {
+	if v.isVersion1() {
+		return &protocol.ChannelTable{Channels: v.Channels}
+	}
+	channels := slices.Clone(v.Channels)
+	for index := range channels {
+		channels[index].SentAmount, channels[index].ReceivedAmount = 0, 0
+	}
+	return &protocol.ChannelTable{
+		Channels: channels, ExtraLeaves: []protocol.Hash{protocol.HashValue(new(v.GetTariff())), v.private.computeHash(v.Channels)},
+	}
+}
+
+// ProveTariff returns the proof of GetTariff under tip, which must certify Header. A header of version 1 has no tariff.
+func (v *Version) ProveTariff(tip *protocol.CertifiedHeader) (proof *protocol.TariffProof, isAvailable bool) {
+	if v.isVersion1() {
+		return nil, false
+	}
+	return &protocol.TariffProof{Header: *tip, Tariff: v.GetTariff(), Proof: v.BuildChannelTable().ProveTariff()}, true
+}
+
+// completeHeader sets the header fields that commit to the other fields of v, and then Hash.
+func (v *Version) completeHeader(parent *Version) {
+	v.Header.Channels = v.BuildChannelTable().ComputeTree()
+	v.Header.History = v.History.ComputeTree()
+	v.Header.Documents = v.Documents.ComputeTree()
+	if parent != nil && v.Registry == parent.Registry {
+		v.Header.RegistryHash = parent.Header.RegistryHash
+	} else {
+		v.Header.RegistryHash = protocol.HashValue(v.Registry)
+	}
+	v.Hash = protocol.HashValue(&v.Header)
+}

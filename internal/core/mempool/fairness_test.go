@@ -1,0 +1,242 @@
+package mempool
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func isAnyBatch(protocol.Hash) bool { return true }
+
+func encodeBatch(salt uint64, transactions ...*protocol.Transaction) (payload []byte, id protocol.Hash) {
+	batch := &Batch{Salt: salt, Transactions: transactions}
+	return codec.Encode(batch), batch.ComputeID()
+}
+
+func TestEmptyBatchIsRefusedAndItsGatewayIgnored(t *testing.T) {
+	f := newFixture()
+	empty, _ := encodeBatch(0)
+	require.ErrorIs(t, f.Add(startTime, peer.ID{1}, empty), ErrInvalidBatch)
+	require.Nil(t, f.getPayload(f.addBatch(t, 1, 1, validTransfer)))
+	require.NotNil(t, f.getPayload(f.addBatch(t, 2, 1, validTransfer)))
+}
+
+func TestInvalidSignatureCostsItsGatewayOneCheckAndNoProposal(t *testing.T) {
+	f := newFixture()
+	forged := slices.Repeat([]*protocol.Transaction{corruptSignature(validTransfer)}, verifierJobTransactions)
+	honestIDs := f.addBatches(t, 2, 1, 1)
+	for salt := range uint64(8) {
+		f.addBatch(t, 1, salt, forged...)
+	}
+	f.StartVerifiers()
+	f.executor.RunAll(startTime)
+	require.Equal(t, honestIDs, f.selectBatches(MaxProposalCost))
+	require.Nil(t, f.getPayload(f.addBatches(t, 1, 1, 1)[0]), "the gateway is ignored")
+	require.Equal(t, 1, f.CountTransactions())
+
+	payload, id := encodeBatch(0, validTransfer)
+	require.NoError(t, f.Add(startTime.Add(time.Second), peer.ID{1}, payload))
+	require.NotNil(t, f.getPayload(id), "the penalty has ended")
+}
+
+func TestProposalWithAnInvalidSignatureIsRejected(t *testing.T) {
+	f := newFixture()
+	payload, id := encodeBatch(0, validTransfer, corruptSignature(validTransfer))
+	require.NoError(t, f.AddFetched(startTime, peer.ID{9}, payload, isAnyBatch))
+	f.verifyAll()
+	_, _, err := f.Resolve([]protocol.Hash{id})
+	require.ErrorIs(t, err, ErrInvalidBatch)
+}
+
+func TestSignatureChecksServeGatewaysInTurn(t *testing.T) {
+	f := newFixture()
+	f.addBatches(t, 1, 8, verifierJobTransactions)
+	quietID := f.addBatches(t, 2, 1, 1)[0]
+	for range 2 {
+		f.StartVerifiers()
+		f.executor.RunAll(startTime)
+	}
+	require.Equal(t, stateValid, f.entries[quietID].state)
+}
+
+func TestBatchesOfAProposalAreVerifiedFirst(t *testing.T) {
+	f := newFixture()
+	lastIDs := f.addBatches(t, 1, 4, verifierJobTransactions)[3:]
+	_, _, err := f.Resolve(lastIDs)
+	require.ErrorIs(t, err, ErrUnverified)
+	f.executor.RunAll(startTime)
+	_, _, err = f.Resolve(lastIDs)
+	require.NoError(t, err)
+}
+
+func TestSelectGivesGatewaysEqualCostWhateverTheirBatchSize(t *testing.T) {
+	f := newFixture()
+	f.addBatches(t, 1, 8, 512)
+	smallIDs := f.addBatches(t, 2, 64, 32)
+	f.verifyAll()
+	selected := f.selectBatches(MaxBatchCost)
+	require.Len(t, selected, 2+32)
+	require.Subset(t, selected, smallIDs[:32])
+	require.Subset(t, f.Select(startTime, map[protocol.Hash]bool{smallIDs[0]: true}, MaxBatchCost), smallIDs[1:33])
+}
+
+func TestSelectStartsWithTheGatewayThatHasWaitedLongest(t *testing.T) {
+	f := newFixture()
+	firstIDs, secondIDs := f.addBatches(t, 1, 2, MaxBatchCost), f.addBatches(t, 2, 1, MaxBatchCost)
+	f.verifyAll()
+	require.Equal(t, firstIDs[:1], f.selectBatches(MaxBatchCost))
+	f.Consume(startTime.Add(time.Millisecond), firstIDs[:1])
+	require.Equal(t, secondIDs, f.selectBatches(MaxBatchCost))
+}
+
+// A rotation may have a single honest proposal, so a gateway that is left out of it waits for another rotation.
+func TestFullBatchesOfOtherGatewaysKeepNoSmallBatchOutOfAProposal(t *testing.T) {
+	for _, costLimit := range []int{MaxBatchCost, MaxProposalCost / 2, MaxProposalCost} {
+		f := newFixture()
+		for gateway := range byte(MaxProposalCost / MaxBatchCost) {
+			f.addBatches(t, gateway, 1, MaxBatchCost)
+		}
+		smallIDs := f.addBatches(t, 99, 10, 1)
+		f.verifyAll()
+		selected := f.selectBatches(costLimit)
+		require.Subset(t, selected, smallIDs)
+		_, cost, err := f.Resolve(selected)
+		require.NoError(t, err)
+		require.Less(t, cost, costLimit+MaxBatchCost)
+	}
+}
+
+func TestSmallestProposalNamesFewBytes(t *testing.T) {
+	f := newFixture()
+	large := protocol.TransactionContent{Payload: make([]byte, protocol.MaxPayloadBytes)}.Sign(senderKey)
+	for salt := range uint64(16) {
+		f.addBatch(t, 1, salt, slices.Repeat([]*protocol.Transaction{large}, 100)...)
+	}
+	f.verifyAll()
+	byteCount := 0
+	for _, id := range f.selectBatches(MaxBatchCost) {
+		byteCount += len(f.getPayload(id))
+	}
+	require.Greater(t, byteCount, MaxBatchBytes/2)
+	require.LessOrEqual(t, byteCount, MaxBatchBytes)
+}
+
+func TestVoterCanFetchEveryProposalOfALeader(t *testing.T) {
+	leader, voter := newFixture(), newFixture()
+	for gateway := range byte(3) {
+		leader.addBatches(t, gateway, MaxGatewayBatches, MaxProposalCost/protocol.MaxBlockBatches)
+	}
+	leader.verifyAll()
+	for _, expectedCount := range []int{protocol.MaxBlockBatches, MaxGatewayBatches} {
+		ids := leader.selectBatches(MaxProposalCost)
+		require.Len(t, ids, expectedCount)
+		for _, id := range ids {
+			require.NoError(t, voter.AddFetched(startTime, peer.ID{9}, leader.getPayload(id), isAnyBatch))
+		}
+		voter.verifyAll()
+		_, _, err := voter.Resolve(ids)
+		require.NoError(t, err)
+		leader.Consume(startTime, ids) // The voter keeps them, as if that view had been nullified.
+	}
+}
+
+func TestFetchedBatchIsProposedOnlyOnceAGatewayHasSentIt(t *testing.T) {
+	f := newFixture()
+	payload, id := encodeBatch(0, validTransfer)
+	require.NoError(t, f.AddFetched(startTime, peer.ID{9}, payload, isAnyBatch))
+	f.verifyAll()
+	require.Empty(t, f.selectBatches(MaxBatchCost))
+	require.Zero(t, f.GetWaitingSince(startTime))
+	for gateway := range byte(2) {
+		require.NoError(t, f.Add(startTime, peer.ID{gateway}, payload))
+	}
+	require.Equal(t, []protocol.Hash{id}, f.selectBatches(MaxBatchCost))
+}
+
+func TestOnlyAFairShareEndsTheWaitOfAGateway(t *testing.T) {
+	f, later := newFixture(), startTime.Add(time.Second)
+	ids := f.addBatches(t, 1, 4*MaxBatchCost/64, 64)
+	f.Consume(later, ids[:1])
+	require.Equal(t, startTime, f.GetWaitingSince(later), "a trickle")
+	f.Consume(later, ids[1:1+MaxBatchCost/64])
+	require.Equal(t, later, f.GetWaitingSince(later), "a backlog")
+	f.Consume(later, ids)
+	require.Zero(t, f.GetWaitingSince(later))
+}
+
+func TestDismissedGatewayDoesNotCountAsWaiting(t *testing.T) {
+	f, later := newFixture(), startTime.Add(time.Second)
+	f.addBatches(t, 1, 1, 1)
+	payload, _ := encodeBatch(0, validTransfer)
+	require.NoError(t, f.Add(later, peer.ID{2}, payload))
+	require.NoError(t, f.ConfirmWaiting(f.AnnounceWaiting()))
+	f.Dismiss(later, f.GetConfirmedWaitingSince(later))
+	require.Equal(t, later, f.GetConfirmedWaitingSince(later))
+	require.Equal(t, startTime, f.GetConfirmedWaitingSince(later.Add(time.Second)))
+}
+
+func TestBatchMakesABlockDueOnlyIfALeaderHasIt(t *testing.T) {
+	leader, member, later := newFixture(), newFixture(), startTime.Add(time.Second)
+	member.addBatch(t, 1, 1, validTransfer)
+	leader.addBatch(t, 1, 2, validTransfer)
+	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
+	require.Zero(t, member.GetConfirmedWaitingSince(later))
+
+	payload, _ := encodeBatch(3, validTransfer)
+	require.NoError(t, errors.Join(leader.Add(later, peer.ID{2}, payload), member.Add(later, peer.ID{2}, payload)))
+	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
+	require.Equal(t, later, member.GetConfirmedWaitingSince(later))
+}
+
+func TestPoolIsBusyOnceMostGatewaysWait(t *testing.T) {
+	f, later := newFixture(), startTime.Add(time.Second)
+	f.Consume(startTime, slices.Concat(f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1)))
+	f.addBatches(t, 1, 1, 1)
+	require.Zero(t, f.GetBusySince())
+	payload, _ := encodeBatch(0, validTransfer)
+	require.NoError(t, f.Add(later, peer.ID{2}, payload))
+	require.Equal(t, later, f.GetBusySince())
+}
+
+func TestOmissionNeedsMostGatewaysTimeAndRoom(t *testing.T) {
+	f, later := newFixture(), startTime.Add(deliveryAllowance)
+	var ids []protocol.Hash
+	for gateway := range byte(3) {
+		ids = append(ids, f.addBatches(t, gateway, 1, 100)...)
+	}
+	f.verifyAll()
+	require.True(t, f.OmitsMostGateways(later, map[protocol.Hash]bool{ids[0]: true}, 100))
+	require.False(t, f.OmitsMostGateways(later, map[protocol.Hash]bool{ids[0]: true, ids[1]: true}, 100))
+	require.False(t, f.OmitsMostGateways(later.Add(-1), nil, 100))
+	require.False(t, f.OmitsMostGateways(later, nil, 99))
+}
+
+func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.T) {
+	f := newFixture()
+	ids := slices.Concat(f.addBatches(t, 1, 1, 1), f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1))
+	f.verifyAll()
+	f.RecordOwnBlock(&protocol.Body{BatchIDs: ids, Transactions: []*protocol.Transaction{validTransfer}})
+	for requester := range byte(3) {
+		f.ServeBatch(startTime, peer.ID{requester}, ids[0]) // It was executed.
+		f.ServeBatch(startTime, peer.ID{0}, ids[1])         // One member repeats its request.
+		f.ServeBatch(startTime, peer.ID{requester}, ids[2])
+	}
+	require.Equal(t, ids[:2], f.selectBatches(MaxBatchCost))
+	require.NotNil(t, f.getPayload(ids[2]), "the proposal can still be fetched")
+	f.Consume(startTime, ids[:2])
+	require.Zero(t, f.GetWaitingSince(startTime))
+}
+
+func TestTinyBatchesCostMoreThanTheirTransactions(t *testing.T) {
+	f := newFixture()
+	f.addBatches(t, 1, MaxGatewayBatches, 1)
+	f.verifyAll()
+	require.Len(t, f.selectBatches(MaxBatchCost), MaxBatchCost/minBatchCost)
+}

@@ -1,0 +1,35 @@
+package mempool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
+)
+
+func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
+	f := newFixture()
+	presentID := f.addBatch(t, 1, 0, signTransfer(1))
+	consumedID := protocol.Hash{1}
+	missingID := protocol.Hash{2}
+	f.Consume(startTime, []protocol.Hash{consumedID})
+	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
+	require.True(t, IsInventory(payload))
+	require.False(t, IsInventory(f.getPayload(presentID)))
+
+	reply, err := f.CompareInventory(startTime.Add(batchLifetime), peer.ID{1}, payload)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(&Inventory{IDs: []protocol.Hash{missingID}}), reply)
+	f.Tick(startTime.Add(2 * batchLifetime))
+	require.NotNil(t, f.getPayload(presentID))
+
+	reply, err = f.CompareInventory(startTime, peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
+	require.NoError(t, err)
+	require.Nil(t, reply)
+}
+
+func FuzzInventory(f *testing.F) { codectest.Fuzz(f, &Inventory{IDs: []protocol.Hash{{1}}}) }

@@ -1,0 +1,48 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// dropExecuted returns what follows the transactions of e at the start of executed. A body keeps the order of its
+// batches and omits the skipped transactions, so one pass matches it against them.
+func (e *entry) dropExecuted(executed []*protocol.Transaction) []*protocol.Transaction {
+	for _, transaction := range e.transactions {
+		if len(executed) > 0 && executed[0].ID == transaction.ID {
+			executed = executed[1:]
+		}
+	}
+	return executed
+}
+
+// RecordOwnBlock notes the batches of this validator's executed proposal of which most transactions were skipped.
+func (p *Pool) RecordOwnBlock(body *protocol.Body) {
+	executed := body.Transactions
+	for _, id := range body.BatchIDs {
+		if named := p.entries[id]; named != nil {
+			remaining := named.dropExecuted(executed)
+			named.isMostlySkipped, executed = 2*(len(executed)-len(remaining)) < len(named.transactions), remaining
+		}
+	}
+}
+
+// ServeBatch returns the encoding of the batch with id for requester, or nil.
+//
+// A gateway that sends a batch to the leader alone makes the leader upload it to every member. If the batch also pays
+// no fees, the gateway is ignored for a growing time. Either fact alone can occur with an honest gateway.
+func (p *Pool) ServeBatch(now time.Time, requester peer.ID, id protocol.Hash) []byte {
+	requested := p.entries[id]
+	if requested == nil {
+		return nil
+	}
+	if requested.isMostlySkipped && !slices.Contains(requested.requesters, requester) {
+		if requested.requesters = append(requested.requesters, requester); p.config.IsMajority(requested.requesters) {
+			p.penalizeSources(now, requested)
+		}
+	}
+	return requested.payload
+}

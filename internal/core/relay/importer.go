@@ -1,0 +1,180 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// probeFanout is the number of members asked at once. Light members can be most of a committee, and all dead.
+const probeFanout = 4
+
+// importer is the destination's side of one channel.
+type importer struct {
+	inbox
+	config  *Config
+	fetcher *retry.Fetcher
+
+	carriesUntil time.Time
+	offersUntil  time.Time // Later than carriesUntil after a standby subscription has delivered.
+	// member serves the subscription of a carrier. The next member of the committee serves the standby subscription.
+	member  peer.ID
+	movedAt time.Time
+	sentAt  time.Time
+	sent    Subscription
+	// probe looks for another member while member is silent. The first that responds replaces it.
+	probe retry.Request
+
+	standbyAt   time.Time
+	standbyHead *ledger.Version // The head at standbyAt.
+	// lastEnd is the end of the buffer since advancedAt. isQuiet means that a quiet standby stream is open.
+	lastEnd    Position
+	advancedAt time.Time
+	isQuiet    bool
+
+	wait    channelWait
+	offered progress // What Relay.offeredTo has received from this validator.
+}
+
+func (m *importer) listMembers() []peer.ID {
+	return m.config.Directory.GetCommittee(m.source).Directory.NodeKeys
+}
+
+// getMember returns the source member at offset from the current one. Without a current one it counts
+// from an index that differs between the members of this shard, so that two carriers do not share a member.
+func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
+	nodeKeys := m.listMembers()
+	index := slices.Index(nodeKeys, m.member)
+	if index < 0 {
+		index = max(0, slices.Index(head.Committee.Directory.NodeKeys, m.config.Self))*probeFanout/2 + int(head.Header.Shard)
+	}
+	return nodeKeys[(index+offset)%len(nodeKeys)]
+}
+
+// updateSubscriptions opens, renews or moves the subscriptions of this validator.
+func (m *importer) updateSubscriptions(now time.Time, isLeader, isCarrier bool, committed, head *ledger.Version) {
+	wasSubscribed := now.Before(m.carriesUntil)
+	if isCarrier {
+		m.carriesUntil = now.Add(leaseDuration) // A former carrier stays subscribed until its successor's stream runs.
+	}
+	switch {
+	case m.movedAt.IsZero():
+		m.moveToMember(now, m.getMember(0, head))
+	case (isCarrier && !wasSubscribed) || now.Sub(m.movedAt) >= carrierTerm: // So no pair of faulty members serves for long.
+		m.moveToMember(now, m.getMember(1, head))
+	}
+	if now.Before(m.carriesUntil) {
+		m.renewSubscription(now, committed, head)
+	} else {
+		m.probe = retry.Request{}
+	}
+	if isLeader {
+		m.updateStandby(now, head)
+	}
+}
+
+// updateStandby opens a quiet standby stream when the channel stops advancing, and cancels it when it resumes.
+func (m *importer) updateStandby(now time.Time, head *ledger.Version) {
+	if end := m.getEnd(); end != m.lastEnd || m.advancedAt.IsZero() {
+		m.lastEnd, m.advancedAt = end, now
+	}
+	wasQuiet := m.isQuiet
+	m.isQuiet = now.Sub(m.advancedAt) >= renewalInterval && !m.probe.IsStarted() && m.lastEnd == getCursor(head, m.source)
+	switch {
+	case wasQuiet && !m.isQuiet && !m.probe.IsStarted(): // A probe replaces the stream by itself.
+		m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, IsQuiet: true}) // Its IndexLimit admits no entry.
+	case (m.isQuiet && !wasQuiet) || now.Sub(m.standbyAt) >= renewalInterval:
+		m.renewStandby(now, head)
+	}
+}
+
+func (m *importer) moveToMember(now time.Time, member peer.ID) {
+	m.member, m.movedAt = member, now
+	m.restartStream(now)
+	m.recordResponse(now)
+}
+
+func (m *importer) recordResponse(now time.Time) {
+	m.probe = retry.Request{}
+	m.probe.Postpone(now.Add(renewalInterval))
+}
+
+func (m *importer) renewSubscription(now time.Time, committed, head *ledger.Version) {
+	m.sent.Position, m.sent.Acknowledged = m.getEnd(), head.Channels[m.source].Acknowledged
+	indexLimit := getCursor(committed, m.source).Index + windowEntries
+	if now.Sub(m.sentAt) >= renewalInterval || indexLimit >= m.sent.IndexLimit+windowEntries/4 {
+		m.sent.IndexLimit, m.sentAt = indexLimit, now
+		m.sendSubscription(m.member, m.sent)
+	}
+	if m.probe.IsDue(now) {
+		others := slices.DeleteFunc(slices.Clone(m.listMembers()), func(id peer.ID) bool { return id == m.member })
+		for _, member := range m.fetcher.SelectSources(now, &m.probe, m.getMember(1, head), others) {
+			m.sendSubscription(member, m.sent)
+		}
+		if m.probe.CountSources() > 1 { // Only the first has an open connection.
+			m.probe.Postpone(now.Add(renewalInterval))
+		}
+	}
+}
+
+// renewStandby asks for overdue entries. A leader that still holds entries, or whose shard is draining a backlog, needs none.
+func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
+	previous, cursor := m.standbyHead, getCursor(head, m.source)
+	m.standbyAt, m.standbyHead = now, head
+	if previous == nil || m.probe.IsStarted() || cursor.isBefore(m.getEnd()) ||
+		cursor.Index >= getCursor(previous, m.source).Index+largeSliceEntries {
+		return
+	}
+	request := Subscription{IsStandby: true, IsQuiet: m.isQuiet, Position: cursor, IndexLimit: cursor.Index + segmentEntries}
+	m.sendSubscription(m.getMember(1, head), request)
+}
+
+func (m *importer) sendSubscription(to peer.ID, request Subscription) {
+	m.config.Network.Send(to, peer.TopicRelay, codec.Encode(&Message{Subscription: &request}))
+}
+
+// restartStream derives the ID from the clock, so that it also differs from those of an earlier process.
+func (m *importer) restartStream(now time.Time) {
+	m.sent.StreamID = max(m.sent.StreamID+1, uint64(now.UnixMicro()))
+	m.sentAt = time.Time{}
+}
+
+// handleDelivery also accepts slices from a replaced member, whose stream runs until its lease ends.
+func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Delivery, committed, head *ledger.Version) error {
+	previousEnd := m.getEnd()
+	if received.Slice != nil {
+		if err := m.add(*received.Slice, committed, head); err != nil && !errors.Is(err, errGap) {
+			return err
+		}
+	}
+	if received.StreamID != m.sent.StreamID {
+		if previousEnd.isBefore(m.getEnd()) && from == m.getMember(1, head) {
+			m.offersUntil = now.Add(leaseDuration)
+			if now.Before(m.carriesUntil) {
+				m.moveToMember(now, from) // It has delivered what member had not.
+			}
+		}
+		return nil
+	}
+	if !slices.Contains(m.listMembers(), from) || (from != m.member && !m.probe.IsStarted()) {
+		return nil
+	}
+	m.member = from
+	// A full buffer is no fault of the member. The next keep-alive shows the gap again.
+	if m.getEnd().isBefore(received.Position) && len(m.segments) < maxSegments {
+		m.restartStream(now)
+	} else {
+		m.recordResponse(now)
+	}
+	return nil
+}
+
+// isOffering reports whether this validator offers the channel's entries to proposers.
+func (m *importer) isOffering(now time.Time) bool {
+	return now.Before(m.carriesUntil) || now.Before(m.offersUntil)
+}

@@ -1,0 +1,100 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// fullBlockCredits is at most what a proposer selects from a backlog, at the smallest credit limit.
+const fullBlockCredits = 768
+
+// channelWait is the wait of one channel's buffered entries for a finalized block.
+type channelWait struct {
+	arrivals      []arrival // Of the uncredited entries, oldest first.
+	creditedIndex uint64    // The committed cursor at the last update.
+	servedAt      time.Time // When a full block last left a backlog in this channel.
+}
+
+// arrival is the time at which the buffer first reached endIndex.
+type arrival struct {
+	endIndex uint64
+	at       time.Time
+}
+
+func (w *channelWait) getWaitingSince() time.Time {
+	if len(w.arrivals) == 0 {
+		return time.Time{}
+	}
+	return peer.PickLatest(w.arrivals[0].at, w.servedAt)
+}
+
+func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
+
+// UpdateCreditWaits returns since when a verified credit has been waiting for a finalized block, or zero. Only a full block
+// restarts the wait, and only that of a channel with more than its share. So neither a trickle nor another channel hides censorship.
+func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
+	committed, head := r.alignInboxes()
+	var creditCount uint64
+	for _, channel := range r.importers {
+		if channel != nil {
+			cursor := getCursor(committed, channel.source).Index
+			creditCount, channel.wait.creditedIndex = creditCount+cursor-channel.wait.creditedIndex, cursor
+		}
+	}
+	for _, channel := range r.importers {
+		if channel == nil {
+			continue
+		}
+		wait, endIndex := &channel.wait, channel.wait.creditedIndex
+		if slices.ContainsFunc(channel.segments, hasEntries) {
+			endIndex = channel.getEnd().Index
+		}
+		wait.arrivals = slices.DeleteFunc(wait.arrivals, func(old arrival) bool {
+			return old.endIndex <= wait.creditedIndex || old.endIndex > max(endIndex, getCursor(head, channel.source).Index)
+		})
+		if last := len(wait.arrivals) - 1; endIndex > wait.creditedIndex && (last < 0 || wait.arrivals[last].endIndex < endIndex) {
+			wait.arrivals = append(wait.arrivals, arrival{endIndex, now})
+		}
+		if creditCount >= fullBlockCredits && endIndex > wait.creditedIndex+uint64(fullBlockCredits/len(r.importers)) {
+			wait.servedAt = now
+		}
+		earliest = peer.PickEarliest(earliest, wait.getWaitingSince())
+	}
+	return earliest
+}
+
+// listWaitingSegments returns each channel's segments up to its first uncommitted credit, from the channel that has waited
+// longest until they hold segmentEntries.
+func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
+	channels := slices.DeleteFunc(slices.Clone(r.importers), func(channel *importer) bool { return channel == nil })
+	slices.SortStableFunc(channels, func(first, second *importer) int {
+		return first.wait.getWaitingSince().Compare(second.wait.getWaitingSince())
+	})
+	entryCount := 0
+	for _, channel := range channels {
+		index := slices.IndexFunc(channel.segments, hasEntries)
+		if index >= 0 && entryCount < segmentEntries && len(segments)+index < protocol.MaxBlockSlices {
+			segments, entryCount = append(segments, channel.segments[:index+1]...), entryCount+len(channel.segments[index].Entries)
+		}
+	}
+	return segments
+}
+
+// OfferWaitingCredits sends members the credits that have waited longest, which proves to them that a block is due. It
+// sends nothing while only an unfinalized block holds them.
+func (r *Relay) OfferWaitingCredits(members []peer.ID) {
+	segments := r.listWaitingSegments()
+	if len(segments) == 0 {
+		return
+	}
+	payload := codec.Encode(&Message{Offer: segments})
+	for _, member := range members {
+		if member != r.config.Self {
+			r.config.Network.Send(member, peer.TopicRelay, payload)
+		}
+	}
+}

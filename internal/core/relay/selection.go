@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// MaxCreditLimit is the largest creditLimit of CollectSlices.
+	MaxCreditLimit = 8192
+	// segmentCost is the number of credits that cost about as much as a segment's certificate.
+	segmentCost = 32
+)
+
+// selection is the part of one channel's buffer that continues the head.
+type selection struct {
+	channel       *importer
+	segments      []protocol.Slice
+	selectedCount int
+}
+
+// selectSegments takes one segment from each included channel in turn, until it has creditLimit credits. The
+// first channel rotates with the height. A first segment within its channel's equal share is taken even
+// beyond the limit, so a backlog from one shard does not delay the others.
+func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded func(*importer) bool) (selections []selection) {
+	for offset := range r.importers {
+		channel := r.importers[(head.Header.Height+uint64(offset))%uint64(len(r.importers))]
+		if channel == nil || !isIncluded(channel) {
+			continue
+		}
+		if pending := getProgress(head, channel.source).dropKnownSegments(channel.segments); len(pending) > 0 {
+			selections = append(selections, selection{channel: channel, segments: pending})
+		}
+	}
+	totalCost := 0
+	for round, hasTaken := 0, true; hasTaken; round++ {
+		hasTaken = false
+		for index := range selections {
+			selected := &selections[index]
+			if round >= len(selected.segments) {
+				continue
+			}
+			cost := segmentCost + len(trimSlice(selected.segments[round], getCursor(head, selected.channel.source).Index).Entries)
+			isWithinShare := round == 0 && cost <= creditLimit/len(r.importers)
+			if totalCost < creditLimit || isWithinShare {
+				selected.selectedCount++
+				totalCost, hasTaken = totalCost+cost, true
+			}
+		}
+	}
+	return selections
+}
+
+// appendSlices appends what the selected segments hold beyond known, as one slice per source epoch.
+func (s *selection) appendSlices(collected []protocol.Slice, known progress) []protocol.Slice {
+	for index, segment := range known.dropKnownSegments(s.segments[:s.selectedCount]) {
+		if last := len(collected) - 1; index > 0 && collected[last].NextDocument == nil {
+			collected[last] = joinSlices(collected[last], segment)
+		} else {
+			collected = append(collected, trimSlice(segment, known.cursor.Index))
+		}
+	}
+	return collected
+}
+
+// CollectSlices returns the slices for a proposal on top of the state's head. They usually hold at most
+// one segment more than creditLimit, and never more than protocol.MaxBlockCredits.
+func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
+	_, head := r.alignInboxes()
+	for _, selected := range r.selectSegments(head, creditLimit, func(*importer) bool { return true }) {
+		collected = selected.appendSlices(collected, getProgress(head, selected.channel.source))
+	}
+	return collected
+}
+
+// CountPending returns the number of buffered credits beyond the state's head, and whether
+// CollectSlices would return a slice, which may be without credits.
+func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
+	_, head := r.alignInboxes()
+	for _, channel := range r.importers {
+		if channel == nil {
+			continue
+		}
+		if known := getProgress(head, channel.source); len(known.dropKnownSegments(channel.segments)) > 0 {
+			creditCount += int(channel.getEnd().Index - known.cursor.Index)
+			hasSlices = true
+		}
+	}
+	return creditCount, hasSlices
+}
+
+// sendOffer sends the next proposers one block's worth of the carried channels, each entry once per head.
+func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) {
+	if !slices.Equal(r.offeredTo, leaders.NextProposers) || r.offeredOn != head {
+		r.offeredTo, r.offeredOn = leaders.NextProposers, head
+		for _, channel := range r.importers {
+			if channel != nil {
+				channel.offered = progress{}
+			}
+		}
+	}
+	var offer []protocol.Slice
+	isCarried := func(channel *importer) bool { return channel.isOffering(now) }
+	for _, selected := range r.selectSegments(head, leaders.CreditLimit, isCarried) {
+		channel, known := selected.channel, getProgress(head, selected.channel.source)
+		if !channel.offered.cursor.isBefore(known.cursor) {
+			known = progress{channel.offered.cursor, max(known.acknowledged, channel.offered.acknowledged)}
+		}
+		sliceCount := len(offer)
+		offer = selected.appendSlices(offer, known)
+		if len(offer) > sliceCount {
+			last := &offer[len(offer)-1]
+			channel.offered = progress{getEnd(last), getAcknowledgement(last)}
+		}
+	}
+	if len(offer) == 0 {
+		return
+	}
+	payload := codec.Encode(&Message{Offer: offer})
+	for _, proposer := range leaders.NextProposers {
+		if proposer != r.config.Self {
+			r.config.Network.Send(proposer, peer.TopicRelay, payload)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/health"
+)
+
+// GetNewestVote returns the position of the last block that this process executed and voted for.
+func (r *Replica) GetNewestVote() health.Position {
+	return health.GetVotePosition(r.engine.GetNewestNotarizeVote())
+}
+
+// ListConditions returns what keeps this validator from voting, apart from the conditions of its chain. It runs on the event loop.
+func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) {
+	if r.witness.IsHalted() {
+		return r.witness.ListConditions()
+	}
+	engine := r.engine.GetStatus()
+	if r.ejection.isEjected {
+		conditions = append(conditions, health.CodeEjected.GetDefinition())
+	}
+	if r.getRole(now, &engine) == RoleFollower {
+		height := r.chain.GetCommitted().Header.Height
+		if height == 0 { // It may have joined after the genesis.
+			return append(conditions, health.CodeRecovering.NewCondition("it has no block yet; peers refuse a node that has not joined"))
+		}
+		return append(conditions, health.CodeNotRegistered.NewCondition("its newest block has height %d", height))
+	}
+	if engine.RestartErr != nil {
+		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
+	}
+	if engine.IsDuplicate {
+		conditions = append(conditions, health.CodeDuplicateProcess.NewCondition("this one does not vote"))
+	}
+	if engine.LacksFinalizedBlock {
+		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
+			engine.Epoch, r.chain.GetCommitted().Header.Height))
+	} else if engine.LacksCompleteLogs {
+		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
+	}
+	if engine.Phase != consensus.PhaseRecovered {
+		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
+			engine.Phase, engine.View, engine.IsLogComplete))
+	}
+	// A validator that is catching up has erased the keys of past epochs. With an empty disk, its directory is as old as its chain.
+	if engine.IsKeyMissing && r.syncer.HasReachedTip() && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {
+		conditions = append(conditions, health.CodeKeyMissing.NewCondition("%v", engine.Err))
+	} else if engine.Err != nil && !engine.IsKeyMissing {
+		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", engine.Err))
+	}
+	return conditions
+}

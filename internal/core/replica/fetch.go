@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// fetchDelay lets a batch or a proposal arrive just after the message that names it, which is cheaper than a fetch.
+	fetchDelay = 15 * time.Millisecond
+	// replyBytesPerSecond bounds the replies to one peer, whose requests are a few bytes each.
+	replyBytesPerSecond = 32 << 20
+)
+
+// missingItem is a batch or a block that consensus is waiting for.
+type missingItem struct {
+	retry.Request
+	requiredAt time.Time
+}
+
+func newMissingItem(dueAt time.Time) (item missingItem) {
+	item.Postpone(dueAt)
+	return item
+}
+
+// isObsolete reports whether the item's newest attempt has passed without anything requiring it.
+func (m *missingItem) isObsolete(now time.Time) bool { return now.Sub(m.requiredAt) > retry.MaxTimeout }
+
+// fetcher obtains the batches and unfinalized blocks that consensus is waiting for, and serves them.
+type fetcher struct {
+	*Replica
+	// Leaders and holders of blocks have separate penalties, since a leader's reply waits behind its proposals.
+	batchSources, blockSources *retry.Fetcher
+	batches                    map[protocol.Hash]*batchFetch
+	blocks                     map[protocol.Hash]*blockFetch
+	// blocksAllowedAt is the earliest time of the next request for a block.
+	blocksAllowedAt time.Time
+	orphans         []orphan // Ordered from newest to oldest.
+	recentBlocks    []orphan // The newest finalized blocks, oldest first.
+	// replyBudgets holds the peers that have been served recently.
+	replyBudgets map[peer.ID]*rate.Limiter
+}
+
+func newFetcher(r *Replica) fetcher {
+	return fetcher{
+		Replica:      r,
+		batchSources: retry.New(r.config.Random, 1),
+		blockSources: retry.New(r.config.Random, blockFetchFanout),
+		batches:      map[protocol.Hash]*batchFetch{},
+		blocks:       map[protocol.Hash]*blockFetch{},
+		replyBudgets: map[peer.ID]*rate.Limiter{},
+	}
+}
+
+func (f *fetcher) send(to peer.ID, message *FetchMessage) {
+	f.config.Network.Send(to, peer.TopicFetch, codec.Encode(message))
+}
+
+// sendReply drops the reply if the peer has exceeded replyBytesPerSecond.
+func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *FetchMessage) {
+	budget := f.replyBudgets[to]
+	if budget == nil {
+		budget = rate.NewLimiter(replyBytesPerSecond, peer.MaxPayloadBytes)
+		f.replyBudgets[to] = budget
+	}
+	if budget.TokensAt(now) > 0 {
+		payload := codec.Encode(reply)
+		budget.ReserveN(now, len(payload))
+		f.config.Network.Send(to, peer.TopicFetch, payload)
+	}
+}
+
+func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
+	var message FetchMessage
+	if err := codec.Decode(payload, &message); err != nil {
+		return err
+	}
+	switch message.Kind {
+	case FetchBatchRequest:
+		f.serveBatches(now, from, message.BatchIDs)
+	case FetchBatchReply:
+		return f.pool.AddFetched(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
+	case FetchBlockRequest:
+		f.serveBlocks(now, from, &message)
+	case FetchBlockReply:
+		return f.handleBlocks(now, from, message.Hash, message.Blocks)
+	}
+	return nil
+}
+
+// tick imports fetched blocks, and forgets obsolete fetches and full budgets.
+func (f *fetcher) tick(now time.Time) {
+	f.importOrphans()
+	maps.DeleteFunc(f.batches, func(_ protocol.Hash, state *batchFetch) bool { return state.isObsolete(now) })
+	maps.DeleteFunc(f.blocks, func(_ protocol.Hash, state *blockFetch) bool { return state.isObsolete(now) })
+	maps.DeleteFunc(f.replyBudgets, func(_ peer.ID, budget *rate.Limiter) bool { return budget.TokensAt(now) >= float64(budget.Burst()) })
+}

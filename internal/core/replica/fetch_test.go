@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/mempool"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
+	mailbox := new(peertest.Mailbox)
+	config := Config{Random: rand.New(rand.NewPCG(1, 0)), Network: mailbox.NewNetwork(peer.ID{9})}
+	return newFetcher(&Replica{config: config}), mailbox, time.Unix(1e9, 0)
+}
+
+func TestRequestsABatchOncePerLeader(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	for _, leader := range []peer.ID{{1}, {2}} {
+		for end := now.Add(testViewTimeout); now.Before(end); now = now.Add(10 * time.Millisecond) {
+			f.requireBatches(now, leader, []protocol.Hash{{7}})
+		}
+		requests := mailbox.TakeAll()
+		require.Len(t, requests, 1)
+		require.Equal(t, leader, requests[0].To)
+	}
+}
+
+func TestLimitsRepliesPerPeer(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	reply := &FetchMessage{Kind: FetchBatchReply, Batch: make([]byte, mempool.MaxBatchBytes)}
+	for range 100 {
+		f.sendReply(now, peer.ID{1}, reply)
+	}
+	require.Len(t, mailbox.TakeAll(), replyBytesPerSecond/mempool.MaxBatchBytes)
+	f.sendReply(now, peer.ID{2}, reply)
+	f.sendReply(now.Add(time.Second), peer.ID{1}, reply)
+	require.Len(t, mailbox.TakeAll(), 2)
+}

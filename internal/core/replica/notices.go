@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/staking"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const noticeResendInterval = 300 * time.Millisecond
+
+var tagNotice = codec.Tag{Domain: "NO", Version: 1}
+
+// noticeMessage is the payload of peer.TopicNotice.
+type noticeMessage struct {
+	Notice protocol.Notice
+}
+
+func (m *noticeMessage) Code(c *codec.Codec) {
+	c.Tag(tagNotice)
+	m.Notice.Code(c)
+}
+
+// noticeKey lets the pool hold one notice of each kind per sender, which bounds it.
+type noticeKey struct {
+	sender     peer.ID
+	isEvidence bool
+}
+
+type pooledNotice struct {
+	noticeKey
+	notice protocol.Notice
+}
+
+// noticePool holds verified notices until they take effect, and sends this validator's own to the leaders.
+type noticePool struct {
+	*Replica
+	entries []pooledNotice
+	// checkedWith is the head against whose registry entries were last checked.
+	checkedWith *ledger.Version
+	sentAt      time.Time
+}
+
+func (p *noticePool) contains(key noticeKey) bool {
+	return slices.ContainsFunc(p.entries, func(entry pooledNotice) bool { return entry.noticeKey == key })
+}
+
+func (p *noticePool) add(sender peer.ID, notice protocol.Notice) error {
+	key := noticeKey{sender: sender, isEvidence: notice.Evidence != nil}
+	if p.contains(key) {
+		return nil
+	}
+	err := p.chain.State().CheckNotice(&notice)
+	if err == nil {
+		p.entries = append(p.entries, pooledNotice{noticeKey: key, notice: notice})
+	} else if errors.Is(err, staking.ErrStaleNotice) {
+		return nil
+	}
+	return err
+}
+
+func (p *noticePool) addOwn(notice protocol.Notice) {
+	if err := p.add(p.self, notice); err != nil {
+		p.config.Logger.Error("the ledger refuses this validator's notice", "error", err)
+	}
+}
+
+func (p *noticePool) handle(from peer.ID, payload []byte) error {
+	var message noticeMessage
+	if err := codec.Decode(payload, &message); err != nil {
+		return err
+	}
+	return p.add(from, message.Notice)
+}
+
+// listPending returns the notices that would take effect on the state's head. It drops those that would
+// not, but only while the head is committed, because a speculative block can be rolled back.
+func (p *noticePool) listPending() (pending []protocol.Notice) {
+	state := p.chain.State()
+	head := state.Head()
+	isUnchanged := p.checkedWith != nil && p.checkedWith.Registry == head.Registry
+	var kept []pooledNotice
+	for _, entry := range p.entries {
+		if isUnchanged || state.CheckNotice(&entry.notice) == nil {
+			pending = append(pending, entry.notice)
+			kept = append(kept, entry)
+		}
+	}
+	if len(kept) == len(p.entries) || head.Registry == state.Committed().Registry {
+		p.entries, p.checkedWith = kept, head
+	} else {
+		p.checkedWith = nil
+	}
+	return pending[:min(len(pending), protocol.MaxBlockNotices)]
+}
+
+// tick resends this validator's notices, and returns when it next must.
+func (p *noticePool) tick(now time.Time, leaders []peer.ID) time.Time {
+	if len(p.entries) == 0 {
+		return time.Time{}
+	}
+	if now.Sub(p.sentAt) >= noticeResendInterval {
+		p.sentAt = now
+		p.listPending()
+		for _, entry := range p.entries {
+			if entry.sender != p.self {
+				continue
+			}
+			payload := codec.Encode(&noticeMessage{Notice: entry.notice})
+			for _, leader := range leaders {
+				p.config.Network.Send(leader, peer.TopicNotice, payload)
+			}
+		}
+	}
+	return p.sentAt.Add(noticeResendInterval)
+}

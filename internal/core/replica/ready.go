@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// missingKeyLogAttempts is the number of failed attempts per log entry.
+const missingKeyLogAttempts = 32
+
+// announceReady adds this validator's Ready notice when it is due, and returns when to check again.
+func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Time {
+	committed := r.chain.State().Committed()
+	document := &committed.Committee.Document
+	dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(noticeResendInterval))
+	if now.Before(dueAt) {
+		return dueAt
+	}
+	canVote := status.Phase == consensus.PhaseRecovered && status.Err == nil && r.chain.Err() == nil
+	if !canVote || r.notices.contains(noticeKey{sender: r.self}) || !committed.Registry.NeedsReady(r.self) {
+		return time.Time{}
+	}
+	r.readyAttemptAt = now
+	r.loadReplacementKey()
+	record := committed.Registry.FindValidator(r.self)
+	key, nextKey := r.findReadyKeys(record, document.Epoch)
+	if key == nil {
+		r.missingKeyLog.Do(func() {
+			r.config.Logger.Error("cannot announce ready: the signer directory lacks the registered consensus key",
+				"consensus_key", record.ConsensusKey, "pending_consensus_key", record.PendingConsensusKey)
+		})
+		return now.Add(noticeResendInterval)
+	}
+	content := protocol.ReadyContent{
+		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
+		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
+	}
+	r.notices.addOwn(content.Sign(key, nextKey))
+	return now.Add(noticeResendInterval)
+}
+
+// findReadyKeys returns the key that signs the Ready notice of epoch, and the key that it announces for the next
+// epoch. Both are nil if the signer lacks the key that record names.
+func (r *Replica) findReadyKeys(record *protocol.Validator, epoch uint64) (key, nextKey *protocol.PrivateKey) {
+	signer := r.config.Signer
+	if record.PendingConsensusKey != (protocol.PublicKey{}) {
+		key = signer.FindConsensusKey(record.PendingConsensusKey, epoch)
+		return key, key
+	}
+	key = signer.FindConsensusKey(record.ConsensusKey, epoch)
+	if key == nil {
+		return nil, nil
+	}
+	return key, signer.GetNextConsensusKey(key, epoch)
+}

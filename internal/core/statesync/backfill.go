@@ -1,0 +1,142 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// backfillPauseFactor is the pause after a response, in units of the time that storing it took. It leaves three
+	// quarters of the core and the disk to consensus.
+	backfillPauseFactor = 3
+	roundsBeforeWarning = 5
+)
+
+// backfill fetches what a snapshot skipped, one response at a time.
+type backfill struct {
+	requester
+	gap       chain.Gap // The gap of the newest request.
+	isStoring bool
+	// offers holds the peers that have claimed or delivered blocks of a gap, oldest first. They need not be sources.
+	offers           []peer.ID
+	failedRoundCount int
+	// isFailing means that the source asked first has not delivered.
+	isFailing bool
+}
+
+func (b *backfill) recordOffer(source peer.ID) {
+	if !slices.Contains(b.offers, source) {
+		b.offers = append(b.offers, source)
+	}
+}
+
+func (s *Syncer) tickBackfill(now time.Time) time.Time {
+	b, gaps := &s.backfill, s.chain.ListGaps()
+	if b.isStoring || len(gaps) == 0 || s.isReceivingData() {
+		return time.Time{}
+	}
+	if !b.request.IsDue(now) {
+		return b.request.GetRetryTime(now)
+	}
+	// After a turnover every current source may have joined by snapshot too.
+	sources := slices.Clone(s.config.ListSources())
+	for _, source := range slices.Concat(s.config.ListFormerSources(), b.offers) {
+		if !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	var preferred peer.ID
+	if index := slices.IndexFunc(b.offers, func(id peer.ID) bool { return !b.IsIgnored(now, id) }); index >= 0 {
+		preferred = b.offers[index]
+	}
+	wasStarted := b.request.IsStarted()
+	for _, source := range b.SelectSources(now, &b.request, preferred, sources) {
+		b.isFailing = b.isFailing || wasStarted
+		if b.request.CountSources() == 1 {
+			s.beginBackfillRound(gaps, wasStarted)
+		}
+		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
+		b.unanswered[source] = b.requestID
+		if b.gap.NextHash < b.gap.End {
+			s.sendMessage(source, KindGetHashes, b.requestID, &RangeRequest{b.gap.NextHash, b.gap.End})
+		} else {
+			s.sendMessage(source, KindGetBackfill, b.requestID, &RangeRequest{FirstHeight: b.gap.NextBlock})
+		}
+	}
+	return b.request.GetRetryTime(now)
+}
+
+// beginBackfillRound takes the oldest gap first, but one that no source can fill must not block the others.
+func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
+	b := &s.backfill
+	if hasRoundFailed {
+		if b.failedRoundCount++; b.failedRoundCount == roundsBeforeWarning {
+			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock)
+		}
+	}
+	isSameGap := func(gap chain.Gap) bool { return gap.End == b.gap.End }
+	index := slices.IndexFunc(gaps, isSameGap)
+	if hasRoundFailed || index < 0 {
+		index = (index + 1) % len(gaps)
+	}
+	if b.gap != gaps[index] {
+		b.gap = gaps[index]
+		b.requestID++
+	}
+}
+
+func (s *Syncer) handleBackfill(now time.Time, from peer.ID, header Envelope, body []byte) (err error) {
+	b := &s.backfill
+	if header.RequestID != b.requestID || b.isStoring {
+		return nil
+	}
+	if header.Kind != KindData || !slices.Contains(s.chain.ListGaps(), b.gap) {
+		b.RecordFailure(now, &b.request, from)
+		return nil
+	}
+	isShort := false
+	finishStoring := func(doneAt time.Time, err error) {
+		b.isStoring = false
+		if err != nil {
+			s.failSource(doneAt, &b.requester, from, err)
+			return
+		}
+		b.RecordDelivery(now, &b.request, from)
+		b.request.Postpone(doneAt.Add(backfillPauseFactor * doneAt.Sub(now)))
+		s.finishBackfill(doneAt, from, isShort)
+	}
+	b.isStoring = true
+	if b.gap.NextHash < b.gap.End {
+		run := new(chain.HashRun)
+		if err = codec.Decode(body, run); err == nil {
+			s.chain.BackfillHashes(b.gap, run, finishStoring)
+		}
+	} else {
+		var runs RunList
+		if err = codec.Decode(body, &runs); err == nil {
+			isShort = len(body) < targetRunBytes/2 && len(runs) < maxMessageRuns && len(runs[len(runs)-1].Blocks) < chain.MaxRunBlocks/2
+			s.chain.BackfillBlocks(b.gap, runs, finishStoring)
+		}
+	}
+	if err != nil {
+		finishStoring(now, err)
+	}
+	return err
+}
+
+// finishBackfill asks the same source next, unless its response was short: it could go on with one block at a time.
+func (s *Syncer) finishBackfill(now time.Time, source peer.ID, isShort bool) {
+	b := &s.backfill
+	b.failedRoundCount, b.isFailing = 0, false
+	b.recordOffer(source)
+	if len(s.chain.ListGaps()) == 0 {
+		b.offers = nil
+		s.config.Logger.Info("backfill is complete", "first_height", s.chain.GetFirstHeight())
+	} else if isShort {
+		b.AddPenalty(now, source)
+	}
+}

@@ -1,0 +1,74 @@
+package statesync
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// joinWithGap returns a node that has installed a snapshot. Backfill of blocks stays blocked.
+func (c *cluster) joinWithGap() *testNode {
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool { return header.Kind != KindGetBackfill }
+	joiner := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.waitForTip(joiner, time.Second)
+	return joiner
+}
+
+func TestBackfillLeavesASourceThatSendsOneBlockAtATime(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendCertifiedBlocks(100)
+	f := &faultySources{cluster: c, target: c.joinWithGap(), count: 1, delay: 50 * time.Millisecond}
+	f.respond = f.sendOneBlock
+	c.runFor(10 * time.Second)
+	f.target.backfill.requester = newRequester(c.random, 1) // It forgets the timeouts, so that the first offer decides.
+	f.target.backfill.offers, f.target.tickAt = []peer.ID{c.sources[0].id}, c.now
+	f.runUntil(time.Second, f.target.IsHistoryComplete)
+	require.Positive(t, f.requestCount)
+}
+
+func TestUnfillableGapDoesNotBlockALaterOne(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.appendBlocks(20)
+	joiner := c.joinWithGap()
+	c.appendBlocks(100)
+	c.waitForTip(joiner, 5*time.Second)
+	require.Len(t, joiner.ListGaps(), 2)
+	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		var query RangeRequest
+		return header.Kind != KindGetBackfill || codec.Decode(message.Payload[envelopeBytes:], &query) != nil || query.FirstHeight > 20
+	}
+	c.runUntil(5*time.Second, func() bool { return len(joiner.ListGaps()) == 1 })
+}
+
+func TestBackfillPausesForLongerThanItStores(t *testing.T) {
+	const storingDuration = 100 * time.Millisecond
+	c := newCluster(t, 1, 1)
+	c.appendBlocks(20)
+	joiner := c.joinWithGap()
+	c.runUntil(time.Second, func() bool { return c.sentCounts[joiner.id][KindGetHashes] == 1 })
+	joiner.areJobsPaused = true
+	c.runFor(storingDuration)
+	joiner.areJobsPaused, joiner.tickAt = false, c.now
+	c.runFor(2 * storingDuration)
+	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
+	c.runFor(2 * storingDuration)
+	require.Equal(t, 1, c.sentCounts[joiner.id][KindGetBackfill])
+}
+
+func TestBackfillWaitsForANewerSnapshot(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendBlocks(20)
+	joiner := c.joinWithGap()
+	c.appendEpochs(20)
+	c.runUntil(5*time.Second, func() bool { return joiner.snapshot.hasVerifiedParts })
+	c.sources[0].isDown = true
+	c.advanceStep()
+	clear(c.sentCounts[joiner.id])
+	c.runFor(2 * time.Second)
+	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
+}

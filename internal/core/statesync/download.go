@@ -1,0 +1,169 @@
+package statesync
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
+)
+
+// claimGracePeriod lets blocks that are already in flight arrive before they are requested.
+const claimGracePeriod = 50 * time.Millisecond
+
+var (
+	errTimeout    = errors.New("the source did not answer in time")
+	errRefused    = errors.New("the source does not have the data")
+	errNoProgress = errors.New("the source did not send the requested blocks")
+)
+
+type downloadState uint8
+
+const (
+	downloadIdle downloadState = iota
+	// downloadRequesting means that a claimant has been asked. The claim may be false.
+	downloadRequesting
+	// downloadStreaming means that the last response extended the chain, and that its source claims to have more.
+	downloadStreaming
+)
+
+// download pulls blocks from the sources that claim to have them.
+type download struct {
+	requester
+	state       downloadState
+	firstHeight uint64  // The first height of the newest request.
+	claims      []claim // At most one per source.
+	// isEmpty is set from a start at height 0 until consensus or the feed commits a block.
+	isEmpty bool
+}
+
+// claim is a source's unverified report of a height above this node's.
+type claim struct {
+	source peer.ID
+	height uint64
+	dueAt  time.Time
+}
+
+// IsStreaming reports whether a download of several runs is making progress.
+func (s *Syncer) IsStreaming() bool { return s.download.state == downloadStreaming }
+
+// CatchUp asks source, which seems to be ahead, for blocks in its turn. It is cheap to repeat.
+func (s *Syncer) CatchUp(now time.Time, source peer.ID) {
+	if source != (peer.ID{}) {
+		s.recordClaim(source, s.getNextHeight(), now)
+	}
+}
+
+// recordClaim keeps the source's oldest open claim, so that newer ones do not restart its grace period.
+func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
+	d := &s.download
+	index := slices.IndexFunc(d.claims, func(open claim) bool { return open.source == source })
+	if index < 0 {
+		d.claims = append(d.claims, claim{source, height, dueAt})
+	} else if open := &d.claims[index]; open.height < s.getNextHeight() || dueAt.Before(open.dueAt) {
+		*open = claim{source, height, dueAt}
+	}
+}
+
+// listClaimants returns the sources whose claims are due, and when the next one is.
+func (s *Syncer) listClaimants(now time.Time) (claimants []peer.ID, nextDueAt time.Time) {
+	d := &s.download
+	d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.height < s.getNextHeight() })
+	for _, open := range d.claims {
+		// After a partition every source has a penalty, so a node without progress ignores none.
+		if d.IsIgnored(now, open.source) && !s.IsStreaming() {
+			open.dueAt = peer.PickLatest(open.dueAt, s.follower.progressAt.Add(pollInterval))
+		}
+		if now.Before(open.dueAt) {
+			nextDueAt = peer.PickEarliest(nextDueAt, open.dueAt)
+		} else {
+			claimants = append(claimants, open.source)
+		}
+	}
+	return claimants, nextDueAt
+}
+
+// tickDownload requests the claimed blocks that have not arrived by other means.
+func (s *Syncer) tickDownload(now time.Time) time.Time {
+	d := &s.download
+	if len(s.importer.queue) > 0 {
+		return time.Time{}
+	}
+	if s.IsStreaming() && now.Sub(s.follower.progressAt) >= retry.MaxTimeout {
+		d.state = downloadRequesting
+	}
+	claimants, nextDueAt := s.listClaimants(now)
+	if d.PenalizeTimeouts(now, &d.request); d.firstHeight != s.getNextHeight() && d.request.IsDue(now) {
+		d.firstHeight, d.request = s.getNextHeight(), retry.Request{}
+		d.requestID++
+	}
+	query := &RangeRequest{d.firstHeight, s.getLagLimit()}
+	for _, source := range s.sendRequests(now, &d.requester, peer.ID{}, claimants, KindGetBlocks, query) {
+		d.state = max(d.state, downloadRequesting)
+		d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.source == source })
+	}
+	if !d.request.IsStarted() {
+		d.state = downloadIdle
+	}
+	return peer.PickEarliest(nextDueAt, d.request.GetRetryTime(now))
+}
+
+// getLagLimit returns the size up to which blocks are preferred even to a smaller snapshot. Each snapshot doubles it,
+// so that the node finishes even if snapshots fail or take too long.
+func (s *Syncer) getLagLimit() uint64 {
+	limit := s.config.MaxCatchUpBytes
+	if s.download.isEmpty && s.config.ListUnverified != nil {
+		limit = min(limit, targetRunBytes) // The quorum may be waiting for this validator.
+	}
+	return limit << min(s.snapshot.attemptCount, bits.LeadingZeros64(limit))
+}
+
+func (s *Syncer) handleBlocks(now time.Time, from peer.ID, header Envelope, body []byte) error {
+	d := &s.download
+	if header.Kind == KindData {
+		return s.enqueueRuns(now, &queuedRun{done: func(doneAt time.Time, run *queuedRun, err error) {
+			if err == nil && header.RequestID == d.requestID && s.getNextHeight() <= d.firstHeight {
+				err = errNoProgress
+			}
+			if err != nil {
+				s.failSource(doneAt, &d.requester, from, err)
+			} else if run.isApplied || header.RequestID == d.requestID {
+				d.RecordDelivery(now, &d.request, from)
+				s.finishBlocks(doneAt, from, header, run.isApplied)
+			}
+		}}, body)
+	}
+	d.request.RecordRefusal(from)
+	switch {
+	case header.RequestID != d.requestID:
+	case header.Height < d.firstHeight:
+		d.AddPenalty(now, from)
+	case d.firstHeight == s.getNextHeight():
+		s.recordSnapshotOffer(now, from)
+	}
+	return nil
+}
+
+// failSource logs the first failure of each penalty.
+func (s *Syncer) failSource(now time.Time, r *requester, source peer.ID, cause error) {
+	if !r.IsIgnored(now, source) {
+		s.config.Logger.Info("cannot sync from a source", "source", source, "height", s.getHeight(), "reason", cause)
+	}
+	r.RecordFailure(now, &r.request, source)
+}
+
+func (s *Syncer) finishBlocks(now time.Time, source peer.ID, response Envelope, isApplied bool) {
+	d, f := &s.download, &s.follower
+	if response.Height <= s.getHeight() {
+		d.state = downloadIdle
+		f.hasReachedTip = f.hasReachedTip || !response.IsLagging
+		if f.isEnabled && isApplied && slices.Contains(s.config.ListSources(), source) {
+			s.setFeedSource(source) // It has delivered what the feed had not.
+		}
+	} else if isApplied {
+		d.state = downloadStreaming
+		s.recordClaim(source, response.Height, now)
+	}
+}

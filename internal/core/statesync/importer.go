@@ -1,0 +1,144 @@
+package statesync
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Bounds on the runs that wait for verification. A run beyond them is dropped, and pulled later.
+const (
+	maxQueuedRuns  = 256
+	maxQueuedBytes = 2 * peer.MaxPayloadBytes
+)
+
+// importer verifies received runs off the loop and applies them on it, one at a time and in order.
+type importer struct {
+	queue       []*queuedRun // The first is in progress.
+	queuedBytes int
+	// provedHeight is the highest imported block that is proved final but has no certificate of its own.
+	provedHeight uint64
+}
+
+type queuedRun struct {
+	chain.Run
+	bytes      int
+	earlierErr error // Of another run in the same message.
+	isAtTip    bool  // Its source pushed it as the newest blocks of the shard.
+	isApplied  bool  // It extended the chain.
+	// done receives an error only if the run is invalid or cannot be stored.
+	done func(now time.Time, run *queuedRun, err error)
+}
+
+func (r *queuedRun) getLastHeight() uint64 {
+	if r.Last.Ancestor != nil {
+		return r.Last.Ancestor.Height
+	}
+	return r.Last.Certified.Header.Height
+}
+
+func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
+
+// enqueueRuns decodes body as a runList, and calls last.done exactly once, after all of its runs. last then
+// describes the last run, except that isApplied and the error cover all of them.
+func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error {
+	i := &s.importer
+	var runs RunList
+	if err := codec.Decode(body, &runs); err != nil {
+		last.done(now, last, err)
+		return err
+	}
+	last.Run, last.bytes = runs[len(runs)-1], len(body)
+	if len(i.queue)+len(runs) > maxQueuedRuns || i.queuedBytes+last.bytes > maxQueuedBytes {
+		last.done(now, last, nil)
+		return nil
+	}
+	wasIdle := len(i.queue) == 0
+	for _, run := range runs[:len(runs)-1] {
+		i.queue = append(i.queue, &queuedRun{Run: run, done: func(_ time.Time, earlier *queuedRun, err error) {
+			last.isApplied = last.isApplied || earlier.isApplied
+			last.earlierErr = cmp.Or(last.earlierErr, err)
+		}})
+	}
+	i.queue = append(i.queue, last)
+	i.queuedBytes += last.bytes
+	if wasIdle {
+		s.verifyRun(now, i.queue[0])
+	}
+	return nil
+}
+
+func (s *Syncer) finishRun(now time.Time, err error) {
+	i := &s.importer
+	run := i.queue[0]
+	i.queue = slices.Delete(i.queue, 0, 1)
+	i.queuedBytes -= run.bytes
+	run.done(now, run, cmp.Or(run.earlierErr, err))
+	if len(i.queue) > 0 {
+		s.verifyRun(now, i.queue[0])
+	}
+}
+
+// verifyRun skips a run that does not contain the next block.
+func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
+	nextHeight := s.getNextHeight()
+	if run.getLastHeight() < nextHeight || run.getLastHeight()-nextHeight >= uint64(len(run.Blocks)) {
+		s.finishRun(now, nil)
+		return
+	}
+	document := &s.chain.GetCommitted().Committee.Document
+	var blocks []*protocol.Block
+	var err error
+	s.config.Executor.Go(func() { blocks, err = run.Verify(s.network, document) }, func(now time.Time) {
+		if err != nil {
+			s.finishRun(now, err)
+		} else {
+			s.verifySignatures(now, run, blocks)
+		}
+	})
+}
+
+func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
+	var unverified []*protocol.Transaction
+	for _, block := range blocks {
+		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() &&
+			!s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
+			unverified = append(unverified, s.config.ListUnverified(&block.Body)...)
+		}
+	}
+	if len(unverified) == 0 {
+		s.finishRun(now, s.applyRun(now, run, blocks))
+		return
+	}
+	var invalidIndexes []int
+	s.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(unverified) }, func(now time.Time) {
+		if len(invalidIndexes) > 0 {
+			s.finishRun(now, fmt.Errorf("%w: finalized transaction %s", protocol.ErrInvalidSignature, unverified[invalidIndexes[0]].ID))
+		} else {
+			s.finishRun(now, s.applyRun(now, run, blocks))
+		}
+	})
+}
+
+func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Block) error {
+	if run.getLastHeight() <= s.getHeight() {
+		return nil // Consensus has finalized the blocks meanwhile.
+	}
+	for _, block := range blocks {
+		if err := s.chain.Import(block); err != nil {
+			return err
+		}
+	}
+	run.isApplied = true
+	if run.Last.Ancestor != nil {
+		s.importer.provedHeight = run.getLastHeight()
+		return nil
+	}
+	return s.chain.Finalize(now, &run.Last.Certified.Certificate)
+}

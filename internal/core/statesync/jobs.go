@@ -1,0 +1,117 @@
+package statesync
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/internal/core/peer"
+)
+
+const (
+	// maxPeerJobs admits a request for blocks, one for parts and one for the backfill.
+	maxPeerJobs    = 3
+	maxRunningJobs = 2
+	// servedBytesPerSecond bounds the share of the core, the disk and the link that all requesters take together. It
+	// exceeds the rate at which a chain grows, and half of the burst admits a snapshot.
+	servedBytesPerSecond = 24 << 20
+	servedBurstBytes     = 64 << 20
+	// jobOverheadBytes expresses the fixed cost of a job as a size.
+	jobOverheadBytes = 64 << 10
+	// forgottenBytesPerSecond is the rate at which a requester's usage decays.
+	forgottenBytesPerSecond = 1 << 20
+)
+
+// jobQueue serves the requester with the lowest recent usage first, within one budget for all.
+type jobQueue struct {
+	jobs   []*job // In order of arrival.
+	budget *rate.Limiter
+	// usages holds, for each recent requester, a limiter whose missing tokens are its usage.
+	usages map[peer.ID]*rate.Limiter
+}
+
+// job is a request that waits or runs.
+type job struct {
+	requester  peer.ID
+	requestID  uint64
+	extraBytes int // The work that the size of the response does not show.
+	isRunning  bool
+	run        func(now time.Time, done func(now time.Time, response []byte, err error))
+}
+
+func newJobQueue() jobQueue {
+	return jobQueue{budget: rate.NewLimiter(servedBytesPerSecond, servedBurstBytes), usages: map[peer.ID]*rate.Limiter{}}
+}
+
+func (q *jobQueue) getUsage(now time.Time, requester peer.ID) float64 {
+	if usage := q.usages[requester]; usage != nil {
+		return servedBurstBytes - usage.TokensAt(now)
+	}
+	return 0
+}
+
+func (q *jobQueue) chargeBytes(now time.Time, requester peer.ID, byteCount int) {
+	if q.usages[requester] == nil {
+		maps.DeleteFunc(q.usages, func(id peer.ID, _ *rate.Limiter) bool { return q.getUsage(now, id) <= 0 })
+		q.usages[requester] = rate.NewLimiter(forgottenBytesPerSecond, servedBurstBytes)
+	}
+	byteCount = min(byteCount, servedBurstBytes)
+	q.usages[requester].ReserveN(now, byteCount)
+	q.budget.ReserveN(now, byteCount)
+}
+
+// selectJob returns the waiting job that is next, or nil if there is none or maxRunningJobs are running.
+func (q *jobQueue) selectJob(now time.Time) (selected *job) {
+	runningCount := 0
+	for _, queued := range q.jobs {
+		if queued.isRunning {
+			runningCount++
+		} else if selected == nil || q.getUsage(now, queued.requester) < q.getUsage(now, selected.requester) {
+			selected = queued
+		}
+	}
+	if runningCount >= maxRunningJobs {
+		return nil
+	}
+	return selected
+}
+
+// enqueueJob drops a repeated request, and any beyond maxPeerJobs.
+func (s *Syncer) enqueueJob(now time.Time, added *job) {
+	peerJobCount := 0
+	for _, queued := range s.server.jobs {
+		if queued.requester == added.requester {
+			if peerJobCount++; peerJobCount == maxPeerJobs || queued.requestID == added.requestID {
+				return
+			}
+		}
+	}
+	s.server.jobs = append(s.server.jobs, added)
+	s.startJobs(now)
+}
+
+// startJobs returns when the budget admits the next job, or zero if none waits for it.
+func (s *Syncer) startJobs(now time.Time) time.Time {
+	q := &s.server.jobQueue
+	for started := q.selectJob(now); started != nil; started = q.selectJob(now) {
+		// A requester leaves as much of the budget as it has used, so that one with less usage does not wait at all.
+		reserve := min(q.getUsage(now, started.requester), servedBurstBytes/2)
+		if deficit := reserve - q.budget.TokensAt(now); deficit > 0 {
+			return now.Add(time.Duration((deficit + jobOverheadBytes) / servedBytesPerSecond * float64(time.Second)))
+		}
+		started.isRunning = true
+		started.run(now, func(now time.Time, response []byte, err error) {
+			q.jobs = slices.DeleteFunc(q.jobs, func(queued *job) bool { return queued == started })
+			if err != nil {
+				s.config.Logger.Debug("refusing a sync request", "peer", started.requester, "reason", err)
+				response = s.newEnvelope(KindRefusal, started.requestID).EncodeMessage(nil)
+			}
+			q.chargeBytes(now, started.requester, jobOverheadBytes+started.extraBytes+len(response))
+			s.config.Network.Send(started.requester, peer.TopicSync, response)
+			s.startJobs(now)
+		})
+	}
+	return time.Time{}
+}

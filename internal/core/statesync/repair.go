@@ -1,0 +1,104 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// repairRetryInterval spaces the rounds for records that no peer has supplied.
+	repairRetryInterval = 2 * time.Second
+	// recordReadBytes expresses the cost of looking up one requested record as a size.
+	recordReadBytes = 4096
+)
+
+// repair asks the peers in turn for copies of damaged records, one range at a time.
+type repair struct {
+	requester
+	newest    *chain.Repair // The subject of the newest request.
+	isActive  bool          // A round for newest is in progress.
+	isStoring bool
+	// The next round for missing records starts at retryAt, with those from retryID on.
+	retryAt time.Time
+	retryID chain.RecordID
+}
+
+// listCopyHolders returns every node that may store this shard's records.
+func (s *Syncer) listCopyHolders() (holders []peer.ID) {
+	for _, holder := range slices.Concat(s.config.ListSources(), s.config.ListFormerSources(), s.config.ListFollowers()) {
+		if !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
+
+func (s *Syncer) tickRepair(now time.Time) time.Time {
+	r := &s.repair
+	if r.isStoring {
+		return time.Time{}
+	}
+	if !r.isActive {
+		next := s.chain.BeginRepair()
+		if next == nil && !now.Before(r.retryAt) {
+			next = s.chain.RetryRepair(r.retryID)
+		}
+		if next == nil {
+			return time.Time{}
+		}
+		if r.newest == nil {
+			r.requester = newRequester(s.config.Random, 1)
+		}
+		r.newest, r.isActive, r.request = next, true, retry.Request{}
+		r.requestID++
+	}
+	if !r.request.IsDue(now) {
+		return r.request.GetRetryTime(now)
+	}
+	holders, request := s.listCopyHolders(), r.newest.Request
+	if r.request.CountSources() >= len(holders) {
+		r.newest.MarkMissing()
+		r.isActive, r.retryAt, r.retryID = false, now.Add(repairRetryInterval), request.First+chain.RecordID(request.Count)
+		return s.tickRepair(now)
+	}
+	s.sendRequests(now, &r.requester, peer.ID{}, holders, KindGetRecords, &request)
+	return r.request.GetRetryTime(now)
+}
+
+// handleCopies also accepts a response after its round has ended, because on a slow link every response is late.
+func (s *Syncer) handleCopies(now time.Time, from peer.ID, header Envelope, body []byte) {
+	r := &s.repair
+	if r.isStoring || header.RequestID != r.requestID || header.Kind != KindData {
+		return
+	}
+	r.isStoring = true
+	r.newest.AddCopies(body, func(doneAt time.Time, hasProgress bool, err error) {
+		r.isStoring = false
+		switch {
+		case err != nil:
+			s.failSource(doneAt, &r.requester, from, err)
+		case hasProgress:
+			r.RecordDelivery(now, &r.request, from)
+		default:
+			r.request.RecordRefusal(from)
+		}
+		if hasProgress {
+			r.isActive, r.retryAt, r.retryID = false, doneAt, r.newest.Request.First
+		}
+	})
+}
+
+func (s *Syncer) serveCopies(now time.Time, from peer.ID, header Envelope, body []byte) error {
+	var request chain.RecordRequest
+	if err := codec.Decode(body, &request); err != nil {
+		return err
+	}
+	extraBytes := int(request.Count) * recordReadBytes
+	s.enqueueRead(now, from, header, extraBytes, func() (codec.Value, error) { return s.chain.ReadCopies(request), nil })
+	return nil
+}

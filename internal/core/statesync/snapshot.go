@@ -1,0 +1,207 @@
+package statesync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
+)
+
+const (
+	// offersBeforeSnapshot keeps one response from forcing a snapshot on a node that has blocks.
+	offersBeforeSnapshot = 2
+	// A response is slow if it takes slowFactor times as long as the fastest.
+	slowFactor = 4
+	// One request in comparisonPeriod, at random, also goes to an alternate although the source is not slow.
+	comparisonPeriod = 4
+)
+
+type snapshotState uint8
+
+const (
+	snapshotIdle snapshotState = iota
+	snapshotWaiting
+	snapshotStoring
+)
+
+// snapshotDownload fetches parts from the source that responded first last time. Some requests also go to an alternate,
+// which can respond only if it has the same height. On a stalled shard it has, so a change of the source loses no part.
+type snapshotDownload struct {
+	requester
+	state snapshotState
+	// offers holds the sources that have refused blocks although they are ahead. offerCount includes repetitions.
+	offers     []peer.ID
+	offerCount int
+	// attemptCount counts the snapshots that have ended since consensus or the feed last committed a block.
+	// timeoutCount counts those whose source was late.
+	attemptCount, timeoutCount int
+
+	source           peer.ID
+	alternates       []peer.ID // The other sources that have not refused or failed, in the order of their turns.
+	restore          *chain.Restore
+	hasVerifiedParts bool
+	awaitedSince     time.Time
+	resendAt         time.Time
+	fastestResponse  time.Duration // Zero before the first valid response.
+	needsComparison  bool          // The next request also goes to an alternate.
+	// deadline is when another offer replaces the source, and allowance what the last response left of it.
+	deadline  time.Time
+	allowance time.Duration
+}
+
+// getPartInterval returns the average response time that the sources must keep. Its lower limit leaves room for a
+// source's servedBytesPerSecond. It grows with each timeout, so that a slow link finishes too.
+func (d *snapshotDownload) getPartInterval() time.Duration {
+	return min(max(slowFactor*d.fastestResponse, pollInterval/slowFactor), pollInterval) + time.Duration(d.timeoutCount)*pollInterval
+}
+
+// canAskAlternate reports whether an alternate exists and can respond to the next request.
+func (d *snapshotDownload) canAskAlternate() bool {
+	request := d.restore.GetNextRequest()
+	return len(d.alternates) > 0 && (request.Kind == chain.PartHeader || request.IsInterchangeable())
+}
+
+func (s *Syncer) recordSnapshotOffer(now time.Time, source peer.ID) {
+	d := &s.snapshot
+	if !slices.Contains(d.offers, source) {
+		d.offers = append(d.offers, source)
+	}
+	if d.offerCount++; !s.needsSnapshot() {
+		others := slices.DeleteFunc(slices.Clone(s.config.ListSources()), func(id peer.ID) bool { return id == source })
+		s.CatchUp(now, s.selectSource(now, others))
+	}
+}
+
+func (s *Syncer) needsSnapshot() bool {
+	d := &s.snapshot
+	return len(d.offers) > 0 && (s.getHeight() == 0 || d.offerCount >= min(offersBeforeSnapshot, len(s.config.ListSources())))
+}
+
+func (s *Syncer) tickSnapshot(now time.Time) time.Time {
+	d := &s.snapshot
+	if d.state == snapshotWaiting && d.restore.GetNextRequest().Height <= s.getHeight() {
+		s.abortSnapshot(now, nil) // The chain has overtaken it.
+	}
+	isOther := func(source peer.ID) bool { return source != d.source }
+	if d.state == snapshotWaiting && !now.Before(d.deadline) && slices.ContainsFunc(d.offers, isOther) {
+		d.timeoutCount++
+		s.abortSnapshot(now, errTimeout)
+	}
+	if d.state == snapshotIdle && s.needsSnapshot() {
+		selected := d.SelectSources(now, &d.request, peer.ID{}, d.offers)
+		if len(selected) == 0 {
+			return d.request.GetRetryTime(now)
+		}
+		s.beginSnapshot(now, selected[0])
+	}
+	if d.state != snapshotWaiting {
+		return time.Time{}
+	}
+	if !now.Before(d.resendAt) {
+		s.requestParts(now)
+	}
+	if now.Before(d.deadline) {
+		return peer.PickEarliest(d.resendAt, d.deadline)
+	}
+	return d.resendAt
+}
+
+func (s *Syncer) requestParts(now time.Time) {
+	d := &s.snapshot
+	recipients := []peer.ID{d.source}
+	if d.needsComparison && d.canAskAlternate() {
+		recipients = append(recipients, d.alternates[0])
+		d.alternates = append(d.alternates[1:], d.alternates[0])
+	}
+	for _, recipient := range recipients {
+		d.unanswered[recipient] = d.requestID
+		s.sendMessage(recipient, KindGetParts, d.requestID, new(d.restore.GetNextRequest()))
+	}
+	d.resendAt, d.needsComparison = now.Add(time.Duration(d.timeoutCount+1)*pollInterval), true
+}
+
+// beginSnapshot drops the other offers. Polls renew them, so that a partition does not use up attempts.
+func (s *Syncer) beginSnapshot(now time.Time, source peer.ID) {
+	d := &s.snapshot
+	s.config.Logger.Info("downloading a snapshot", "source", source, "height", s.getHeight())
+	d.source, d.restore, d.offers, d.allowance = source, s.chain.BeginRestore(), nil, retry.MaxTimeout
+	d.alternates = slices.DeleteFunc(slices.Clone(s.config.ListSources()), func(id peer.ID) bool { return id == source })
+	d.SortSources(now, peer.ID{}, d.alternates)
+	d.fastestResponse, d.needsComparison = 0, true
+	d.awaitParts(now)
+}
+
+func (d *snapshotDownload) awaitParts(now time.Time) {
+	d.requestID++
+	d.state, d.awaitedSince, d.resendAt, d.deadline = snapshotWaiting, now, now, now.Add(d.allowance+d.getPartInterval())
+}
+
+func (s *Syncer) handleParts(receivedAt time.Time, from peer.ID, header Envelope, body []byte) {
+	d := &s.snapshot
+	if d.state != snapshotWaiting || header.RequestID != d.requestID {
+		return
+	}
+	if header.Kind != KindData {
+		s.removeSnapshotSource(receivedAt, from, errRefused)
+		return
+	}
+	d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), retry.MaxTimeout)
+	d.restore.AddParts(body, func(now time.Time, isFinished bool, err error) {
+		switch {
+		case isFinished:
+			d.source = from
+			s.endSnapshot(now, err)
+		case err != nil:
+			s.failSource(now, &d.requester, from, err)
+			d.awaitParts(now)
+			s.removeSnapshotSource(now, from, err)
+		default:
+			d.recordResponse(from, receivedAt.Sub(d.awaitedSince))
+			d.needsComparison = d.needsComparison || s.config.Random.IntN(comparisonPeriod) == 0
+			d.awaitParts(now)
+		}
+	})
+}
+
+// recordResponse makes the sender of a valid response the source.
+func (d *snapshotDownload) recordResponse(from peer.ID, responseTime time.Duration) {
+	if from != d.source {
+		d.alternates = append(slices.DeleteFunc(d.alternates, func(id peer.ID) bool { return id == from }), d.source)
+	}
+	if !d.hasVerifiedParts || responseTime < d.fastestResponse {
+		d.fastestResponse = responseTime
+	}
+	d.source, d.hasVerifiedParts, d.needsComparison = from, true, responseTime > slowFactor*d.fastestResponse
+}
+
+// removeSnapshotSource asks removed no more in this attempt, which ends if no other source can continue it.
+func (s *Syncer) removeSnapshotSource(now time.Time, removed peer.ID, cause error) {
+	d := &s.snapshot
+	switch {
+	case removed != d.source:
+		d.alternates = slices.DeleteFunc(d.alternates, func(id peer.ID) bool { return id == removed })
+	case d.canAskAlternate():
+		d.source, d.alternates, d.resendAt = d.alternates[0], d.alternates[1:], now
+	default:
+		s.abortSnapshot(now, cause)
+	}
+}
+
+func (s *Syncer) abortSnapshot(now time.Time, cause error) {
+	s.snapshot.restore.Abort()
+	s.endSnapshot(now, cause)
+}
+
+func (s *Syncer) endSnapshot(now time.Time, err error) {
+	d := &s.snapshot
+	d.state, d.restore, d.hasVerifiedParts = snapshotIdle, nil, false
+	d.attemptCount++
+	if err != nil {
+		s.failSource(now, &d.requester, d.source, err)
+	} else {
+		d.request = retry.Request{}
+		s.CatchUp(now, d.source)
+	}
+}

@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"net"
+	"net/netip"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+var (
+	tagTicket         = codec.Tag{Domain: "HT", Version: 1}
+	errHandshakeLimit = errors.New("too many handshakes")
+)
+
+// admission decides which inbound connections get a key exchange. One that has sent no ClientHello takes nothing from it.
+type admission struct {
+	unknownLimiter *rate.Limiter
+
+	mutex         sync.Mutex
+	knownLimiters map[peer.ID]*rate.Limiter
+	addressCounts map[netip.Prefix]int // The handshakes of unknown peers that wait or run.
+}
+
+func newAdmission() admission {
+	return admission{
+		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, handshakeBurst),
+		knownLimiters:  map[peer.ID]*rate.Limiter{}, addressCounts: map[netip.Prefix]int{},
+	}
+}
+
+func (t *Transport) encodeTicketStatement(acceptor peer.ID) []byte {
+	var c codec.Codec
+	c.Tag(tagTicket)
+	t.config.Network.Code(&c)
+	acceptor.Code(&c)
+	return c.Buffer()
+}
+
+// createTicket returns an ALPN name that shows acceptor, before the key exchange, whose allowance to charge. It holds
+// this node's key and its signature of acceptor's. It authenticates nothing: TLS still does.
+func (t *Transport) createTicket(acceptor peer.ID) string {
+	signed := t.config.Key.Sign(t.encodeTicketStatement(acceptor))
+	return hex.EncodeToString(t.self[:]) + hex.EncodeToString(signed[:])
+}
+
+// verifyTicket returns the known peer whose ticket is the second of protocols, if any.
+func (t *Transport) verifyTicket(protocols []string) (id peer.ID, isValid bool) {
+	const keyLength = 2 * len(id)
+	var signed protocol.Signature
+	if len(protocols) < 2 || len(protocols[1]) < keyLength {
+		return id, false
+	}
+	ticket := []byte(protocols[1])
+	isWellFormed := id.UnmarshalText(ticket[:keyLength]) == nil && signed.UnmarshalText(ticket[keyLength:]) == nil
+	return id, isWellFormed && t.getRoute(id).IsKnown && id.Verify(t.encodeTicketStatement(t.self), &signed)
+}
+
+func (a *admission) admitKnownPeer(id peer.ID) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.knownLimiters[id] == nil {
+		maps.DeleteFunc(a.knownLimiters, func(_ peer.ID, limiter *rate.Limiter) bool {
+			return limiter.Tokens() >= handshakeBurst
+		})
+		a.knownLimiters[id] = rate.NewLimiter(knownHandshakesPerSecond, handshakeBurst)
+	}
+	if !a.knownLimiters[id].Allow() {
+		return errHandshakeLimit
+	}
+	return nil
+}
+
+// admitUnknownPeer waits for the turn of address. The handshake counts against address until ctx ends.
+func (a *admission) admitUnknownPeer(ctx context.Context, address netip.Addr) error {
+	const hostPrefixBits = 64 // One IPv6 host can use all addresses of its subnet.
+	host := netip.PrefixFrom(address, min(address.BitLen(), hostPrefixBits)).Masked()
+	if !a.addHandshakes(host, 1) {
+		return errHandshakeLimit
+	}
+	context.AfterFunc(ctx, func() { a.addHandshakes(host, -1) })
+	if a.unknownLimiter.Wait(ctx) != nil {
+		<-ctx.Done() // A closed connection would be replaced at once.
+		return errHandshakeLimit
+	}
+	return nil
+}
+
+// addHandshakes changes the count of host, unless it would exceed maxAddressHandshakes.
+func (a *admission) addHandshakes(host netip.Prefix, change int) (isAdded bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	switch count := a.addressCounts[host] + change; {
+	case count > maxAddressHandshakes:
+		return false
+	case count == 0:
+		delete(a.addressCounts, host)
+	default:
+		a.addressCounts[host] = count
+	}
+	return true
+}
+
+// admitHandshake is tls.Config.GetConfigForClient.
+func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if id, isValid := t.verifyTicket(hello.SupportedProtos); isValid {
+		return nil, t.admission.admitKnownPeer(id)
+	}
+	return nil, t.admission.admitUnknownPeer(hello.Context(), hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+}
+
+// acceptConnections never waits for a handshake, so that silent connections cannot keep a peer in the kernel's backlog.
+func (t *Transport) acceptConnections() {
+	config := newTLSConfig(t.certificate, t.protocols)
+	config.GetConfigForClient = t.admitHandshake
+	cancellations := make([]context.CancelFunc, maxPendingHandshakes)
+	for index := 0; t.ctx.Err() == nil; index = (index + 1) % len(cancellations) {
+		if cancel := cancellations[index]; cancel != nil {
+			cancel() // It has no effect on a finished handshake.
+		}
+		connection, err := t.listener.Accept()
+		if err != nil {
+			t.reportFailure(errors.New("accept: " + err.Error())) // Not wrapped, so that it is logged as a warning.
+			failover.Sleep(t.ctx, minRedialInterval)
+			continue
+		}
+		ctx, cancel := context.WithCancel(t.ctx)
+		cancellations[index] = cancel
+		t.goroutines.Go(func() {
+			buffered := newSocket(connection)
+			if err := t.openLink(ctx, buffered, tls.Server(buffered, config), nil); err != nil {
+				t.reportFailure(err, "address", connection.RemoteAddr().String())
+			}
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+func dialTCP(t *testing.T, to *testNode) net.Conn {
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", to.GetAddress())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+// writeOnlyConnection ends a client's handshake after its ClientHello, and keeps the connection open.
+type writeOnlyConnection struct{ net.Conn }
+
+func (writeOnlyConnection) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+func (writeOnlyConnection) Close() error             { return nil }
+
+func sendClientHello(t *testing.T, to *testNode, ticket string) net.Conn {
+	connection := dialTCP(t, to)
+	client := tls.Client(writeOnlyConnection{connection}, newTLSConfig(tls.Certificate{}, []string{to.protocols[classControl], ticket}))
+	require.ErrorIs(t, client.HandshakeContext(t.Context()), errors.ErrUnsupported)
+	return connection
+}
+
+// isKeyExchangeStarted reports whether the acceptor responds with a handshake record instead of an alert.
+func isKeyExchangeStarted(t *testing.T, connection net.Conn) bool {
+	const handshakeRecordType = 22
+	var recordType [1]byte
+	_, err := connection.Read(recordType[:])
+	require.NoError(t, err)
+	return recordType[0] == handshakeRecordType
+}
+
+func TestMemberConnectsWhileSilentConnectionsStayOpen(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	var newest net.Conn
+	for range 768 {
+		newest = dialTCP(t, acceptor)
+	}
+	require.NoError(t, dialer.dialPeer(channelKey{acceptor.self, classControl}, acceptor.GetAddress()))
+	require.NoError(t, newest.SetReadDeadline(time.Now().Add(time.Millisecond)))
+	_, err := newest.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded, "the member must not wait for the silent connections to time out")
+}
+
+func TestUnfinishedHandshakesUseUpOnlyTheAllowanceOfTheirSource(t *testing.T) {
+	member, acceptor := startPair(t)
+	forger := startNode(t, 3)
+	forgedTicket := member.self.String() + forger.createTicket(acceptor.self)[2*len(peer.ID{}):]
+	for range maxAddressHandshakes {
+		require.True(t, isKeyExchangeStarted(t, sendClientHello(t, acceptor, "none")))
+	}
+	for _, ticket := range []string{"none", forgedTicket, member.createTicket(forger.self), forger.createTicket(acceptor.self)} {
+		require.False(t, isKeyExchangeStarted(t, sendClientHello(t, acceptor, ticket)))
+	}
+	require.NoError(t, member.dialPeer(channelKey{acceptor.self, classControl}, acceptor.GetAddress()))
+}
+
+func TestKnownPeersHaveSeparateHandshakeAllowances(t *testing.T) {
+	limits := newAdmission()
+	require.Eventually(t, func() bool { return limits.admitKnownPeer(peer.ID{1}) != nil }, testTimeout, time.Microsecond)
+	require.NoError(t, limits.admitKnownPeer(peer.ID{2}))
+}
+
+func TestNodesOfAnotherWireVersionRefuseEachOther(t *testing.T) {
+	current := startNode(t, 1)
+	oldProtocols := []string{fmt.Sprintf("nalora/1/%s/control", protocol.NetworkID{})}
+	oldConfig := newTLSConfig(current.certificate, oldProtocols)
+	require.Error(t, tls.Client(dialTCP(t, current), oldConfig).HandshakeContext(t.Context()))
+	current.waitForLog(t, ErrIncompatiblePeer.Error()+", which speaks version 3")
+	current.waitForLog(t, oldProtocols[0])
+}

@@ -1,0 +1,114 @@
+package devnet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/operator/provision"
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/protocol"
+)
+
+// maxConcurrentWrites overlaps the fsyncs of several nodes' key files.
+const maxConcurrentWrites = 16
+
+// Write writes the genesis, the client configuration, and the directories of nodes with their shards'
+// allocations. In a directory that holds the same network it keeps keys, vote logs and data.
+func (n *Network) Write(nodes []*Node) error {
+	if err := os.MkdirAll(n.Directory, 0o750); err != nil {
+		return err
+	}
+	existing, err := genesis.Load(n.GenesisPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if existing != nil && existing.ComputeNetworkID() != n.Genesis.ComputeNetworkID() {
+		return fmt.Errorf("directory %s holds another network", n.Directory)
+	}
+	if err := errors.Join(genesis.Write(n.GenesisPath(), n.Genesis), n.writeClientConfig()); err != nil {
+		return err
+	}
+	if err := n.installHistory(nodes); err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentWrites)
+	writtenShards := map[protocol.ShardID]bool{}
+	for _, node := range nodes {
+		if !writtenShards[node.Shard] {
+			writtenShards[node.Shard] = true
+			tasks.Go(func() error { return n.writeAllocations(node.Shard, node.Config.Allocations) })
+		}
+		tasks.Go(func() error { return node.writeDirectory(n.Spec.History.Epochs) })
+	}
+	err = tasks.Wait()
+	n.allocations = nil
+	return err
+}
+
+func (n *Network) writeAllocations(shard protocol.ShardID, path string) error {
+	allocations, isDerived := n.allocations[shard]
+	if !isDerived {
+		allocations = n.Spec.BuildAllocations(shard)
+		if protocol.HashValue(&allocations) != n.Genesis.Shards[shard].AllocationsHash {
+			return fmt.Errorf("allocations_hashes[%d] was computed for other accounts", shard)
+		}
+	}
+	return genesis.WriteAllocations(path, allocations)
+}
+
+func (n *Network) writeClientConfig() error {
+	var gateways []client.Gateway
+	for _, node := range n.ListNodes(RoleGateway) {
+		gateways = append(gateways, client.Gateway{Shard: node.Shard, URL: node.APIURL(), Operator: node.Name})
+	}
+	file := provision.NewClientConfig(gateways)
+	file.Faucet = n.FaucetURL
+	return config.EncodeFile(n.ClientConfigPath(), file)
+}
+
+func (n *Node) writeDirectory(historyEpochs int) error {
+	if _, err := os.Stat(n.ConfigPath()); errors.Is(err, fs.ErrNotExist) {
+		// The configuration is written last, so without it the node has never run.
+		if err := n.createSigner(historyEpochs); err != nil {
+			return fmt.Errorf("create %s: %w", n.Name, err)
+		}
+	}
+	return n.WriteConfig()
+}
+
+func (n *Node) createSigner(historyEpochs int) error {
+	if err := os.RemoveAll(n.Config.SignerDirectory); err != nil {
+		return err
+	}
+	if n.Role == RoleGateway || n.Role == RoleCandidate { // A candidate starts with empty disks.
+		return keys.CreateSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	}
+	err := provision.CreateValidatorSigner(vfs.Default, n.Config.SignerDirectory, n.Keys.Node, n.Keys.Consensus)
+	if err != nil || historyEpochs == 0 {
+		return err
+	}
+	return n.recordHistoryVote(historyEpochs)
+}
+
+// WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.
+func (n *Node) WriteConfig() error {
+	portable := *n.Config
+	for _, path := range []*string{
+		&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory, &portable.Gateway.Network,
+	} {
+		if relativePath, err := filepath.Rel(n.Directory, *path); err == nil {
+			*path = relativePath
+		}
+	}
+	return config.EncodeFile(n.ConfigPath(), &portable)
+}

@@ -1,0 +1,56 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+)
+
+const (
+	// maxRouteSilence allows one maxCertificationGap on the source and one on the destination.
+	maxRouteSilence = 2 * maxCertificationGap
+	// recoveryTime is how long after a fault a shard still counts as disturbed.
+	recoveryTime = 10 * time.Second
+)
+
+// checkIsolation requires every route between undisturbed shards to keep settling, whatever happens to
+// other shards and however many wallets are served: within maxRouteSilence of each valid transfer's
+// scheduled time, a client verifies that transfer or another on the same route. A queue that is merely
+// long does not violate this; the report's percentiles show it.
+func checkIsolation(h *history.History, verdict *Verdict) {
+	settledTimes := map[route][]int64{}
+	for index := range h.Rows {
+		if h.IsDistinct(index) && h.Outcomes[index].Result == record.ResultSettled {
+			source, destination := h.GetRoute(index)
+			key := route{source, destination}
+			settledTimes[key] = append(settledTimes[key], h.Outcomes[index].FinalMicros)
+		}
+	}
+	for _, times := range settledTimes {
+		slices.Sort(times)
+	}
+	var disturbances [][]history.Interval
+	for _, shard := range h.Shards {
+		disturbances = append(disturbances, h.ListDisturbances(shard))
+	}
+	for index := range h.Rows {
+		source, destination := h.GetRoute(index)
+		scheduled := h.Rows[index].OffsetMicros
+		window := history.Interval{
+			BeginMicros: scheduled - recoveryTime.Microseconds(),
+			EndMicros:   scheduled + maxRouteSilence.Microseconds(),
+		}
+		if !h.IsValid(index) || h.Outcomes[index].Result == record.ResultRefused ||
+			slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
+			continue
+		}
+		times := settledTimes[route{source, destination}]
+		position, _ := slices.BinarySearch(times, scheduled)
+		if verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
+			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
+				index, source, destination, maxRouteSilence, formatMicros(scheduled))
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package check
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+)
+
+const (
+	// maxConnectedRoundTrip is the longest for which the promise is maxCertificationGap, and not a formula.
+	maxConnectedRoundTrip = 50 * time.Millisecond
+	// failoverTimeout is the longest that the SDK leaves a transfer with a faulty gateway. A history does not say which
+	// gateway a transfer went to, and the promise covers only the wait at an honest one.
+	failoverTimeout = 6 * time.Second
+)
+
+// checkLiveness requires certificates, and a result for each valid transfer, within the bound while a shard is online.
+// Every fault has ended before the drain, so it also requires a result for every well-formed submission.
+func checkLiveness(h *history.History, verdict *Verdict) {
+	for _, shard := range h.Shards {
+		checkCertificationGaps(shard, verdict)
+	}
+	for index := range h.Rows {
+		if h.IsWellFormed(index) && verdict.fails(h.Outcomes[index].Result != record.ResultUnknown) {
+			verdict.addViolation("row %d, scheduled at %s, has no result after the drain", index, formatMicros(h.Rows[index].OffsetMicros))
+		}
+	}
+	queues := buildQueues(h)
+	for wait := range listWaits(h) {
+		wait.bound += queues[wait.shard].computeDelay(wait.BeginMicros)
+		if verdict.fails(wait.ComputeLength() <= wait.bound.Microseconds()) {
+			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d was online; the bound is %s",
+				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard, wait.bound)
+		}
+	}
+}
+
+func checkCertificationGaps(shard *history.Shard, verdict *Verdict) {
+	outages := listOutages(shard, func(condition *history.Condition) bool { return !condition.IsOnline })
+	for _, gap := range shard.ListCertificationGaps() {
+		for online := range subtractOutages(gap, outages) {
+			if verdict.fails(online.ComputeLength() <= computeBound(shard, online).Microseconds()) {
+				verdict.addViolation("shard %d had a quorum and certified nothing from %s to %s",
+					shard.Index, formatMicros(online.BeginMicros), formatMicros(online.EndMicros))
+			}
+		}
+	}
+}
+
+// computeBound returns the promised bound for the longest round trip within interval.
+func computeBound(shard *history.Shard, interval history.Interval) time.Duration {
+	roundTrip := findMaximum(shard, interval, func(condition *history.Condition) time.Duration { return condition.RoundTrip })
+	if roundTrip <= maxConnectedRoundTrip {
+		return maxCertificationGap
+	}
+	return consensus.ComputeLivenessBound(roundTrip)
+}
+
+func findMaximum[T cmp.Ordered](shard *history.Shard, interval history.Interval, getValue func(*history.Condition) T) (maximum T) {
+	conditions := shard.Conditions
+	first := sort.Search(len(conditions), func(index int) bool { return conditions[index].EndMicros > interval.BeginMicros })
+	for index := first; index < len(conditions) && conditions[index].BeginMicros < interval.EndMicros; index++ {
+		maximum = max(maximum, getValue(&conditions[index]))
+	}
+	return maximum
+}
+
+func listOutages(shard *history.Shard, isOutage func(*history.Condition) bool) (outages []history.Interval) {
+	for index := range shard.Conditions {
+		if isOutage(&shard.Conditions[index]) {
+			outages = append(outages, shard.Conditions[index].Interval)
+		}
+	}
+	return outages
+}
+
+// subtractOutages yields the non-empty parts of interval outside outages, which are sorted by their beginnings.
+func subtractOutages(interval history.Interval, outages []history.Interval) iter.Seq[history.Interval] {
+	return func(yield func(history.Interval) bool) {
+		for _, outage := range outages {
+			if !outage.Overlaps(interval) {
+				continue
+			}
+			if interval.BeginMicros < outage.BeginMicros &&
+				!yield(history.Interval{BeginMicros: interval.BeginMicros, EndMicros: outage.BeginMicros}) {
+				return
+			}
+			interval.BeginMicros = outage.EndMicros
+		}
+		if interval.ComputeLength() > 0 {
+			yield(interval)
+		}
+	}
+}
+
+// transferWait is an interval in which a client waited for one step of a valid transfer, and the shard could perform it.
+type transferWait struct {
+	history.Interval
+	rowIndex, shard int
+	step            string
+	bound           time.Duration
+}
+
+// listWaits yields the waits for each debit from its scheduled time, and for each credit on another shard from its debit.
+func listWaits(h *history.History) iter.Seq[transferWait] {
+	outages := map[route][]history.Interval{}
+	listStepWaits := func(wait transferWait, path route, yield func(transferWait) bool) bool {
+		if _, isKnown := outages[path]; !isKnown {
+			outages[path] = listRouteOutages(h, path)
+		}
+		wait.shard = path.destination
+		shard := h.Shards[wait.shard]
+		faultyCount := findMaximum(shard, wait.Interval, func(condition *history.Condition) int { return condition.FaultyGatewayCount })
+		for online := range subtractOutages(wait.Interval, outages[path]) {
+			wait.Interval, wait.bound = online, computeBound(shard, online)+time.Duration(faultyCount)*failoverTimeout
+			if !yield(wait) {
+				return false
+			}
+		}
+		return true
+	}
+	getInterval := func(beginMicros, endMicros int64) history.Interval {
+		if endMicros == record.Never {
+			endMicros = h.EndMicros
+		}
+		return history.Interval{BeginMicros: beginMicros, EndMicros: endMicros}
+	}
+	return func(yield func(transferWait) bool) {
+		for index := range h.Rows {
+			if !h.IsValid(index) {
+				continue
+			}
+			source, destination := h.GetRoute(index)
+			outcome := &h.Outcomes[index]
+			resultMicros := outcome.DebitedMicros
+			if resultMicros == record.Never {
+				resultMicros = outcome.FinalMicros
+			}
+			debit := transferWait{Interval: getInterval(h.Rows[index].OffsetMicros, resultMicros), rowIndex: index, step: "debit"}
+			if !listStepWaits(debit, route{source, source}, yield) {
+				return
+			}
+			credit := transferWait{Interval: getInterval(resultMicros, outcome.FinalMicros), rowIndex: index, step: "credit"}
+			if source != destination && outcome.DebitedMicros != record.Never && !listStepWaits(credit, route{source, destination}, yield) {
+				return
+			}
+		}
+	}
+}
+
+// listRouteOutages returns when the destination of path cannot serve a client, or cannot get credits from its source.
+func listRouteOutages(h *history.History, path route) []history.Interval {
+	outages := listOutages(h.Shards[path.destination], func(condition *history.Condition) bool {
+		return !condition.IsOnline || condition.HealthyGatewayCount == 0 || (condition.IsIsolated && path.source != path.destination)
+	})
+	if path.source != path.destination {
+		outages = append(outages, listOutages(h.Shards[path.source], func(condition *history.Condition) bool {
+			return !condition.IsOnline || condition.IsIsolated
+		})...)
+	}
+	slices.SortFunc(outages, func(a, b history.Interval) int { return cmp.Compare(a.BeginMicros, b.BeginMicros) })
+	return outages
+}

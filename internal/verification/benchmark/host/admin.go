@@ -1,0 +1,68 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+
+	"github.com/nalora/nalora/internal/verification/benchmark"
+)
+
+// adminClient ignores any proxy that the environment names.
+var adminClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// callAdmin sends a request to the node's admin endpoint on loopback, and returns the response's body.
+func (n *nodeRunner) callAdmin(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, n.node.AdminURL()+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := adminClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode >= http.StatusMultipleChoices {
+		err = fmt.Errorf("%s %s: %s: %.200s", method, path, response.Status, body)
+	}
+	return body, err
+}
+
+// captureProfile writes a CPU profile of the load period, and for a node a heap profile of its end. It
+// ignores a process of another host.
+func (r *runner) captureProfile(ctx context.Context, process benchmark.Process) error {
+	if !slices.Contains(r.host.Processes, process) || !r.clock.WaitUntil(ctx, 0) {
+		return nil
+	}
+	pathPrefix := filepath.Join(r.OutputDirectory, process.String())
+	if process.Role == benchmark.RoleLoad {
+		var profile bytes.Buffer
+		if err := pprof.StartCPUProfile(&profile); err != nil {
+			return fmt.Errorf("profile of %s: %w", process, err)
+		}
+		r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds())
+		pprof.StopCPUProfile()
+		return os.WriteFile(pathPrefix+".pprof", profile.Bytes(), 0o600)
+	}
+	for _, n := range r.nodes {
+		if n.process == process {
+			return n.wrapError("profile", n.writeProfiles(ctx, pathPrefix))
+		}
+	}
+	return nil
+}
+
+func (n *nodeRunner) writeProfiles(ctx context.Context, pathPrefix string) error {
+	seconds := math.Ceil(n.Scenario.Duration.Seconds())
+	cpu, cpuErr := n.callAdmin(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", seconds), nil)
+	heap, heapErr := n.callAdmin(ctx, http.MethodGet, "/debug/pprof/heap", nil)
+	return errors.Join(cpuErr, heapErr, os.WriteFile(pathPrefix+".pprof", cpu, 0o600), os.WriteFile(pathPrefix+".heap.pprof", heap, 0o600))
+}

@@ -1,0 +1,92 @@
+package lie
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func (p *Proxy) serveSubmit(ctx context.Context, request *api.SubmitRequest, output *connect.ServerStream[api.SubmitResponse]) error {
+	getResults := func(response *api.SubmitResponse) *[]*api.ProvenReceipts { return &response.Results }
+	return relayReceipts(ctx, p, p.upstream.Submit, request, output, getResults)
+}
+
+func (p *Proxy) serveCredits(
+	ctx context.Context, request *api.WatchCreditsRequest, output *connect.ServerStream[api.WatchCreditsResponse],
+) error {
+	getResults := func(response *api.WatchCreditsResponse) *[]*api.ProvenReceipts { return &response.Results }
+	return relayReceipts(ctx, p, p.upstream.WatchCredits, request, output, getResults)
+}
+
+// relayReceipts relays a stream of results, and falsifies each message by the mode at that time.
+func relayReceipts[Request, Response any](
+	ctx context.Context, p *Proxy, openStream func(context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
+	request *Request, output *connect.ServerStream[Response], getResults func(*Response) *[]*api.ProvenReceipts,
+) error {
+	input, err := openStream(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = input.Close() }()
+	hasWithheld := false
+	for input.Receive() {
+		results, mode := getResults(input.Msg()), p.chooseMode(ctx)
+		if len(*results) > 0 && (mode == benchmark.LieWithheld || mode == benchmark.LieStale) {
+			*results, hasWithheld = nil, true // The message becomes a heartbeat, as from a gateway that is behind.
+		}
+		for _, result := range *results {
+			if mode != truthful && p.falsifyReceipts(ctx, mode, result) {
+				p.countLie(mode)
+			}
+		}
+		if err := output.Send(input.Msg()); err != nil {
+			return err
+		}
+	}
+	if hasWithheld {
+		return p.withholdAnswer(ctx)
+	}
+	return input.Err()
+}
+
+// falsifyReceipts reports whether it changed result.
+func (p *Proxy) falsifyReceipts(ctx context.Context, mode benchmark.LieMode, result *api.ProvenReceipts) bool {
+	if mode == benchmark.LieWrongQuestion {
+		slices.Reverse(result.ReceiptPositions)
+		return len(result.ReceiptPositions) > 1
+	}
+	var proof protocol.ReceiptProof
+	if codec.Decode(result.ReceiptProof, &proof) != nil {
+		return false
+	}
+	// A debit becomes a rejection, and a credit moves out of its block.
+	leaves := make([]protocol.Hash, len(proof.Receipts))
+	for index := range proof.Receipts {
+		receipt := &proof.Receipts[index]
+		receipt.Time--
+		if receipt.Kind == protocol.ReceiptDebit {
+			receipt.Kind, receipt.Reason = protocol.ReceiptRejected, protocol.ReasonInsufficientFunds
+		}
+		leaves[index] = protocol.HashValue(receipt)
+	}
+	if mode != benchmark.LieAltered {
+		header := proof.Header.Certified.Header
+		header.Receipts = protocol.NewTree(leaves)
+		certified := p.forger.certifyFalseHeader(ctx, mode, header, proof.Header.Certified.Certificate.Vote)
+		if certified == nil {
+			return false
+		}
+		proof.Header, proof.Proof = protocol.HeaderProof{Certified: *certified}, nil
+		for index := range proof.Indexes {
+			proof.Indexes[index] = uint64(index)
+		}
+	}
+	result.ReceiptProof = codec.Encode(&proof)
+	return true
+}

@@ -1,0 +1,107 @@
+package load
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/httpserver"
+	"github.com/nalora/nalora/internal/verification/benchmark/workload"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// maxPhoneConnections bounds the connections of one load process's phones if the limit on open files is higher.
+const maxPhoneConnections = 1 << 18
+
+// keyName identifies the payment key of a keyed workload.Row.
+type keyName struct{ sender, nonce uint32 }
+
+// phoneGroup is the benchmark's state about the phones of one load process.
+type phoneGroup struct {
+	network *client.Network
+	// slots bounds the open phones, so that a backlog cannot exhaust the file descriptors of the process.
+	slots         *semaphore.Weighted
+	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
+	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
+}
+
+func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
+	// A phone can connect to each gateway of two shards over HTTP/2, and to one more over HTTP/1.1.
+	connectionsPerPhone := 2*environment.Scenario.Network.GatewaysPerShard + 1
+	group := &phoneGroup{
+		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
+		slots:         semaphore.NewWeighted(int64(max(1, httpserver.ComputeConnectionLimit(maxPhoneConnections)/connectionsPerPhone))),
+		isRepeated:    map[keyName]bool{},
+		generatedKeys: make([]protocol.PaymentKey, len(rows)),
+	}
+	for _, row := range rows {
+		if row.IsKeyed && row.IsRepeat() {
+			group.isRepeated[keyName{row.Sender, row.Nonce}] = true
+		}
+	}
+	return group
+}
+
+// runPhone sends the row at index through a new client, and closes that client after the last result or when ctx ends.
+func (g *Generator) runPhone(ctx context.Context, index int) {
+	defer g.countFinished()
+	if g.phones.slots.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer g.phones.slots.Release(1)
+	row, outcome := &g.share.Rows[index], &g.record.Outcomes[index]
+	g.recordSendLag(g.clock.Now() - row.OffsetMicros)
+	finished := make(chan struct{})
+	onFinished := func() { close(finished) }
+	sdk, err := g.openPhone(g.Scenario.Network.GetShard(row.Sender))
+	if err == nil {
+		defer sdk.Close()
+		if row.IsKeyed && row.IsWellFormed() && !g.phones.isRepeated[keyName{row.Sender, row.Nonce}] {
+			err = g.payRow(ctx, sdk, index, onFinished)
+		} else {
+			err = g.submitRow(ctx, sdk, index, outcome, onFinished)
+		}
+	}
+	if err != nil {
+		g.countCause(&client.Result{Status: client.StatusUnknown, Err: err})
+		return
+	}
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
+}
+
+// openPhone returns a client in the region of homeShard that trusts that shard's current stake document, and has verified no header.
+func (g *Generator) openPhone(homeShard int) (*client.Client, error) {
+	current, err := g.clients[homeShard].GetCheckpoint(protocol.ShardID(homeShard))
+	if err != nil {
+		return nil, err
+	}
+	return client.New(g.phones.network, client.Options{
+		Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
+		DialGateway: g.newDialer(homeShard),
+		TLSConfig:   g.authority.NewClientConfig(),
+	})
+}
+
+// payRow pays the content of the row at index under a generated key. It uses SubmitPayment, which is Account.Pay with
+// a callback for the debit. That call has sent nothing if it fails, so it is repeated.
+func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, onFinished func()) error {
+	prepared := g.signed.BuildTransaction(index)
+	key, address := g.accounts.Get(g.share.Rows[index].Sender)
+	account := sdk.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+	payment := client.Payment{Recipient: prepared.Recipient, Amount: prepared.Amount, Reference: prepared.Payload}
+	onResult := func(result client.Result) {
+		g.recordID(index, result.ID)
+		if result.Receipt != nil {
+			g.phones.generatedKeys[index] = result.Receipt.PaymentKey
+		}
+		g.handleResult(index, &g.record.Outcomes[index], &result, onFinished)
+	}
+	return retryUntilDone(ctx, func() error {
+		return account.SubmitPayment(ctx, payment, client.Callbacks{OnResult: onResult, OnDebited: onResult})
+	})
+}

@@ -1,0 +1,204 @@
+// Package record defines what one host observed in a run, and a compact file format for it.
+//
+// Fields named Micros count microseconds from the common start time, and can be negative.
+package record
+
+import (
+	"math"
+
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/byzantine"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Never is the time of something that did not happen.
+const Never = math.MinInt64
+
+// Host is the output of one host.
+type Host struct {
+	Name            string
+	Fingerprint     string // Of the scenario and inventory; equal on all hosts of a run.
+	Start           protocol.Timestamp
+	Network         protocol.NetworkID
+	SetupTime       protocol.Timestamp // From which the validity of transfers counts.
+	Nodes           []*Node
+	Loads           []*Load
+	Wakes           []*Wake
+	LieCounts       map[benchmark.LieMode]int64 // Falsified responses.
+	ByzantineCounts map[byzantine.Name]int64    // Messages that deviated from the protocol.
+	Errors          []string                    // Failures of the run itself, such as a node that crashed.
+}
+
+// Result is the final result of a submission, as its client saw it.
+type Result int64
+
+// Results. The client verified the last three.
+const (
+	ResultUnknown Result = iota
+	ResultRefused
+	ResultSettled
+	ResultRejected
+	ResultNotExecuted
+)
+
+func (r Result) String() string {
+	return [...]string{"unknown", "refused", "settled", "rejected", "not_executed"}[r]
+}
+
+// IsVerified reports whether the client holds a proof of the result.
+func (r Result) IsVerified() bool { return r >= ResultSettled }
+
+// Outcome is what happened to one submission.
+type Outcome struct {
+	Result Result
+	Reason int64 // The protocol.RejectionReason. A refusal for the fee counts as insufficient funds.
+	// SourceBlockMicros is the time of the block that debited or rejected the transfer.
+	SourceBlockMicros int64 `base:"previous"`
+	CreditBlockMicros int64 `base:"SourceBlockMicros"`
+	// DebitedMicros and FinalMicros are the times at which the client had verified each state.
+	DebitedMicros int64 `base:"previous"`
+	FinalMicros   int64 `base:"DebitedMicros"`
+}
+
+// NewOutcome returns the outcome of a submission of which nothing is known.
+func NewOutcome() Outcome {
+	return Outcome{SourceBlockMicros: Never, CreditBlockMicros: Never, DebitedMicros: Never, FinalMicros: Never}
+}
+
+// KeyUse is the receipt that used the payment key of one submission.
+type KeyUse struct {
+	Number int64 // Of the key among those of its account, or 0 if the client verified no receipt.
+}
+
+// BalanceRead is one read through the light client. If it failed, VerifiedMicros is Never.
+type BalanceRead struct {
+	Account         int64 `base:"previous"`
+	ScheduledMicros int64 `base:"previous"`
+	VerifiedMicros  int64 `base:"ScheduledMicros"`
+	Height          int64 `base:"previous"`
+	BlockMicros     int64 `base:"previous"`
+	BalanceChange   int64 // The balance less the account's initial balance.
+}
+
+// Recheck is the result of submitting a row's transfer again after the drain, through a new client.
+type Recheck struct {
+	RowIndex int // In the load process's share.
+	Outcome  Outcome
+}
+
+// Load is the output of one load process.
+type Load struct {
+	Index    int
+	Outcomes Table[Outcome] // In the order of the rows of its share.
+	IDsHash  protocol.Hash  // Of the concatenated transaction IDs, which the merge derives again.
+	KeyUses  Table[KeyUse]  // In the same order; empty in a run without payment keys.
+	// LaterIDs holds, by row, the ID of the signing that executed if that is not the first.
+	LaterIDs      map[int]protocol.Hash
+	Reads         Table[BalanceRead]
+	FinalBalances Table[BalanceRead]
+	Rechecks      []Recheck
+	// Causes counts the SDK's reasons for the submissions that ended without a verified result.
+	Causes        map[string]int64
+	DrainedMicros int64
+	// MaxSendLagMicros is the longest delay between a row's scheduled time and its submission to the SDK.
+	MaxSendLagMicros int64
+	CPUMicros        int64 // Of the whole host process, from the start to the end of the drain.
+
+	ids []protocol.Hash
+}
+
+// KeepIDs keeps the transaction IDs in memory, which spares a merge in this process from signing again.
+func (l *Load) KeepIDs(ids []protocol.Hash) { l.ids = ids }
+
+// GetIDs returns the argument of KeepIDs, or nil for a record that was read from a file.
+func (l *Load) GetIDs() []protocol.Hash { return l.ids }
+
+// Wake is one wallet process's share of one wake-up.
+type Wake struct {
+	WakeIndex     int
+	Reads         Table[BalanceRead]
+	Turns         Table[WalletTurn] // In the order of Reads.
+	CoreCount     int               // That the wallet process could use.
+	TransferBytes int64             // Sent and received by all its wallets.
+	CPUMicros     int64             // Of the wallet process.
+	FailureCounts map[string]int64  // By cause.
+}
+
+// WalletTurn is the time that one wallet waited for a turn in its process, before it dialed any gateway.
+type WalletTurn struct{ QueueMicros int64 }
+
+// EventKind is a change in the state of a node's process.
+type EventKind string
+
+// Event kinds.
+const (
+	EventStarted EventKind = "started"
+	EventStopped EventKind = "stopped"
+	EventPaused  EventKind = "paused"
+	EventResumed EventKind = "resumed"
+)
+
+// Event is recorded before a process starts or resumes, and after it has stopped or paused.
+type Event struct {
+	Micros int64
+	Kind   EventKind
+}
+
+// Sample is a reading of a node's resource usage from the operating system.
+type Sample struct {
+	Micros    int64 `base:"previous"`
+	CPUMicros int64 `base:"previous"` // Summed over the node's restarts.
+	RSSBytes  int64 `base:"previous"`
+}
+
+// Commit is one block that a node committed; see commitlog.Entry.
+type Commit struct {
+	Height            int64 `base:"previous"`
+	Epoch             int64 `base:"previous"`
+	BlockMicros       int64 `base:"previous"`
+	ObservedMicros    int64 `base:"BlockMicros"`
+	HashPrefix        int64 // The first 4 bytes. A fork differs at every later height too.
+	SignedStake       int64
+	TotalStake        int64
+	OwnSignatureCount int64 // 0 or 1.
+}
+
+// Credit is the part of one block's credits that came from one source shard under one epoch's certificate.
+type Credit struct {
+	Height      int64 `base:"previous"`
+	Source      int64
+	SourceEpoch int64 `base:"previous"`
+	Count       int64
+}
+
+// Member is one validator of a Committee.
+type Member struct {
+	Process benchmark.Process
+	Stake   uint64
+}
+
+// Committee lists the members of one epoch.
+type Committee struct {
+	Epoch   int64
+	Members []Member
+}
+
+// Channels holds the sizes of a shard's channels after the block at Height, by peer shard.
+type Channels struct {
+	Height                  int64
+	OutboxSizes, InboxSizes []uint64
+}
+
+// Node is what a host observed of one node.
+type Node struct {
+	Process     benchmark.Process
+	IsPinned    bool
+	Events      []Event
+	Samples     Table[Sample]
+	MaxRSSBytes int64
+	DiskBytes   int64 // The size of its data directory after its last stop.
+	Commits     Table[Commit]
+	Credits     Table[Credit] // Only of gateways, to keep validators' records small.
+	Committees  []Committee
+	Channels    Channels // After its highest block.
+}

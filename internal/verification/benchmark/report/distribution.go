@@ -1,0 +1,139 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+)
+
+// Number is a figure that can be infinite. JSON has no such literal, so infinity is written as 1e999,
+// which JavaScript and Python read as infinity.
+type Number float64
+
+// MarshalJSON implements json.Marshaler.
+func (n Number) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(n), 1) {
+		return []byte("1e999"), nil
+	}
+	return strconv.AppendFloat(nil, math.Round(float64(n)*1000)/1000, 'f', -1, 64), nil
+}
+
+func (n Number) String() string {
+	if math.IsInf(float64(n), 1) {
+		return "infinite"
+	}
+	if n >= 100 || n == 0 {
+		return strconv.FormatFloat(float64(n), 'f', 0, 64)
+	}
+	return strconv.FormatFloat(float64(n), 'f', 2, 64)
+}
+
+// divide returns 0 for a divisor of 0, and infinity for an infinite dividend.
+func divide[T int | int64 | Number](dividend, divisor T) Number {
+	if divisor == 0 {
+		return 0
+	}
+	if math.IsInf(float64(dividend), 1) {
+		return Number(dividend)
+	}
+	return Number(dividend) / Number(divisor)
+}
+
+func toMillis(micros int64) Number  { return Number(micros) / 1e3 }
+func toSeconds(micros int64) Number { return Number(micros) / 1e6 }
+
+// Distribution holds exact nearest-rank percentiles in milliseconds. They are 0 if Count is.
+type Distribution struct {
+	P50   Number `json:"p50"`
+	P99   Number `json:"p99"`
+	Max   Number `json:"max"`
+	Count int    `json:"count"`
+}
+
+// newDistribution sorts values.
+func newDistribution(values []Number) Distribution {
+	if len(values) == 0 {
+		return Distribution{}
+	}
+	slices.Sort(values)
+	getPercentile := func(percent int) Number { return values[(len(values)*percent+99)/100-1] }
+	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
+}
+
+func computeLatency(scheduledMicros, verifiedMicros int64) Number {
+	if verifiedMicros == record.Never {
+		return Number(math.Inf(1))
+	}
+	return toMillis(verifiedMicros - scheduledMicros)
+}
+
+func summarizeReads(reads []record.BalanceRead) (latency Distribution, verifiedCount int) {
+	values := make([]Number, len(reads))
+	for index, read := range reads {
+		values[index] = computeLatency(read.ScheduledMicros, read.VerifiedMicros)
+		if read.VerifiedMicros != record.Never {
+			verifiedCount++
+		}
+	}
+	return newDistribution(values), verifiedCount
+}
+
+// Latencies describes valid transfers, from their scheduled time to the client's verification.
+type Latencies struct {
+	SameShard  Distribution `json:"same_shard_ms"`
+	CrossShard Distribution `json:"cross_shard_ms"`
+}
+
+// measureLatencies covers the valid transfers that were scheduled in interval, on the routes that
+// isIncluded accepts. A nil isIncluded accepts all.
+func measureLatencies(h *history.History, interval history.Interval, isIncluded func(source, destination int) bool) Latencies {
+	return measureRowLatencies(h, interval, func(index int) bool { return isIncluded == nil || isIncluded(h.GetRoute(index)) })
+}
+
+// measureRowLatencies is measureLatencies for the rows whose index isIncluded accepts.
+func measureRowLatencies(h *history.History, interval history.Interval, isIncluded func(index int) bool) Latencies {
+	var sameShard, crossShard []Number
+	for index, end := h.SearchRow(interval.BeginMicros), h.SearchRow(interval.EndMicros); index < end; index++ {
+		if !h.IsValid(index) || !isIncluded(index) {
+			continue
+		}
+		latency := Number(math.Inf(1))
+		if outcome := &h.Outcomes[index]; outcome.Result == record.ResultSettled {
+			latency = computeLatency(h.Rows[index].OffsetMicros, outcome.FinalMicros)
+		}
+		if source, destination := h.GetRoute(index); source == destination {
+			sameShard = append(sameShard, latency)
+		} else {
+			crossShard = append(crossShard, latency)
+		}
+	}
+	return Latencies{newDistribution(sameShard), newDistribution(crossShard)}
+}
+
+// Comparison sets the latencies during an event beside those before it.
+type Comparison struct {
+	Before             Latencies `json:"before"`
+	During             Latencies `json:"during"`
+	SameShardP99Ratio  Number    `json:"same_shard_p99_ratio"` // During over before.
+	CrossShardP99Ratio Number    `json:"cross_shard_p99_ratio"`
+}
+
+func compareLatencies(h *history.History, event history.Interval, isIncluded func(source, destination int) bool) Comparison {
+	before := measureLatencies(h, getPrecedingInterval(event), isIncluded)
+	during := measureLatencies(h, event, isIncluded)
+	return Comparison{
+		Before:             before,
+		During:             during,
+		SameShardP99Ratio:  divide(during.SameShard.P99, before.SameShard.P99),
+		CrossShardP99Ratio: divide(during.CrossShard.P99, before.CrossShard.P99),
+	}
+}
+
+// getPrecedingInterval is the baseline for event. It is short enough to leave out an earlier event.
+func getPrecedingInterval(event history.Interval) history.Interval {
+	const baselineMicros = 20_000_000
+	return history.Interval{BeginMicros: max(0, event.BeginMicros-baselineMicros), EndMicros: event.BeginMicros}
+}

@@ -1,0 +1,136 @@
+// Package report computes the figures of a run and writes its output files.
+package report
+
+import (
+	"math"
+	"runtime"
+
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/check"
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+	"github.com/nalora/nalora/internal/verification/byzantine"
+)
+
+const formatVersion = 1
+
+var wholeRun = history.Interval{EndMicros: math.MaxInt64}
+
+// Report is the content of report.json. docs/operate/benchmarking.md defines each key.
+type Report struct {
+	Version          int    `json:"version"`
+	Passed           bool   `json:"passed"`
+	SettledPerSecond Number `json:"settled_per_second"`
+	Latencies
+	Phones       Latencies                 `json:"phones"`
+	Submissions  int                       `json:"submissions"`
+	Results      map[string]int            `json:"results"`
+	Causes       map[string]int64          `json:"unverified_causes"`
+	Promises     map[string]*check.Verdict `json:"promises"`
+	Errors       []string                  `json:"errors"`
+	MissingHosts []string                  `json:"missing_hosts"`
+	Resources
+	BalanceReads      BalanceReads                `json:"balance_reads"`
+	Shards            []Shard                     `json:"shards"`
+	Wakes             []Wake                      `json:"wakes"`
+	Stalls            []Stall                     `json:"stalls"`
+	Faults            []Fault                     `json:"faults"`
+	Restarts          []Restart                   `json:"restarts"`
+	Turnover          Turnover                    `json:"turnover"`
+	Lies              map[benchmark.LieMode]int64 `json:"lies"`
+	ByzantineMessages map[byzantine.Name]int64    `json:"byzantine_messages"`
+	ByzantineTurns    []ByzantineTurn             `json:"byzantine_turns"`
+	CrashTrials       []CrashTrial                `json:"crash_trials"`
+	Nodes             []Node                      `json:"nodes"`
+	Timeline          []TimelinePoint             `json:"timeline"`
+	Scenario          *benchmark.Scenario         `json:"scenario"`
+	GoVersion         string                      `json:"go_version"`
+}
+
+// BalanceReads describes the reads during the load period.
+type BalanceReads struct {
+	Verified int          `json:"verified"`
+	Latency  Distribution `json:"latency_ms"`
+}
+
+// Shard describes one shard, and the transfers whose source it is.
+type Shard struct {
+	Shard int `json:"shard"`
+	Latencies
+	MaxCertificationGap Number `json:"max_certification_gap_ms"`
+	// MaxLoadedGap leaves out the drain, in which an idle shard certifies only once a second.
+	MaxLoadedGap Number `json:"max_certification_gap_under_load_ms"`
+	// MaxBoundaryGap is the longest gap that ends with an epoch's closing block or the next epoch's first block.
+	MaxBoundaryGap  Number `json:"max_boundary_gap_ms"`
+	BlocksPerSecond Number `json:"blocks_per_second"`
+	EpochChanges    int    `json:"epoch_changes"`
+}
+
+// Build checks the promises and computes every figure.
+func Build(h *history.History) *Report {
+	r := &Report{
+		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{}, Causes: map[string]int64{},
+		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
+		Phones:       measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone }),
+		MissingHosts: append([]string{}, h.MissingHosts...),
+		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
+		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts, ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
+		Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
+	}
+	for _, verdict := range r.Promises {
+		r.Passed = r.Passed && verdict.Held
+	}
+	for _, load := range h.Loads {
+		for cause, count := range load.Causes {
+			r.Causes[cause] += count
+		}
+	}
+	settledCount := 0
+	for index := range h.Outcomes {
+		outcome := &h.Outcomes[index]
+		r.Results[outcome.Result.String()]++
+		if outcome.Result == record.ResultSettled && h.IsDistinct(index) && outcome.FinalMicros <= h.Scenario.Duration.Microseconds() {
+			settledCount++
+		}
+	}
+	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
+	r.Resources = buildResources(h, r.Nodes, settledCount)
+	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
+	for _, shard := range h.Shards {
+		r.Shards = append(r.Shards, buildShard(h, shard))
+	}
+	return r
+}
+
+func buildShard(h *history.History, shard *history.Shard) Shard {
+	loadPeriod := getLoadPeriod(h)
+	result := Shard{
+		Shard: shard.Index, Latencies: measureLatencies(h, wholeRun, func(source, _ int) bool { return source == shard.Index }),
+		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) /
+			toSeconds(loadPeriod.EndMicros),
+	}
+	isBoundary := map[int64]bool{}
+	for position := max(1, shard.SearchCertification(0)); position < shard.SearchCertification(h.EndMicros); position++ {
+		if closing, first := &shard.Blocks[position-1], &shard.Blocks[position]; first.Epoch != closing.Epoch {
+			result.EpochChanges++
+			// Without load an idle shard certifies once a second, which says nothing about the boundary.
+			if loadPeriod.Contains(first.ObservedMicros) {
+				isBoundary[closing.ObservedMicros], isBoundary[first.ObservedMicros] = true, true
+			}
+		}
+	}
+	for _, gap := range shard.ListCertificationGaps() {
+		result.MaxCertificationGap = max(result.MaxCertificationGap, toMillis(gap.ComputeLength()))
+		if loadPeriod.Contains(gap.EndMicros) && gap.BeginMicros > 0 {
+			result.MaxLoadedGap = max(result.MaxLoadedGap, toMillis(gap.ComputeLength()))
+		}
+		if isBoundary[gap.EndMicros] {
+			result.MaxBoundaryGap = max(result.MaxBoundaryGap, toMillis(gap.ComputeLength()))
+		}
+	}
+	return result
+}
+
+func getLoadPeriod(h *history.History) history.Interval {
+	return history.Interval{EndMicros: h.Scenario.Duration.Microseconds()}
+}

@@ -1,0 +1,108 @@
+package report
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/nalora/nalora/internal/verification/benchmark/check"
+)
+
+// summaryWriter prints lines that have a label column. It ignores write errors, since the files hold the same figures.
+type summaryWriter struct{ io.Writer }
+
+func (w summaryWriter) printLine(label, format string, arguments ...any) {
+	_, _ = fmt.Fprintf(w, "%-14s %s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+func (w summaryWriter) printLatency(label string, latency Distribution) {
+	if latency.Count > 0 {
+		w.printLine(label, "p50 %s ms, p99 %s ms, max %s ms (%d)", latency.P50, latency.P99, latency.Max, latency.Count)
+	}
+}
+
+// WriteSummary prints the main figures and every verdict.
+func (r *Report) WriteSummary(output io.Writer) {
+	w := summaryWriter{output}
+	w.printLine("settled", "%s per second; results %v", r.SettledPerSecond, r.Results)
+	if len(r.Causes) > 0 {
+		w.printLine("not verified", "%v", r.Causes)
+	}
+	w.printLatency("same shard", r.SameShard)
+	w.printLatency("  of phones", r.Phones.SameShard)
+	w.printLatency("cross shard", r.CrossShard)
+	w.printLatency("  of phones", r.Phones.CrossShard)
+	w.printLatency("balance reads", r.BalanceReads.Latency)
+	for index := range r.Wakes {
+		w.printWake(&r.Wakes[index])
+	}
+	w.printAgreement(r)
+	w.printPeriods(r)
+	w.printResources(&r.Resources)
+	w.printVerdicts(r)
+}
+
+func (w summaryWriter) printWake(wake *Wake) {
+	w.printLatency("wake-up", wake.Latency)
+	w.printLatency("  in queue", wake.QueueTime)
+	w.printLatency("  in service", wake.ServiceTime)
+	w.printLine("", "%d of %d verified, %s bytes each, same-shard p99 ratio %s",
+		wake.Verified, wake.Wallets, wake.BytesPerWallet, wake.SameShardP99Ratio)
+	w.printLine("", "CPU per wallet: %s ms its own (%s ms per core), %s ms of gateways, which used at most %s cores",
+		wake.CPUPerWallet, wake.CPUPerCore, wake.GatewayCPUPerWallet, wake.GatewayMaxCPUCores)
+	if len(wake.Failures) > 0 {
+		w.printLine("", "failures: %v", wake.Failures)
+	}
+}
+
+func (w summaryWriter) printAgreement(r *Report) {
+	var maxGap, maxLoadedGap Number
+	for _, shard := range r.Shards {
+		maxGap = max(maxGap, shard.MaxCertificationGap)
+		maxLoadedGap = max(maxLoadedGap, shard.MaxLoadedGap)
+	}
+	w.printLine("certification", "longest gap %s ms, %s ms under load", maxGap, maxLoadedGap)
+	for _, stall := range r.Stalls {
+		w.printLine("stall", "shard %d from %s to %s s: resumed in %s ms, backlog of %d drained at %s per second",
+			stall.Shard, stall.Begin, stall.End, stall.Resume, stall.Backlog, stall.DrainPerSecond)
+	}
+	if turnover := r.Turnover; turnover.ReplacementsRequested > 0 {
+		w.printLine("turnover", "%d of %d replaced, %d stopped; %d handoffs credited under a replaced committee",
+			turnover.ReplacementsCompleted, turnover.ReplacementsRequested, turnover.RetiredStopped, turnover.ReplacedCommitteeHandoffs)
+	}
+}
+
+func (w summaryWriter) printPeriods(r *Report) {
+	for _, turn := range r.ByzantineTurns {
+		w.printLine("byzantine", "%-21s %s per second, p99 %s ms, max %s ms, longest gap %s ms",
+			turn.Behavior, turn.SettledPerSecond, turn.SameShard.P99, turn.SameShard.Max, turn.MaxCertificationGap)
+	}
+	var gaps []Number
+	for _, trial := range r.CrashTrials {
+		gaps = append(gaps, trial.MaxCertificationGap)
+	}
+	w.printLatency("trials' gaps", newDistribution(gaps))
+}
+
+func (w summaryWriter) printResources(r *Resources) {
+	w.printLine("validators", "%s us per transfer, at most %s cores and %d MiB, pinned: %t",
+		r.ValidatorCPUPerTransfer, r.ValidatorMaxCPUCores, r.ValidatorMaxRSSBytes/mebibyte, r.ValidatorsPinned)
+	w.printLine("gateways", "%s us per transfer, at most %s cores and %d MiB",
+		r.GatewayCPUPerTransfer, r.GatewayMaxCPUCores, r.GatewayMaxRSSBytes/mebibyte)
+	w.printLine("load", "%s us per transfer, at most %s ms behind schedule", r.LoadCPUPerTransfer, r.LoadMaxSendLag)
+}
+
+func (w summaryWriter) printVerdicts(r *Report) {
+	for _, tag := range check.Tags {
+		if verdict := r.Promises[tag]; verdict.Held {
+			w.printLine(tag, "held (%d facts)", verdict.Facts)
+		} else {
+			w.printLine(tag, "VIOLATED (%d of %d facts), first: %s", verdict.Violations, verdict.Facts, verdict.Examples[0])
+		}
+	}
+	if len(r.MissingHosts) > 0 {
+		w.printLine("no record", "%v: their nodes count as running, and their commits are not compared", r.MissingHosts)
+	}
+	for _, message := range r.Errors {
+		w.printLine("error", "%s", message)
+	}
+}

@@ -1,0 +1,113 @@
+package report
+
+import (
+	"bufio"
+	"embed"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"html/template"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/internal/verification/benchmark/check"
+	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
+)
+
+// Names of the output files.
+const (
+	HistoryFile   = "history.csv"
+	BalancesFile  = "balances.csv"
+	JSONFile      = "report.json"
+	HTMLFile      = "report.html"
+	PlotDirectory = "plots"
+)
+
+const writeBufferBytes = 1 << 20
+
+//go:embed *.tmpl
+var templateFiles embed.FS
+
+var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
+
+// WriteFiles writes the output files into directory.
+func WriteFiles(directory string, h *history.History, r *Report) error {
+	plots, err := writePlots(filepath.Join(directory, PlotDirectory), r)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writeFile(filepath.Join(directory, HistoryFile), func(output *bufio.Writer) error { return writeHistory(output, h) }),
+		writeFile(filepath.Join(directory, BalancesFile), func(output *bufio.Writer) error { return writeBalances(output, h) }),
+		writeFile(filepath.Join(directory, HTMLFile), func(output *bufio.Writer) error {
+			return templates.ExecuteTemplate(output, "report.html.tmpl", map[string]any{"Report": r, "Tags": check.Tags, "Plots": plots})
+		}),
+		writeFile(filepath.Join(directory, JSONFile), func(output *bufio.Writer) error {
+			encoder := json.NewEncoder(output)
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(r)
+		}),
+	)
+}
+
+// writePlots writes each plot as an SVG file, and returns them for the HTML report.
+func writePlots(directory string, r *Report) (plots []plot, err error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return nil, err
+	}
+	for _, definition := range plotDefinitions {
+		current := definition.buildPlot(r)
+		plots = append(plots, current)
+		err = errors.Join(err, writeFile(filepath.Join(directory, definition.fileName), func(output *bufio.Writer) error {
+			return templates.ExecuteTemplate(output, "plot.svg.tmpl", current)
+		}))
+	}
+	return plots, err
+}
+
+func writeFile(path string, writeContent func(*bufio.Writer) error) error {
+	return atomicfile.Write(path, 0o644, func(file io.Writer) error {
+		output := bufio.NewWriterSize(file, writeBufferBytes)
+		return errors.Join(writeContent(output), output.Flush())
+	})
+}
+
+// writeHistory formats rows itself: no field needs quoting, and a run can have tens of millions.
+func writeHistory(output *bufio.Writer, h *history.History) error {
+	_, err := output.WriteString("row,sender,recipient,amount,kind,nonce,id,scheduled_us,debited_us,final_us,result\n")
+	for index := 0; index < len(h.Rows) && err == nil; index++ {
+		row := &h.Rows[index]
+		outcome := &h.Outcomes[index]
+		line := output.AvailableBuffer()
+		for _, value := range [...]uint64{uint64(index), uint64(row.Sender), uint64(row.Recipient), row.Amount} {
+			line = append(strconv.AppendUint(line, value, 10), ',')
+		}
+		line = append(append(line, row.Kind.String()...), ',')
+		line = append(strconv.AppendUint(line, h.GetNonce(index), 10), ',')
+		line = append(hex.AppendEncode(line, h.IDs[index][:]), ',')
+		for _, micros := range [...]int64{row.OffsetMicros, outcome.DebitedMicros, outcome.FinalMicros} {
+			if micros != record.Never {
+				line = strconv.AppendInt(line, micros, 10)
+			}
+			line = append(line, ',')
+		}
+		_, err = output.Write(append(append(line, outcome.Result.String()...), '\n'))
+	}
+	return err
+}
+
+func writeBalances(output *bufio.Writer, h *history.History) error {
+	_, err := output.WriteString("account,balance\n")
+	for _, read := range h.FinalBalances {
+		if read.VerifiedMicros != record.Never && err == nil {
+			_, err = fmt.Fprintf(output, "%d,%d\n",
+				read.Account, int64(h.Scenario.Network.GetInitialBalance(uint32(read.Account)))+read.BalanceChange)
+		}
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package benchmark
+
+import (
+	"fmt"
+	"time"
+)
+
+// Duration is a time.Duration whose text form is Go's, such as "1m30s".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf("expected a duration such as \"30s\", got %.40q", text)
+	}
+	return nil
+}
+
+// Values of Network.Latency.
+const (
+	LatencyRegions = "regions"
+	LatencyNone    = "none"
+)
+
+// Scenario is the content of a scenario file.
+type Scenario struct {
+	Seed     int64    `toml:"seed" json:"seed"`
+	Duration Duration `toml:"duration" json:"duration"`
+	// DrainTimeout bounds the wait for final results after the last submission and the last fault.
+	DrainTimeout Duration `toml:"drain_timeout" json:"drain_timeout"`
+	Network      Network  `toml:"network" json:"network"`
+	Load         Load     `toml:"load" json:"load"`
+	Faults       []Fault  `toml:"fault" json:"faults"`
+	Wakes        []Wake   `toml:"wake" json:"wakes"`
+	// CrashTrials is the number of trials whose faults Parse adds to Faults.
+	CrashTrials int `toml:"crash_trials" json:"crash_trials,omitempty"`
+}
+
+// Network describes the shards and their initial accounts.
+type Network struct {
+	Shards           int      `toml:"shards" json:"shards"`
+	Stakes           []uint64 `toml:"stakes" json:"stakes"` // By validator index, the same in each shard.
+	GatewaysPerShard int      `toml:"gateways_per_shard" json:"gateways_per_shard"`
+	Accounts         int      `toml:"accounts" json:"accounts"`
+	Firms            int      `toml:"firms" json:"firms"` // The accounts with the lowest indexes.
+	FirmBalance      uint64   `toml:"firm_balance" json:"firm_balance"`
+	WalletBalance    uint64   `toml:"wallet_balance" json:"wallet_balance"`
+	Fee              uint64   `toml:"fee" json:"fee"`
+	EpochDuration    Duration `toml:"epoch_duration" json:"epoch_duration"`
+	HistoryEpochs    int      `toml:"history_epochs" json:"history_epochs"`
+	HistoryTurnover  float64  `toml:"history_turnover" json:"history_turnover"`
+	// HistoryTurnoverInterval is the number of epochs between two replacements of HistoryTurnover.
+	HistoryTurnoverInterval int    `toml:"history_turnover_interval" json:"history_turnover_interval"`
+	Latency                 string `toml:"latency" json:"latency"`
+	ValidatorCores          int    `toml:"validator_cores" json:"validator_cores"`
+	GatewayCores            int    `toml:"gateway_cores" json:"gateway_cores"`
+	ClientTLS               bool   `toml:"client_tls" json:"client_tls"`
+	// RecentKeys is protocol.Genesis.RecentKeys.
+	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
+}
+
+// GetShard returns the shard of the account with the given index.
+func (n *Network) GetShard(account uint32) int { return int(account % uint32(n.Shards)) }
+
+// GetInitialBalance returns the genesis balance of the account with the given index.
+func (n *Network) GetInitialBalance(account uint32) uint64 {
+	switch {
+	case int(account) < n.Firms:
+		return n.FirmBalance
+	case int(account) < n.Accounts:
+		return n.WalletBalance
+	}
+	return 0
+}
+
+// Load describes the transfers and balance reads.
+type Load struct {
+	Rate            float64 `toml:"rate" json:"rate"`
+	CrossShardShare float64 `toml:"cross_shard_share" json:"cross_shard_share"`
+	FirmShare       float64 `toml:"firm_share" json:"firm_share"`
+	// FirmSenderShare is the share of a firm's transfers that the firm sends rather than receives.
+	FirmSenderShare float64 `toml:"firm_sender_share" json:"firm_sender_share"`
+	ZipfExponent    float64 `toml:"zipf_exponent" json:"zipf_exponent"`
+	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
+	KeyedShare      float64 `toml:"keyed_share" json:"keyed_share,omitempty"`
+	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
+	// PhoneShare is the share of wallets' transfers that are each sent by a new client, over new connections.
+	PhoneShare float64 `toml:"phone_share" json:"phone_share,omitempty"`
+	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
+	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
+	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
+	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
+	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
+	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.
+}
+
+// Wake is a group of wallets that catch up and read their balance at the same time.
+type Wake struct {
+	At             Duration `toml:"at" json:"at"`
+	Wallets        int      `toml:"wallets" json:"wallets"`
+	MinSleepEpochs int      `toml:"min_sleep_epochs" json:"min_sleep_epochs"`
+	MaxSleepEpochs int      `toml:"max_sleep_epochs" json:"max_sleep_epochs"`
+	Gateways       []int    `toml:"gateways" json:"gateways,omitempty"` // As in Load.
+	Strict         bool     `toml:"strict" json:"strict"`               // Verify every link of the chain instead of hops.
+}
+
+func newDefaultScenario() *Scenario {
+	return &Scenario{
+		Seed:         1,
+		DrainTimeout: Duration{time.Minute},
+		Network: Network{
+			GatewaysPerShard: 3, FirmBalance: 100_000_000_000_000, WalletBalance: 100_000_000_000,
+			EpochDuration: Duration{24 * time.Hour}, HistoryTurnoverInterval: 30,
+			Latency: LatencyNone, ValidatorCores: 1, GatewayCores: 4, ClientTLS: true,
+		},
+		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1},
+	}
+}

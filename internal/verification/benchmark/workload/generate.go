@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/nalora/nalora/internal/verification/benchmark"
+)
+
+const (
+	maxGeneratedAmount = 100_000
+	// balanceToAmountRatio keeps generated amounts small enough that senders rarely run out of funds.
+	balanceToAmountRatio = 100_000
+)
+
+// Independent random streams of one seed. Wake i uses streamFirstWake+i.
+const (
+	streamRows = iota
+	streamReads
+	streamFirstWake
+	streamKeys        = math.MaxUint64
+	streamNewAccounts = math.MaxUint64 - 1
+	streamPhones      = math.MaxUint64 - 2
+)
+
+// population draws accounts.
+type population struct {
+	*rand.Rand
+	network           *benchmark.Network
+	cumulativeWeights []float64 // Zipf weights of the firms.
+}
+
+func newPopulation(s *benchmark.Scenario, stream uint64) *population {
+	p := &population{Rand: rand.New(rand.NewPCG(uint64(s.Seed), stream)), network: &s.Network}
+	var sum float64
+	for rank := 1; rank <= s.Network.Firms; rank++ {
+		sum += math.Pow(float64(rank), -s.Load.ZipfExponent)
+		p.cumulativeWeights = append(p.cumulativeWeights, sum)
+	}
+	return p
+}
+
+// drawAccount returns a firm with probability firmShare, and otherwise a wallet.
+func (p *population) drawAccount(firmShare float64) uint32 {
+	if firmCount := p.network.Firms; firmCount > 0 && p.Float64() < firmShare {
+		return uint32(sort.SearchFloat64s(p.cumulativeWeights, p.Float64()*p.cumulativeWeights[firmCount-1]))
+	}
+	return p.drawWallet(p.IntN(p.network.Shards), math.MaxUint32)
+}
+
+// countAccountsBelow returns the number of account indexes of shard that are less than limit.
+func countAccountsBelow(network *benchmark.Network, shard, limit int) int {
+	return (limit - shard + network.Shards - 1) / network.Shards
+}
+
+// drawWallet returns a uniformly drawn wallet of shard other than excluded. A shard with fewer than two
+// wallets yields any of its accounts.
+func (p *population) drawWallet(shard int, excluded uint32) uint32 {
+	shardCount := p.network.Shards
+	first, end := countAccountsBelow(p.network, shard, p.network.Firms), countAccountsBelow(p.network, shard, p.network.Accounts)
+	if end-first < 2 {
+		first = 0
+	}
+	for {
+		if account := uint32((first+p.IntN(end-first))*shardCount + shard); account != excluded || end == 1 {
+			return account
+		}
+	}
+}
+
+// listArrivals yields the offsets of a Poisson process in microseconds.
+func (p *population) listArrivals(ratePerSecond float64, duration time.Duration) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for seconds := 0.0; ratePerSecond > 0; {
+			seconds += p.ExpFloat64() / ratePerSecond
+			if seconds >= duration.Seconds() || !yield(int64(seconds*1e6)) {
+				return
+			}
+		}
+	}
+}
+
+func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		network, load, random := &s.Network, &s.Load, newPopulation(s, streamRows)
+		nonces := make([]uint32, network.Accounts)
+		newAccountRandom, newAccountCounts := newPopulation(s, streamNewAccounts), make([]int, network.Shards)
+		maxAmount := min(maxGeneratedAmount, max(1, network.WalletBalance/balanceToAmountRatio))
+		for offset := range random.listArrivals(load.Rate, s.Duration.Duration) {
+			sender := random.drawAccount(load.FirmShare)
+			shard := network.GetShard(sender)
+			if network.Shards > 1 && random.Float64() < load.CrossShardShare {
+				shard = (shard + 1 + random.IntN(network.Shards-1)) % network.Shards
+			}
+			recipient := random.drawWallet(shard, sender)
+			if random.Float64() >= load.FirmSenderShare {
+				sender, recipient = recipient, sender
+			}
+			if len(load.SenderShards) > 0 && !slices.Contains(load.SenderShards, network.GetShard(sender)) {
+				continue
+			}
+			if newAccountRandom.Float64() < load.NewAccountShare {
+				shard = network.GetShard(recipient)
+				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
+				newAccountCounts[shard]++
+			}
+			nonces[sender]++
+			if !yield(Row{
+				OffsetMicros: offset,
+				Sender:       sender,
+				Recipient:    recipient,
+				Amount:       1 + random.Uint64N(maxAmount),
+				Nonce:        nonces[sender],
+			}) {
+				return
+			}
+		}
+	}
+}
+
+// generateReads reads accounts as often as they take part in transfers, so that reads race with writes.
+func generateReads(s *benchmark.Scenario) iter.Seq[Read] {
+	return func(yield func(Read) bool) {
+		random := newPopulation(s, streamReads)
+		for offset := range random.listArrivals(s.Load.BalanceReadRate, s.Duration.Duration) {
+			if !yield(Read{OffsetMicros: offset, Account: random.drawAccount(s.Load.FirmShare / 2)}) {
+				return
+			}
+		}
+	}
+}
+
+// WakeSpread is the period within which the wallets of one wake-up start.
+const WakeSpread = time.Second
+
+// Wallet is one wallet of a wake-up.
+type Wallet struct {
+	Read
+	SleepEpochs int
+}
+
+// ListWallets returns the wallets of the scenario's wake-up at wakeIndex, in order of time.
+func ListWallets(s *benchmark.Scenario, wakeIndex int) []Wallet {
+	wake := &s.Wakes[wakeIndex]
+	random := newPopulation(s, streamFirstWake+uint64(wakeIndex))
+	wallets := make([]Wallet, wake.Wallets)
+	for index := range wallets {
+		offset := wake.At.Microseconds() + int64(index)*WakeSpread.Microseconds()/int64(wake.Wallets)
+		wallets[index] = Wallet{
+			Read{offset, random.drawAccount(0)}, wake.MinSleepEpochs + random.IntN(wake.MaxSleepEpochs-wake.MinSleepEpochs+1),
+		}
+	}
+	return wallets
+}

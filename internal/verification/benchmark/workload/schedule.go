@@ -1,0 +1,122 @@
+// Package workload derives what clients do in a run, and when, from a scenario's seed or trace. Every
+// host derives the same schedule and executes its own share of it.
+package workload
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Kind is the kind of a submission.
+type Kind uint8
+
+// Kinds of submission.
+const (
+	KindTransfer     Kind = iota
+	KindOverdraft         // Signed and sent like a transfer; expected to exceed the sender's balance.
+	KindRetry             // The bytes of the sender's previous validly signed transfer.
+	KindConflict          // A different transfer under the nonce of the sender's previous validly signed one.
+	KindBadSignature      // A transfer with a fresh nonce and an invalid signature.
+)
+
+var kindNames = []string{"transfer", "overdraft", "retry", "conflict", "bad_signature"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Row is one submission. Sender and Recipient are account indexes.
+type Row struct {
+	OffsetMicros      int64
+	Amount            uint64
+	Sender, Recipient uint32
+	// Nonce counts the sender's transfers with a payment key, or those without one. In the first case it names the key.
+	Nonce    uint32
+	KeyPoint uint32 // Of the first signing.
+	// Variant distinguishes transfers that share a nonce: 0 for the first, and then one per conflict.
+	// Two rows are the same signed transfer exactly if Sender, IsKeyed, Nonce and Variant are equal.
+	Variant uint16
+	Kind    Kind
+	IsKeyed bool
+	IsPhone bool // A client of its own sends it.
+}
+
+// IsWellFormed reports whether the row has a valid signature and amount.
+func (r *Row) IsWellFormed() bool {
+	return r.Kind != KindBadSignature && r.Amount >= 1 && r.Amount <= protocol.MaxAmount
+}
+
+// IsRepeat reports whether the row has the nonce or payment key of an earlier one.
+func (r *Row) IsRepeat() bool { return r.Kind == KindRetry || r.Kind == KindConflict }
+
+// CountAccounts returns the number of account indexes that network and rows use, which includes new accounts.
+func CountAccounts(network *benchmark.Network, rows iter.Seq[Row]) int {
+	count := network.Accounts
+	for row := range rows {
+		count = max(count, int(row.Recipient)+1)
+	}
+	return count
+}
+
+// Read is one balance read during the load period.
+type Read struct {
+	OffsetMicros int64
+	Account      uint32
+}
+
+// Schedule is the workload of a whole run.
+type Schedule struct {
+	scenario *benchmark.Scenario
+	trace    []Row
+}
+
+// NewSchedule reads the scenario's trace, if it has one.
+func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
+	schedule := &Schedule{scenario: s}
+	if s.Load.Trace == "" {
+		return schedule, nil
+	}
+	var err error
+	schedule.trace, err = readTraceFile(s.Load.Trace, s.Network.Accounts)
+	return schedule, err
+}
+
+// ListRows yields the submissions in order of time. Generated rows are not kept in memory.
+func (s *Schedule) ListRows() iter.Seq[Row] {
+	rows := slices.Values(s.trace)
+	if s.scenario.Load.Trace == "" {
+		rows = generateRows(s.scenario)
+	}
+	if s.scenario.Load.KeyedShare > 0 {
+		rows = assignKeys(s.scenario, rows)
+	}
+	if s.scenario.Load.PhoneShare > 0 {
+		rows = assignPhones(s.scenario, rows)
+	}
+	return rows
+}
+
+func assignPhones(s *benchmark.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		random := newPopulation(s, streamPhones)
+		for row := range rows {
+			row.IsPhone = int(row.Sender) >= s.Network.Firms && random.Float64() < s.Load.PhoneShare
+			if !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// GetTraceEnd returns the offset of the trace's last row, which can lie after the load period, or 0.
+func (s *Schedule) GetTraceEnd() time.Duration {
+	if len(s.trace) == 0 {
+		return 0
+	}
+	return time.Duration(s.trace[len(s.trace)-1].OffsetMicros) * time.Microsecond
+}
+
+// ListReads yields the balance reads in order of time.
+func (s *Schedule) ListReads() iter.Seq[Read] { return generateReads(s.scenario) }

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+// checksPerRead is the mean number of check intervals between two reads of a wallet.
+const checksPerRead = 12
+
+// wallet is a light client that watches the shard's first account through any node, however far behind.
+type wallet struct {
+	checkpoint lightclient.Checkpoint
+	balances   []uint64 // According to the model; height 1 is at index 0.
+}
+
+func (s *shard) checkLightClient() {
+	server := drawElement(s.random, s.drawValidator(), s.gateways[0])
+	if s.random.IntN(checksPerRead) > 0 || server.process == nil {
+		return
+	}
+	stored, checkpoint := server.process.replica.Chain(), &s.wallet.checkpoint
+	tip := stored.Tip()
+	if tip == nil || stored.State().Head() != stored.State().Committed() || tip.Header.Epoch < checkpoint.Document.Epoch {
+		return
+	}
+	s.checkForgedSlice(stored.State())
+	if len(checkpoint.Document.Members) == 0 {
+		checkpoint.Document = s.committees[0].Document
+	}
+	view, err := s.fetchAccountView(stored)
+	if errors.Is(err, chain.ErrUnavailable) {
+		return
+	}
+	s.checkFact(TagLightClient, err == nil, "%s serves no valid proof: %v", server, err)
+	if err != nil {
+		return
+	}
+	s.checkAlteredProof(view, stored)
+	balance, err := s.verifyAccountView(view)
+	if tip.Header.Height < checkpoint.Height {
+		s.checkFact(TagLightClient, err != nil, "the wallet goes back from height %d to %d", checkpoint.Height, tip.Header.Height)
+		return
+	}
+	expected := s.wallet.balances[tip.Header.Height-1]
+	s.checkFact(TagLightClient, err == nil && balance.Account.Balance == expected,
+		"the wallet reads %+v from %s with error %v, expected the balance %d", balance, server, err, expected)
+	checkpoint.Height = tip.Header.Height
+	checkpoint.HeaderHash = protocol.HashValue(&tip.Header)
+}
+
+// fetchAccountView moves the wallet to the epoch of the server's tip, and returns the server's proof.
+func (s *shard) fetchAccountView(stored *chain.Chain) (view protocol.AccountView, err error) {
+	tip, checkpoint := stored.Tip(), &s.wallet.checkpoint
+	if epoch := tip.Header.Epoch; epoch > checkpoint.Document.Epoch {
+		mode := drawElement(s.random, protocol.ChainHops, protocol.ChainStrict)
+		documents, err := protocol.BuildChain(stored, &checkpoint.Document, epoch, mode)
+		if err != nil {
+			return view, err
+		}
+		document, _, err := documents.Verify(s.networkID, &checkpoint.Document, epoch, mode)
+		if err != nil {
+			return view, err
+		}
+		s.checkFact(TagLightClient, protocol.HashValue(document) == protocol.HashValue(&s.committees[epoch].Document),
+			"the wallet trusts a wrong document in epoch %d", epoch)
+		checkpoint.Document = *document
+	}
+	view = protocol.AccountView{Header: *tip, Account: stored.State().ProveAccount(s.accounts[0].address)}
+	if checkpoint.Height > 0 && checkpoint.Height < tip.Header.Height {
+		view.History, err = stored.ProveHistory(checkpoint.Height, tip.Header.Height)
+	}
+	return view, err
+}
+
+func (s *shard) verifyAccountView(view protocol.AccountView) (*lightclient.Balance, error) {
+	checkpoint := &s.wallet.checkpoint
+	if err := view.Header.Verify(s.networkID, &checkpoint.Document); err != nil {
+		return nil, err
+	}
+	return lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, startTime, time.Hour)
+}
+
+// checkAlteredProof alters a true proof in one way, which the wallet must notice.
+func (s *shard) checkAlteredProof(view protocol.AccountView, stored *chain.Chain) {
+	checkpoint := &s.wallet.checkpoint
+	alteration := drawElement(s.random, "an altered balance", "another account", "a forged certificate", "a conflicting history")
+	switch alteration {
+	case "an altered balance":
+		altered := *view.Account.Account
+		altered.Balance++
+		view.Account.Account = &altered
+	case "another account":
+		view.Account = stored.State().ProveAccount(s.accounts[1].address)
+	case "a forged certificate":
+		view.Header.Header.BodyHash[0]++
+		view.Header = s.forgeCertificate(view.Header.Header, &checkpoint.Document)
+	default:
+		if checkpoint.Height == 0 {
+			return
+		}
+		// From the point of view of a wallet on another branch, the true proof is the conflicting one.
+		checkpoint.HeaderHash[0]++
+		defer func() { checkpoint.HeaderHash[0]-- }()
+	}
+	_, err := s.verifyAccountView(view)
+	s.checkFact(TagLightClient, err != nil, "the wallet accepts %s", alteration)
+}

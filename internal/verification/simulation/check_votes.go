@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// The checks in this file belong to FINALITY. They look at every vote that a replica sends, and add the
+// votes that the Byzantine validators could sign, so they fail long before an actual fork would.
+
+type viewKey struct{ epoch, view uint64 }
+
+func compareViews(first, second viewKey) int {
+	return cmp.Or(cmp.Compare(first.epoch, second.epoch), cmp.Compare(first.view, second.view))
+}
+
+// sentVotes holds the newest vote of each protocol.VoteKind.
+type sentVotes [protocol.VoteFinalize + 1]protocol.Vote
+
+// signedVote is one vote and a bit for each member index that has signed it.
+type signedVote struct {
+	vote       protocol.Vote
+	signerMask uint64
+}
+
+type voteHistory struct {
+	votes           map[viewKey][]*signedVote
+	newestNotarized viewKey
+	lastObserved    *byte // Identifies a payload that goes to several peers.
+}
+
+func newVoteHistory() voteHistory {
+	return voteHistory{votes: map[viewKey][]*signedVote{}}
+}
+
+func (v *voteHistory) addSigner(vote protocol.Vote, memberIndex int) {
+	key := viewKey{vote.Epoch, vote.View}
+	index := slices.IndexFunc(v.votes[key], func(known *signedVote) bool { return known.vote == vote })
+	if index < 0 {
+		index = len(v.votes[key])
+		v.votes[key] = append(v.votes[key], &signedVote{vote: vote})
+	}
+	v.votes[key][index].signerMask |= 1 << memberIndex
+}
+
+func (v *voteHistory) hasBlockVote(key viewKey, hash protocol.Hash) bool {
+	return slices.ContainsFunc(v.votes[key], func(known *signedVote) bool { return known.vote.HeaderHash == hash })
+}
+
+// observeMessage sees each consensus message as the replica built it, before any Byzantine behavior.
+func (p *process) observeMessage(payload []byte) {
+	h, s := p.host, p.host.shard
+	if s.votes.lastObserved == &payload[0] {
+		return
+	}
+	s.votes.lastObserved = &payload[0]
+	var message consensus.Message
+	requireSuccess(codec.Decode(payload, &message))
+	for _, certificate := range message.Certificates {
+		s.checkThreshold(h, certificate)
+		if key := (viewKey{certificate.Vote.Epoch, certificate.Vote.View}); certificate.Vote.Kind == protocol.VoteNotarize &&
+			compareViews(key, s.votes.newestNotarized) > 0 {
+			s.votes.newestNotarized = key
+			p.injectNotarizationFault()
+		}
+		for memberIndex := range certificate.ListSignatures() {
+			s.votes.addSigner(certificate.Vote, memberIndex)
+		}
+	}
+	if len(message.Certificates) == 1 && len(message.Votes) == 0 && message.Proposal == nil && message.ProbeReply == nil {
+		p.injectPublicationFault(&message.Certificates[0].Vote)
+	}
+	if len(message.Votes) > 0 || message.Proposal != nil {
+		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{&message})
+	}
+	if h.isByzantine() {
+		return
+	}
+	for index := range message.Votes {
+		p.observeVote(message.Votes[index].Vote)
+	}
+	if message.Proposal != nil {
+		p.checkFence(viewKey{message.Sender.Epoch, message.Sender.View}, false)
+	}
+}
+
+// isRestartVote reports whether vote is the one that the host's restart order determines.
+func (h *host) isRestartVote(vote *protocol.Vote) bool {
+	order := h.restartOrder
+	return order != nil && *vote == protocol.Vote{
+		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: uint64(order.IssuedAt),
+		Kind: protocol.VoteNotarize, ParentView: order.BlockView, HeaderHash: order.BlockHash,
+	}
+}
+
+// checkFence checks that a process only nullifies, or repeats its restart vote, in the views that earlier ones may have used.
+func (p *process) checkFence(key viewKey, isRepeatable bool) {
+	h, inheritedView := p.host, p.inheritedViews[key.epoch]
+	h.shard.checkFact(TagFinality, isRepeatable || h.mayEquivocate || key.view > inheritedView,
+		"%s is active in view %d of epoch %d, but signed in view %d before its restart", h, key.view, key.epoch, inheritedView)
+	h.signedViews[key.epoch] = max(h.signedViews[key.epoch], key.view)
+}
+
+func (p *process) observeVote(vote protocol.Vote) {
+	h, s := p.host, p.host.shard
+	memberIndex := slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id)
+	if vote.Kind == protocol.VoteNullify && !h.mayEquivocate {
+		s.checkNullify(h, viewKey{vote.Epoch, vote.View}, memberIndex)
+	}
+	s.votes.addSigner(vote, memberIndex)
+	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
+	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
+		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {
+			*newest = vote
+		}
+	}
+	// Only a restart excuses both votes in one view.
+	nullify := &p.newestVotes[protocol.VoteNullify]
+	finalize := &p.newestVotes[protocol.VoteFinalize]
+	s.checkFact(TagFinality, nullify.View == 0 || nullify.Epoch != finalize.Epoch || nullify.View != finalize.View,
+		"%s signs nullify and finalize in view %d of epoch %d", h, vote.View, vote.Epoch)
+}
+
+// checkNullify checks that a validator contradicts its own finalize vote only in a view that others have
+// already kept from being finalized.
+func (s *shard) checkNullify(h *host, key viewKey, memberIndex int) {
+	var signerMasks [len(sentVotes{})]uint64
+	for _, signed := range s.votes.votes[key] {
+		signerMasks[signed.vote.Kind] |= signed.signerMask
+	}
+	if signerMasks[protocol.VoteFinalize]>>memberIndex&1 == 1 {
+		nullifierMask := signerMasks[protocol.VoteNullify] | s.getFaultyMask(key.epoch)
+		s.checkFact(TagFinality, !hasQuorum(&s.committees[key.epoch].Document, func(index int) bool { return nullifierMask>>index&1 == 0 }),
+			"%s nullifies view %d of epoch %d, which it voted to finalize, before a third of the stake has", h, key.view, key.epoch)
+	}
+}
+
+// getFaultyMask returns a bit for each faulty member of epoch.
+func (s *shard) getFaultyMask(epoch uint64) (mask uint64) {
+	for index, id := range s.committees[epoch].Directory.NodeKeys {
+		if s.hostsByID[id][0].isFaulty() {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// checkVoteHistory checks that no set of the votes could form conflicting certificates.
+func (s *shard) checkVoteHistory() {
+	var finalized viewKey
+	for _, key := range slices.SortedFunc(maps.Keys(s.votes.votes), compareViews) {
+		if key.epoch >= uint64(len(s.committees)) {
+			continue // The threshold checker has reported this.
+		}
+		certified := s.checkViewVotes(key)
+		if notarized := certified[protocol.VoteNotarize]; notarized.View != 0 && finalized.epoch == key.epoch {
+			s.checkFact(TagFinality, notarized.ParentView >= finalized.view,
+				"shard %d can notarize view %d of epoch %d on view %d, and finalize view %d",
+				s.id, key.view, key.epoch, notarized.ParentView, finalized.view)
+		}
+		if certified[protocol.VoteFinalize].View != 0 {
+			finalized = key
+		}
+	}
+}
+
+// checkViewVotes returns the votes of a view that could be certified.
+func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
+	committee, faultyMask := s.committees[key.epoch], s.getFaultyMask(key.epoch)
+	var notarizerMask uint64
+	for _, signed := range s.votes.votes[key] {
+		if signed.vote.Kind == protocol.VoteNotarize {
+			s.checkFact(TagFinality, notarizerMask&signed.signerMask&^faultyMask == 0,
+				"an honest validator of shard %d notarizes two blocks in view %d of epoch %d", s.id, key.view, key.epoch)
+			notarizerMask |= signed.signerMask
+		}
+		if hasQuorum(&committee.Document, func(index int) bool { return (signed.signerMask|faultyMask)>>index&1 == 1 }) {
+			certified[signed.vote.Kind] = signed.vote
+		}
+	}
+	s.checkFact(TagFinality, certified[protocol.VoteFinalize].View == 0 || certified[protocol.VoteNullify].View == 0,
+		"shard %d can both finalize and nullify view %d of epoch %d", s.id, key.view, key.epoch)
+	return certified
+}
+
+// messageSummary formats the proposal and the votes of a message for the trace.
+type messageSummary struct{ *consensus.Message }
+
+func (m messageSummary) String() (text string) {
+	if m.Proposal != nil {
+		text = fmt.Sprintf("proposal(parent %d) ", m.Proposal.ParentView)
+	}
+	for _, signed := range m.Votes {
+		text += fmt.Sprintf("%s(%d) ", [...]string{"", "notarize", "nullify", "finalize"}[signed.Vote.Kind], signed.Vote.View)
+	}
+	return text
+}

@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"encoding/json"
+	"flag"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var mutationSeeds = flag.String("mutation-seeds", "", "run TestMutationsAreCaught with at most this many seeds per mutation")
+
+// mutation is a protocol bug: one replacement in one production file. It exists only in a build overlay.
+type mutation struct {
+	name                        string
+	expectedTag                 Tag
+	path, original, replacement string
+}
+
+var mutations = []mutation{
+	{"lowered quorum", TagThreshold, "protocol/document.go", "bits.Mul64(3, stake)", "bits.Mul64(4, stake)"},
+	{
+		"certificate signatures unchecked", TagThreshold, "internal/core/consensus/certificates.go",
+		"len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0",
+	},
+	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
+	{"fence one view too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
+	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog.go", "return log.Sync()", "return nil"},
+	{
+		"forgotten signature ignored", TagFinality, "internal/core/consensus/witnesses.go",
+		"return e.log.lacksVote(vote) &&", "return false &&",
+	},
+	{
+		"restart without cursors", TagFinality, "internal/core/replica/restart.go",
+		"case shard == head.Header.Shard:", "case true:",
+	},
+	{"vote without its block", TagFinality, "internal/core/consensus/proposal.go", "e.log.addBlock(hash, block)", "_ = block"},
+	{"no fsync of a fetched parent", TagFinality, "internal/core/consensus/voted_blocks.go", "l.needsBlockSync = true", ""},
+	{
+		"finalize after nullify", TagFinality, "internal/core/consensus/votelog.go",
+		"kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false",
+	},
+	{
+		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",
+		"return e.recovery.isCold && e.log.signer.IsComplete", "return true",
+	},
+	{
+		"parent without nullifications", TagFinality, "internal/core/consensus/proposal.go",
+		"view > proposal.ParentView && s.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView",
+	},
+	{
+		"closing block is not proposed again", TagLiveness, "internal/core/consensus/proposal.go",
+		"return header.Epoch == s.number && header.IsClosing()", "return false",
+	},
+	{"missing certificates are not served", TagLiveness, "internal/core/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
+	{"block time unchecked", TagFinality, "internal/core/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
+	{"skipped cursor check", TagExactlyOnce, "internal/core/ledger/slices.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
+		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
+	{"slice certificate unchecked", TagExactlyOnce, "internal/core/ledger/slices.go", "findInvalid(batch.items)", "findInvalid(nil)"},
+	{
+		"outbox released before the credit", TagExactlyOnce, "internal/core/ledger/slices.go",
+		"max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size",
+	},
+	{
+		"nonce not recorded", TagExactlyOnce, "internal/core/ledger/transactions.go",
+		"e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)",
+	},
+	{
+		"stale point unchecked", TagExactlyOnce, "internal/core/ledger/authorization.go",
+		"transaction.KeyPoint < keyCount-a.recentKeys.countKeys(senderIndex)", "keyCount < 0",
+	},
+	{
+		"stale point off by one", TagExactlyOnce, "internal/core/ledger/authorization.go",
+		"transaction.KeyPoint < keyCount-", "transaction.KeyPoint+1 < keyCount-",
+	},
+	{
+		"recent keys lost in a rollback", TagExactlyOnce, "internal/core/ledger/recent_keys.go",
+		"r.insertKeys(segment.keys)\n\t}\n\tr.deleteKeys(change.added)", "_ = segment\n}\nr.deleteKeys(change.added)",
+	},
+	{
+		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/restore.go",
+		"newRecentKeys(r.genesis, r.manifest.keyQueue)", "newRecentKeys(r.genesis, nil)",
+	},
+	{
+		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
+		"case transaction.PaymentKey.IsZero():", "case true:",
+	},
+	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
+	{
+		"account proof for any address", TagLightClient, "protocol/account.go",
+		"p.Account.Address != address || p.Link.AddressHash != addressHash", "false",
+	},
+}
+
+// clientMutations are bugs of code that the simulator does not run. The proxies' fault test in package cli must catch them.
+var clientMutations = []mutation{
+	{
+		name: "key count signed without a lookup", path: "client/key_history.go",
+		original: "isUsed {\n\t\tpoint = 0", replacement: "isUsed {\nisUsed = false",
+	},
+	{
+		name: "key derived from the content", path: "internal/cli/wallet/proxy/payments.go",
+		original: "payment.Key = keys[0]", replacement: "payment.Key = string(payment.Reference)",
+	},
+	{
+		name: "other amount taken for the same payment", path: "lightclient/result.go",
+		original: "receipt.Amount == amount && ", replacement: "",
+	},
+	{
+		name: "debit reported as final", path: "internal/cli/wallet/proxy/payments.go",
+		original: "case result.Status.IsFinal():", replacement: "case result.Status.IsFinal(), result.Status == client.StatusDebited:",
+	},
+}
+
+// mutateSource returns the absolute path of the mutation's file, and its content with the bug.
+func (m mutation) mutateSource(t *testing.T) (path string, mutated []byte) {
+	path, err := filepath.Abs(filepath.Join("../../..", m.path))
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.path)
+	return path, []byte(strings.Replace(string(source), m.original, m.replacement, 1))
+}
+
+// runTests returns the output of "go test" with arguments, in a build that has the bug.
+func (m mutation) runTests(t *testing.T, arguments ...string) string {
+	path, source := m.mutateSource(t)
+	mutatedPath := filepath.Join(t.TempDir(), "mutated.go")
+	overlayPath := filepath.Join(t.TempDir(), "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	require.NoError(t, os.WriteFile(mutatedPath, source, 0o600))
+	arguments = append([]string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=0"}, arguments...)
+	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+	return string(output)
+}
+
+// TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
+func TestMutationsMatchTheSource(t *testing.T) {
+	for _, m := range slices.Concat(mutations, clientMutations) {
+		path, source := m.mutateSource(t)
+		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
+		require.NoError(t, err, m.name)
+	}
+}
+
+// TestMutationsAreCaught shows that the simulator can fail. `make mutations` runs it.
+func TestMutationsAreCaught(t *testing.T) {
+	if *mutationSeeds == "" {
+		t.Skip("it compiles the simulator once per mutation; set -mutation-seeds")
+	}
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			output := m.runTests(t, "-run", "^TestSeedsKeepEveryPromise$", ".",
+				"-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag))
+			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(output)
+			require.NotNil(t, violation, "no seed violates %s:\n%s", m.expectedTag, output)
+			t.Log(violation[0])
+			seed, err := strconv.ParseUint(violation[1], 10, 64)
+			require.NoError(t, err)
+			require.Nil(t, RunSeed(seed, "", nil).Violation, "the seed also fails without the mutation")
+		})
+	}
+}
+
+func TestClientMutationsAreCaught(t *testing.T) {
+	if *mutationSeeds == "" {
+		t.Skip("it compiles the program once per mutation; set -mutation-seeds")
+	}
+	for _, m := range clientMutations {
+		t.Run(m.name, func(t *testing.T) {
+			output := m.runTests(t, "-run", "^TestProxiesPayEachKeyOnce$", "../../cli")
+			violation := regexp.MustCompile(`violation: .*`).FindString(output)
+			require.NotEmpty(t, violation, output)
+			t.Log(violation)
+		})
+	}
+}
