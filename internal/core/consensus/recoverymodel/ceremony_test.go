@@ -19,13 +19,12 @@ func (m *model) applySignRestart(s *state, a action) bool {
 		(a.argument > 0 && index == noProposal) || (order.exists && order.parentView != a.argument) {
 		return false
 	}
-	if v.fence == noFence && (!m.isQuorum(0, v.replies.all|1<<a.actor) || v.replies.highestView > v.highestView) {
+	hasProbed := v.fence != noFence || (m.isQuorum(0, v.replies.counted|1<<a.actor) && v.replies.notarizedView <= v.notarizedView)
+	if !hasProbed || v.highestView >= m.restartView || (a.argument != v.notarizedView && m.mutation != withoutHighestBlock) {
 		return false
 	}
-	for view := a.argument + 1; view <= v.highestView && m.mutation != withoutHighestBlock; view++ {
-		if m.findNotarized(s, 0, view) != noProposal {
-			return false
-		}
+	if v.fence != noFence {
+		v.probedView, v.quorumView, v.fence = m.restartView, m.restartView, m.getFence(v, m.restartView)
 	}
 	order.exists, order.parentView, order.parentIndex = true, a.argument, max(index, 0)
 	order.notarize |= 1 << a.actor
@@ -37,33 +36,42 @@ func (m *model) applySignRestart(s *state, a action) bool {
 func (r *randomRun) runCeremony(actors validatorSet) {
 	r.applyToSet(actors, restart, currentDisk)
 	r.runProbes(actors)
-	r.applyToSet(actors, signRestart, int8(max(0, r.random.IntN(2*int(r.restartView))-int(r.restartView))))
+	blockView := r.validators[r.random.IntN(int(r.countValidators()))].notarizedView
+	if blockView >= r.restartView {
+		return
+	}
+	r.applyToSet(actors, fetch, blockView)
+	r.applyToSet(actors, signRestart, blockView)
 	if r.random.IntN(2) == 0 || !r.applyToSet(actors, deliver, r.restartView) {
 		return
 	}
 	r.runProbes(actors)
-	for view := r.restartView + 1; view <= r.restartView+fenceDistance; view++ {
+	for range fenceDistance {
 		r.applyToSet(actors, nullify, 0)
-		r.applyToSet(actors, deliver, view)
+		r.applyToSet(actors, deliver, r.findCurrentView()-1)
 	}
 }
 
-func searchCeremonies(t *testing.T, removed mutation, restartable diskFaults) searchResult {
-	m := model{mutation: removed, stakes: stallStakes, restartable: restartable, restartView: 4, viewLimit: 8, restartLimit: 60}
-	result := m.searchRandomly(findingRunCount, nil)
-	t.Log(result.runCount, result.fork)
-	return result
+func searchCeremonies(t *testing.T, m model) searchResult {
+	m.stakes, m.restartTerm, m.termLimit = stallStakes, 4, 9
+	return scenario{model: m}.search(t, max(findingRunCount, *runCount))
 }
 
 func TestCeremonyWithCurrentLogsNeverForks(t *testing.T) {
-	assert.Empty(t, searchCeremonies(t, noMutation, diskFaults{currentDisk: allValidators}).fork)
+	assert.Empty(t, searchCeremonies(t, model{restartable: anyRestart}).fork)
+}
+
+func TestCeremonyWithAFaultyMinorityNeverForks(t *testing.T) {
+	for _, byzantine := range []validatorSet{setD, setE} {
+		assert.Empty(t, searchCeremonies(t, model{byzantine: byzantine, restartable: anyDisks, limitsFaultyStake: true}).fork)
+	}
 }
 
 func TestCeremonyMustExtendTheHighestNotarizedBlock(t *testing.T) {
-	assert.NotEmpty(t, searchCeremonies(t, withoutHighestBlock, diskFaults{currentDisk: allValidators}).fork)
+	assert.NotEmpty(t, searchCeremonies(t, model{mutation: withoutHighestBlock, restartable: anyRestart}).fork)
 }
 
 // The model has no witnesses, so this is the risk that the union accepts: a final block that no participant knows.
 func TestCeremonyAfterLostLogsCanRevertAnUnwitnessedBlock(t *testing.T) {
-	assert.NotEmpty(t, searchCeremonies(t, noMutation, diskFaults{allValidators, 0, allValidators}).fork)
+	assert.NotEmpty(t, searchCeremonies(t, model{restartable: anyEmpty}).fork)
 }

@@ -1,7 +1,11 @@
-// Package recoverymodel is an abstract model of restart recovery on top of stake-weighted Simplex. Its tests search it
-// for forks and stalls, and are the evidence for the safety table of docs/internals/recovery.md.
+// Package recoverymodel is an abstract model of restart recovery on top of stake-weighted Simplex with one leader per term. Its tests
+// search it for forks and stalls, and are the evidence for the safety table of docs/internals/recovery.md.
 //
-// The model holds only votes, certificates, vote logs, probes and the restart ceremony.
+// The model holds only votes, certificates, the lock, vote logs, probes, epochs, the restart ceremony, and the upgrade from
+// format version 2, whose nullification covers one view. A term has one to three views, so its last view is reached often.
+// It has no clock: an active validator may vote nullify at any time, which covers every timeout and the terms that a new
+// epoch skips.
+//
 // The adversary schedules every step, and Byzantine validators sign every vote and reply to probes as active in view 0.
 // A crash is a restart followed by any period without a step. Blocks, and certificates below the highest known one,
 // are assumed to be fetchable. The simulator covers what the model leaves out.
@@ -11,5 +15,5 @@
 //
 // Validators are named A to F in traces. In a validatorSet, bit 0 is A. For a longer search, run
 //
-//	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 30000000
+//	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 22000000 -timeout 1h
 package recoverymodel

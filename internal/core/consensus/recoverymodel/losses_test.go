@@ -12,7 +12,7 @@ var sequentialStakes = [][]int{{33, 32, 31, 2, 2}}
 // newSequentialModel lets D and E lose their logs one at a time.
 func newSequentialModel(removed mutation) model {
 	return model{
-		mutation: removed, stakes: sequentialStakes, byzantine: setC, viewLimit: 10,
+		mutation: removed, stakes: sequentialStakes, byzantine: setC, termLimit: 8,
 		restartable: diskFaults{emptyDisk: setD | setE}, limitsFaultyStake: true,
 	}
 }

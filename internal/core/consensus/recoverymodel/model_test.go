@@ -8,10 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-var (
-	runCount   = flag.Int("runs", 10_000, "the number of random runs per tolerated mix of faults")
-	stateLimit = flag.Int("states", 100_000, "the number of states after which an exhaustive search of a tolerated mix ends")
-)
+var runCount = flag.Int("runs", 10_000, "the number of random runs per tolerated mix of faults")
 
 // findingRunCount suffices to find every expected fork and stall.
 const findingRunCount = 40_000
@@ -27,8 +24,9 @@ var (
 type diskFaults = [diskKindCount]validatorSet
 
 var (
-	anyEmpty = diskFaults{allValidators, 0, allValidators}
-	anyDisks = diskFaults{allValidators, allValidators, allValidators}
+	anyRestart = diskFaults{currentDisk: allValidators}
+	anyEmpty   = diskFaults{allValidators, 0, allValidators}
+	anyDisks   = diskFaults{allValidators, allValidators, allValidators}
 )
 
 // scenario is a mix of faults for the random search.
@@ -38,7 +36,7 @@ type scenario struct {
 }
 
 func (s scenario) search(t *testing.T, runCount int) searchResult {
-	s.viewLimit, s.restartLimit = max(s.viewLimit, 6), 30
+	s.termLimit, s.restartLimit = max(s.termLimit, 6), 60
 	result := s.searchRandomly(runCount, s.drawFaults)
 	t.Logf("%+v", result)
 	return result
@@ -75,13 +73,18 @@ func TestToleratedFaultsNeitherForkNorStall(t *testing.T) {
 	for name, tolerated := range map[string]scenario{
 		"Byzantine, empty and old below a third": {drawFaults: drawFaultyMinority},
 		"sequential losses beside 31% Byzantine": {model: newSequentialModel(noMutation)},
-		"restarts with current disks":            {model{restartable: diskFaults{currentDisk: allValidators}}, drawStakes},
+		"restarts with current disks":            {model{restartable: anyRestart}, drawStakes},
 		"any empty disks":                        {model{restartable: anyEmpty}, drawStakes},
 		"35% empty":                              {model: model{stakes: stallStakes, restartable: diskFaults{emptyDisk: setA | setB}}},
 		"any empty disks from the genesis on":    {model: model{stakes: stallStakes, restartable: anyEmpty, startsProbing: true}},
 		"any empty disks across an epoch":        {model: model{stakes: stableEpochs, restartable: anyEmpty}},
 		"any empty disks with new members":       {model: model{stakes: replacedEpochs, restartable: anyEmpty}},
 		"35% old with timely replies":            {model: model{stakes: stallStakes, restartable: thirdOld, hasTimelyReplies: true}},
+		"any empty disks during an upgrade":      {model: model{stakes: stableEpochs, restartable: anyEmpty, startsLegacy: true}},
+		"a faulty minority during an upgrade":    {model{startsLegacy: true}, drawFaultyMinority},
+		"31% Byzantine across an epoch": {
+			model: model{stakes: stableEpochs, byzantine: setC, restartable: anyDisks, limitsFaultyStake: true},
+		},
 		"35% epochs old with timely replies": {
 			model: model{stakes: replacedEpochs, restartable: diskFaults{0, setA, setA}, hasTimelyReplies: true},
 		},
@@ -93,7 +96,8 @@ func TestToleratedFaultsNeitherForkNorStall(t *testing.T) {
 			assert.Empty(t, result.lowFence)
 			assert.Empty(t, result.stall)
 			assert.Positive(t, result.continuationCount)
-			assert.Zero(t, result.maxViewTimeouts, "recovery needs no view timeout")
+			assert.Zero(t, result.maxUnlockedViewTimeouts, "recovery needs no view timeout")
+			assert.LessOrEqual(t, result.maxViewTimeouts, 1, "a lock costs at most the timeout of its term")
 		})
 	}
 }
@@ -114,29 +118,15 @@ func TestOtherMixesOfFaultsCanFork(t *testing.T) {
 }
 
 func TestFenceIsNeededAtItsFullDistance(t *testing.T) {
-	for _, removed := range []mutation{withoutFence, withLowFence} {
+	for _, removed := range []mutation{withoutFence, withLowFence, withViewFence, withFenceLiftedAtProbedView} {
 		mutated := model{mutation: removed, stakes: stallStakes, restartable: diskFaults{emptyDisk: setA | setB}}
 		assert.NotEmpty(t, scenario{model: mutated}.search(t, findingRunCount).fork)
 	}
 }
 
 func TestProbesMustRepeat(t *testing.T) {
-	mutated := model{mutation: withoutRepeatedProbe, restartable: diskFaults{currentDisk: allValidators}}
+	mutated := model{mutation: withoutRepeatedProbe, restartable: anyRestart}
 	assert.NotEmpty(t, scenario{mutated, drawStakes}.search(t, findingRunCount).stall)
-}
-
-// newSmallModel permits two restarts with an empty disk, and a proposal only in view 3, which A leads.
-func newSmallModel(stakes []int, emptied validatorSet) *model {
-	return &model{
-		stakes: [][]int{stakes}, restartable: diskFaults{emptyDisk: emptied},
-		restartLimit: 2, viewLimit: 3, firstProposalView: 3, leaderOffset: len(stakes) - 3,
-	}
-}
-
-func TestNoReachableStateOfASmallCommitteeForks(t *testing.T) {
-	fork, stateCount := newSmallModel([]int{35, 32, 33}, setA).searchExhaustively(*stateLimit)
-	t.Logf("%d states", stateCount)
-	assert.Empty(t, fork)
 }
 
 func TestFencedValidatorMustAwaitAThirdOfNullifyVotes(t *testing.T) {

@@ -35,21 +35,33 @@ func startContinuation(m *model, s *state, online validatorSet) *continuation {
 		}
 	}
 	// Byzantine validators stop signing, but the certificates up to the frontier keep their votes.
-	for view := int8(1); view <= c.frontierView; view++ {
-		votes := &c.views[c.epoch][view]
-		votes.nullify |= m.byzantine
-		votes.proposals[0].notarize |= m.byzantine
-		votes.proposals[1].notarize |= m.byzantine
+	for epoch := range c.epoch + 1 {
+		for view := int8(1); view <= c.viewLimit && (epoch < c.epoch || view <= c.frontierView); view++ {
+			votes := &c.views[epoch][view]
+			votes.nullify |= m.byzantine
+			votes.legacyNullify |= m.byzantine
+			for index := range votes.proposals {
+				votes.proposals[index].notarize |= m.byzantine
+				votes.proposals[index].finalize |= m.byzantine
+			}
+		}
 	}
-	c.byzantine, c.viewLimit, c.hasTimelyReplies = 0, maxViews-2*fenceDistance, false
+	c.byzantine, c.viewLimit, c.hasTimelyReplies = 0, (maxViews-2)/m.termLength*m.termLength, false
 	c.dropLostVotes()
+	c.stepOnline(func(actor int8) bool { return c.apply(upgrade, actor, 0) })
 	return c
 }
 
-// dropLostVotes keeps, beyond the frontier's certificates, only the votes that an online validator can resend from its log.
+// dropLostVotes keeps only the certificates that an online validator knows or can fetch, and the notarize votes in its log.
 func (c *continuation) dropLostVotes() {
 	clear(c.views[c.epoch+1:])
 	clear(c.views[c.epoch][c.frontierView+2:])
+	var finalizedView int8
+	for index := range c.countValidators() {
+		if v := &c.validators[index]; hasBit(c.online, index) && v.epoch == c.epoch {
+			finalizedView = max(finalizedView, v.finalizedView)
+		}
+	}
 	for index := range c.countValidators() {
 		log, lost := c.validators[index].disk, validatorSet(1)<<index
 		if !hasBit(c.online, index) || log.epoch != c.epoch {
@@ -57,19 +69,29 @@ func (c *continuation) dropLostVotes() {
 		}
 		for view := int8(1); view <= c.frontierView+1; view++ {
 			votes := &c.views[c.epoch][view]
-			if view > c.frontierView && !hasBit(log.nullified, view) {
+			if c.getTermEnd(view) > c.frontierView { // A validator repeats its nullify vote by the rules for a new one.
 				votes.nullify &^= lost
+			}
+			if view > c.frontierView {
+				votes.legacyNullify &^= lost
 			}
 			for proposalIndex := range votes.proposals {
 				if view > c.frontierView && !hasBit(log.notarized, view) {
 					votes.proposals[proposalIndex].notarize &^= lost
 				}
-				if !hasBit(log.finalized, view) {
+				if view > finalizedView {
 					votes.proposals[proposalIndex].finalize &^= lost
 				}
 			}
 		}
 	}
+}
+
+func (c *continuation) hasLockedValidator() bool {
+	return c.stepOnline(func(actor int8) bool {
+		v := &c.validators[actor]
+		return v.epoch == c.epoch && c.isLocked(v, c.frontierView+1)
+	})
 }
 
 func (c *continuation) apply(kind actionKind, actor, argument int8) bool {
@@ -88,7 +110,7 @@ func (c *continuation) exchangeMessages(actor int8) (hasChanged bool) {
 	for view := int8(1); view <= min(v.highestView+1, c.viewLimit); view++ {
 		hasChanged = c.apply(commit, actor, view) || hasChanged
 	}
-	for view := max(v.highestView, 1); view <= max(c.frontierView, min(v.highestView+1, c.viewLimit)); view++ {
+	for view := max(v.highestView, 1); view <= max(c.frontierView, min(c.getTermEnd(v.highestView+1), c.viewLimit)); view++ {
 		hasChanged = c.apply(finalize, actor, view) || c.apply(deliver, actor, view) || hasChanged
 	}
 	return c.apply(propose, actor, 0) || c.apply(notarize, actor, 0) || hasChanged
@@ -98,7 +120,9 @@ func (c *continuation) nullifyEarly(actor int8) bool {
 	v := &c.validators[actor]
 	active, leader := c.getActiveSet(&c.state, v.epoch)&c.online, c.getLeader(v.highestView+1)
 	canLead := hasBit(active, leader) && c.stakes[v.epoch][leader] > 0
-	return (!v.isActive() || !canLead || !c.isQuorum(v.epoch, active)) && c.apply(nullify, actor, 0)
+	hasNullified := hasBit(v.nullified, v.highestView+1)
+	hasThird := c.isThird(v.epoch, c.views[v.epoch][v.highestView+1].nullify)
+	return (!v.isActive() || !canLead || !c.isQuorum(v.epoch, active) || hasThird || hasNullified) && c.apply(nullify, actor, 0)
 }
 
 func (c *continuation) runProbes(awaitsActiveReplies bool) bool {

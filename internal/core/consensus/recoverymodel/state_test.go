@@ -1,11 +1,14 @@
 package recoverymodel
 
+import "math/bits"
+
 const (
 	maxValidators = 6
 	maxEpochs     = 3
-	maxViews      = 26
+	maxViews      = 64
+	maxTermLength = 3
 	totalStake    = 100
-	fenceDistance = 2
+	fenceDistance = 2  // A fence ends this many terms above that of the probed view.
 	noFence       = -1 // The fence until the first probe of a start succeeds.
 	noProposal    = -1
 )
@@ -13,12 +16,12 @@ const (
 // validatorSet and viewSet are bit masks.
 type (
 	validatorSet uint8
-	viewSet      uint32
+	viewSet      uint64
 )
 
 const allValidators validatorSet = 1<<maxValidators - 1
 
-func hasBit[T ~uint8 | ~uint32](mask T, index int8) bool { return mask>>index&1 == 1 }
+func hasBit[T ~uint8 | ~uint64](mask T, index int8) bool { return mask>>index&1 == 1 }
 
 // mutation removes one rule of the protocol. The search must then find a fork or a stall.
 type mutation uint8
@@ -26,7 +29,15 @@ type mutation uint8
 const (
 	noMutation mutation = iota
 	withoutFence
-	withLowFence
+	withLowFence                // The fence ends with the term of the probed view.
+	withViewFence               // The fence ends with the view after the probed one, whatever the term length.
+	withFenceLiftedAtProbedView // A finalization of the probed view itself ends the fence.
+	withoutLock
+	withLockAtFirstNullify // Later nullify votes of the term do not raise the locked view.
+	withUnlockByAnyFinalization
+	withoutVoteOrder           // A validator may sign below the view of its log.
+	withAnyNullificationOfTerm // A proposal may skip the views before a term's nullification too.
+	withLegacyCoveringTerm     // A legacy nullification covers the rest of its term.
 	withoutEchoThreshold
 	withoutLogCompleteness
 	withoutRepeatedProbe
@@ -56,24 +67,35 @@ type model struct {
 	// limitsFaultyStake permits the loss of a log only while the Byzantine, unrecovered and rolled-back stake stays below a third.
 	limitsFaultyStake bool
 
-	stakes            [][]int // By epoch and validator. Each row sums to totalStake.
-	byzantine         validatorSet
-	restartable       [diskKindCount]validatorSet
-	restartLimit      int8
-	viewLimit         int8
-	firstProposalView int8
-	restartView       int8 // The view of the restart ceremony in epoch 0, or zero without one.
-	leaderOffset      int
-	startsProbing     bool // All validators begin as at the genesis, instead of recovered.
+	stakes        [][]int // By epoch and validator. Each row sums to totalStake.
+	byzantine     validatorSet
+	restartable   [diskKindCount]validatorSet
+	restartLimit  int8
+	termLength    int8 // In views. One view per term is a rotation of the leader.
+	termLimit     int8 // The search signs nothing in later terms.
+	restartTerm   int8 // Its first view is that of the restart ceremony in epoch 0. Zero means no ceremony.
+	leaderOffset  int
+	startsProbing bool // All validators begin as at the genesis, instead of recovered.
+	startsLegacy  bool // All validators begin with format version 2, which has no lock and whose nullification covers one view.
+	// reportsOnlyBlocks makes findViolation ignore conflicting certificates until they lead to conflicting finalized blocks.
+	reportsOnlyBlocks bool
 
-	stakeBySet [maxEpochs][1 << maxValidators]int
+	viewLimit, restartView int8
+	stakeBySet             [maxEpochs][1 << maxValidators]int
 }
 
 // disk is a validator's durable state. Its votes belong to epoch.
 type disk struct {
 	proposed, notarized, nullified, finalized viewSet
-	epoch, highestView, notarizedView         int8
+	epoch                                     int8
+	highestView                               int8 // One below the highest view that a known certificate opens.
+	notarizedView, finalizedView              int8
 	isLogComplete                             bool
+}
+
+// getLogView returns the highest view with a vote, or -1.
+func (d *disk) getLogView() int8 {
+	return int8(bits.Len64(uint64(d.notarized|d.nullified|d.finalized))) - 1
 }
 
 // probeReplies accumulates the replies of one probe round.
@@ -87,19 +109,21 @@ type probeReplies struct {
 
 type validator struct {
 	disk
-	backup          disk
-	replies         probeReplies
-	fence           int8
-	quorumFence     int8 // Equals fence, except under withVotesBeforeQuorum.
-	probedBlockView int8 // The view of the notarized block that the probed view extends, or noProposal if that is unknown.
-	isCold          bool
-	isRecovered     bool // No earlier process has signed above the committed block, in this epoch or a later one.
+	backup           disk
+	replies          probeReplies
+	fence            int8 // The highest view in which this process may sign only nullify.
+	probedView       int8 // The highest view that the first successful probe, or the log, has shown to be open.
+	quorumView       int8 // Equals probedView, except under withVotesBeforeQuorum.
+	lockedView       int8 // The highest view in which this process has signed nullify.
+	probedBlockView  int8 // The view of the notarized block that the probed view extends, or noProposal if that is unknown.
+	isCold, isLegacy bool
+	isRecovered      bool // No earlier process has signed above the committed block, in this epoch or a later one.
 }
 
 func (v *validator) isActive() bool { return v.fence != noFence && v.highestView >= v.fence }
 
 func (v *validator) startProbing() {
-	*v = validator{disk: v.disk, backup: v.backup, fence: noFence, quorumFence: noFence}
+	*v = validator{disk: v.disk, backup: v.backup, isLegacy: v.isLegacy, fence: noFence, quorumView: noFence}
 }
 
 type proposal struct {
@@ -110,13 +134,18 @@ type proposal struct {
 
 // viewVotes holds every signature that was ever sent in one view.
 type viewVotes struct {
-	proposals [2]proposal
-	nullify   validatorSet
+	proposals              [2]proposal
+	nullify, legacyNullify validatorSet
 }
 
 type state struct {
-	validators   [maxValidators]validator
-	views        [maxEpochs][maxViews]viewVotes
+	validators [maxValidators]validator
+	views      [maxEpochs][maxViews]viewVotes
+	history
+}
+
+// history is what the adversary and the checks know, and no validator can read.
+type history struct {
 	restartCount int8
 	// unrecovered holds the validators that have lost votes and have not recovered since. rolledBack keeps those with an
 	// undeclared old log until unrecovered is empty, because an open probe round may hold their replies as complete.
@@ -126,8 +155,11 @@ type state struct {
 	hasLowFence                 bool // Some fence has been below a vote of an earlier process.
 }
 
-// createState also computes stakeBySet.
+// createState also computes viewLimit, restartView and stakeBySet.
 func (m *model) createState() (s state) {
+	if m.viewLimit, m.restartView = m.termLimit*m.termLength, 0; m.restartTerm > 0 {
+		m.restartView = m.restartTerm*m.termLength + 1
+	}
 	m.stakeBySet = [maxEpochs][1 << maxValidators]int{}
 	for epoch, stakes := range m.stakes {
 		for set := range m.stakeBySet[epoch] {
@@ -138,7 +170,7 @@ func (m *model) createState() (s state) {
 	}
 	for index := range m.countValidators() {
 		initial := disk{isLogComplete: true}
-		s.validators[index] = validator{disk: initial, backup: initial, isRecovered: true}
+		s.validators[index] = validator{disk: initial, backup: initial, isRecovered: true, isLegacy: m.startsLegacy}
 		if m.startsProbing {
 			s.validators[index].startProbing()
 		}
@@ -162,53 +194,7 @@ func (m *model) isCertified(epoch int8, voters validatorSet) bool {
 }
 
 func (m *model) getLeader(view int8) int8 {
-	return int8((int(view) + m.leaderOffset) % len(m.stakes[0]))
-}
-
-// findCertified returns the index of the view's proposal for which getVoters is a quorum, or noProposal.
-func (m *model) findCertified(s *state, epoch, view int8, getVoters func(*proposal) validatorSet) int8 {
-	proposals := &s.views[epoch][view].proposals
-	for index := range proposals {
-		if proposals[index].exists && m.isCertified(epoch, getVoters(&proposals[index])) {
-			return int8(index)
-		}
-	}
-	return noProposal
-}
-
-func (m *model) findNotarized(s *state, epoch, view int8) int8 {
-	return m.findCertified(s, epoch, view, func(p *proposal) validatorSet { return p.notarize })
-}
-
-func (m *model) findFinalized(s *state, epoch, view int8) int8 {
-	return m.findCertified(s, epoch, view, func(p *proposal) validatorSet { return p.finalize })
-}
-
-// findBlockOrigin returns the first view of the block that is notarized in view. Only a closing block has several views.
-func (m *model) findBlockOrigin(s *state, epoch, view int8) int8 {
-	for view > 0 {
-		block := &s.views[epoch][view].proposals[m.findNotarized(s, epoch, view)]
-		if !s.views[epoch][block.parentView].proposals[block.parentIndex].isClosing {
-			break
-		}
-		view = block.parentView
-	}
-	return view
-}
-
-// isValidParent reports whether all views between parentView and view are nullified.
-func (m *model) isValidParent(s *state, epoch, parentView, view int8) bool {
-	for skipped := parentView + 1; skipped < view; skipped++ {
-		if !m.isCertified(epoch, s.views[epoch][skipped].nullify) {
-			return false
-		}
-	}
-	return true
-}
-
-// hasEnded reports whether the view has a notarization or a nullification.
-func (m *model) hasEnded(s *state, epoch, view int8) bool {
-	return m.isCertified(epoch, s.views[epoch][view].nullify) || m.findNotarized(s, epoch, view) != noProposal
+	return int8((int((view-1)/m.termLength) + 1 + m.leaderOffset) % len(m.stakes[0]))
 }
 
 // getActiveSet returns the validators that are active in epoch or a later one.
@@ -219,41 +205,4 @@ func (m *model) getActiveSet(s *state, epoch int8) (set validatorSet) {
 		}
 	}
 	return set
-}
-
-func describeLowFence(s *state) string {
-	if s.hasLowFence {
-		return "a fence below a vote of an earlier process"
-	}
-	return ""
-}
-
-// findViolation describes the first violation of safety, or returns an empty string.
-func (m *model) findViolation(s *state) string {
-	for epoch := range int8(len(m.stakes)) {
-		var finalizedView, finalizedIndex int8
-		for view := int8(1); view <= m.viewLimit; view++ {
-			votes := &s.views[epoch][view]
-			if m.isCertified(epoch, votes.proposals[0].notarize) && m.isCertified(epoch, votes.proposals[1].notarize) {
-				return "two notarizations"
-			}
-			index := m.findFinalized(s, epoch, view)
-			if index == noProposal {
-				continue
-			}
-			if m.isCertified(epoch, votes.nullify) {
-				return "finalization and nullification"
-			}
-			ancestorView, ancestorIndex := view, index
-			for ancestorView > finalizedView {
-				ancestor := &s.views[epoch][ancestorView].proposals[ancestorIndex]
-				ancestorView, ancestorIndex = ancestor.parentView, ancestor.parentIndex
-			}
-			if ancestorView != finalizedView || ancestorIndex != finalizedIndex {
-				return "conflicting finalized blocks"
-			}
-			finalizedView, finalizedIndex = view, index
-		}
-	}
-	return ""
 }

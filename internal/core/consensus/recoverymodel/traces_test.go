@@ -67,6 +67,11 @@ func TestLongTracesFailOnlyUnderTheirMutation(t *testing.T) {
 			DE.restart(2) D.reply(BCE) E.reply(ABC) E.decide AB.deliver(3) AB.nullify AB.deliver(4) AB.nullify AB.deliver(5)
 			A.propose AB.notarize AB.finalize(6) E.commit(6) F.restart(2) D.reply(F) D.decide`,
 		},
+		"a finalization below the nullified view unlocks": {
+			model{mutation: withUnlockByAnyFinalization, stakes: stableEpochs[:1], termLength: 3}, conflict, `
+			B.propose AB.notarize AB.finalize(1) AB.nullify AB.commit(1) B.propose AB.notarize AB.fetch(2)
+			B.propose AB.notarize AB.finalize(3)`,
+		},
 		"an active responder has forgotten the notarization of the closing block": {
 			model{mutation: withoutProbedParentCheck, stakes: stableEpochs}, lowFence, `
 			B.propose(1) AB.notarize A.finalize(1) A.nullify A.restart(2) A.reply(BC) A.decide
@@ -75,10 +80,10 @@ func TestLongTracesFailOnlyUnderTheirMutation(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.restartable, test.restartLimit, test.viewLimit = anyEmpty, 10, 10
+			test.restartable, test.restartLimit, test.termLength, test.termLimit = anyEmpty, 10, max(test.termLength, 1), 10
 			for _, expected := range []string{test.expected, ""} {
 				s, _ := test.replayTrace(parseTrace(t, test.trace))
-				assert.Equal(t, expected, cmp.Or(test.findViolation(&s), describeLowFence(&s)))
+				assert.Equal(t, expected, test.findViolationOrLowFence(&s))
 				test.mutation = noMutation
 			}
 		})
