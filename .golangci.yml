@@ -57,7 +57,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/nalora/nalora/internal/storage/atomicfile
-            - github.com/nalora/nalora/internal/config
+            - github.com/nalora/nalora/internal/config/configfile
             - github.com/nalora/nalora/internal/sdk/failover
             - github.com/nalora/nalora/internal/config/genesis
             - github.com/nalora/nalora/internal/sdk/jsbridge

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -45,13 +45,13 @@ type Network struct {
 // LoadNetwork reads a network.toml and the genesis file that it names.
 func LoadNetwork(path string) (*Network, error) {
 	var file NetworkFile
-	if err := config.DecodeVersionedFile(path, NetworkFileVersion, &file); err != nil {
+	if err := configfile.DecodeVersionedFile(path, NetworkFileVersion, &file); err != nil {
 		return nil, err
 	}
 	if file.Genesis == "" {
 		return nil, fmt.Errorf(`%s: key "genesis" is missing`, path)
 	}
-	config.ResolvePaths(path, &file.Genesis)
+	configfile.ResolvePaths(path, &file.Genesis)
 	loaded, err := genesis.Load(file.Genesis)
 	if err != nil {
 		return nil, err

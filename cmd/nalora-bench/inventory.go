@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/host"
 )
@@ -43,7 +43,7 @@ func newInventoryCommand() *cobra.Command {
 			command.Printf("%d nodes, %d load and %d wallet processes on %d hosts\n",
 				len(s.ListNodes()), inventory.CountProcesses(benchmark.RoleLoad),
 				inventory.CountProcesses(benchmark.RoleWallets), len(machines))
-			return config.EncodeFile(outputPath, inventory)
+			return configfile.EncodeFile(outputPath, inventory)
 		},
 	}
 	flags.register(command)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/node/validator"
@@ -47,9 +48,9 @@ func (s *terminal) initializeJoiner(owner string) {
 	s.runCommand("validator", "init", "joiner", "--owner", owner, "--address",
 		reserveAddress(s.t), "--template", "net/validator-0-0/config.toml")
 	var settings config.Node
-	require.NoError(s.t, config.DecodeFile(s.joinPath("joiner", "config.toml"), &settings))
+	require.NoError(s.t, configfile.DecodeFile(s.joinPath("joiner", "config.toml"), &settings))
 	settings.AdminListen = reserveAddress(s.t)
-	require.NoError(s.t, config.EncodeFile(s.joinPath("joiner", "config.toml"), &settings))
+	require.NoError(s.t, configfile.EncodeFile(s.joinPath("joiner", "config.toml"), &settings))
 }
 
 func TestCeremonyStartsWorkingNetwork(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/node/keys"
@@ -33,7 +34,7 @@ type restartOrderFile struct {
 
 func loadRestartOrder(path string) (*ceremony.Order, error) {
 	var file restartOrderFile
-	if err := config.DecodeJSONFile(path, restartOrderFileVersion, &file); err != nil {
+	if err := configfile.DecodeJSONFile(path, restartOrderFileVersion, &file); err != nil {
 		return nil, err
 	}
 	return &file.Order, checkApprovals(path, file.Approvals, &file.Content)
@@ -41,7 +42,7 @@ func loadRestartOrder(path string) (*ceremony.Order, error) {
 
 // saveRestartOrder also prints everything that an approval signs.
 func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order) error {
-	if err := config.EncodeJSONFile(path, restartOrderFile{restartOrderFileVersion, *order}); err != nil {
+	if err := configfile.EncodeJSONFile(path, restartOrderFile{restartOrderFileVersion, *order}); err != nil {
 		return err
 	}
 	var text strings.Builder

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
@@ -33,7 +33,7 @@ func newUnionCommand() *cobra.Command {
 
 func loadResolution(path string) (*protocol.Resolution, error) {
 	var file resolutionFile
-	if err := config.DecodeJSONFile(path, resolutionFileVersion, &file); err != nil {
+	if err := configfile.DecodeJSONFile(path, resolutionFileVersion, &file); err != nil {
 		return nil, err
 	}
 	if err := file.Validate(); err != nil {
@@ -54,7 +54,7 @@ func checkApprovals(path string, approvals []protocol.Approval, content codec.Va
 }
 
 func saveResolution(command *cobra.Command, path string, resolution *protocol.Resolution, currency protocol.Currency) error {
-	if err := config.EncodeJSONFile(path, resolutionFile{resolutionFileVersion, *resolution}); err != nil {
+	if err := configfile.EncodeJSONFile(path, resolutionFile{resolutionFileVersion, *resolution}); err != nil {
 		return err
 	}
 	return printResolution(command, resolution, currency)

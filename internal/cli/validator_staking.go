@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
@@ -87,7 +88,7 @@ func (r *stakingRequest) loadFiles(network protocol.NetworkID, needsKeyProof boo
 
 func (r *stakingRequest) loadKeyProof(network protocol.NetworkID) error {
 	var file keyProofFile
-	if err := config.DecodeJSONFile(r.proofPath, keyProofFileVersion, &file); err != nil {
+	if err := configfile.DecodeJSONFile(r.proofPath, keyProofFileVersion, &file); err != nil {
 		return err
 	}
 	r.proof, r.localNodeKey = &file.KeyProof, file.NodeKey

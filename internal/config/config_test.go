@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 const minimalConfig = "shard = 2\nadvertise = 'validator.example:7400'\n"
@@ -62,9 +63,9 @@ func TestVersion1SampleLoads(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, settings.Seeds, 1)
 	path := filepath.Join(t.TempDir(), "config.toml")
-	require.NoError(t, config.EncodeFile(path, settings))
+	require.NoError(t, configfile.EncodeFile(path, settings))
 	decoded := config.Node{Path: settings.Path}
-	require.NoError(t, config.DecodeFile(path, &decoded))
+	require.NoError(t, configfile.DecodeFile(path, &decoded))
 	require.Equal(t, *settings, decoded)
 }
 

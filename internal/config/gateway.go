@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 // DefaultClientRequestsPerSecond leaves room for a firm, whose SDK sends many transfers per request.
@@ -31,7 +33,7 @@ func (g *Gateway) ListUnlimitedNetworks() []netip.Prefix {
 }
 
 func (g *Gateway) resolvePaths(filePath string) {
-	ResolvePaths(filePath, &g.TLSCertificate, &g.TLSKey, &g.Network)
+	configfile.ResolvePaths(filePath, &g.TLSCertificate, &g.TLSKey, &g.Network)
 }
 
 func (g *Gateway) validate() error {

@@ -1,3 +1,4 @@
+// Package config holds and validates the configuration of validators and gateways.
 package config
 
 import (
@@ -7,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
 )
@@ -82,13 +84,13 @@ func NewNode(shard protocol.ShardID) *Node {
 func Load(path string) (*Node, error) {
 	node := NewNode(protocol.MaxShards)
 	node.Path, node.APIListen = path, DefaultAPIListen
-	if err := DecodeVersionedFile(path, Version, node); err != nil {
+	if err := configfile.DecodeVersionedFile(path, Version, node); err != nil {
 		return nil, err
 	}
 	if node.Advertise == "" {
 		node.Advertise = node.Listen
 	}
-	ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory,
+	configfile.ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory,
 		&node.SignerDirectory, &node.Testing.LinkFaults, &node.Testing.CommitLog)
 	node.Gateway.resolvePaths(path)
 	if err := node.Validate(); err != nil {

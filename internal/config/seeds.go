@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 // GetSeedsPath returns the file in which a running node saves the current seeds. It is in the signer directory,
@@ -16,7 +18,7 @@ func (n *Node) LoadSeeds() ([]Peer, error) {
 	var saved struct {
 		Seeds []Peer `toml:"seeds"`
 	}
-	if err := DecodeFile(n.GetSeedsPath(), &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := configfile.DecodeFile(n.GetSeedsPath(), &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return n.Seeds, err
 	}
 	for _, seed := range n.Seeds {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 func TestSavedSeedsPrecedeConfiguredOnes(t *testing.T) {
@@ -17,7 +18,7 @@ func TestSavedSeedsPrecedeConfiguredOnes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, settings.Seeds, seeds)
 
-	require.NoError(t, config.EncodeFile(settings.GetSeedsPath(), map[string]any{"seeds": []config.Peer{moved, kept}}))
+	require.NoError(t, configfile.EncodeFile(settings.GetSeedsPath(), map[string]any{"seeds": []config.Peer{moved, kept}}))
 	seeds, err = settings.LoadSeeds()
 	require.NoError(t, err)
 	require.Equal(t, []config.Peer{moved, kept, old}, seeds)

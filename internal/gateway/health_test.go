@@ -15,6 +15,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway"
 	"github.com/nalora/nalora/internal/testnet/devnet"
@@ -47,7 +48,7 @@ func (c *cluster) editConfigFiles(nodes []*devnet.Node, edit func(*config.Node))
 	for _, node := range nodes {
 		edited := *node.Config
 		edit(&edited)
-		require.NoError(c.t, config.EncodeFile(node.ConfigPath(), &edited))
+		require.NoError(c.t, configfile.EncodeFile(node.ConfigPath(), &edited))
 	}
 }
 

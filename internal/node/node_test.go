@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
@@ -27,7 +28,7 @@ var testAllocations = protocol.Allocations{{Balance: 1}}
 
 func writeTestConfig(t *testing.T) *config.Node {
 	root, key, settings := t.TempDir(), protocol.NewPrivateKey([32]byte{1}), config.NewNode(0)
-	config.ResolvePaths(filepath.Join(root, "node.toml"), &settings.Genesis, &settings.DataDirectory, &settings.SignerDirectory)
+	configfile.ResolvePaths(filepath.Join(root, "node.toml"), &settings.Genesis, &settings.DataDirectory, &settings.SignerDirectory)
 	settings.Listen = "127.0.0.1:0"
 	settings.AdminListen = "127.0.0.1:0"
 	settings.Advertise = "node.invalid:7400"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -30,7 +30,7 @@ func GetAllocationsFileName(shard protocol.ShardID) string {
 // Load reads and validates a genesis file.
 func Load(path string) (*protocol.Genesis, error) {
 	var file genesisFile
-	if err := config.DecodeJSONFile(path, fileVersion, &file); err != nil {
+	if err := configfile.DecodeJSONFile(path, fileVersion, &file); err != nil {
 		return nil, fmt.Errorf("read the genesis file: %w", err)
 	}
 	if err := file.Validate(); err != nil {
@@ -41,7 +41,7 @@ func Load(path string) (*protocol.Genesis, error) {
 
 // Write atomically writes a genesis file.
 func Write(path string, genesis *protocol.Genesis) error {
-	return config.EncodeJSONFile(path, genesisFile{Version: fileVersion, Genesis: *genesis})
+	return configfile.EncodeJSONFile(path, genesisFile{Version: fileVersion, Genesis: *genesis})
 }
 
 // LoadAllocations reads an allocations file. ledger.NewState checks the result against the genesis.

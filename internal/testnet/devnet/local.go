@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/web"
@@ -72,7 +72,7 @@ type specFile struct {
 // LoadLocalSpec returns the spec of the local network in directory, or nil if it is absent or empty.
 func LoadLocalSpec(directory string) (*Spec, error) {
 	var file specFile
-	err := config.DecodeVersionedFile(filepath.Join(directory, specFileName), specFileVersion, &file)
+	err := configfile.DecodeVersionedFile(filepath.Join(directory, specFileName), specFileVersion, &file)
 	if errors.Is(err, fs.ErrNotExist) {
 		if entries, _ := os.ReadDir(directory); len(entries) > 0 { // StartLocal reports an unusable directory.
 			return nil, fmt.Errorf("directory %s is not empty and has no %s", directory, specFileName)
@@ -131,7 +131,7 @@ func (l *Local) lockDirectory(context.Context) error {
 		return errors.Join(fmt.Errorf("directory %s is in use by another devnet", directory), err)
 	}
 	l.closers = append(l.closers, func() { _ = lock.Close() }, l.Network.Close)
-	return config.EncodeFile(filepath.Join(directory, specFileName), specFile{specFileVersion, l.Network.Spec})
+	return configfile.EncodeFile(filepath.Join(directory, specFileName), specFile{specFileVersion, l.Network.Spec})
 }
 
 // placeServers reserves the ports of the faucet and the nodes, by preference those of the previous start.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
@@ -235,8 +236,8 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	if err != nil {
 		return nil, err
 	}
-	config.ResolvePaths(n.GenesisPath(), &settings.Genesis, &settings.Allocations)
-	config.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
+	configfile.ResolvePaths(n.GenesisPath(), &settings.Genesis, &settings.Allocations)
+	configfile.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
 	settings.Name, settings.AdminListen = node.Name, formatAddress(loopbackHost, 1)
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))

@@ -12,7 +12,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/operator/provision"
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
@@ -73,7 +73,7 @@ func (n *Network) writeClientConfig() error {
 	}
 	file := provision.NewClientConfig(gateways)
 	file.Faucet = n.FaucetURL
-	return config.EncodeFile(n.ClientConfigPath(), file)
+	return configfile.EncodeFile(n.ClientConfigPath(), file)
 }
 
 func (n *Node) writeDirectory(historyEpochs int) error {
@@ -110,5 +110,5 @@ func (n *Node) WriteConfig() error {
 			*path = relativePath
 		}
 	}
-	return config.EncodeFile(n.ConfigPath(), &portable)
+	return configfile.EncodeFile(n.ConfigPath(), &portable)
 }

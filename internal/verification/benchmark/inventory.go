@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -62,7 +62,7 @@ func NewLocalInventory(s *Scenario) *Inventory {
 // ReadInventory reads the inventory file at path, and checks that it assigns every process of s once.
 func ReadInventory(path string, s *Scenario) (*Inventory, error) {
 	inventory := newDefaultInventory()
-	if err := config.DecodeFile(path, inventory); err != nil {
+	if err := configfile.DecodeFile(path, inventory); err != nil {
 		return nil, err
 	}
 	if err := inventory.validate(s); err != nil {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 // ReadFile reads and validates a scenario file. Each override has the form "load.rate=30000" or
@@ -24,7 +24,7 @@ func ReadFile(path string, overrides []string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
-	config.ResolvePaths(path, &s.Load.Trace)
+	configfile.ResolvePaths(path, &s.Load.Trace)
 	return s, nil
 }
 

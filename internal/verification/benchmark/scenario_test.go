@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
@@ -112,7 +112,7 @@ func TestAssignmentFollowsCoresAndRoles(t *testing.T) {
 		inventory.ListEndpoints()[benchmark.Process{Role: benchmark.RoleGateway}])
 
 	path := filepath.Join(t.TempDir(), "inventory.toml")
-	require.NoError(t, config.EncodeFile(path, inventory))
+	require.NoError(t, configfile.EncodeFile(path, inventory))
 	reread, err := benchmark.ReadInventory(path, s)
 	require.NoError(t, err)
 	assert.Equal(t, inventory.ComputeFingerprint(s), reread.ComputeFingerprint(s))

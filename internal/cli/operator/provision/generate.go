@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/protocol"
 )
@@ -148,7 +149,7 @@ func (g *generator) addGateways() error {
 			return fmt.Errorf("shard %d has no gateway", shard)
 		}
 	}
-	return config.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
+	return configfile.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
 }
 
 func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.Allocations) error {
@@ -181,7 +182,7 @@ func (g *generator) writeNode(directory string, settings *config.Node) error {
 		}
 	}
 	configPath := filepath.Join(directory, ConfigFileName)
-	if err := config.EncodeFile(configPath, settings); err != nil {
+	if err := configfile.EncodeFile(configPath, settings); err != nil {
 		return err
 	}
 	_, err := config.Load(configPath)

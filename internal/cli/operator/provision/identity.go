@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
@@ -61,7 +62,7 @@ func (i *Identity) encodeContent() []byte {
 // LoadIdentity reads an identity file and verifies its signatures.
 func LoadIdentity(path string) (*Identity, error) {
 	var identity Identity
-	if err := config.DecodeVersionedFile(path, int(tagIdentity.Version), &identity); err != nil {
+	if err := configfile.DecodeVersionedFile(path, int(tagIdentity.Version), &identity); err != nil {
 		return nil, err
 	}
 	content, validator := identity.encodeContent(), identity.Validator
@@ -115,6 +116,6 @@ func InitializeNode(directory string, settings *config.Node, owner *protocol.Add
 		return nil, err
 	}
 	identity.Signature = nodeKey.Sign(identity.encodeContent())
-	return identity, errors.Join(config.EncodeFile(filepath.Join(directory, IdentityFileName), identity),
-		config.EncodeFile(configPath, settings))
+	return identity, errors.Join(configfile.EncodeFile(filepath.Join(directory, IdentityFileName), identity),
+		configfile.EncodeFile(configPath, settings))
 }

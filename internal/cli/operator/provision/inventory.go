@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -64,17 +65,17 @@ type InventoryGateway struct {
 // LoadInventory reads an inventory. Paths in it are relative to its file.
 func LoadInventory(path string) (*Inventory, error) {
 	inventory := &Inventory{Fee: defaultFee, EpochDuration: "24h"}
-	if err := config.DecodeVersionedFile(path, inventoryVersion, inventory); err != nil {
+	if err := configfile.DecodeVersionedFile(path, inventoryVersion, inventory); err != nil {
 		return nil, err
 	}
-	config.ResolvePaths(path, &inventory.Allocations)
+	configfile.ResolvePaths(path, &inventory.Allocations)
 	var failures []error
 	if inventory.Name == "" || inventory.Time.IsZero() || inventory.Allocations == "" || len(inventory.Union.Accounts) == 0 {
 		failures = append(failures, errors.New(`the keys "name", "time", "allocations" and "union.accounts" are required`))
 	}
 	seenNames := map[string]bool{}
 	checkNode := func(key string, node *InventoryNode, detailErr error) {
-		config.ResolvePaths(path, &node.Identity)
+		configfile.ResolvePaths(path, &node.Identity)
 		if !config.NamePattern.MatchString(node.Name) || seenNames[node.Name] {
 			detailErr = fmt.Errorf("name %q must be unique and match %s", node.Name, config.NamePattern)
 		} else if isGenerated := node.Identity == ""; isGenerated != (node.Shard != nil) || isGenerated != (node.Address != "") {

@@ -1,5 +1,5 @@
-// Package config reads, validates and writes the TOML configuration of validators and gateways.
-package config
+// Package configfile reads and writes TOML and JSON files. It knows no node settings, so the SDK can link it.
+package configfile
 
 import (
 	"bytes"

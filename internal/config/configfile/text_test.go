@@ -1,4 +1,4 @@
-package config_test
+package configfile_test
 
 import (
 	"os"
@@ -9,7 +9,7 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 )
 
 func TestFilesWithByteOrderMarkDecode(t *testing.T) {
@@ -25,8 +25,8 @@ func TestFilesWithByteOrderMarkDecode(t *testing.T) {
 			Version int
 			Name    string
 		}
-		require.NoError(t, config.DecodeFile(writeFile("name = 'Zürich'\r\n"), &fromTOML))
-		require.NoError(t, config.DecodeJSONFile(writeFile(`{"version": 1, "name": "Zürich"}`), 1, &fromJSON))
+		require.NoError(t, configfile.DecodeFile(writeFile("name = 'Zürich'\r\n"), &fromTOML))
+		require.NoError(t, configfile.DecodeJSONFile(writeFile(`{"version": 1, "name": "Zürich"}`), 1, &fromJSON))
 		require.Equal(t, []string{"Zürich", "Zürich"}, []string{fromTOML.Name, fromJSON.Name})
 	}
 }
@@ -35,5 +35,5 @@ func TestOversizeFileIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	require.NoError(t, os.Truncate(path, 1<<30))
-	require.ErrorContains(t, config.DecodeFile(path, &struct{}{}), "exceeds the limit")
+	require.ErrorContains(t, configfile.DecodeFile(path, &struct{}{}), "exceeds the limit")
 }
