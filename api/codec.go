@@ -1,18 +1,18 @@
+//go:build !js
+
 package api
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
-// ErrTooManyFields means that a message was refused before it was decoded.
-var ErrTooManyFields = errors.New("message has too many fields")
+// ServerStream is the response of a streaming RPC.
+type ServerStream[Message any] = connect.ServerStreamForClient[Message]
 
 // maxJSONValuesPerElement leaves room for the three fields of a CreditQuery, and for one more.
 const maxJSONValuesPerElement = 4
@@ -67,17 +67,18 @@ func (c limitedCodec) Unmarshal(data []byte, message any) error {
 	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, typed)
 }
 
-// countFields stops at a malformed field, as decoding does. For JSON it estimates the count from the commas.
-func (c limitedCodec) countFields(data []byte) (fieldCount int) {
+// countFields estimates the count of a JSON message from its commas.
+func (c limitedCodec) countFields(data []byte) int {
 	if c.name != "proto" {
 		return bytes.Count(data, []byte{','}) / maxJSONValuesPerElement
 	}
-	for ; len(data) > 0 && fieldCount <= c.maxFields; fieldCount++ {
-		_, _, length := protowire.ConsumeField(data)
-		if length < 0 {
-			break
-		}
-		data = data[length:]
-	}
-	return fieldCount
+	return countProtoFields(data, c.maxFields)
+}
+
+// MarshalMessage returns the protobuf encoding of message.
+func MarshalMessage(message proto.Message) ([]byte, error) { return proto.Marshal(message) }
+
+// UnmarshalMessage decodes data into message, unless it has more than maxFields top-level fields.
+func UnmarshalMessage(data []byte, message proto.Message, maxFields int) error {
+	return limitedCodec{name: "proto", maxFields: maxFields}.Unmarshal(data, message)
 }

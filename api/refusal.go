@@ -1,10 +1,11 @@
+//go:build !js
+
 package api
 
 import (
 	"errors"
 	"fmt"
 	"strconv"
-	strings "strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -52,11 +53,6 @@ func NewRefusal(code RefusalCode, format string, arguments ...any) *Refusal {
 	}
 }
 
-// GetRetryAfter returns the delay after which the request may succeed, or 0 if the cause is not transient.
-func (x *Refusal) GetRetryAfter() time.Duration {
-	return time.Duration(x.GetRetryAfterMs()) * time.Millisecond
-}
-
 // BuildError returns the Connect error that carries x as a detail, and its delay as Retry-After.
 func (x *Refusal) BuildError() *connect.Error {
 	err := connect.NewError(refusalClasses[x.GetCode()].status, errors.New(x.GetMessage()))
@@ -82,7 +78,5 @@ func FindRefusal(err error) *Refusal {
 	return nil
 }
 
-// FormatName returns the code in lower case without its prefix, such as "unknown_sender".
-func (x RefusalCode) FormatName() string {
-	return strings.ToLower(strings.TrimPrefix(x.String(), "REFUSAL_CODE_"))
-}
+// IsWireError reports whether err is the error response of a server.
+func IsWireError(err error) bool { return connect.IsWireError(err) }

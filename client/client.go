@@ -3,10 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,10 +33,11 @@ type Options struct {
 	HedgeDelay   time.Duration
 	QueryTimeout time.Duration
 	MaxPending   int // Submit blocks while this many transactions have no result.
-	// DialGateway replaces the TCP dialer. address is the host and port of gateway.URL.
-	DialGateway func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
-	// TLSConfig configures https gateways, for example with a private authority's RootCAs. Nil trusts the system's.
-	TLSConfig *tls.Config
+	// DialGateway, a func(ctx context.Context, gateway Gateway, address string) (net.Conn, error), replaces the TCP dialer.
+	// address is the host and port of gateway.URL.
+	DialGateway dialFunc
+	// TLSConfig, a *tls.Config, configures https gateways, for example with a private authority's RootCAs. Nil trusts the system's.
+	TLSConfig *tlsConfig
 }
 
 // Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.

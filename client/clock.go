@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ const (
 	minReportedClockOffset = 3 * time.Second
 	// maxClockSampleAge is the time in which a clock that drifts by 100 ppm moves by minReportedClockOffset.
 	maxClockSampleAge = minReportedClockOffset * 10_000
+	httpDateLayout    = "Mon, 02 Jan 2006 15:04:05 GMT"
 )
 
 // ClockError means that the local clock differs from that of every gateway that has answered since it was last set.
@@ -51,7 +51,7 @@ type clockOffset struct {
 
 // recordDate reads an HTTP date, which is rounded down to seconds, and was taken between sentAt and receivedAt.
 func (o *clockOffset) recordDate(header string, sentAt, receivedAt time.Time) {
-	if date, err := http.ParseTime(header); err == nil {
+	if date, err := time.Parse(httpDateLayout, header); err == nil {
 		maxOffset := receivedAt.Sub(date)
 		minOffset := maxOffset - time.Second - receivedAt.Sub(sentAt)
 		o.sample.Store(&clockSample{offset: max(0, minOffset) + min(0, maxOffset), receivedAt: receivedAt})

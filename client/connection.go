@@ -5,14 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
@@ -27,7 +23,31 @@ const (
 	busyRetryDelay = 500 * time.Millisecond
 )
 
-type dialFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+// The methods and status codes of net/http, which the WebAssembly module does not link.
+const (
+	methodGet                = "GET"
+	methodPost               = "POST"
+	statusOK                 = 200
+	statusBadRequest         = 400
+	statusNotFound           = 404
+	statusTooManyRequests    = 429
+	statusServiceUnavailable = 503
+)
+
+// httpRequest is a plain request to a gateway. connection.sendRequest sends it on every platform.
+type httpRequest struct {
+	method, path string
+	contentType  string // Empty without a body.
+	body         []byte
+}
+
+// httpResponse is the response to an httpRequest. Its receiver closes body.
+type httpResponse struct {
+	statusCode    int
+	contentLength int64 // -1 if it is unknown.
+	getHeader     func(name string) string
+	body          io.ReadCloser
+}
 
 // connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
@@ -54,54 +74,44 @@ func getService(source *lightclient.Gateway) api.GatewayServiceClient {
 }
 
 func (n *connection) getService() api.GatewayServiceClient {
-	n.serviceOnce.Do(func() {
-		n.service = api.NewGatewayServiceClient(n, n.gateway.URL,
-			connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil),
-			api.WithProtoFieldLimit(lightclient.MaxPageEntries))
-	})
+	n.serviceOnce.Do(func() { n.service = n.newService() })
 	return n.service
 }
 
-// Do implements connect.HTTPClient.
-func (n *connection) Do(request *http.Request) (*http.Response, error) {
-	sentAt := time.Now()
-	response, err := n.roundTrip(request)
-	if err == nil && request.Method == http.MethodPost { // A cache can answer a GET, with an old date.
-		n.clockOffset.recordDate(response.Header.Get("Date"), sentAt, time.Now())
+// recordResponse records the Date header of the response to a request that was sent at sentAt.
+func (n *connection) recordResponse(method, date string, sentAt time.Time) {
+	if method == methodPost { // A cache can answer a GET, with an old date.
+		n.clockOffset.recordDate(date, sentAt, time.Now())
 	}
-	return response, err
 }
 
 // fetchPath returns the body of a plain GET. If openStatement is not empty and is the body of a response with status
 // 404, the error is lightclient.ErrEpochOpen.
 func (n *connection) fetchPath(ctx context.Context, path, openStatement string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.gateway.URL+path, nil)
+	response, err := n.sendRequest(ctx, httpRequest{method: methodGet, path: path})
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	switch response.StatusCode {
-	case http.StatusOK:
+	defer func() { _ = response.body.Close() }()
+	switch response.statusCode {
+	case statusOK:
 		// The announced length is untrusted, so it sizes the buffer only up to a limit.
-		body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), maxPreallocatedBytes)+bytes.MinRead))
-		_, err := body.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+		body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.contentLength), maxPreallocatedBytes)+bytes.MinRead))
+		_, err := body.ReadFrom(io.LimitReader(response.body, maxResponseBytes))
 		return body.Bytes(), err
-	case http.StatusNotFound:
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)) // A truncated body is no statement.
+	case statusNotFound:
+		body, _ := io.ReadAll(io.LimitReader(response.body, maxMessageBytes)) // A truncated body is no statement.
 		if openStatement != "" && string(body) == openStatement {
 			return nil, lightclient.ErrEpochOpen
 		}
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		return nil, &RefusalError{Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, Message: response.Status, RetryAfter: busyRetryDelay}
-	case http.StatusBadRequest:
-		body, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes)) // The text is optional.
-		return nil, fmt.Errorf("GET %s: status %d: %q", path, response.StatusCode, body)
+	case statusTooManyRequests, statusServiceUnavailable:
+		message := fmt.Sprintf("status %d", response.statusCode)
+		return nil, &RefusalError{Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, Message: message, RetryAfter: busyRetryDelay}
+	case statusBadRequest:
+		body, _ := io.ReadAll(io.LimitReader(response.body, maxMessageBytes)) // The text is optional.
+		return nil, fmt.Errorf("GET %s: status %d: %q", path, response.statusCode, body)
 	}
-	return nil, fmt.Errorf("GET %s: status %d", path, response.StatusCode)
+	return nil, fmt.Errorf("GET %s: status %d", path, response.statusCode)
 }
 
 // decodeResponse decodes the field data of a response, unless its request failed with err.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/nalora/nalora/api"
 )
 
@@ -65,7 +63,7 @@ func convertError(err error) error {
 	if refusal := api.FindRefusal(err); refusal != nil {
 		return newRefusalError(refusal)
 	}
-	if connect.IsWireError(err) {
+	if api.IsWireError(err) {
 		return fmt.Errorf("gateway failed: %.*q", maxMessageBytes, err.Error())
 	}
 	return err

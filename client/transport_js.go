@@ -2,68 +2,71 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"io"
-	"net/http"
 	"syscall/js"
+	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
+	"github.com/nalora/nalora/lightclient"
 )
 
-// dialTCP is nil, because the host opens the connections.
+// The host opens the connections, so the options that configure them are placeholders, and link neither net nor crypto/tls.
+type (
+	dialFunc  = func()
+	tlsConfig = struct{}
+)
+
 var dialTCP dialFunc
 
-// transport sends requests with the host's fetch function. http.Transport refuses to use that in Node.js, and would
-// add TLS and HTTP/2 to the module.
+// transport sends requests with the host's fetch function.
 type transport struct {
 	clientCtx context.Context // Ends with Client.Close.
 	gateway   Gateway
-	// The host opens the connections, so these two are unused.
 	dial      dialFunc
-	tlsConfig *tls.Config
+	tlsConfig *tlsConfig
 }
 
 func (*transport) startMultiplexing() {}
 
-// roundTrip follows no redirect, so an untrusted gateway cannot send the client, or its read token, to another host.
-func (t *transport) roundTrip(request *http.Request) (*http.Response, error) {
-	headers := map[string]any{}
-	for name := range request.Header {
-		headers[name] = request.Header.Get(name)
-	}
-	// The host sets these two, and some browsers would ask the gateway's permission for a changed one.
-	delete(headers, "User-Agent")
-	delete(headers, "Accept-Encoding")
-	controller := js.Global().Get("AbortController").New()
-	options := map[string]any{
-		"method": request.Method, "headers": headers, "signal": controller.Get("signal"), "redirect": "error", "credentials": "omit",
-	}
-	if request.Body != nil {
-		content, err := io.ReadAll(request.Body)
-		if err := errors.Join(err, request.Body.Close()); err != nil {
-			return nil, err
+func (n *connection) newService() api.GatewayServiceClient {
+	post := func(ctx context.Context, path, contentType string, body []byte) (int, io.ReadCloser, error) {
+		response, err := n.sendRequest(ctx, httpRequest{method: methodPost, path: path, contentType: contentType, body: body})
+		if err != nil {
+			return 0, nil, err
 		}
-		options["body"] = jsbridge.CopyToArray(content)
+		return response.statusCode, response.body, nil
 	}
-	ctx, cancel := context.WithCancel(request.Context())
-	stopWatching := context.AfterFunc(t.clientCtx, cancel)
+	return api.GatewayServiceClient{Post: post, MaxMessageBytes: maxResponseBytes, MaxFields: lightclient.MaxPageEntries}
+}
+
+// sendRequest follows no redirect, so an untrusted gateway cannot send the client, or its read token, to another host.
+func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
+	controller := js.Global().Get("AbortController").New()
+	options := map[string]any{"method": request.method, "signal": controller.Get("signal"), "redirect": "error", "credentials": "omit"}
+	if request.contentType != "" {
+		options["headers"], options["body"] = map[string]any{"Content-Type": request.contentType}, jsbridge.CopyToArray(request.body)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	stopWatching := context.AfterFunc(n.clientCtx, cancel)
 	context.AfterFunc(ctx, func() { stopWatching(); controller.Call("abort") })
-	fetched, err := jsbridge.Await(ctx, js.Global().Call("fetch", request.URL.String(), options))
+	sentAt := time.Now()
+	fetched, err := jsbridge.Await(ctx, js.Global().Call("fetch", n.gateway.URL+request.path, options))
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	response := &http.Response{
-		StatusCode: fetched.Get("status").Int(), Status: fetched.Get("statusText").String(), Header: http.Header{},
-		ContentLength: -1, Request: request, Body: &fetchBody{ctx: ctx, cancel: cancel, stream: fetched.Get("body")},
+	getHeader := func(name string) string {
+		if value := fetched.Get("headers").Call("get", name); !value.IsNull() {
+			return value.String()
+		}
+		return ""
 	}
-	pairs := js.Global().Get("Array").Call("from", fetched.Get("headers"))
-	for index := range pairs.Length() {
-		response.Header.Add(pairs.Index(index).Index(0).String(), pairs.Index(index).Index(1).String())
-	}
-	response.Header.Del("Content-Encoding") // The host has decoded the body.
-	return response, nil
+	n.recordResponse(request.method, getHeader("Date"), sentAt)
+	return &httpResponse{
+		statusCode: fetched.Get("status").Int(), contentLength: -1, getHeader: getHeader,
+		body: &fetchBody{ctx: ctx, cancel: cancel, stream: fetched.Get("body")},
+	}, nil
 }
 
 // fetchBody reads a ReadableStream, or null as an empty one.

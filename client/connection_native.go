@@ -1,0 +1,56 @@
+//go:build !js
+
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
+)
+
+// The types of the options that configure connections.
+type (
+	dialFunc  = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
+	tlsConfig = tls.Config
+)
+
+func (n *connection) newService() api.GatewayServiceClient {
+	return api.NewGatewayServiceClient(n, n.gateway.URL,
+		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil),
+		api.WithProtoFieldLimit(lightclient.MaxPageEntries))
+}
+
+// Do implements connect.HTTPClient.
+func (n *connection) Do(request *http.Request) (*http.Response, error) {
+	sentAt := time.Now()
+	response, err := n.roundTrip(request)
+	if err == nil {
+		n.recordResponse(request.Method, response.Header.Get("Date"), sentAt)
+	}
+	return response, err
+}
+
+func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
+	converted, err := http.NewRequestWithContext(ctx, request.method, n.gateway.URL+request.path, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	if request.contentType != "" {
+		converted.Header.Set("Content-Type", request.contentType)
+	}
+	response, err := n.Do(converted) //nolint:bodyclose // The caller closes it.
+	if err != nil {
+		return nil, err
+	}
+	return &httpResponse{
+		statusCode: response.StatusCode, contentLength: response.ContentLength, getHeader: response.Header.Get, body: response.Body,
+	}, nil
+}
