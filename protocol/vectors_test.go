@@ -34,7 +34,8 @@ func listSamples() []sample {
 	partialSlice, inbox := chain.buildSlice(3, 5)
 	closingSlice, _ := chain.buildSlice(3, 7)
 	stateHeader, accountProofs := newSampleState(6)
-	nullification := chain.signVote(protocol.Vote{Network: chain.network, View: 300, Kind: protocol.VoteNullify})
+	nullification := chain.signVote(protocol.Vote{Network: chain.network, View: 300, Kind: protocol.VoteNullify, IsSingleView: true})
+	termNullification := chain.signVote(protocol.Vote{Network: chain.network, View: 300, Kind: protocol.VoteNullify})
 	ready := protocol.Ready{ReadyContent: protocol.ReadyContent{
 		Network:            chain.network,
 		NodeKey:            chain.committee.Directory.NodeKeys[0],
@@ -61,6 +62,7 @@ func listSamples() []sample {
 		{"header", &chain.closing},
 		{"certified_header", certified},
 		{"nullification", &nullification},
+		{"term_nullification", &termNullification},
 		{"epoch_change", chain.buildEpochChange()},
 		{"account", accountProofs[3].Account},
 		{"accounts_tree", &stateHeader.Accounts},

@@ -56,8 +56,8 @@ func TestSecondTierSettlesWithoutValidatorsKnowingItAndFailsOver(t *testing.T) {
 func TestGatewayThatReachesNoLeaderAnswersPendingAndAnotherSettles(t *testing.T) {
 	c := newCluster(t, func(c *cluster) {
 		cutKey := c.gateways[0].Keys.Node.PublicKey()
-		// With equal stakes, the first two of the four validators lead.
-		for _, node := range c.ListNodes(devnet.RoleValidator)[:2] {
+		// With equal stakes, the first two of the four validators lead. They would fetch a batch that both others list.
+		for _, node := range c.ListNodes(devnet.RoleValidator)[:3] {
 			node.Config.Followers = slices.DeleteFunc(slices.Clone(node.Config.Followers), func(key protocol.PublicKey) bool {
 				return key == cutKey
 			})

@@ -9,9 +9,18 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// MinViewJump distinguishes a restart from ordinary progress. A restart's view exceeds all earlier views of the epoch by more,
-// unless the previous order was issued within 67 s. At 50 views a second, ordinary progress needs 15 days for as many.
-const MinViewJump = 1 << 26
+const (
+	// minRestartView is below the view of every order. Ordinary progress would need a billion terms in one epoch to reach it.
+	minRestartView = 1 << 50
+	// minViewJump tells a further restart in the same epoch from ordinary progress. It is 65,536 terms, and an order exceeds
+	// the previous one by more unless it was issued within 66 s.
+	minViewJump = 1 << 36
+)
+
+// IsRestartBetween reports whether a restart ceremony lies between two views of one epoch.
+func IsRestartBetween(earlierView, laterView uint64) bool {
+	return laterView >= minRestartView && laterView-minViewJump >= earlierView
+}
 
 var tagOrder = codec.Tag{Domain: "RO", Version: 1}
 
@@ -20,8 +29,7 @@ type Content struct {
 	Network protocol.NetworkID `json:"network"`
 	Shard   protocol.ShardID   `json:"shard"`
 	Epoch   uint64             `json:"epoch"`
-	// IssuedAt is also the view of the restart. No shard passes one view per microsecond, so a later order has a higher view
-	// than all that followed an earlier one.
+	// IssuedAt determines the view of the restart, so that a later order has a higher view.
 	IssuedAt protocol.Timestamp `json:"issued_at_us"`
 	// BlockView is that of the highest notarized block, or 0 for the block before the epoch. See chain.FindRestartBlock for BlockHash.
 	BlockView uint64        `json:"block_view"`

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -52,22 +51,6 @@ func (n *testNode) broadcastForged(message *Message) {
 	}
 }
 
-// longDemotionTurns outlast every test.
-const longDemotionTurns = 1 << 20
-
-// demoteEverywhere sets the reputation of leader at the observers, whatever has caused it.
-func demoteEverywhere(leader *testNode, level, turnCount int, observers ...*testNode) {
-	for _, node := range observers {
-		if node != leader {
-			node.engine.epoch.members[leader.index].reputation = reputation{level: level, remainingTurns: turnCount}
-		}
-	}
-}
-
-func (n *testNode) getReputation(leader *testNode) reputation {
-	return n.engine.epoch.members[leader.index].reputation
-}
-
 // leaderFaults make a leader useless while it keeps sending heartbeats.
 var leaderFaults = map[string]func(c *testCluster, leader *testNode){
 	"no proposal": func(_ *testCluster, leader *testNode) { leader.isStuck = true },
@@ -78,10 +61,11 @@ var leaderFaults = map[string]func(c *testCluster, leader *testNode){
 			} else if to.index%2 == 0 {
 				return -1
 			}
-			return max(0, to.engine.getViewDeadline().Sub(c.getTime())-promisedRoundTrip)
+			return max(0, to.engine.getTermDeadline().Sub(c.getTime())-promisedRoundTrip)
 		})
 	},
 	"slow blocks without work": func(_ *testCluster, leader *testNode) { leader.isCensoring, leader.proposalDelay = true, time.Hour },
+	"fast blocks without work": func(_ *testCluster, leader *testNode) { leader.isCensoring = true },
 	"withheld certificates": func(_ *testCluster, leader *testNode) {
 		leader.modifyMessage = func(message *Message) { message.Certificates = nil }
 	},
@@ -92,23 +76,18 @@ var leaderFaults = map[string]func(c *testCluster, leader *testNode){
 
 func TestEightFaultyLeadersInARowFitTheLivenessBound(t *testing.T) {
 	for name, injectFault := range leaderFaults {
-		for _, isHonestDemoted := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/honest leader demoted=%t", name, isHonestDemoted), func(t *testing.T) {
-				t.Parallel()
-				c := startDistantCluster(t, equalStakes, promisedRoundTrip)
-				c.waitForTurn(c.nodes[0])
-				if isHonestDemoted {
-					demoteEverywhere(c.nodes[faultyCount], maxDemotionLevel, longDemotionTurns, c.nodes...)
-				}
-				for _, leader := range c.nodes[:faultyCount] {
-					leader.withholdsVotes = true
-					injectFault(c, leader)
-				}
-				gap, _ := c.measureWorkGap(7 * time.Second)
-				assert.Less(t, gap, livenessBound-gatewayAllowance)
-				assert.Zero(t, c.nodes[24].dismissalCount, "the honest leader has the work")
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startDistantCluster(t, equalStakes, promisedRoundTrip)
+			c.establishLeader(c.nodes[0])
+			for _, leader := range c.nodes[:faultyCount] {
+				leader.withholdsVotes = true
+				injectFault(c, leader)
+			}
+			gap, _ := c.measureWorkGap(7 * time.Second)
+			assert.Less(t, gap, livenessBound-gatewayAllowance)
+			assert.Same(t, c.nodes[faultyCount], c.getLeader())
+		})
 	}
 }
 
@@ -117,7 +96,7 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 		t.Run(spacing.String(), func(t *testing.T) {
 			t.Parallel()
 			c := startDistantCluster(t, equalStakes, promisedRoundTrip)
-			c.waitForTurn(c.nodes[0])
+			c.establishLeader(c.nodes[0])
 			for index, leader := range c.nodes[:faultyCount] {
 				c.RunAfter(time.Duration(index)*spacing, func() { c.killNodes(leader) })
 			}
@@ -127,35 +106,19 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 	}
 }
 
-// Only the rotation can help: the faulty leaders finalize quickly, and nobody notices that their blocks are empty.
-func TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue(t *testing.T) {
+// The faulty leaders finalize quickly, and their blocks are empty.
+func TestFinalizationsWithoutTheDueWorkDoNotPostponeTheDeadline(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[1])
+	c.establishLeader(c.nodes[1])
 	c.nodes[1].isCensoring, c.nodes[2].isCensoring = true, true
-	demoteEverywhere(c.nodes[0], 1, longDemotionTurns, c.nodes...)
 	gap, _ := c.measureWorkGap(5 * time.Second)
-	assert.Less(t, gap, 1500*time.Millisecond)
-}
-
-// The faulty members and one honest member that sees no waiting work can be a third.
-func TestAThirdOfNullifyVotesSkipsNoLeaderWhileWorkIsOverdue(t *testing.T) {
-	c := startTestCluster(t, []uint64{1, 1, 1, 1})
-	c.waitForTurn(c.nodes[0])
-	node := c.nodes[3]
-	node.undeliveredAt, node.sentVotes = c.getTime().Add(-livenessBound), nil
-	for _, voter := range c.nodes[1:3] {
-		status := voter.engine.getSenderStatus()
-		nullify := voter.signVote(node.getStatus().View, protocol.VoteNullify, protocol.Hash{})
-		require.NoError(t, node.receiveMessage(voter, &Message{Sender: status, Votes: []SignedVote{nullify}}))
-	}
-	c.requireBlocks(2, time.Second)
-	assert.False(t, slices.ContainsFunc(node.sentVotes, func(vote protocol.Vote) bool { return vote.Kind == protocol.VoteNullify }))
+	assert.Less(t, gap, BaseGracePeriod+2*minTermTimeout+2*testBlockInterval)
 }
 
 func TestLateProposalDoesNotPostponeTheTimeout(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[0])
-	const deadline = BaseGracePeriod + minViewTimeout
+	c.startTerm(c.nodes[0])
+	const deadline = BaseGracePeriod + minTermTimeout
 	c.delayMessages(func(from, to *testNode, message *Message) time.Duration {
 		if to.index == 0 && len(message.Votes) > 0 {
 			return -1
@@ -168,42 +131,27 @@ func TestLateProposalDoesNotPostponeTheTimeout(t *testing.T) {
 	assert.True(t, c.RunUntil(deadline+10*time.Millisecond, func() bool { return c.nodes[6].getStatus().View > view }))
 }
 
-// The faulty leader sends its proposal to three members just before its notarization, so that it looks fastest to them.
-func TestFastLookingLeaderGetsNoHonestLeaderDemoted(t *testing.T) {
-	const roundTrip = 100 * time.Millisecond
-	c := startDistantCluster(t, slices.Repeat([]uint64{1}, 10), roundTrip)
-	c.delayMessages(func(from, to *testNode, message *Message) time.Duration {
-		if from.index == 0 && to.index >= 7 && message.Proposal != nil {
-			return roundTrip - 2*time.Millisecond
-		}
-		return 0
-	})
-	c.RunFor(10 * time.Second)
-	for _, observer := range c.nodes {
-		for _, leader := range c.nodes[1:4] {
-			assert.Zero(t, observer.getReputation(leader).level)
-		}
-	}
-}
-
-// The faulty leader shows its notarization to node 3 alone, whose timeout would then end before the next leader's view begins.
-func TestLeaderCannotKeepOtherMembersOutOfTheView(t *testing.T) {
+// The faulty member shows a nullification to node 3 alone, whose timeout would then end before the next leader's term begins.
+func TestFaultyMemberCannotKeepOthersOutOfATerm(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
-	c.waitForTurn(c.nodes[0])
-	view := c.nodes[3].getStatus().View
-	c.nodes[1].isStuck = true // Its proposal would carry the certificate.
-	c.nodes[3].undeliveredAt = c.getTime().Add(-BaseGracePeriod)
-	c.dropMessages(func(from, to *testNode, message *Message) bool {
-		return from.index == 0 && to.index != 3 && message.Sender.View > view
+	c.startTerm(c.nodes[0])
+	c.nodes[0].isStuck = true
+	c.RunFor(10 * time.Millisecond)
+	node, term := c.nodes[3], c.nodes[3].getTerm()
+	node.undeliveredAt = c.getTime().Add(-BaseGracePeriod - time.Millisecond)
+	nullification := buildCertificate(c.nodes[:3], node.getStatus().View, protocol.VoteNullify, protocol.Hash{})
+	node.runOnLoop(0, func(time.Time) {
+		require.NoError(t, node.receiveMessage(c.nodes[0], &Message{
+			Sender: c.nodes[0].engine.getSenderStatus(), Certificates: []*protocol.Certificate{nullification},
+		}))
 	})
-	require.True(t, c.RunUntil(time.Second, func() bool { return c.nodes[3].getStatus().View > view }))
-	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool {
-		return min(c.nodes[1].getStatus().View, c.nodes[2].getStatus().View) > view
-	}))
+	c.nodes[1].isStuck = true // Its proposal would carry the certificate.
+	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool { return min(c.nodes[1].getTerm(), c.nodes[2].getTerm()) > term }))
 }
 
-func TestFalseFenceDisablesNeitherDemotionNorTheCollector(t *testing.T) {
+func TestFalseFenceNeitherKeepsAFaultyLeaderNorEndsAnHonestTerm(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
+	c.establishLeader(c.nodes[0])
 	c.nodes[0].isStuck = true
 	c.nodes[20].modifyMessage = func(message *Message) { message.Sender.FirstActiveView = 1 << 40 }
 	c.RunFor(3 * time.Second)
@@ -255,7 +203,7 @@ func TestSenderOfAnInvalidCertificateIsIgnoredForAGrowingTime(t *testing.T) {
 	assert.Equal(t, 5, checkCount)
 	valid := buildCertificate(c.nodes[1:], 1, protocol.VoteNullify, protocol.Hash{})
 	require.NoError(t, node.receiveMessage(c.nodes[2], &Message{Certificates: []*protocol.Certificate{valid}}))
-	assert.EqualValues(t, 2, node.getStatus().View)
+	assert.Equal(t, GetFirstView(1), node.getStatus().View)
 }
 
 func TestSenderOfInvalidVotesIsIgnored(t *testing.T) {
@@ -282,7 +230,7 @@ func TestFalsePongsOfAMinorityDoNotMoveTheTimeouts(t *testing.T) {
 		node.modifyMessage = func(message *Message) { message.Pong = &Pong{WriteMicroseconds: 1 << 40} }
 	}
 	c.RunFor(pingInterval)
-	assert.Equal(t, minViewTimeout, c.nodes[24].engine.timing.getViewTimeout())
+	assert.Equal(t, minTermTimeout, c.nodes[24].engine.timing.getTermTimeout())
 }
 
 // No view ends without the vote of the first member, and the faulty one holds over half of the other stake.
@@ -290,7 +238,7 @@ func TestFalsePongsDoNotMoveTheTimeoutsOfAHeavyMember(t *testing.T) {
 	c := startTestCluster(t, []uint64{40, 33, 27})
 	c.nodes[1].modifyMessage = func(message *Message) { message.Pong = &Pong{WriteMicroseconds: 1 << 40} }
 	c.RunFor(pingInterval)
-	assert.Equal(t, minViewTimeout, c.nodes[0].engine.timing.getViewTimeout())
+	assert.Equal(t, minTermTimeout, c.nodes[0].engine.timing.getTermTimeout())
 }
 
 func TestOneSenderCannotFillTheBufferOfTheNextEpoch(t *testing.T) {
@@ -318,9 +266,9 @@ func TestFalseEpochClaimsHideNoHonestOne(t *testing.T) {
 	assert.Equal(t, []peer.ID{c.nodes[3].id, c.nodes[1].id}, node.catchUpSources)
 }
 
-func TestNewEpochDoesNotGiveFaultyLeadersASecondTurn(t *testing.T) {
+func TestNewEpochDoesNotGiveFaultyLeadersASecondTerm(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
-	c.waitForTurn(c.nodes[0])
+	c.startTerm(c.nodes[0])
 	for _, leader := range c.nodes[:faultyCount-1] {
 		leader.isStuck = true
 	}
@@ -332,9 +280,10 @@ func TestNewEpochDoesNotGiveFaultyLeadersASecondTurn(t *testing.T) {
 
 func TestIgnoredLeaderIsSkippedAtOnce(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[2])
+	c.establishLeader(c.nodes[0])
 	for _, node := range c.nodes[1:] {
 		require.Error(t, node.engine.Handle(c.getTime(), c.nodes[0].id, peer.TopicConsensus, []byte("malformed")))
 	}
-	assert.Less(t, c.requireBlocks(4, 2*time.Second), minViewTimeout)
+	assert.Less(t, c.requireBlocks(4, 2*time.Second), minTermTimeout)
+	assert.Same(t, c.nodes[1], c.getLeader())
 }

@@ -25,11 +25,10 @@ type testChain struct {
 	tip            Tip
 	executedAt     time.Time
 	catchUpSources []peer.ID
-	dismissalCount int
 	executionCount int
 	blockSyncCount int
 	servedAt       time.Time     // When the last block with work was committed.
-	undeliveredAt  time.Time     // Unless zero, work that no honest leader has is waiting since then.
+	undeliveredAt  time.Time     // Unless zero, work that no block serves is waiting since then.
 	proposalDelay  time.Duration // Added to testBlockInterval.
 	isCensoring    bool          // Its blocks hold no work.
 	isFetching     bool
@@ -60,8 +59,8 @@ func (h *testChain) SyncBlocks() error {
 	return nil
 }
 
-// GetWaitingSince models an endless backlog, which every block serves unless its leader censors. The leaders
-// confirm it once it is due.
+// GetWaitingSince models an endless backlog, which every block serves unless its leader censors. A quorum
+// confirms it once it is due.
 func (h *testChain) GetWaitingSince(now time.Time) time.Time {
 	if !h.node.cluster.hasWork {
 		h.servedAt = now
@@ -74,11 +73,11 @@ func (h *testChain) GetWaitingSince(now time.Time) time.Time {
 	return peer.PickEarliest(h.servedAt, h.undeliveredAt)
 }
 
-func (h *testChain) DismissWork(_, waitingSince time.Time) {
-	if !h.undeliveredAt.After(waitingSince) {
-		h.undeliveredAt = time.Time{}
+func (h *testChain) GetBacklogTime(time.Time) time.Time {
+	if h.node.cluster.blockCost == 0 {
+		return time.Time{}
 	}
-	h.dismissalCount++
+	return testStart
 }
 
 func (h *testChain) PrepareProposal(time.Time, protocol.Hash) time.Time {
@@ -153,9 +152,11 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	}
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
-	return Execution{
-		Header: header, Block: &protocol.Block{Header: *header}, OmitsWork: !holdsWork(header) && c.detectsOmission, BusySince: h.servedAt,
-	}, nil
+	execution := Execution{Header: header, Block: &protocol.Block{Header: *header}, Workload: Workload{VerificationTime: c.blockCost}}
+	if holdsWork(header) {
+		execution.ExecutedShare = 1
+	}
+	return execution, nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

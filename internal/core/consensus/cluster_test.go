@@ -38,7 +38,8 @@ type testCluster struct {
 	hasWork          bool
 	hasSilentWitness bool
 	syncDelay        time.Duration
-	detectsOmission  bool // Members notice a block without work.
+	// blockCost is the time that a block with work takes to process. Unless it is zero, the gateways have a permanent backlog.
+	blockCost time.Duration
 	// postponeExecution returns the error, if any, by which node postpones a proposal.
 	postponeExecution func(node *testNode, payload []byte) error
 
@@ -143,14 +144,57 @@ func (c *testCluster) measureWorkGap(duration time.Duration) (maxGap time.Durati
 	return maxGap, blockCount
 }
 
-// waitForTurn runs until the last node has just entered a view of leader.
-func (c *testCluster) waitForTurn(leader *testNode) {
+// startTerm ends terms until the last node has just entered one of leader.
+func (c *testCluster) startTerm(leader *testNode) {
 	c.t.Helper()
-	isLeading := func() bool {
-		epoch := c.nodes[len(c.nodes)-1].engine.epoch
-		return epoch.getLeaderIndex(epoch.view) == leader.index
+	observer := c.nodes[len(c.nodes)-1]
+	for term := observer.getTerm(); ; term = observer.getTerm() {
+		require.True(c.t, c.RunUntil(time.Minute, func() bool {
+			for _, node := range c.nodes {
+				if node.engine != nil && node.getTerm() == term && !node.engine.epoch.round.isRejected {
+					node.engine.epoch.round.isRejected = true
+					node.runOnLoop(0, func(time.Time) {})
+				}
+			}
+			return observer.getTerm() != term
+		}))
+		if observer.getStatus().Leader == leader.id {
+			break
+		}
 	}
-	require.True(c.t, c.RunUntil(time.Minute, func() bool { return !isLeading() }) && c.RunUntil(time.Minute, isLeading))
+	for _, node := range c.nodes { // The time of those terms does not count against leader.
+		node.servedAt, node.executedAt = c.getTime(), c.getTime()
+		if node.engine != nil {
+			node.engine.epoch.unfinalizedSince = c.getTime()
+		}
+	}
+}
+
+// establishLeader returns once leader has finalized the first blocks of a term.
+func (c *testCluster) establishLeader(leader *testNode) {
+	c.t.Helper()
+	c.startTerm(leader)
+	c.requireBlocks(2, 3*time.Second)
+}
+
+// getLeader returns the leader of the last node's view.
+func (c *testCluster) getLeader() *testNode {
+	epoch := c.nodes[len(c.nodes)-1].engine.epoch
+	return c.nodes[epoch.getLeaderIndex(epoch.view)]
+}
+
+// hasVote reports whether message carries a vote of kind.
+func hasVote(message *Message, kind protocol.VoteKind) bool {
+	return slices.ContainsFunc(message.Votes, func(signed SignedVote) bool { return signed.Vote.Kind == kind })
+}
+
+// dropVotes removes the votes that satisfy predicate from what every node sends, and keeps the rest of their messages.
+func (c *testCluster) dropVotes(predicate func(vote *protocol.Vote) bool) {
+	for _, node := range c.nodes {
+		node.modifyMessage = func(message *Message) {
+			message.Votes = slices.DeleteFunc(message.Votes, func(signed SignedVote) bool { return predicate(&signed.Vote) })
+		}
+	}
 }
 
 // requireStall lets votes in flight arrive, and then expects no commit for duration.
@@ -230,6 +274,8 @@ func (n *testNode) start(isRestored bool) {
 }
 
 func (n *testNode) getStatus() Status { return n.engine.GetStatus() }
+
+func (n *testNode) getTerm() uint64 { return GetTerm(n.engine.epoch.view) }
 
 // runOnLoop runs callback and then Tick after delay, unless the process has ended by then.
 func (n *testNode) runOnLoop(delay time.Duration, callback func(now time.Time)) {

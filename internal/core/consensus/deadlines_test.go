@@ -14,10 +14,9 @@ func TestWaitingWorkEndsTheIdleWaitOfAFaultyLeader(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.hasWork = false
 	c.requireBlocks(3, 4*time.Second)
-	c.waitForTurn(c.nodes[0])
 	c.RunFor(100 * time.Millisecond)
-	c.nodes[0].isStuck, c.hasWork = true, true
-	c.requireBlocks(1, BaseGracePeriod+minViewTimeout+20*time.Millisecond)
+	c.getLeader().isStuck, c.hasWork = true, true
+	c.requireBlocks(1, BaseGracePeriod+minTermTimeout+20*time.Millisecond)
 }
 
 func TestIdleLeaderExtendsABlockThatCannotBeFinalized(t *testing.T) {
@@ -34,18 +33,18 @@ func TestIdleLeaderExtendsABlockThatCannotBeFinalized(t *testing.T) {
 func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.getDelay = fixDelay(300 * time.Millisecond)
-	c.RunFor(pingInterval * 3 / 4)
-	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), 1800*time.Millisecond)
+	c.RunFor(BaseGracePeriod + minTermTimeout + 2*600*time.Millisecond + testBlockInterval) // The timeout, and two pings.
+	assert.Greater(t, c.nodes[24].engine.timing.getTermTimeout(), 1800*time.Millisecond)
 	c.getDelay = fixDelay(time.Millisecond)
 	c.RunFor(2 * pingInterval)
-	assert.Equal(t, minViewTimeout, c.nodes[24].engine.timing.getViewTimeout())
+	assert.Equal(t, minTermTimeout, c.nodes[24].engine.timing.getTermTimeout())
 }
 
 func TestTimeoutsFollowSlowDisks(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.syncDelay = 400 * time.Millisecond
 	c.RunFor(3 * time.Second)
-	assert.Greater(t, c.nodes[24].engine.timing.getViewTimeout(), roundTripsPerView*c.syncDelay)
+	assert.Greater(t, c.nodes[24].engine.timing.getTermTimeout(), roundTripsPerTimeout*c.syncDelay)
 	c.requireBlocks(3, 5*time.Second)
 }
 
@@ -61,66 +60,22 @@ func TestBackoffCoversSlowProposalsAndEndsWithThem(t *testing.T) {
 	c.requireBlocks(5, 15*time.Second)
 	c.getDelay = fixDelay(time.Millisecond)
 	c.requireBlocks(2*maxBackoffLevel, 3*time.Second)
-	assert.Equal(t, minViewTimeout, c.nodes[6].engine.timing.getViewTimeout())
+	assert.Equal(t, minTermTimeout, c.nodes[6].engine.timing.getTermTimeout())
 }
 
-func TestWorkThatNoLeaderHasIsDismissed(t *testing.T) {
-	c := startTestCluster(t, stallStakes)
-	node := c.nodes[6]
-	node.undeliveredAt = c.getTime()
-	assert.True(t, c.RunUntil(2*time.Second, func() bool { return node.undeliveredAt.IsZero() }))
-}
-
-// A faulty leader serves a faulty gateway just before its dismissal, while an honest gateway waits for the honest leader.
-func TestWorkIsNotDismissedForTheRotationsOfEarlierWork(t *testing.T) {
-	c := startTestCluster(t, equalStakes)
-	for _, node := range c.nodes {
-		node.undeliveredAt, node.isStuck = c.getTime(), node.index < faultyCount
-	}
-	node := c.nodes[24]
-	require.True(t, c.RunUntil(time.Minute, func() bool { return node.engine.epoch.overdueViewCount == 2*promisedLeaderCount }))
-	for _, member := range c.nodes {
-		member.undeliveredAt = c.getTime().Add(-livenessBound / 2)
-	}
-	c.RunFor(livenessBound / 2)
-	assert.NotZero(t, node.undeliveredAt)
-	assert.True(t, c.RunUntil(2*livenessBound, func() bool { return node.undeliveredAt.IsZero() }), "after its own two rotations")
-}
-
-func TestWorkIsNotDismissedWhileNothingIsFinalized(t *testing.T) {
-	c := startTestCluster(t, stallStakes)
-	node := c.nodes[6]
-	node.undeliveredAt = c.getTime()
-	c.dropMessages(func(_, _ *testNode, message *Message) bool { return message.Proposal != nil })
-	c.requireStall(15 * time.Second)
-	require.NotZero(t, node.undeliveredAt)
-}
-
-func TestWorkThatNoLeaderHasDoesNotLengthenTheTurnsOfFaultyLeaders(t *testing.T) {
-	c := startTestCluster(t, equalStakes)
-	for _, node := range c.nodes[promisedLeaderCount:] {
-		node.undeliveredAt = c.getTime()
-	}
-	for _, leader := range c.nodes[:faultyCount] {
-		leader.isStuck = true
-	}
-	gap, _ := c.measureWorkGap(6 * time.Second)
-	assert.Less(t, gap, 2*time.Second)
-}
-
-func TestSkippedViewsDoNotShortenTheViewOfAnHonestLeader(t *testing.T) {
+func TestSkippedTermsDoNotShortenTheTermOfAnHonestLeader(t *testing.T) {
 	c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+	c.establishLeader(c.nodes[0])
 	c.killNodes(c.nodes[:faultyCount]...)
-	c.requireBlocks(3, 3*time.Second)
-	c.waitForTurn(c.nodes[faultyCount])
-	c.nodes[24].undeliveredAt = c.getTime().Add(-BaseGracePeriod)
-	c.nodes[24].engine.followTip(c.getTime())
-	assert.Greater(t, c.nodes[24].getStatus().ViewDuration, BaseGracePeriod+minViewTimeout)
+	require.True(t, c.RunUntil(3*time.Second, func() bool { return c.getLeader() == c.nodes[faultyCount] }))
+	engine := c.nodes[24].engine
+	require.True(t, engine.getDueTime().Before(c.getTime()))
+	assert.GreaterOrEqual(t, engine.getTermDeadline().Sub(c.getTime()), minTermTimeout)
 }
 
 func TestOnlyTheFirstTimeoutIncludesTheGracePeriod(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[0])
+	c.startTerm(c.nodes[0])
 	c.nodes[0].isStuck, c.nodes[1].isStuck = true, true
-	assert.Less(t, c.requireBlocks(2, 2*time.Second), BaseGracePeriod+2*minViewTimeout+testBlockInterval)
+	assert.Less(t, c.requireBlocks(2, 2*time.Second), BaseGracePeriod+2*minTermTimeout+testBlockInterval)
 }

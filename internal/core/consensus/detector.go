@@ -20,6 +20,8 @@ type link struct {
 	watchedAt time.Time // Messages have been expected since then.
 	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
 	roundTrip time.Duration
+	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
+	retestTime uint64
 }
 
 // watchMembers replaces the watched members by ids. It keeps the record of each that was watched before.
@@ -83,19 +85,44 @@ func (e *Engine) answerPing(to peer.ID, pingTime uint64) {
 	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
 }
 
-// recordPong updates the round trip to the median of the other members by stake, or lower, so that a third of all
-// stake responds no faster. Under a third therefore cannot raise it beyond the round trips of the others.
+// recordPong updates the round trip of a member. A rise counts only after a second ping has confirmed it, because a member that
+// was paused answers late once.
 func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
-	epoch, links, pingTime := e.epoch, e.detector.links, e.getPingTime(now)
-	microseconds := pingTime - min(pong.PingTime, pingTime) + pong.WriteMicroseconds
-	links[from].roundTrip = time.Duration(min(microseconds, uint64(livenessBound.Microseconds()))) * time.Microsecond
-	members := slices.DeleteFunc(slices.Clone(epoch.members), func(member memberState) bool { return member.id == e.config.Self })
-	slices.SortFunc(members, func(first, second memberState) int {
+	member, pingTime := e.detector.links[from], e.getPingTime(now)
+	limit := uint64(livenessBound.Microseconds())
+	microseconds := pingTime - min(pong.PingTime, pingTime) + min(pong.WriteMicroseconds, limit)
+	sample := time.Duration(min(microseconds, limit)) * time.Microsecond
+	switch {
+	case sample <= max(member.roundTrip, ordinaryRoundTrip) || (member.retestTime != 0 && pong.PingTime >= member.retestTime):
+		member.roundTrip, member.retestTime = sample, 0
+		e.updateRoundTrip(now)
+	case member.retestTime == 0:
+		member.retestTime = pingTime
+		e.sendMessage(from, &Message{PingTime: pingTime})
+	}
+}
+
+// updateRoundTrip sets the round trip to the time in which the fastest quorum of online members responds. Members that the quorum
+// does not need cannot raise it, and under a third of the stake cannot lower it below honest values.
+func (e *Engine) updateRoundTrip(now time.Time) {
+	epoch, links := e.epoch, e.detector.links
+	if self := links[e.config.Self]; self != nil {
+		self.roundTrip = e.log.getRecentLatency()
+	}
+	var online []*memberState
+	for index := range epoch.members {
+		if e.isOnline(now, index) {
+			online = append(online, &epoch.members[index])
+		}
+	}
+	slices.SortFunc(online, func(first, second *memberState) int {
 		return cmp.Compare(links[first.id].roundTrip, links[second.id].roundTrip)
 	})
-	otherStake := epoch.sumStake(func(index int) bool { return index != epoch.selfIndex })
-	for index, stake := 0, uint64(0); stake <= otherStake/2 && protocol.IntersectsQuorums(otherStake-stake, epoch.totalStake); index++ {
-		stake += members[index].stake
-		e.timing.roundTrip = links[members[index].id].roundTrip
+	var stake uint64
+	for _, member := range online {
+		if stake += member.stake; protocol.IsQuorum(stake, epoch.totalStake) {
+			e.timing.roundTrip = links[member.id].roundTrip
+			return
+		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 // Instance identifies the process that sent a message.
 type Instance struct {
 	ID peer.InstanceID
-	// FenceEpoch and FenceView are the first fence that the instance has set since it was last a duplicate, or zero.
+	// FenceEpoch and FenceView are the probed view of the first fence that the instance has set since it was last a duplicate, or zero.
 	// They serve as a fencing token.
 	FenceEpoch, FenceView uint64
 }
@@ -148,7 +148,7 @@ func (e *Engine) updateInstances(now time.Time) {
 // candidate sends them nothing else.
 func (e *Engine) updateFencingToken(now time.Time) {
 	if self := &e.instances.self; self.FenceView == 0 && e.recovery.phase != PhaseProbing {
-		self.FenceEpoch, self.FenceView = e.epoch.number, e.recovery.fence
+		self.FenceEpoch, self.FenceView = e.epoch.number, e.recovery.probedView
 		e.broadcastMessage(now, &Message{})
 	}
 }

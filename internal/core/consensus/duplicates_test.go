@@ -145,7 +145,10 @@ func TestPongForAnotherInstanceIsIgnored(t *testing.T) {
 	node.start(false)
 	c.RunFor(time.Second)
 	measureGracePeriod := func(recipientID peer.InstanceID) time.Duration {
-		require.NoError(t, node.receiveMessage(c.nodes[1], &Message{RecipientInstanceID: recipientID, Pong: &Pong{PingTime: 1}}))
+		for range 2 { // A rise needs a second ping.
+			pong := &Pong{PingTime: node.engine.getPingTime(c.getTime()), WriteMicroseconds: uint64(time.Second.Microseconds())}
+			require.NoError(t, node.receiveMessage(c.nodes[1], &Message{RecipientInstanceID: recipientID, Pong: pong}))
+		}
 		return node.getStatus().GracePeriod
 	}
 	assert.Equal(t, BaseGracePeriod, measureGracePeriod(node.instanceID+2))

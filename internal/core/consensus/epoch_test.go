@@ -33,6 +33,7 @@ func TestDisjointCommitteeTakesOverWithoutAPause(t *testing.T) {
 func TestMessagesOfTheNextEpochAreKept(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.epochDuration = time.Second
+	c.establishLeader(c.nodes[0]) // So the next epochs skip no term.
 	c.getDelay = func(_, to *testNode, message *Message) time.Duration {
 		if to.index > 2 && message.Proposal == nil && len(message.Certificates) == 1 &&
 			message.Certificates[0].Vote.Kind == protocol.VoteFinalize {
@@ -67,6 +68,9 @@ func TestClosingBlockIsProposedAgainAfterItsLeaderCrashes(t *testing.T) {
 			}
 		}
 		return false
+	})
+	c.dropVotes(func(vote *protocol.Vote) bool {
+		return notarized != nil && vote.Kind == protocol.VoteFinalize && vote.Epoch == 0 && vote.View == notarized.View
 	})
 	c.requireBlocks(25, 5*time.Second)
 	closing := c.findClosingHeader().Certificate.Vote
@@ -108,7 +112,7 @@ func TestVoteLogKeepsTheOnlyCopyOfAClosingCertificate(t *testing.T) {
 		epoch := from.engine.epoch
 		return from.index == 0 && (epoch.number > 0 || (epoch.finalizedView > 0 && epoch.views[epoch.finalizedView].isClosing))
 	})
-	c.nodes[1].isStuck = true // Node 0 leads the closing view.
+	c.startTerm(c.nodes[0])
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return c.nodes[0].engine.log.signer.Epoch == 1 }))
 	c.RunFor(100 * time.Millisecond)
 	require.Zero(t, c.nodes[2].getStatus().Epoch)
@@ -136,19 +140,4 @@ func TestMemberInAnEarlierEpochIsToldToCatchUp(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	node.start(false)
 	assert.True(t, c.RunUntil(2*periodicInterval, func() bool { return len(node.catchUpSources) > 0 }))
-}
-
-// The leader could include no work, so skipping it in the next epoch would leave the work to the faulty leaders for a rotation.
-func TestProposingTheClosingBlockAgainIsNoTurn(t *testing.T) {
-	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[0])
-	observer, startedAt := c.nodes[6], c.getTime()
-	closingView := observer.getStatus().View
-	c.epochDuration = c.Now()
-	c.dropMessages(func(_, _ *testNode, message *Message) bool {
-		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize && message.Votes[0].Vote.View == closingView
-	})
-	require.True(t, c.RunUntil(time.Second, func() bool { return observer.getStatus().Epoch == 1 }))
-	require.Equal(t, closingView+1, observer.tip.Certified.Certificate.Vote.View)
-	assert.True(t, observer.engine.epoch.members[1].lastTurnAt.Before(startedAt))
 }

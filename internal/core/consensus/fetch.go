@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -43,15 +45,15 @@ func (e *Engine) requestNewerCertificates(now time.Time) {
 	}
 }
 
-// forwardCertificate sends the certificate that opened the view to its leader when the view timeout starts, and to all
-// members if a block was already due. Otherwise the previous leader could start that timeout while it keeps them out of the view.
+// forwardCertificate sends the certificate that opened the term to its leader when the term timeout starts, and to all
+// members if a block was already due. Otherwise the previous leader could start that timeout while it keeps them out of the term.
 func (e *Engine) forwardCertificate(now time.Time) {
 	epoch, round, dueAt := e.epoch, &e.epoch.round, e.getDueTime()
-	if round.isForwarded || !round.nullifiedAt.IsZero() || !e.pollDeadline(now, dueAt) {
+	if round.isForwarded || !IsFirstView(epoch.view) || round.isNullified || !e.pollDeadline(now, dueAt) {
 		return
 	}
 	round.isForwarded = true
-	payload := e.encodeMessage(&Message{Certificates: epoch.appendCertificates(nil, epoch.view-1)})
+	payload := e.encodeMessage(&Message{Certificates: epoch.appendOpeningCertificates(nil)})
 	for index := range epoch.members {
 		isRecipient := index == epoch.getLeaderIndex(epoch.view) || round.enteredAt.After(dueAt)
 		if member := &epoch.members[index]; isRecipient && index != epoch.selfIndex && member.status.View < epoch.view {
@@ -96,10 +98,11 @@ func (e *Engine) answerRequest(now time.Time, requester *memberState, highestVie
 	if epoch.finalizedView > requester.status.FinalizedView {
 		response.Certificates = append(response.Certificates, epoch.getBlockCertificate(epoch.finalizedView))
 	}
-	highestView = min(highestView, epoch.view-1)
-	lowestView := max(epoch.finalizedView, requester.status.FinalizedView, highestView-min(highestView, maxResponseCertificates/2))
-	for view := highestView; view > lowestView; view-- {
-		response.Certificates = epoch.appendCertificates(response.Certificates, view)
+	lowestView := max(epoch.finalizedView, requester.status.FinalizedView)
+	for _, view := range slices.Backward(slices.Sorted(maps.Keys(epoch.views))) {
+		if lowestView < view && view <= highestView && len(response.Certificates) < maxResponseCertificates {
+			response.Certificates = epoch.appendCertificates(response.Certificates, view)
+		}
 	}
 	if len(response.Certificates) > 0 {
 		requester.answeredAt = now

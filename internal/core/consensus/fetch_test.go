@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,15 +12,15 @@ import (
 )
 
 // startTwoNodes returns a cluster of four without a quorum, in which node 2 alone holds the nullifications of the
-// first viewCount views.
-func startTwoNodes(t *testing.T, viewCount uint64) (c *testCluster, behind, ahead *testNode) {
+// first termCount terms.
+func startTwoNodes(t *testing.T, termCount uint64) (c *testCluster, behind, ahead *testNode) {
 	t.Helper()
 	c = newTestCluster(t, []uint64{1, 1, 1, 1})
 	behind, ahead = c.nodes[3], c.nodes[2]
 	c.startNodes(behind, ahead)
 	c.RunFor(10 * time.Millisecond)
-	for view := uint64(1); view <= viewCount; view++ {
-		nullification := buildCertificate(c.nodes[:3], view, protocol.VoteNullify, protocol.Hash{})
+	for term := range termCount {
+		nullification := buildCertificate(c.nodes[:3], GetFirstView(term), protocol.VoteNullify, protocol.Hash{})
 		require.NoError(t, ahead.receiveMessage(c.nodes[0], &Message{Certificates: []*protocol.Certificate{nullification}}))
 	}
 	return c, behind, ahead
@@ -29,7 +30,7 @@ func TestMemberRequestsCertificatesFromOneThatIsAhead(t *testing.T) {
 	c, behind, ahead := startTwoNodes(t, 3)
 	c.dropMessages(func(from, _ *testNode, message *Message) bool { return from == behind && message.RequestView == 0 })
 	ahead.broadcastForged(&Message{})
-	assert.True(t, c.RunUntil(periodicInterval, func() bool { return behind.getStatus().View == 4 }))
+	assert.True(t, c.RunUntil(periodicInterval, func() bool { return behind.getTerm() == 3 }))
 }
 
 func TestMemberThatIsBehindIsSentCertificates(t *testing.T) {
@@ -39,37 +40,50 @@ func TestMemberThatIsBehindIsSentCertificates(t *testing.T) {
 	})
 	c.RunFor(2 * periodicInterval)
 	behind.broadcastForged(&Message{})
-	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool { return behind.getStatus().View == 4 }))
+	assert.True(t, c.RunUntil(5*time.Millisecond, func() bool { return behind.getTerm() == 3 }))
 }
 
-// startClusterWithoutNullification returns a cluster in which nodes 0 and 1 are dead leaders. In each view of node 2,
-// the node at nodeIndex lacks the nullification of node 0's view until it requests it.
+// startClusterWithoutNullification returns a cluster whose leaders 0 and 1 have just died, and in which node 2 is about to propose.
+// The node at nodeIndex lacks the nullification of node 0's term until it requests it.
 func startClusterWithoutNullification(t *testing.T, nodeIndex int) *testCluster {
 	t.Helper()
 	c := startTestCluster(t, []uint64{1, 1, 1, 1, 1, 1, 1})
+	c.establishLeader(c.nodes[0])
+	node := c.nodes[nodeIndex]
+	epoch, term := node.engine.epoch, node.getTerm()
 	c.killNodes(c.nodes[:2]...)
-	c.requireBlocks(5, 3*time.Second)
-	node, hasRequested := c.nodes[nodeIndex], false
+	require.True(t, c.RunUntil(time.Second, func() bool { return node.getTerm() == term+1 }))
+	missing := epoch.termEndings[term].Vote
+	hasRequested := false
 	c.repeatEvery(100*time.Microsecond, func() {
-		if epoch := node.engine.epoch; epoch.getLeaderIndex(epoch.view) != 2 {
-			hasRequested = false
-		} else if !hasRequested {
-			epoch.ensureView(epoch.view - 2).certificates[protocol.VoteNullify] = nil
+		if state := epoch.views[missing.View]; !hasRequested && state != nil {
+			delete(epoch.termEndings, term)
+			state.certificates[protocol.VoteNullify] = nil
 		}
 	})
-	node.modifyMessage = func(message *Message) { hasRequested = hasRequested || message.RequestView != 0 }
+	for _, sender := range c.nodes {
+		sender.modifyMessage = func(message *Message) {
+			hasRequested = hasRequested || (sender == node && message.RequestView != 0)
+			message.Certificates = slices.DeleteFunc(message.Certificates, func(certificate *protocol.Certificate) bool {
+				return !hasRequested && certificate.Vote == missing
+			})
+		}
+	}
+	require.True(t, c.RunUntil(time.Second, func() bool { return node.getTerm() == term+2 }))
+	t.Cleanup(func() { assert.True(t, hasRequested) })
 	return c
 }
 
 func TestVoterRequestsTheCertificatesOfAProposal(t *testing.T) {
-	assert.Less(t, startClusterWithoutNullification(t, 6).requireBlocks(5, 2*time.Second), BaseGracePeriod)
+	c := startClusterWithoutNullification(t, 6)
+	assert.Less(t, c.requireBlocks(5, 2*time.Second), minTermTimeout)
+	assert.Same(t, c.nodes[2], c.getLeader())
 }
 
 func TestLeaderRequestsTheCertificatesOfItsParent(t *testing.T) {
 	c := startClusterWithoutNullification(t, 2)
-	nullifiedViewCount := c.nodes[6].getStatus().NullifiedViewCount
-	assert.Less(t, c.requireBlocks(5, 2*time.Second), BaseGracePeriod)
-	assert.LessOrEqual(t, c.nodes[6].getStatus().NullifiedViewCount-nullifiedViewCount, uint64(2*5))
+	assert.Less(t, c.requireBlocks(5, 2*time.Second), minTermTimeout)
+	assert.Same(t, c.nodes[2], c.getLeader())
 }
 
 func TestBlocksAreFetchedFromAnOnlineMember(t *testing.T) {

@@ -37,7 +37,7 @@ func TestIdleShardCertifiesEverySecond(t *testing.T) {
 
 func TestDeadLeadersShareOneDetectionInterval(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
-	c.RunUntil(time.Second, func() bool { return c.nodes[8].getStatus().View%9 == 1 })
+	c.establishLeader(c.nodes[0])
 	c.killNodes(c.nodes[:8]...)
 	gap := c.requireBlocks(10, 3*time.Second)
 	t.Logf("longest gap: %s", gap)
@@ -45,30 +45,17 @@ func TestDeadLeadersShareOneDetectionInterval(t *testing.T) {
 	assert.Equal(t, c.nodes[8].id, c.nodes[20].engine.ListUpcomingLeaders(c.getTime())[0])
 }
 
-func TestSkippedViewsCostLinearMessages(t *testing.T) {
+func TestDeadLeadersCostNoMessagesOnceTheyAreSkipped(t *testing.T) {
 	for _, deadCount := range []int{1, 8} {
 		c := startTestCluster(t, equalStakes)
+		c.establishLeader(c.nodes[0])
 		c.killNodes(c.nodes[:deadCount]...)
 		c.requireBlocks(20, 5*time.Second)
-		observer := c.nodes[24]
-		firstView := observer.getStatus().View
 		c.messageCount = 0
 		c.requireBlocks(40, 5*time.Second)
-		viewCount := int(observer.getStatus().View - firstView)
 		t.Logf("%d dead leaders: %d messages per block", deadCount, c.messageCount/40)
-		assert.Less(t, c.messageCount/viewCount, 8*24, "an all-to-all round among 17 members has 408")
+		assert.Less(t, c.messageCount/40, 8*24, "an all-to-all round among 17 members has 408")
 	}
-}
-
-func TestNullifyVotesGoToEveryoneIfTheCollectorMissesThem(t *testing.T) {
-	c := startTestCluster(t, equalStakes)
-	c.killNodes(c.nodes[0])
-	c.requireBlocks(20, 5*time.Second)
-	c.dropMessages(func(_, to *testNode, message *Message) bool {
-		isFirstSend := len(message.Votes) > 0 && len(message.Certificates) == 0
-		return to == c.nodes[1] && isFirstSend && message.Votes[0].Vote.Kind == protocol.VoteNullify
-	})
-	assert.Less(t, c.requireBlocks(30, 5*time.Second), 2*testBlockInterval)
 }
 
 func TestLostNullifyVotesAreSentAgain(t *testing.T) {
@@ -82,13 +69,14 @@ func TestLostNullifyVotesAreSentAgain(t *testing.T) {
 func TestMembersFinalizeWithoutTheirLeaders(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.dropMessages(func(_, to *testNode, message *Message) bool {
-		return to.index < 3 && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize
+		return to.index < 3 && hasVote(message, protocol.VoteFinalize)
 	})
 	assert.Less(t, c.requireBlocks(20, 5*time.Second), 500*time.Millisecond)
 }
 
 func TestNotarizationThatReachesOneMemberSpreadsBeforeAnyTimeout(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.establishLeader(c.nodes[0])
 	isLeaderCut := false
 	c.dropMessages(func(from, to *testNode, message *Message) bool {
 		isPublication := from.index == 0 && len(message.Certificates) == 1 && message.Certificates[0].Vote.Kind == protocol.VoteNotarize &&
@@ -108,7 +96,7 @@ func TestDeadLeaderDoesNotDelayAFencedMember(t *testing.T) {
 	c.killNodes(c.nodes[0])
 	c.hasWork = false
 	c.RunFor(time.Second)
-	require.True(t, c.RunUntil(3*time.Second, func() bool { return c.nodes[3].getStatus().View%3 == 0 })) // Node 2 leads.
+	c.establishLeader(c.nodes[2])
 	c.RunFor(10 * time.Millisecond)
 	c.startNodes(c.nodes[5:]...)
 	c.requireBlocks(1, 500*time.Millisecond)
@@ -127,7 +115,7 @@ func TestDistantValidatorsNeedNoTimeout(t *testing.T) {
 	assert.Less(t, gap, 3*time.Second)
 }
 
-func TestFaultyLeaderIsSkippedOrDemoted(t *testing.T) {
+func TestFaultyLeaderIsReplaced(t *testing.T) {
 	for name, injectFault := range map[string]func(c *testCluster, leader *testNode){
 		"never proposes":    func(_ *testCluster, leader *testNode) { leader.isStuck = true },
 		"invalid proposals": func(_ *testCluster, leader *testNode) { leader.buildPayload = func() []byte { return nil } },
@@ -144,9 +132,9 @@ func TestFaultyLeaderIsSkippedOrDemoted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, stallStakes)
+			c.establishLeader(c.nodes[0])
 			injectFault(c, c.nodes[0])
-			// Without demotion, every second or third block would cost a timeout.
-			gap := c.requireBlocks(120, 16*time.Second)
+			gap := c.requireBlocks(120, 8*time.Second)
 			t.Logf("longest gap %s, total %s", gap, c.Now())
 			assert.Less(t, gap, 2*time.Second)
 		})
@@ -187,10 +175,11 @@ func TestOverloadedMachineKeepsCertifying(t *testing.T) {
 
 func TestMembersFetchMissingCertificates(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
+	c.establishLeader(c.nodes[0])
 	c.killNodes(c.nodes[0])
-	// Node 6 receives no nullify vote, so it needs the certificates of others to leave the dead leader's views.
+	// Node 6 receives no nullify vote, so it needs the certificates of others to leave the dead leader's term.
 	c.dropMessages(func(_, to *testNode, message *Message) bool {
-		return to.index == 6 && len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteNullify
+		return to.index == 6 && hasVote(message, protocol.VoteNullify)
 	})
 	c.requireBlocks(20, 5*time.Second)
 	c.RunFor(time.Second)
@@ -211,47 +200,47 @@ func TestRandomLossKeepsOneHistory(t *testing.T) {
 
 func TestRestartedLeaderCostsNoTimeout(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
-	c.waitForTurn(c.nodes[2])
+	c.establishLeader(c.nodes[0])
 	c.startNodes(c.nodes[0])
-	assert.Less(t, c.requireBlocks(10, 2*time.Second), minViewTimeout)
+	assert.Less(t, c.requireBlocks(10, 2*time.Second), minTermTimeout)
 }
 
 func TestLeaderThatRestartsInAnOldEpochCostsNoTimeout(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.epochDuration = 2 * time.Second
 	c.RunFor(2200 * time.Millisecond)
-	c.waitForTurn(c.nodes[1])
+	c.establishLeader(c.nodes[0])
 	c.nodes[0].wipeDisk()
 	c.nodes[0].isFetching = true
 	c.startNodes(c.nodes[0])
-	assert.Less(t, c.requireBlocks(10, 2*time.Second), minViewTimeout)
+	assert.Less(t, c.requireBlocks(10, 2*time.Second), minTermTimeout)
 }
 
-func TestLaggingLeaderIsSkippedWithoutDemotion(t *testing.T) {
+func TestLaggingLeaderIsSkippedWithoutATimeout(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
-	c.waitForTurn(c.nodes[1])
-	c.nodes[0].isFetching = true
+	c.establishLeader(c.nodes[0])
+	c.nodes[1].isFetching = true
 	c.postponeExecution = func(node *testNode, _ []byte) error {
-		if node.index == 0 {
+		if node.index == 1 {
 			return ErrInProgress
 		}
 		return nil
 	}
-	for _, leader := range c.nodes[1:promisedLeaderCount] {
-		leader.proposalDelay = testBlockInterval // So a rotation outlasts the silence timeout.
-	}
-	assert.Less(t, c.requireBlocks(20, 5*time.Second), minViewTimeout)
-	assert.False(t, c.isDemoted(c.nodes[0]))
+	c.RunFor(time.Second)
+	c.nodes[0].buildPayload = func() []byte { return nil }
+	assert.Less(t, c.requireBlocks(20, 5*time.Second), minTermTimeout)
+	assert.Same(t, c.nodes[2], c.getLeader())
 }
 
 func TestDeadLeaderIsSkippedForAFencedOne(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1, 1, 1})
-	c.killNodes(c.nodes[0])
-	c.RunFor(time.Second)
-	c.waitForTurn(c.nodes[1])
-	engine, view := c.nodes[5].engine, c.nodes[5].getStatus().View
-	engine.epoch.members[1].status.FirstActiveView = view + fenceDistance + 1
-	assert.Equal(t, &engine.epoch.members[1], engine.findBetterLeader(c.getTime(), view+1))
+	c.startTerm(c.nodes[0])
+	engine := c.nodes[5].engine
+	engine.epoch.members[0].status.CanPropose = false
+	engine.epoch.members[1].status.FirstActiveView = GetFirstView(c.nodes[5].getTerm() + fenceTerms)
+	assert.True(t, engine.shouldSkipLeader(c.getTime()))
+	engine.epoch.members[1].status.CanPropose = false
+	assert.False(t, engine.shouldSkipLeader(c.getTime()), "no leader can propose")
 }
 
 func TestStatusChangeIsAnnouncedAtOnce(t *testing.T) {

@@ -124,6 +124,8 @@ func TestTwinLeaderIsExposedByItsHeartbeats(t *testing.T) {
 	twin.wipeDisk()
 	c.nodes = append(c.nodes, twin)
 	twin.start(false)
+	c.requireRecovery(time.Second, twin)
+	c.startTerm(c.nodes[0])
 	require.True(t, c.RunUntil(5*time.Second, func() bool { return len(c.evidence) > 0 }))
 	assert.True(t, c.evidence[0].First.HasSigner(0) && c.evidence[0].Second.HasSigner(0))
 }

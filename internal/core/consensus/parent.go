@@ -7,12 +7,12 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// fetchOverdueParent asks the signers for the block that the current view extends, from one view timeout before a block is
-// overdue. Faulty leaders could otherwise certify their blocks without the honest leader and some of its voters, and its
-// view would time out while they fetch them. A lagging validator's deadlines say nothing about the shard.
-func (e *Engine) fetchOverdueParent(now time.Time) {
+// fetchDueParent asks the signers for the block that the current view extends, once a block is due. Faulty leaders could otherwise
+// certify their blocks without the honest leader and some of its voters, and its term would time out while they fetch them.
+// A lagging validator's deadlines say nothing about the shard.
+func (e *Engine) fetchDueParent(now time.Time) {
 	epoch := e.epoch
-	if epoch.isLagging || !e.pollDeadline(now, e.getOverdueTime().Add(-e.timing.getViewTimeout())) {
+	if epoch.isLagging || !e.pollDeadline(now, e.getDueTime()) {
 		return
 	}
 	if parentView, isKnown := epoch.findParentView(); isKnown && parentView > epoch.committedView {

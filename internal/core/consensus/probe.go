@@ -58,16 +58,16 @@ func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 	epoch.probeAnsweredAt[prober] = now
 	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
 		epoch.probers.AddPenalty(now, prober)
-		epoch.proberFenceView = epoch.view + fenceDistance
-		// The prober's absence may explain the failed views, so they are no evidence that the timeout is too short.
-		e.timing.backoffLevel, epoch.overdueViewCount = 0, 0
+		epoch.proberFenceView = epoch.view + 1
+		// The prober's absence may explain the failed terms, so they are no evidence that the timeout is too short.
+		e.timing.backoffLevel, epoch.timedOutTermCount = 0, 0
 	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
 	if index, isMember := epoch.memberIndexes[prober]; isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}
 	var certificates []*protocol.Certificate
-	for _, view := range [...]uint64{epoch.finalizedView, epoch.notarizedView, epoch.view - 1} {
+	for _, view := range [...]uint64{epoch.finalizedView, epoch.notarizedView, epoch.openingView} {
 		certificates = epoch.appendCertificates(certificates, view)
 	}
 	e.sendMessage(prober, &Message{Certificates: certificates, Votes: epoch.round.nullifyVotes, ProbeReply: reply})
@@ -142,7 +142,7 @@ func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
 	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
 	timeout := warmWait // Without an active quorum, an active member nullifies at once.
 	if !e.isShortOfActiveStake(now) {
-		timeout = IdleInterval + e.timing.getViewTimeout()
+		timeout = IdleInterval + e.timing.getTermTimeout()
 	}
 	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex) {
 		member.hasWithheldNullify = true

@@ -7,14 +7,16 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// fenceDistance is how far above the highest view that a probe finds this validator can have signed. A vote
-// in view v needs a certificate for v-1, whose signers all stored one for v-2, and a probe reaches one of them.
-const fenceDistance = 2
+// fenceTerms is the number of terms, from that of the probed view, in which this validator can have signed. Its votes needed a
+// certificate that opens their view. The signers of that certificate had stored one that opens their own, and a probe reaches one
+// of them. So it has signed at most in the view after the probed one, or in the first view of the next term.
+const fenceTerms = 2
 
 // recoveryState starts anew in every epoch until it reaches PhaseRecovered.
 type recoveryState struct {
 	phase       Phase
 	fence       uint64
+	probedView  uint64 // The view that the probe's highest certificate opens.
 	catchUpView uint64 // The finalized view at the time when the fence was set.
 	hasCaughtUp bool   // The tip has reached catchUpView.
 	caughtUpAt  time.Time
@@ -120,12 +122,24 @@ func (e *Engine) evaluateProbe(now time.Time) {
 
 func (e *Engine) setFence() {
 	recovery, epoch := &e.recovery, e.epoch
-	recovery.fence, recovery.catchUpView = epoch.view-1+fenceDistance, epoch.finalizedView
-	recovery.fence = max(recovery.fence, e.log.signer.View) // A restart vote skips views.
+	recovery.catchUpView = epoch.finalizedView
+	recovery.raiseFence(max(epoch.view, e.log.signer.View)) // A restart vote skips views.
 	if parentView, isKnown := epoch.findParentView(); isKnown {
 		recovery.probedHash, _ = epoch.getBlockHash(parentView)
 	}
 	e.setPhase(PhaseFenced)
+}
+
+func (r *recoveryState) raiseFence(probedView uint64) {
+	r.probedView, r.fence = probedView, GetFirstView(GetTerm(probedView)+fenceTerms)-1
+}
+
+// lowerFence ends the fence at a finalization above the probed view. That finalization has passed every view in which an earlier
+// process can have signed, or excludes the nullification that would have opened it. It also ends any lock of that process.
+func (e *Engine) lowerFence() {
+	if recovery := &e.recovery; recovery.phase != PhaseProbing && e.epoch.finalizedView > recovery.probedView {
+		recovery.fence = min(recovery.fence, e.epoch.finalizedView)
+	}
 }
 
 // canTurnWarm reports whether the active responders, and the members that may still reply as active, hold a third of the stake.
@@ -156,9 +170,9 @@ func (e *Engine) hasIgnoredProbes(now time.Time, memberIndex int) bool {
 }
 
 // confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its
-// view is above the fence, no earlier process of this validator can have reached a later epoch.
+// view is above the probed one, no earlier process of this validator can have reached a later epoch.
 func (e *Engine) confirmRecovery() {
-	if phase := e.recovery.phase; phase != PhaseProbing && phase != PhaseRecovered && e.epoch.committedView > e.recovery.fence {
+	if phase := e.recovery.phase; phase != PhaseProbing && phase != PhaseRecovered && e.epoch.committedView > e.recovery.probedView {
 		e.finishRecovery()
 	}
 }
@@ -172,7 +186,7 @@ func (e *Engine) confirmRecoveryAtClosing(closing *protocol.Certificate) {
 }
 
 func (e *Engine) finishRecovery() {
-	e.recovery = recoveryState{fence: e.recovery.fence, hasCaughtUp: true}
+	e.recovery = recoveryState{fence: e.recovery.fence, probedView: e.recovery.probedView, hasCaughtUp: true}
 	e.log.setComplete(true)
 	e.setPhase(PhaseRecovered)
 }

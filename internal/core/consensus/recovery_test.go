@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -213,7 +214,7 @@ func TestStalledShardPassesTheFenceWithoutATimeout(t *testing.T) {
 	for name, restartedIndexes := range map[string][]int{"other members": {3, 4, 5}, "leaders": {0, 1}} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, stallStakes)
-			c.waitForTurn(c.nodes[0])
+			c.startTerm(c.nodes[0])
 			var restarted []*testNode
 			for _, index := range restartedIndexes {
 				restarted = append(restarted, c.nodes[index])
@@ -221,16 +222,14 @@ func TestStalledShardPassesTheFenceWithoutATimeout(t *testing.T) {
 			c.killNodes(restarted...)
 			c.requireStall(10 * time.Second)
 			c.startNodes(restarted...)
-			c.requireBlocks(1, timing{}.getCollectorWait())
+			c.requireBlocks(1, minTermTimeout/4)
 		})
 	}
 }
 
 func TestFencedMemberFetchesTheNextParent(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
-	c.dropMessages(func(_, _ *testNode, message *Message) bool {
-		return len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize
-	})
+	c.dropVotes(func(vote *protocol.Vote) bool { return vote.Kind == protocol.VoteFinalize })
 	c.RunFor(200 * time.Millisecond)
 	node, epoch := c.nodes[3], c.nodes[0].engine.epoch
 	c.killNodes(c.nodes[2:]...)
@@ -312,7 +311,7 @@ func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {
 	}
 	c.requireStall(time.Second)
 	status := c.nodes[0].getStatus()
-	order := &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+	order := &Restart{View: GetFirstView(1 << 30), BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
 	for _, node := range c.nodes {
 		node.restart = order
 	}
@@ -339,7 +338,7 @@ func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
 	status := c.nodes[0].getStatus()
 	var restores []func()
 	for _, node := range c.nodes {
-		node.restart = &Restart{View: 1 << 50, BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+		node.restart = &Restart{View: GetFirstView(1 << 30), BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
 		restores = append(restores, node.backUpDisk())
 	}
 	c.startNodes(c.nodes...)
@@ -359,4 +358,13 @@ func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
 	for _, node := range c.nodes {
 		assert.False(t, node.getStatus().IsLogComplete)
 	}
+}
+
+func TestOnlyARestartOrderLooksLikeARestart(t *testing.T) {
+	issuedAt := protocol.NewTimestamp(testStart)
+	first, second := GetRestartView(issuedAt), GetRestartView(issuedAt.Add(70*time.Second))
+	assert.True(t, ceremony.IsRestartBetween(GetFirstView(1_000_000), first))
+	assert.True(t, ceremony.IsRestartBetween(first+1000*TermLength, second))
+	assert.False(t, ceremony.IsRestartBetween(1, GetFirstView(100_000_000)))
+	assert.False(t, ceremony.IsRestartBetween(first, first+60_000*TermLength))
 }

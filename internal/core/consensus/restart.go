@@ -15,6 +15,13 @@ type Restart struct {
 	BlockHash              protocol.Hash
 }
 
+// MaxRestartTime is the latest time of a restart order. It leaves half of all terms for the views that follow.
+const MaxRestartTime = protocol.Timestamp(1<<63/TermLength) * 1000
+
+// GetRestartView returns the view of an order from issuedAt: the first of the term whose number is that time in milliseconds.
+// No shard passes one term per millisecond, so a later order has a higher view than all that followed an earlier one.
+func GetRestartView(issuedAt protocol.Timestamp) uint64 { return GetFirstView(uint64(issuedAt) / 1000) }
+
 // Reasons for which a validator has not signed its Restart.
 var (
 	errRestartUnneeded     = errors.New("this validator is voting, so the shard needs no restart")
@@ -82,7 +89,7 @@ func (e *Engine) checkRestart(now time.Time) error {
 	case epoch.notarizedView != order.BlockView:
 		return fmt.Errorf("the order names view %d, but the highest notarized block is that of view %d",
 			order.BlockView, epoch.notarizedView)
-	case order.View <= epoch.view+fenceDistance || order.View < e.log.signer.View:
+	case GetTerm(order.View) < GetTerm(epoch.view)+fenceTerms || order.View < e.log.signer.View:
 		return errRestartSuperseded
 	}
 	if header, _ := e.loadParent(now, order.BlockView); header == nil ||
@@ -99,7 +106,7 @@ func (e *Engine) castRestartVote() {
 	}
 	e.config.Logger.Warn("signing the restart order", "epoch", order.Epoch, "view", order.View, "block", order.BlockHash)
 	e.restart.hasVoted, e.restart.err = true, errRestartAwaitsVotes
-	e.recovery.fence = max(e.recovery.fence, order.View) // The block may be final already, so nobody votes finalize in that view.
+	e.recovery.raiseFence(order.View) // The block may be final already, so nobody votes finalize in that view.
 	e.castVote(order.View, protocol.VoteNotarize, order.BlockView, order.BlockHash)
 	e.log.addBlock(order.BlockHash, nil)
 }

@@ -23,19 +23,14 @@ func TestTimingBudgetAddsUpToLessThanTheLivenessBound(t *testing.T) {
 		}
 		assert.Equal(t, 3*time.Second, ComputeLivenessBound(roundTrip))
 	}
-	assert.Equal(t, 8050*time.Millisecond, ComputeLivenessBound(200*time.Millisecond), "the example of the documentation")
+	assert.Equal(t, 8200*time.Millisecond, ComputeLivenessBound(200*time.Millisecond), "the example of the documentation")
 }
 
 func TestIntervalsKeepTheirRelations(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 10 * time.Millisecond, promisedRoundTrip, 200 * time.Millisecond, time.Second} {
 		intervals := timing{roundTrip: roundTrip}
-		viewTimeout := intervals.getViewTimeout()
-		assert.Greater(t, intervals.getTurnAllowance(), roundTrip*3/2+processingAllowance, "an honest turn has three hops")
-		assert.Less(t, intervals.getTurnAllowance(), viewTimeout, "a timeout always demotes")
-		assert.Greater(t, intervals.getCollectorWait(), roundTrip, "a collector has time to respond")
-		assert.Less(t, intervals.getCollectorWait()+roundTrip/2, viewTimeout, "a faulty collector costs less than a timeout")
+		assert.GreaterOrEqual(t, intervals.getTermTimeout(), 3*roundTrip+processingAllowance, "a first view has six hops")
 		assert.Greater(t, intervals.getGracePeriod(), roundTrip, "a finalization arrives before the next block is due")
-		assert.GreaterOrEqual(t, intervals.getOverdueDelay(promisedLeaderCount), viewTimeout, "a due block has a whole view")
 		assert.Greater(t, intervals.getSilenceTimeout(leaderHeartbeatInterval), 2*leaderHeartbeatInterval+roundTrip/2,
 			"one heartbeat may be lost")
 	}

@@ -98,8 +98,7 @@ func (w *Witness) handleEvidence(source peer.ID, evidence *Evidence) error {
 func (w *Witness) isResolved(evidence *Evidence) bool {
 	tip, first, second := w.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
 	return tip != nil && tip.Header.Epoch == first.Header.Epoch &&
-		tip.Certificate.Vote.View >= ceremony.MinViewJump &&
-		tip.Certificate.Vote.View-ceremony.MinViewJump >= min(first.Certificate.Vote.View, second.Certificate.Vote.View)
+		ceremony.IsRestartBetween(min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View)
 }
 
 // haltNode takes verified evidence from source, and halts unless the fork is resolved.

@@ -6,6 +6,7 @@
 // keeps these invariants:
 //   - Each source has its own bounded queue. Signature checks and proposals serve the queues in turn, by cost.
 //   - A proposal names only verified batches of gateways, and a voter can store all batches of any valid proposal.
+//   - A batch makes a block due only after a quorum has listed it, when every leader can obtain it.
 //   - A source that sends an empty batch or an invalid signature is ignored for a growing time. So is a gateway
 //     whose batch executes nothing and has to be fetched by most members.
 package mempool

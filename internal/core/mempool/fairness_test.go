@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -35,7 +34,7 @@ func TestInvalidSignatureCostsItsGatewayOneCheckAndNoProposal(t *testing.T) {
 	for salt := range uint64(8) {
 		f.addBatch(t, 1, salt, forged...)
 	}
-	f.StartVerifiers()
+	f.StartVerifiers(startTime)
 	f.executor.RunAll(startTime)
 	require.Equal(t, honestIDs, f.selectBatches(MaxProposalCost))
 	require.Nil(t, f.getPayload(f.addBatches(t, 1, 1, 1)[0]), "the gateway is ignored")
@@ -51,7 +50,7 @@ func TestProposalWithAnInvalidSignatureIsRejected(t *testing.T) {
 	payload, id := encodeBatch(0, validTransfer, corruptSignature(validTransfer))
 	require.NoError(t, f.AddFetched(startTime, peer.ID{9}, payload, isAnyBatch))
 	f.verifyAll()
-	_, _, err := f.Resolve([]protocol.Hash{id})
+	_, err := f.Resolve(startTime, []protocol.Hash{id})
 	require.ErrorIs(t, err, ErrInvalidBatch)
 }
 
@@ -60,7 +59,7 @@ func TestSignatureChecksServeGatewaysInTurn(t *testing.T) {
 	f.addBatches(t, 1, 8, verifierJobTransactions)
 	quietID := f.addBatches(t, 2, 1, 1)[0]
 	for range 2 {
-		f.StartVerifiers()
+		f.StartVerifiers(startTime)
 		f.executor.RunAll(startTime)
 	}
 	require.Equal(t, stateValid, f.entries[quietID].state)
@@ -69,10 +68,10 @@ func TestSignatureChecksServeGatewaysInTurn(t *testing.T) {
 func TestBatchesOfAProposalAreVerifiedFirst(t *testing.T) {
 	f := newFixture()
 	lastIDs := f.addBatches(t, 1, 4, verifierJobTransactions)[3:]
-	_, _, err := f.Resolve(lastIDs)
+	_, err := f.Resolve(startTime, lastIDs)
 	require.ErrorIs(t, err, ErrUnverified)
 	f.executor.RunAll(startTime)
-	_, _, err = f.Resolve(lastIDs)
+	_, err = f.Resolve(startTime, lastIDs)
 	require.NoError(t, err)
 }
 
@@ -107,9 +106,9 @@ func TestFullBatchesOfOtherGatewaysKeepNoSmallBatchOutOfAProposal(t *testing.T) 
 		f.verifyAll()
 		selected := f.selectBatches(costLimit)
 		require.Subset(t, selected, smallIDs)
-		_, cost, err := f.Resolve(selected)
+		resolved, err := f.Resolve(startTime, selected)
 		require.NoError(t, err)
-		require.Less(t, cost, costLimit+MaxBatchCost)
+		require.Less(t, resolved.Cost, costLimit+MaxBatchCost)
 	}
 }
 
@@ -141,7 +140,7 @@ func TestVoterCanFetchEveryProposalOfALeader(t *testing.T) {
 			require.NoError(t, voter.AddFetched(startTime, peer.ID{9}, leader.getPayload(id), isAnyBatch))
 		}
 		voter.verifyAll()
-		_, _, err := voter.Resolve(ids)
+		_, err := voter.Resolve(startTime, ids)
 		require.NoError(t, err)
 		leader.Consume(startTime, ids) // The voter keeps them, as if that view had been nullified.
 	}
@@ -171,51 +170,14 @@ func TestOnlyAFairShareEndsTheWaitOfAGateway(t *testing.T) {
 	require.Zero(t, f.GetWaitingSince(later))
 }
 
-func TestDismissedGatewayDoesNotCountAsWaiting(t *testing.T) {
-	f, later := newFixture(), startTime.Add(time.Second)
-	f.addBatches(t, 1, 1, 1)
-	payload, _ := encodeBatch(0, validTransfer)
-	require.NoError(t, f.Add(later, peer.ID{2}, payload))
-	require.NoError(t, f.ConfirmWaiting(f.AnnounceWaiting()))
-	f.Dismiss(later, f.GetConfirmedWaitingSince(later))
-	require.Equal(t, later, f.GetConfirmedWaitingSince(later))
-	require.Equal(t, startTime, f.GetConfirmedWaitingSince(later.Add(time.Second)))
-}
-
-func TestBatchMakesABlockDueOnlyIfALeaderHasIt(t *testing.T) {
-	leader, member, later := newFixture(), newFixture(), startTime.Add(time.Second)
-	member.addBatch(t, 1, 1, validTransfer)
-	leader.addBatch(t, 1, 2, validTransfer)
-	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
-	require.Zero(t, member.GetConfirmedWaitingSince(later))
-
-	payload, _ := encodeBatch(3, validTransfer)
-	require.NoError(t, errors.Join(leader.Add(later, peer.ID{2}, payload), member.Add(later, peer.ID{2}, payload)))
-	require.NoError(t, member.ConfirmWaiting(leader.AnnounceWaiting()))
-	require.Equal(t, later, member.GetConfirmedWaitingSince(later))
-}
-
-func TestPoolIsBusyOnceMostGatewaysWait(t *testing.T) {
-	f, later := newFixture(), startTime.Add(time.Second)
+func TestPoolHasABacklogOnceMostGatewaysWait(t *testing.T) {
+	f, later := newFixture(), startTime.Add(listLifetime/2)
 	f.Consume(startTime, slices.Concat(f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1)))
 	f.addBatches(t, 1, 1, 1)
-	require.Zero(t, f.GetBusySince())
+	require.Zero(t, f.GetBacklogTime(later))
 	payload, _ := encodeBatch(0, validTransfer)
 	require.NoError(t, f.Add(later, peer.ID{2}, payload))
-	require.Equal(t, later, f.GetBusySince())
-}
-
-func TestOmissionNeedsMostGatewaysTimeAndRoom(t *testing.T) {
-	f, later := newFixture(), startTime.Add(deliveryAllowance)
-	var ids []protocol.Hash
-	for gateway := range byte(3) {
-		ids = append(ids, f.addBatches(t, gateway, 1, 100)...)
-	}
-	f.verifyAll()
-	require.True(t, f.OmitsMostGateways(later, map[protocol.Hash]bool{ids[0]: true}, 100))
-	require.False(t, f.OmitsMostGateways(later, map[protocol.Hash]bool{ids[0]: true, ids[1]: true}, 100))
-	require.False(t, f.OmitsMostGateways(later.Add(-1), nil, 100))
-	require.False(t, f.OmitsMostGateways(later, nil, 99))
+	require.Equal(t, later, f.GetBacklogTime(later))
 }
 
 func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.T) {

@@ -14,7 +14,7 @@ var tagInventory = codec.Tag{Domain: "BI", Version: 1}
 
 // Inventory is the other payload of peer.TopicBatch. From a gateway it lists the unconsumed batches, and in
 // a validator's reply those of them that the validator lacks. It shares the batches' topic, so it never
-// arrives before a batch that it lists. From a leader, on peer.TopicNotice, it lists batches that are waiting.
+// arrives before a batch that it lists.
 type Inventory struct {
 	IDs []protocol.Hash
 }
@@ -26,9 +26,11 @@ func (i *Inventory) Code(c *codec.Codec) {
 }
 
 // IsInventory reports whether a payload of peer.TopicBatch is an Inventory instead of a Batch.
-func IsInventory(payload []byte) bool {
+func IsInventory(payload []byte) bool { return hasTag(payload, tagInventory) }
+
+func hasTag(payload []byte, tag codec.Tag) bool {
 	var c codec.Codec
-	c.Tag(tagInventory)
+	c.Tag(tag)
 	return bytes.HasPrefix(payload, c.Buffer())
 }
 

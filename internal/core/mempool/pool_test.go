@@ -48,7 +48,7 @@ func (f *fixture) addBatch(t require.TestingT, gateway byte, salt uint64, transa
 }
 
 func (f *fixture) verifyAll() {
-	for f.StartVerifiers(); f.verifier.activeJobCount > 0; f.StartVerifiers() {
+	for f.StartVerifiers(startTime); f.verifier.activeJobCount > 0; f.StartVerifiers(startTime) {
 		f.executor.RunAll(startTime)
 	}
 }
@@ -79,13 +79,13 @@ func TestResolveReturnsTheTransactionsOfVerifiedBatchesInOrder(t *testing.T) {
 	f := newFixture()
 	valid := []*protocol.Transaction{signTransfer(1), signTransfer(2), signTransfer(3)}
 	ids := []protocol.Hash{f.addBatch(t, 2, 0, valid[0]), f.addBatch(t, 1, 0, valid[1:]...)}
-	_, _, err := f.Resolve(ids)
+	_, err := f.Resolve(startTime, ids)
 	require.ErrorIs(t, err, ErrUnverified)
 	require.Empty(t, f.selectBatches(MaxBatchCost))
 	f.verifyAll()
-	resolved, _, err := f.Resolve(ids)
+	resolved, err := f.Resolve(startTime, ids)
 	require.NoError(t, err)
-	require.Equal(t, listIDs(valid), listIDs(resolved))
+	require.Equal(t, listIDs(valid), listIDs(resolved.Transactions))
 }
 
 func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
@@ -93,10 +93,10 @@ func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
 	id := f.addBatch(t, 1, 0, signTransfer(1))
 	f.Tick(startTime)
 	require.Zero(t, f.verifier.activeJobCount)
-	_, _, err := f.Resolve([]protocol.Hash{id})
+	_, err := f.Resolve(startTime, []protocol.Hash{id})
 	require.ErrorIs(t, err, ErrUnverified)
 	f.executor.RunAll(startTime)
-	_, _, err = f.Resolve([]protocol.Hash{id})
+	_, err = f.Resolve(startTime, []protocol.Hash{id})
 	require.NoError(t, err, "a proposal starts the check")
 
 	for salt := range uint64(minVerifierJobTransactions) {
@@ -120,14 +120,14 @@ func TestSmallBatchIsVerifiedWithoutAProposal(t *testing.T) {
 
 func TestResolveNamesMissingBatches(t *testing.T) {
 	f := newFixture()
-	_, _, err := f.Resolve([]protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})
+	_, err := f.Resolve(startTime, []protocol.Hash{f.addBatch(t, 1, 0, signTransfer(1)), {7}})
 	require.Equal(t, &MissingBatchesError{IDs: []protocol.Hash{{7}}}, err)
 }
 
 func TestResolveRefusesRepeatsBeyondTheBlockLimit(t *testing.T) {
 	f := newFixture()
 	id := f.addBatch(t, 1, 0, slices.Repeat([]*protocol.Transaction{signTransfer(1)}, 64)...)
-	_, _, err := f.Resolve(slices.Repeat([]protocol.Hash{id}, protocol.MaxBlockBatches))
+	_, err := f.Resolve(startTime, slices.Repeat([]protocol.Hash{id}, protocol.MaxBlockBatches))
 	require.ErrorContains(t, err, "a cost of 65536")
 }
 
@@ -182,7 +182,7 @@ func TestPoolMatchesModel(t *testing.T) {
 			"advance": func(*rapid.T) { now = now.Add(batchLifetime / 2) },
 			"": func(t *rapid.T) {
 				f.Tick(now)
-				f.StartVerifiers()
+				f.StartVerifiers(startTime)
 				f.executor.RunAll(now)
 				var expectedIDs []protocol.Hash
 				for id, instant := range receivedAt {
@@ -213,7 +213,7 @@ func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {
 	f.Tick(startTime)
 	require.Zero(t, f.verifier.activeJobCount)
 	require.Nil(t, f.getPayload(ids[0]))
-	_, _, err := f.Resolve(ids[1:])
+	_, err := f.Resolve(startTime, ids[1:])
 	require.ErrorIs(t, err, ErrUnverified)
 	require.Equal(t, 1, f.verifier.activeJobCount)
 }

@@ -69,7 +69,7 @@ func (p *Pool) takeUnverified() (taken *entry) {
 }
 
 // StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
-func (p *Pool) StartVerifiers() {
+func (p *Pool) StartVerifiers(startedAt time.Time) {
 	for p.verifier.activeJobCount < p.config.VerifierCount {
 		var job []*entry
 		var transactions []*protocol.Transaction
@@ -88,6 +88,9 @@ func (p *Pool) StartVerifiers() {
 		var invalidIndexes []int
 		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(now time.Time) {
 			p.verifier.activeJobCount--
+			for _, verified := range job {
+				verified.verificationTime = now.Sub(startedAt) * time.Duration(len(verified.transactions)) / time.Duration(len(transactions))
+			}
 			p.finishVerification(now, job, invalidIndexes)
 		})
 	}
@@ -98,7 +101,7 @@ func (p *Pool) finishVerification(now time.Time, job []*entry, invalidIndexes []
 	endIndex := 0
 	for _, verified := range job {
 		endIndex += len(verified.transactions)
-		verified.state, verified.verifiedAt = stateValid, now
+		verified.state = stateValid
 		for len(invalidIndexes) > 0 && invalidIndexes[0] < endIndex {
 			verified.state, invalidIndexes = stateInvalid, invalidIndexes[1:]
 		}
@@ -115,7 +118,7 @@ func (p *Pool) penalizeSources(now time.Time, offending *entry) {
 		p.offenders.AddPenalty(now, queue.id)
 		for _, queued := range slices.Clone(queue.entries) {
 			// Another leader's proposal may name a valid batch, and this validator may have to serve it.
-			if queue.isGateway && queued.state != stateValid {
+			if queue.isGateway && queued.state != stateValid && !queued.isEndorsed {
 				p.releaseEntry(queue, queued)
 			}
 		}

@@ -37,9 +37,9 @@ func (m *missingItem) isObsolete(now time.Time) bool { return now.Sub(m.required
 type fetcher struct {
 	*Replica
 	// Leaders and holders of blocks have separate penalties, since a leader's reply waits behind its proposals.
-	batchSources, blockSources *retry.Fetcher
-	batches                    map[protocol.Hash]*batchFetch
-	blocks                     map[protocol.Hash]*blockFetch
+	batchSources, listedSources, blockSources *retry.Fetcher
+	batches                                   map[protocol.Hash]*batchFetch
+	blocks                                    map[protocol.Hash]*blockFetch
 	// blocksAllowedAt is the earliest time of the next request for a block.
 	blocksAllowedAt time.Time
 	orphans         []orphan // Ordered from newest to oldest.
@@ -50,12 +50,13 @@ type fetcher struct {
 
 func newFetcher(r *Replica) fetcher {
 	return fetcher{
-		Replica:      r,
-		batchSources: retry.New(r.config.Random, 1),
-		blockSources: retry.New(r.config.Random, blockFetchFanout),
-		batches:      map[protocol.Hash]*batchFetch{},
-		blocks:       map[protocol.Hash]*blockFetch{},
-		replyBudgets: map[peer.ID]*rate.Limiter{},
+		Replica:       r,
+		batchSources:  retry.New(r.config.Random, 1),
+		listedSources: retry.New(r.config.Random, blockFetchFanout),
+		blockSources:  retry.New(r.config.Random, blockFetchFanout),
+		batches:       map[protocol.Hash]*batchFetch{},
+		blocks:        map[protocol.Hash]*blockFetch{},
+		replyBudgets:  map[peer.ID]*rate.Limiter{},
 	}
 }
 

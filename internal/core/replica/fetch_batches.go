@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -9,7 +10,7 @@ import (
 
 type batchFetch struct {
 	missingItem
-	leader peer.ID // The leader whose proposal names the batch.
+	leader peer.ID // The leader whose proposal names the batch, or zero if it is only endorsed.
 }
 
 // requireBatches requests the batches from leader when due, and returns the time of the next attempt.
@@ -29,6 +30,39 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 	}
 	if len(dueIDs) > 0 {
 		f.send(leader, &FetchMessage{Kind: FetchBatchRequest, BatchIDs: dueIDs})
+	}
+	return retryAt
+}
+
+// requireEndorsedBatches requests the endorsed batches that the pool lacks from the members that list them, and returns the time of
+// the next attempt. Batches that are due together go to the same members.
+func (f *fetcher) requireEndorsedBatches(now time.Time) (retryAt time.Time) {
+	var holders []peer.ID
+	dueIDs := map[peer.ID][]protocol.Hash{}
+	for _, listed := range f.pool.ListMissingEndorsed() {
+		state := f.batches[listed.ID]
+		if state == nil {
+			state = &batchFetch{missingItem: newMissingItem(now)}
+			f.batches[listed.ID] = state
+		}
+		if state.leader != (peer.ID{}) {
+			continue
+		}
+		var preferred peer.ID
+		if len(holders) > 0 && slices.Contains(listed.Members, holders[0]) {
+			preferred = holders[0]
+		}
+		for _, holder := range f.listedSources.SelectSources(now, &state.Request, preferred, listed.Members) {
+			if len(dueIDs[holder]) == 0 {
+				holders = append(holders, holder)
+			}
+			dueIDs[holder] = append(dueIDs[holder], listed.ID)
+		}
+		state.requiredAt, retryAt = now, peer.PickEarliest(retryAt, state.GetRetryTime(now))
+	}
+	for _, holder := range holders {
+		ids := dueIDs[holder]
+		f.send(holder, &FetchMessage{Kind: FetchBatchRequest, BatchIDs: ids[:min(len(ids), protocol.MaxBlockBatches)]})
 	}
 	return retryAt
 }

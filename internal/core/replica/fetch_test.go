@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -22,7 +23,7 @@ func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
 func TestRequestsABatchOncePerLeader(t *testing.T) {
 	f, mailbox, now := newTestFetcher()
 	for _, leader := range []peer.ID{{1}, {2}} {
-		for end := now.Add(testViewTimeout); now.Before(end); now = now.Add(10 * time.Millisecond) {
+		for end := now.Add(retry.MaxTimeout); now.Before(end); now = now.Add(10 * time.Millisecond) {
 			f.requireBatches(now, leader, []protocol.Hash{{7}})
 		}
 		requests := mailbox.TakeAll()

@@ -12,7 +12,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const noticeResendInterval = 300 * time.Millisecond
+const (
+	noticeResendInterval = 300 * time.Millisecond
+	// overdueNoticeResends is the number of times that a member passes a notice to the leader before it counts as a backlog.
+	overdueNoticeResends = 4
+)
 
 var tagNotice = codec.Tag{Domain: "NO", Version: 1}
 
@@ -34,10 +38,13 @@ type noticeKey struct {
 
 type pooledNotice struct {
 	noticeKey
-	notice protocol.Notice
+	notice      protocol.Notice
+	resendCount int
+	overdueAt   time.Time
 }
 
-// noticePool holds verified notices until they take effect, and sends this validator's own to the leaders.
+// noticePool holds verified notices until they take effect, and sends this validator's own to the members. Each passes them
+// on to the leader, and complains about one that omits them.
 type noticePool struct {
 	*Replica
 	entries []pooledNotice
@@ -99,20 +106,31 @@ func (p *noticePool) listPending() (pending []protocol.Notice) {
 	return pending[:min(len(pending), protocol.MaxBlockNotices)]
 }
 
-// tick resends this validator's notices, and returns when it next must.
-func (p *noticePool) tick(now time.Time, leaders []peer.ID) time.Time {
+// getOverdueTime returns since when a notice has been overdue, or zero.
+func (p *noticePool) getOverdueTime() (earliest time.Time) {
+	for index := range p.entries {
+		earliest = peer.PickEarliest(earliest, p.entries[index].overdueAt)
+	}
+	return earliest
+}
+
+// tick resends the notices, and returns when it next must.
+func (p *noticePool) tick(now time.Time, leader peer.ID) time.Time {
 	if len(p.entries) == 0 {
 		return time.Time{}
 	}
 	if now.Sub(p.sentAt) >= noticeResendInterval {
 		p.sentAt = now
 		p.listPending()
-		for _, entry := range p.entries {
-			if entry.sender != p.self {
-				continue
+		for index := range p.entries {
+			entry := &p.entries[index]
+			if entry.resendCount++; entry.resendCount == overdueNoticeResends {
+				entry.overdueAt = now
 			}
 			payload := codec.Encode(&noticeMessage{Notice: entry.notice})
-			for _, leader := range leaders {
+			if entry.sender == p.self {
+				p.broadcastNotice(payload)
+			} else if leader != p.self && entry.resendCount > 1 {
 				p.config.Network.Send(leader, peer.TopicNotice, payload)
 			}
 		}

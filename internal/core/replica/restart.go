@@ -18,8 +18,8 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	case order.Network != header.Network || order.Shard != header.Shard:
 		return nil, fmt.Errorf("the restart order is for shard %d of network %s, expected shard %d of network %s",
 			order.Shard, order.Network, header.Shard, header.Network)
-	case order.IssuedAt <= 0 || order.IssuedAt > protocol.MaxBlockTime:
-		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(protocol.MaxBlockTime))
+	case order.IssuedAt <= 0 || order.IssuedAt > consensus.MaxRestartTime:
+		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(consensus.MaxRestartTime))
 	}
 	cursorsSince := make([]protocol.Timestamp, len(r.chain.GetCommitted().Channels))
 	for shard := range cursorsSince {
@@ -28,7 +28,8 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 		}
 	}
 	r.witness.RequireCursors(cursorsSince)
-	return &consensus.Restart{Epoch: order.Epoch, View: uint64(order.IssuedAt), BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
+	view := consensus.GetRestartView(order.IssuedAt)
+	return &consensus.Restart{Epoch: order.Epoch, View: view, BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
 
 // restoreNotarization passes the engine a stored notarization that its vote log lacks, once the block is stored too. The engine

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
@@ -18,7 +19,7 @@ var undeliveredOutcomes = []subscription.Outcome{{Err: ErrUndelivered}}
 func (f *fixture) commitOtherBatches(count int, interval time.Duration) {
 	for range count {
 		f.advanceTime(interval)
-		f.FinishCommit(f.now, []protocol.Hash{{1}}, 0)
+		f.FinishCommit(f.now, []protocol.Hash{{1}})
 		f.advanceTime(0)
 	}
 }
@@ -86,7 +87,7 @@ func TestStallReleasesNoWaiter(t *testing.T) {
 }
 
 func TestBacklogReleasesNoWaiter(t *testing.T) {
-	const transactionCount, slowBlockInterval = 5 * minWindow, 700 * time.Millisecond
+	const transactionCount, slowBlockInterval = windowTransactions + 2*mempool.MaxBatchTransactions, 700 * time.Millisecond
 	f := newFixture(t)
 	target := f.submitVerified(1, 1, transactionCount)
 	f.advanceTime(0)

@@ -2,8 +2,8 @@
 //
 // A transaction is reserved before its signature is checked, so that an overloaded gateway refuses
 // without verifying. It then waits in its sender's queue. Batches take from the queues in round-robin
-// order, and only a window of transactions is outstanding at the validators. The window follows the
-// rate at which the shard consumes batches, so a backlog stays in the gateway, where senders are
+// order, and only a window of transactions is outstanding at the validators. A longer
+// backlog stays in the gateway, where senders are
 // treated equally, instead of in the validators' first-in-first-out pools.
 //
 // Transactions with one sender and one payment key or nonce are variants. One of them at a time goes to

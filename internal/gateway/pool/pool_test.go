@@ -163,7 +163,7 @@ func (f *fixture) commitBlock(capacity int) *subscription.Block {
 	for index := range block.Receipts {
 		f.ResolveReceipt(f.now, block, index)
 	}
-	f.FinishCommit(f.now, ids, 0)
+	f.FinishCommit(f.now, ids)
 	f.publisher.Publish()
 	return block
 }
@@ -257,10 +257,10 @@ func TestForwardingPoolMovesToTheNextUpstream(t *testing.T) {
 	require.Equal(t, []peer.ID{firstMember}, listRecipients(f.messages))
 	block, _ := f.executeBlock(1)
 	f.ResolveReceipt(f.now, block, 0)
-	f.FinishCommit(f.now, []protocol.Hash{{1}}, 0)
+	f.FinishCommit(f.now, []protocol.Hash{{1}})
 	f.publisher.Publish()
 	require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
-	require.Equal(t, Stats{Window: minWindow}, f.GetStats())
+	require.Equal(t, Stats{}, f.GetStats())
 }
 
 func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
@@ -280,7 +280,7 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 	const blockTransactions = 1000
 	f := newFixture(t)
 	refusals := f.submitVerified(0, 1, 100_000).TakeOutcomes()
-	require.Len(t, refusals, 100_000-minCapacity/2)
+	require.Len(t, refusals, 100_000-capacity/2)
 	require.ErrorIs(t, refusals[0].Err, ErrSenderLimit)
 	f.advanceTime(0)
 	wallet := f.submitVerified(1, 1, 1)
@@ -290,7 +290,7 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		f.advanceTime(100 * time.Millisecond)
 	}
 	require.Contains(t, f.executed, identity{sender: newContent(1, 1).Sender.KeyHash, nonce: 1})
-	require.LessOrEqual(t, executedCount, 2*minWindow, "the wallet waits for the window, not for the burst")
+	require.LessOrEqual(t, executedCount, windowTransactions+2*mempool.MaxBatchTransactions, "the wallet waits for the window, not for the burst")
 }
 
 func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
@@ -303,26 +303,25 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 		}
 		f.advanceTime(blockInterval)
 		require.GreaterOrEqual(t, len(f.commitBlock(blockTransactions).Receipts), blockTransactions)
-		require.LessOrEqual(t, len(f.entries), capacityWindows*maxWindow)
-		require.LessOrEqual(t, f.GetStats().Outstanding, blockTransactions*int(2*minHorizon/blockInterval),
-			"the backlog stays in the gateway")
+		require.LessOrEqual(t, len(f.entries), capacity)
+		require.LessOrEqual(t, f.GetStats().Outstanding, windowTransactions, "the backlog stays in the gateway")
 	}
 	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
 }
 
 func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	f := newFixture(t)
-	for sender := range minCapacity {
+	for sender := range capacity {
 		f.submitVerified(sender, 1, 1)
 		if sender < 2*mempool.MaxGatewayBatches {
 			f.now = f.now.Add(batchInterval)
-			f.FinishCommit(f.now, nil, 0)
+			f.FinishCommit(f.now, nil)
 			f.Tick(f.now)
 			f.mailbox.TakeAll()
 		}
 	}
-	require.Len(t, f.batches, maxWindowBatches)
-	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(minCapacity, 1, 1).TakeOutcomes())
+	require.Len(t, f.batches, windowBatches)
+	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(capacity, 1, 1).TakeOutcomes())
 }
 
 // Random expiry, conflicts, resubmission, lost batches and snapshots strand no transaction, and leak nothing.
@@ -375,25 +374,8 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}
 		}
-		require.Equal(t, Stats{Window: minWindow}, f.GetStats())
+		require.Equal(t, Stats{}, f.GetStats())
 		require.Empty(t, f.entries)
 		require.Empty(t, f.queue.senders)
 	})
-}
-
-func TestWindowFollowsASlowNetworkButNotABurstOfSlowBlocks(t *testing.T) {
-	const blockInterval, blockTransactions = 100 * time.Millisecond, 1000
-	now, sizer := time.Unix(1000, 0), newWindow()
-	runBlocks := func(count int, blockAge time.Duration) int {
-		for range count {
-			now = now.Add(blockInterval)
-			sizer.recordCommit(now, blockAge, blockTransactions)
-		}
-		return sizer.limit
-	}
-	require.Equal(t, 5*blockTransactions, runBlocks(10, 50*time.Millisecond))
-	require.Equal(t, 5*blockTransactions, runBlocks(30, 500*time.Millisecond))
-	now = now.Add(2 * time.Minute)
-	require.Equal(t, 5*blockTransactions, runBlocks(10, time.Second), "a stall does not widen the window")
-	require.Equal(t, 11*blockTransactions, runBlocks(300, 500*time.Millisecond))
 }

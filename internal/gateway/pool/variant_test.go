@@ -79,7 +79,7 @@ func TestKeyThatWasRevokedAfterAdmissionGetsNoOtherReceipt(t *testing.T) {
 
 // Anyone can name a sender and guess its nonce, and a forgery holds its reservation until its signature is checked.
 func TestForgeriesDoNotUseUpTheLimitsOfTheirSender(t *testing.T) {
-	for name, test := range map[string]struct{ forgeryCount, nonceStep int }{"variants": {maxVariants, 0}, "share": {minCapacity / 2, 1}} {
+	for name, test := range map[string]struct{ forgeryCount, nonceStep int }{"variants": {maxVariants, 0}, "share": {capacity / 2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			f, forgeries := newFixture(t), make([]*protocol.Transaction, test.forgeryCount)
 			for index := range forgeries {

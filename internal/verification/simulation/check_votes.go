@@ -94,7 +94,7 @@ func (p *process) observeMessage(payload []byte) {
 func (h *host) isRestartVote(vote *protocol.Vote) bool {
 	order := h.restartOrder
 	return order != nil && *vote == protocol.Vote{
-		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: uint64(order.IssuedAt),
+		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: consensus.GetRestartView(order.IssuedAt),
 		Kind: protocol.VoteNotarize, ParentView: order.BlockView, HeaderHash: order.BlockHash,
 	}
 }
@@ -112,6 +112,10 @@ func (p *process) observeVote(vote protocol.Vote) {
 	memberIndex := slices.Index(s.committees[vote.Epoch].Directory.NodeKeys, h.id)
 	if vote.Kind == protocol.VoteNullify && !h.mayEquivocate {
 		s.checkNullify(h, viewKey{vote.Epoch, vote.View}, memberIndex)
+		h.nullifiedViews[vote.Epoch] = max(h.nullifiedViews[vote.Epoch], vote.View)
+	}
+	if vote.Kind == protocol.VoteFinalize && !h.mayEquivocate {
+		s.checkLock(h, &vote, memberIndex)
 	}
 	s.votes.addSigner(vote, memberIndex)
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
@@ -127,18 +131,47 @@ func (p *process) observeVote(vote protocol.Vote) {
 		"%s signs nullify and finalize in view %d of epoch %d", h, vote.View, vote.Epoch)
 }
 
-// checkNullify checks that a validator contradicts its own finalize vote only in a view that others have
-// already kept from being finalized.
+// listTermVotes returns the votes from the view of key to the last one of its term that has any.
+func (v *voteHistory) listTermVotes(key viewKey) (votes []*signedVote) {
+	for term := consensus.GetTerm(key.view); consensus.GetTerm(key.view) == term && len(v.votes[key]) > 0; key.view++ {
+		votes = append(votes, v.votes[key]...)
+	}
+	return votes
+}
+
+// checkNullify checks that a nullify vote covers a finalize vote of its signer only once others have kept the rest of the term
+// from being finalized.
 func (s *shard) checkNullify(h *host, key viewKey, memberIndex int) {
-	var signerMasks [len(sentVotes{})]uint64
-	for _, signed := range s.votes.votes[key] {
-		signerMasks[signed.vote.Kind] |= signed.signerMask
+	hasFinalized, nullifierMask := false, s.getFaultyMask(key.epoch)
+	for _, signed := range s.votes.listTermVotes(key) {
+		hasFinalized = hasFinalized || (signed.vote.Kind == protocol.VoteFinalize && signed.signerMask>>memberIndex&1 == 1)
+		if signed.vote.Kind == protocol.VoteNullify && signed.vote.View == key.view {
+			nullifierMask |= signed.signerMask
+		}
 	}
-	if signerMasks[protocol.VoteFinalize]>>memberIndex&1 == 1 {
-		nullifierMask := signerMasks[protocol.VoteNullify] | s.getFaultyMask(key.epoch)
+	if hasFinalized {
 		s.checkFact(TagFinality, !hasQuorum(&s.committees[key.epoch].Document, func(index int) bool { return nullifierMask>>index&1 == 0 }),
-			"%s nullifies view %d of epoch %d, which it voted to finalize, before a third of the stake has", h, key.view, key.epoch)
+			"%s nullifies from view %d of epoch %d on, where it voted to finalize, before a third of the stake has", h, key.view, key.epoch)
 	}
+}
+
+// checkLock checks that a validator finalizes a view that its own nullify vote covers only after a finalization at or above that
+// vote's view, which needs no vote of its own.
+func (s *shard) checkLock(h *host, vote *protocol.Vote, memberIndex int) {
+	lockedView := h.nullifiedViews[vote.Epoch]
+	if lockedView == 0 || lockedView >= vote.View || consensus.GetTerm(lockedView) != consensus.GetTerm(vote.View) {
+		return
+	}
+	isUnlocked := slices.ContainsFunc(s.votes.listTermVotes(viewKey{vote.Epoch, lockedView}), func(signed *signedVote) bool {
+		return signed.vote.Kind == protocol.VoteFinalize && s.canFormCertificate(vote.Epoch, signed.signerMask&^(1<<memberIndex))
+	})
+	s.checkFact(TagFinality, isUnlocked, "%s finalizes view %d of epoch %d, but is locked since view %d", h, vote.View, vote.Epoch, lockedView)
+}
+
+// canFormCertificate reports whether the signers and the faulty members of epoch are a quorum.
+func (s *shard) canFormCertificate(epoch, signerMask uint64) bool {
+	signerMask |= s.getFaultyMask(epoch)
+	return hasQuorum(&s.committees[epoch].Document, func(index int) bool { return signerMask>>index&1 == 1 })
 }
 
 // getFaultyMask returns a bit for each faulty member of epoch.
@@ -153,7 +186,7 @@ func (s *shard) getFaultyMask(epoch uint64) (mask uint64) {
 
 // checkVoteHistory checks that no set of the votes could form conflicting certificates.
 func (s *shard) checkVoteHistory() {
-	var finalized viewKey
+	var finalized, nullified viewKey
 	for _, key := range slices.SortedFunc(maps.Keys(s.votes.votes), compareViews) {
 		if key.epoch >= uint64(len(s.committees)) {
 			continue // The threshold checker has reported this.
@@ -164,7 +197,13 @@ func (s *shard) checkVoteHistory() {
 				"shard %d can notarize view %d of epoch %d on view %d, and finalize view %d",
 				s.id, key.view, key.epoch, notarized.ParentView, finalized.view)
 		}
+		if certified[protocol.VoteNullify].View != 0 {
+			nullified = key
+		}
 		if certified[protocol.VoteFinalize].View != 0 {
+			isCovered := nullified.view != 0 && nullified.epoch == key.epoch && consensus.GetTerm(nullified.view) == consensus.GetTerm(key.view)
+			s.checkFact(TagFinality, !isCovered, "shard %d can finalize view %d of epoch %d, and nullify its term from view %d on",
+				s.id, key.view, key.epoch, nullified.view)
 			finalized = key
 		}
 	}
@@ -172,7 +211,7 @@ func (s *shard) checkVoteHistory() {
 
 // checkViewVotes returns the votes of a view that could be certified.
 func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
-	committee, faultyMask := s.committees[key.epoch], s.getFaultyMask(key.epoch)
+	faultyMask := s.getFaultyMask(key.epoch)
 	var notarizerMask uint64
 	for _, signed := range s.votes.votes[key] {
 		if signed.vote.Kind == protocol.VoteNotarize {
@@ -180,12 +219,10 @@ func (s *shard) checkViewVotes(key viewKey) (certified sentVotes) {
 				"an honest validator of shard %d notarizes two blocks in view %d of epoch %d", s.id, key.view, key.epoch)
 			notarizerMask |= signed.signerMask
 		}
-		if hasQuorum(&committee.Document, func(index int) bool { return (signed.signerMask|faultyMask)>>index&1 == 1 }) {
+		if s.canFormCertificate(key.epoch, signed.signerMask) {
 			certified[signed.vote.Kind] = signed.vote
 		}
 	}
-	s.checkFact(TagFinality, certified[protocol.VoteFinalize].View == 0 || certified[protocol.VoteNullify].View == 0,
-		"shard %d can both finalize and nullify view %d of epoch %d", s.id, key.view, key.epoch)
 	return certified
 }
 

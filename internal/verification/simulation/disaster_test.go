@@ -129,16 +129,30 @@ func TestEveryNodeThatLearnsOfAForkHalts(t *testing.T) {
 	}
 }
 
-func TestShardThatHasForkedStopsAtALaterCertificateOfTheOldBranch(t *testing.T) {
-	s := startQuietWorld(t, 4, 24*time.Hour)
-	s.rollBackAfter(10 * time.Second)
-	s.cutOffHost(s.gateways[0], disasterPeriod)
-	s.injectIsolation(5 * time.Second)
-	s.RunFor(10 * time.Second)
-	height := s.validators[0].getHeight()
-	s.RunFor(5 * time.Second)
-	assert.Equal(t, height, s.validators[0].getHeight())
-	s.requireMissingBlocks(t)
+// Each restart of all validators takes two terms, so restartCount decides which branch has the later views.
+func TestShardThatHasForkedStopsAtACertificateOfTheOldBranch(t *testing.T) {
+	for _, restartCount := range []int{0, 2} {
+		s := startQuietWorld(t, 4, 24*time.Hour)
+		for index := range restartCount {
+			s.RunAfter(time.Duration(1+3*index)*time.Second, func() {
+				for _, h := range s.validators {
+					h.restartProcess(time.Millisecond)
+				}
+			})
+		}
+		s.rollBackAfter(10 * time.Second)
+		s.cutOffHost(s.gateways[0], disasterPeriod)
+		s.injectIsolation(5 * time.Second)
+		s.RunFor(10 * time.Second)
+		height := s.validators[0].getHeight()
+		s.RunFor(5 * time.Second)
+		assert.Equal(t, height, s.validators[0].getHeight())
+		if restartCount > 0 {
+			s.requireMissingBlocks(t)
+		} else {
+			assert.Equal(t, []health.Code{health.CodeFork}, s.validators[0].listConditionCodes())
+		}
+	}
 }
 
 func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {

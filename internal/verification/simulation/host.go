@@ -55,20 +55,23 @@ type host struct {
 	newestVotes sentVotes // Those that its disk must still justify.
 	// signedViews holds, by epoch, the highest view in which any of its processes has signed or proposed.
 	signedViews map[uint64]uint64
+	// nullifiedViews holds, by epoch, the highest view that any of its processes has voted to nullify.
+	nullifiedViews map[uint64]uint64
 	// mayEquivocate is set once it has lost its vote log in a shard where that counts as a Byzantine fault.
 	mayEquivocate bool
 }
 
 func (s *shard) createHost(nodeKey, consensusKey *protocol.PrivateKey) *host {
 	h := &host{
-		shard:        s,
-		index:        len(s.hosts),
-		name:         fmt.Sprintf("s%dv%d", s.id, len(s.validators)),
-		id:           nodeKey.PublicKey(),
-		signedViews:  map[uint64]uint64{},
-		nodeKey:      nodeKey,
-		consensusKey: consensusKey,
-		clockOffset:  time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
+		shard:          s,
+		index:          len(s.hosts),
+		name:           fmt.Sprintf("s%dv%d", s.id, len(s.validators)),
+		id:             nodeKey.PublicKey(),
+		signedViews:    map[uint64]uint64{},
+		nullifiedViews: map[uint64]uint64{},
+		nodeKey:        nodeKey,
+		consensusKey:   consensusKey,
+		clockOffset:    time.Duration(s.random.Int64N(int64(s.plan.maxClockSkew) + 1)),
 	}
 	if consensusKey == nil {
 		h.name = fmt.Sprintf("s%dg%d", s.id, len(s.gateways))

@@ -32,8 +32,13 @@ var mutations = []mutation{
 		"certificate signatures unchecked", TagThreshold, "internal/core/consensus/certificates.go",
 		"len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0",
 	},
-	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "epoch.view-1+fenceDistance", "0"},
-	{"fence one view too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceDistance = 2", "const fenceDistance = 1"},
+	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "GetFirstView(GetTerm(probedView)+fenceTerms)-1", "0"},
+	{"fence one term too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceTerms = 2", "const fenceTerms = 1"},
+	{
+		"fence ends one view too early", TagFinality, "internal/core/consensus/recovery.go",
+		"e.epoch.finalizedView > recovery.probedView", "e.epoch.finalizedView >= recovery.probedView",
+	},
+	{"no lock", TagFinality, "internal/core/consensus/terms.go", "return s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "return false"},
 	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog.go", "return log.Sync()", "return nil"},
 	{
 		"forgotten signature ignored", TagFinality, "internal/core/consensus/witnesses.go",
@@ -46,16 +51,12 @@ var mutations = []mutation{
 	{"vote without its block", TagFinality, "internal/core/consensus/proposal.go", "e.log.addBlock(hash, block)", "_ = block"},
 	{"no fsync of a fetched parent", TagFinality, "internal/core/consensus/voted_blocks.go", "l.needsBlockSync = true", ""},
 	{
-		"finalize after nullify", TagFinality, "internal/core/consensus/votelog.go",
-		"kind == protocol.VoteFinalize && signer.hasSigned(view, protocol.VoteNullify)", "false",
-	},
-	{
 		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",
 		"return e.recovery.isCold && e.log.signer.IsComplete", "return true",
 	},
 	{
 		"parent without nullifications", TagFinality, "internal/core/consensus/proposal.go",
-		"view > proposal.ParentView && s.getCertificate(view, protocol.VoteNullify) != nil", "view > proposal.ParentView",
+		"s.listNullifications(proposal.ParentView, proposal.view)", "s.listNullifications(0, 1)",
 	},
 	{
 		"closing block is not proposed again", TagLiveness, "internal/core/consensus/proposal.go",

@@ -1,0 +1,182 @@
+package mempool
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// A gateway can send a batch to the members and withhold it from the leader, so no member may time out a leader for a batch
+// that only it has seen. Members therefore tell each other which batches are waiting. A batch that a third of the stake lists
+// is endorsed: an honest member has it from that gateway, and every member fetches it. A batch that a quorum lists is confirmed:
+// the honest members among those are a third, so the leader is fetching it too.
+
+const (
+	// ListingDelay is how long a gateway waits before a member lists its batches, and the time between two lists.
+	ListingDelay = 190 * time.Millisecond
+	// listLifetime ends the effect of a list that its sender has not repeated.
+	listLifetime = time.Second
+	// listedBatchesPerGateway holds more than a second of small batches, so that a leader cannot fall behind by taking only those.
+	listedBatchesPerGateway = 64
+)
+
+var tagWaitingList = codec.Tag{Domain: "BW", Version: 1}
+
+// BatchReference names a batch and the gateway that sent it.
+type BatchReference struct {
+	Gateway peer.ID
+	ID      protocol.Hash
+}
+
+// WaitingList is a payload of peer.TopicNotice. It replaces the previous list of its sender.
+type WaitingList struct {
+	Batches []BatchReference
+}
+
+// Code implements codec.Value.
+func (l *WaitingList) Code(c *codec.Codec) {
+	c.Tag(tagWaitingList)
+	codec.List(c, &l.Batches, MaxGatewayBatches, func(batch *BatchReference, c *codec.Codec) {
+		batch.Gateway.Code(c)
+		batch.ID.Code(c)
+	})
+}
+
+// IsWaitingList reports whether payload has the tag of a WaitingList.
+func IsWaitingList(payload []byte) bool { return hasTag(payload, tagWaitingList) }
+
+// Listing is a batch that at least one member lists.
+type Listing struct {
+	BatchReference
+	Members     []peer.ID
+	stake       uint64 // Of Members.
+	isEndorsed  bool
+	confirmedAt time.Time // Zero unless Members are a quorum.
+}
+
+type memberList struct {
+	WaitingList
+	stake      uint64
+	receivedAt time.Time
+}
+
+type listingState struct {
+	lists      map[peer.ID]memberList
+	listings   map[BatchReference]*Listing
+	totalStake uint64
+	// unqueued holds the endorsed batches that are not yet at the front of their gateway's queue.
+	unqueued []*Listing
+}
+
+// BuildWaitingList returns the oldest verified batches of each gateway that has been waiting since before waitingSince.
+func (p *Pool) BuildWaitingList(now, waitingSince time.Time) (list WaitingList) {
+	gateways := p.listGateways()
+	for _, queue := range gateways {
+		if since := queue.getWaitingSince(); since.IsZero() || since.After(waitingSince) {
+			continue
+		}
+		entries := p.listProposable(now, queue)
+		for _, queued := range entries[:min(len(entries), listedBatchesPerGateway, MaxGatewayBatches/len(gateways))] {
+			if queued.state == stateValid {
+				list.Batches = append(list.Batches, BatchReference{Gateway: queue.id, ID: queued.id})
+			}
+		}
+	}
+	return list
+}
+
+// ApplyWaitingList replaces the list of member, which may be this validator and holds stake of totalStake.
+func (p *Pool) ApplyWaitingList(now time.Time, member peer.ID, list WaitingList, stake, totalStake uint64) {
+	isListed := make(map[BatchReference]bool, len(list.Batches))
+	for _, batch := range list.Batches {
+		isListed[batch] = true
+	}
+	p.withdrawList(member, func(batch BatchReference) bool { return !isListed[batch] })
+	p.listing.lists[member], p.listing.totalStake = memberList{list, stake, now}, totalStake
+	for _, batch := range list.Batches {
+		listed := p.listing.listings[batch]
+		if listed == nil {
+			listed = &Listing{BatchReference: batch}
+			p.listing.listings[batch] = listed
+		}
+		if !slices.Contains(listed.Members, member) {
+			listed.Members, listed.stake = append(listed.Members, member), listed.stake+stake
+		}
+		if listed.confirmedAt.IsZero() && protocol.IsQuorum(listed.stake, totalStake) {
+			listed.confirmedAt = now
+		}
+		if !listed.isEndorsed && protocol.IntersectsQuorums(listed.stake, totalStake) {
+			listed.isEndorsed, p.listing.unqueued = true, append(p.listing.unqueued, listed)
+		}
+	}
+}
+
+// withdrawList removes member from the listings of the selected batches of its list.
+func (p *Pool) withdrawList(member peer.ID, isSelected func(BatchReference) bool) {
+	list := p.listing.lists[member]
+	for _, batch := range list.Batches {
+		listed := p.listing.listings[batch]
+		if listed == nil || !isSelected(batch) || !slices.Contains(listed.Members, member) {
+			continue
+		}
+		listed.Members = slices.DeleteFunc(listed.Members, func(id peer.ID) bool { return id == member })
+		if listed.stake -= list.stake; !protocol.IsQuorum(listed.stake, p.listing.totalStake) {
+			listed.confirmedAt = time.Time{}
+		}
+		if len(listed.Members) == 0 {
+			delete(p.listing.listings, batch)
+		}
+	}
+}
+
+// ClearWaitingLists forgets all lists. A new epoch has other stakes.
+func (p *Pool) ClearWaitingLists() {
+	p.listing = listingState{lists: map[peer.ID]memberList{}, listings: map[BatchReference]*Listing{}}
+}
+
+// updateListings expires old lists, and queues the endorsed batches that this pool holds.
+func (p *Pool) updateListings(now time.Time) {
+	maps.DeleteFunc(p.listing.lists, func(member peer.ID, list memberList) bool {
+		if now.Sub(list.receivedAt) < listLifetime {
+			return false
+		}
+		p.withdrawList(member, func(BatchReference) bool { return true })
+		return true
+	})
+	p.listing.unqueued = slices.DeleteFunc(p.listing.unqueued, func(listed *Listing) bool {
+		if !protocol.IntersectsQuorums(listed.stake, p.listing.totalStake) || p.isConsumed(listed.ID) {
+			listed.isEndorsed = false
+			return true
+		}
+		held := p.entries[listed.ID]
+		if held != nil {
+			p.queueEndorsed(now, p.ensureSource(listed.Gateway, true), held)
+		}
+		return held != nil
+	})
+}
+
+// queueEndorsed puts endorsed before the batches of queue that are not, which it displaces if the queue is full. The batch then
+// counts as waiting for as long as it has at the members that list it.
+func (p *Pool) queueEndorsed(now time.Time, queue *source, endorsed *entry) {
+	if slices.Contains(endorsed.sources, queue) {
+		queue.deleteEntry(endorsed)
+	}
+	for !queue.canAdmit(endorsed) && len(queue.entries) > 0 {
+		p.releaseEntry(queue, queue.entries[len(queue.entries)-1])
+	}
+	endorsed.isEndorsed, endorsed.renewedAt, queue.activeAt = true, now, now
+	endorsed.receivedAt = peer.PickEarliest(endorsed.receivedAt, now.Add(-ListingDelay))
+	queue.insertEntry(queue.countEndorsed(), endorsed)
+}
+
+// ListMissingEndorsed returns the endorsed batches that the pool lacks. Their Members should be asked for them.
+func (p *Pool) ListMissingEndorsed() []*Listing {
+	return slices.DeleteFunc(slices.Clone(p.listing.unqueued), func(listed *Listing) bool {
+		return p.entries[listed.ID] != nil || p.isConsumed(listed.ID)
+	})
+}
