@@ -84,7 +84,7 @@ func (m *importer) updateStandby(now time.Time, head *ledger.Version) {
 		m.lastEnd, m.advancedAt = end, now
 	}
 	wasQuiet := m.isQuiet
-	m.isQuiet = now.Sub(m.advancedAt) >= renewalInterval && !m.probe.IsStarted() && m.lastEnd == getCursor(head, m.source)
+	m.isQuiet = now.Sub(m.advancedAt) >= renewalInterval && !m.probe.IsStarted() && m.lastEnd.Index == getCursor(head, m.source).Index
 	switch {
 	case wasQuiet && !m.isQuiet && !m.probe.IsStarted(): // A probe replaces the stream by itself.
 		m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, IsQuiet: true}) // Its IndexLimit admits no entry.
@@ -126,11 +126,11 @@ func (m *importer) renewSubscription(now time.Time, committed, head *ledger.Vers
 func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
 	previous, cursor := m.standbyHead, getCursor(head, m.source)
 	m.standbyAt, m.standbyHead = now, head
-	if previous == nil || m.probe.IsStarted() || cursor.isBefore(m.getEnd()) ||
+	if previous == nil || m.probe.IsStarted() || cursor.Index < m.getEnd().Index ||
 		cursor.Index >= getCursor(previous, m.source).Index+largeSliceEntries {
 		return
 	}
-	request := Subscription{IsStandby: true, IsQuiet: m.isQuiet, Position: cursor, IndexLimit: cursor.Index + segmentEntries}
+	request := Subscription{IsStandby: true, IsQuiet: m.isQuiet, Position: m.getEnd(), IndexLimit: cursor.Index + segmentEntries}
 	m.sendSubscription(m.getMember(1, head), request)
 }
 

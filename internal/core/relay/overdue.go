@@ -14,15 +14,15 @@ const fullBlockCredits = 768
 
 // channelWait is the wait of one channel's buffered entries for a finalized block.
 type channelWait struct {
-	arrivals      []arrival // Of the uncredited entries, oldest first.
+	arrivals      []arrival // Of the uncommitted entries and epoch changes, oldest first.
 	creditedIndex uint64    // The committed cursor at the last update.
 	servedAt      time.Time // When a full block last left a backlog in this channel.
 }
 
-// arrival is the time at which the buffer first reached endIndex.
+// arrival is the time at which the buffer first reached end.
 type arrival struct {
-	endIndex uint64
-	at       time.Time
+	end Position
+	at  time.Time
 }
 
 func (w *channelWait) getWaitingSince() time.Time {
@@ -34,8 +34,9 @@ func (w *channelWait) getWaitingSince() time.Time {
 
 func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 
-// UpdateCreditWaits returns since when a verified credit has been waiting for a finalized block, or zero. Only a full block
-// restarts the wait, and only that of a channel with more than its share. So neither a trickle nor another channel hides censorship.
+// UpdateCreditWaits returns since when a verified credit, or an epoch change that later credits need, has been waiting for a
+// finalized block, or zero. Only a full block restarts the wait, and only that of a channel with more than its share. So neither
+// a trickle nor another channel hides censorship.
 func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 	committed, head := r.alignInboxes()
 	var creditCount uint64
@@ -49,17 +50,18 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 		if channel == nil {
 			continue
 		}
-		wait, endIndex := &channel.wait, channel.wait.creditedIndex
-		if slices.ContainsFunc(channel.segments, hasEntries) {
-			endIndex = channel.getEnd().Index
+		wait, cursor := &channel.wait, getCursor(committed, channel.source)
+		end := cursor
+		if len(channel.segments) > 0 {
+			end = channel.getEnd()
 		}
 		wait.arrivals = slices.DeleteFunc(wait.arrivals, func(old arrival) bool {
-			return old.endIndex <= wait.creditedIndex || old.endIndex > max(endIndex, getCursor(head, channel.source).Index)
+			return !cursor.isBefore(old.end) || (end.isBefore(old.end) && getCursor(head, channel.source).isBefore(old.end))
 		})
-		if last := len(wait.arrivals) - 1; endIndex > wait.creditedIndex && (last < 0 || wait.arrivals[last].endIndex < endIndex) {
-			wait.arrivals = append(wait.arrivals, arrival{endIndex, now})
+		if last := len(wait.arrivals) - 1; cursor.isBefore(end) && (last < 0 || wait.arrivals[last].end.isBefore(end)) {
+			wait.arrivals = append(wait.arrivals, arrival{end, now})
 		}
-		if creditCount >= fullBlockCredits && endIndex > wait.creditedIndex+uint64(fullBlockCredits/len(r.importers)) {
+		if creditCount >= fullBlockCredits && end.Index > cursor.Index+uint64(fullBlockCredits/len(r.importers)) {
 			wait.servedAt = now
 		}
 		earliest = peer.PickEarliest(earliest, wait.getWaitingSince())
@@ -67,8 +69,8 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 	return earliest
 }
 
-// listWaitingSegments returns each channel's segments up to its first uncommitted credit, from the channel that has waited
-// longest until they hold segmentEntries.
+// listWaitingSegments returns each channel's segments up to its first uncommitted credit, or all without one, from the channel that
+// has waited longest until they hold segmentEntries.
 func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 	channels := slices.DeleteFunc(slices.Clone(r.importers), func(channel *importer) bool { return channel == nil })
 	slices.SortStableFunc(channels, func(first, second *importer) int {
@@ -77,6 +79,9 @@ func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 	entryCount := 0
 	for _, channel := range channels {
 		index := slices.IndexFunc(channel.segments, hasEntries)
+		if index < 0 && len(channel.wait.arrivals) > 0 {
+			index = len(channel.segments) - 1
+		}
 		if index >= 0 && entryCount < segmentEntries && len(segments)+index < protocol.MaxBlockSlices {
 			segments, entryCount = append(segments, channel.segments[:index+1]...), entryCount+len(channel.segments[index].Entries)
 		}

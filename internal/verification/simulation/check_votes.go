@@ -32,7 +32,8 @@ type signedVote struct {
 type voteHistory struct {
 	votes           map[viewKey][]*signedVote
 	newestNotarized viewKey
-	lastObserved    *byte // Identifies a payload that goes to several peers.
+	lastPayload     *byte // Identifies a payload that goes to several peers.
+	lastMessage     *consensus.Message
 }
 
 func newVoteHistory() voteHistory {
@@ -53,15 +54,19 @@ func (v *voteHistory) hasBlockVote(key viewKey, hash protocol.Hash) bool {
 	return slices.ContainsFunc(v.votes[key], func(known *signedVote) bool { return known.vote.HeaderHash == hash })
 }
 
-// observeMessage sees each consensus message as the replica built it, before any Byzantine behavior.
-func (p *process) observeMessage(payload []byte) {
-	h, s := p.host, p.host.shard
-	if s.votes.lastObserved == &payload[0] {
-		return
+// observeMessage decodes and checks each consensus message as the replica built it, before any Byzantine behavior.
+func (p *process) observeMessage(payload []byte) *consensus.Message {
+	votes := &p.host.shard.votes
+	if votes.lastPayload != &payload[0] {
+		votes.lastPayload, votes.lastMessage = &payload[0], new(consensus.Message)
+		requireSuccess(codec.Decode(payload, votes.lastMessage))
+		p.checkMessage(votes.lastMessage)
 	}
-	s.votes.lastObserved = &payload[0]
-	var message consensus.Message
-	requireSuccess(codec.Decode(payload, &message))
+	return votes.lastMessage
+}
+
+func (p *process) checkMessage(message *consensus.Message) {
+	h, s := p.host, p.host.shard
 	for _, certificate := range message.Certificates {
 		s.checkThreshold(h, certificate)
 		if key := (viewKey{certificate.Vote.Epoch, certificate.Vote.View}); certificate.Vote.Kind == protocol.VoteNotarize &&
@@ -77,7 +82,7 @@ func (p *process) observeMessage(payload []byte) {
 		p.injectPublicationFault(&message.Certificates[0].Vote)
 	}
 	if len(message.Votes) > 0 || message.Proposal != nil {
-		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{&message})
+		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{message})
 	}
 	if h.isByzantine() {
 		return

@@ -37,6 +37,7 @@ var faults = []fault{
 	{"full_disk", false, (*shard).injectFullDisk},
 	{"slow_disk", false, (*shard).injectSlowDisk},
 	{"pause", false, (*shard).injectPause},
+	{"leader_removal", false, func(s *shard, _ time.Duration) { s.removeLeader() }},
 	{"partition", false, func(s *shard, duration time.Duration) { s.injectPartition(duration, true) }},
 	{"drop_inbound", false, func(s *shard, duration time.Duration) { s.injectPartition(duration, false) }},
 	{"broken_links", false, (*shard).injectBrokenLinks},
@@ -52,6 +53,9 @@ func (s *shard) startFaults() {
 	if s.profile == profileRollback {
 		s.startRollback()
 		return
+	}
+	if slices.ContainsFunc(s.validators, (*host).isByzantine) {
+		s.RunAfter(drawDuration(s.random, time.Second, 2*time.Second), s.removeHonestLeaders)
 	}
 	if s.profile == profileByzantine {
 		if s.random.IntN(2) == 0 {

@@ -45,6 +45,8 @@ type host struct {
 	restartAt time.Duration
 	isRetired bool // Stopped for good.
 	isPaused  bool
+	// dropsProposals loses every message of this host that carries a proposal.
+	dropsProposals bool
 	// impairmentCount counts the active faults under which no promise counts on this host.
 	impairmentCount int
 	healthySince    time.Duration

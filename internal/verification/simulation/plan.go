@@ -15,7 +15,7 @@ const (
 	longRunInterval = 50
 	longFaultPeriod = 80 * time.Second
 	maxKeySteps     = 4
-	// byzantineFaultPeriod leaves time to build up a state such as a demotion, and then to exceed the bound.
+	// byzantineFaultPeriod leaves time for two rotations of the leaders, and for each to exceed the bound.
 	byzantineFaultPeriod = 12 * time.Second
 )
 

@@ -115,8 +115,8 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	if p.isDead {
 		return
 	}
-	if topic == peer.TopicConsensus {
-		p.observeMessage(payload)
+	if topic == peer.TopicConsensus && p.observeMessage(payload).Proposal != nil && p.host.dropsProposals {
+		return
 	}
 	p.network.Send(to, topic, payload)
 	if p.sendsUntilCrash > 0 {

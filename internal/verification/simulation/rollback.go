@@ -27,13 +27,13 @@ func (p *plan) selectRollback() {
 	clear(first.mayLoseDisk)
 }
 
-// runWhen polls isReady, and then runs action.
-func (s *shard) runWhen(isReady func() bool, action func()) {
+// runWhen polls isReady at interval, and then runs action.
+func (s *shard) runWhen(interval time.Duration, isReady func() bool, action func()) {
 	if isReady() {
 		action()
 		return
 	}
-	s.RunAfter(checkInterval, func() { s.runWhen(isReady, action) })
+	s.RunAfter(interval, func() { s.runWhen(interval, isReady, action) })
 }
 
 func (s *shard) backUpDisks() {
@@ -46,7 +46,7 @@ func (s *shard) startRollback() {
 	s.RunAfter(drawDuration(s.random, time.Second, 3*time.Second), func() {
 		s.backUpDisks()
 		height := len(s.history) + minRolledBackBlocks + s.random.IntN(4*minRolledBackBlocks)
-		s.runWhen(func() bool { return len(s.history) >= height }, s.drainBlocks)
+		s.runWhen(checkInterval, func() bool { return len(s.history) >= height }, s.drainBlocks)
 	})
 }
 
@@ -85,7 +85,7 @@ func (s *shard) injectRollback() {
 		return h.process == nil || h.getHeight() < uint64(len(s.history)) ||
 			!slices.Contains(h.listConditionCodes(), health.CodeVoteLogsLost)
 	}
-	s.runWhen(func() bool {
+	s.runWhen(checkInterval, func() bool {
 		s.checkNothingIsSigned("before the restart ceremony")
 		return !slices.ContainsFunc(s.validators, isWaiting)
 	}, func() { s.RunAfter(time.Second, s.holdCeremony) })

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+)
+
+const (
+	// honestTermDuration lets a wait that began under the Byzantine leaders exceed the bound before the next removal excuses it.
+	honestTermDuration = certificationLimit + 500*time.Millisecond
+	leaderPollInterval = 5 * time.Millisecond
+)
+
+// removeHonestLeaders gives the Byzantine leaders their terms again and again. An honest leader would otherwise stay for the whole run.
+func (s *shard) removeHonestLeaders() {
+	if !s.isFaultPeriod() {
+		return
+	}
+	if leader, _ := s.findLeader(); leader != nil && !leader.isByzantine() {
+		s.removeLeader()
+	}
+	s.RunAfter(honestTermDuration+drawDuration(s.random, 500*time.Millisecond, 2*time.Second), s.removeHonestLeaders)
+}
+
+// findLeader returns the leader of the latest term that a running honest member is in, and that term's first view.
+func (s *shard) findLeader() (leader *host, term viewKey) {
+	for _, h := range s.validators {
+		if h.process == nil || h.process.replica == nil || h.isByzantine() || !s.isMember(h) {
+			continue
+		}
+		status := h.process.replica.GetStatus(h.getTime())
+		if key := (viewKey{status.Epoch, consensus.GetFirstView(status.Term)}); compareViews(key, term) > 0 {
+			leader, term = s.hostsByID[status.Leader][0], key
+		}
+	}
+	return leader, term
+}
+
+// removeLeader drops the leader's proposals until its term ends, for at most two seconds.
+func (s *shard) removeLeader() {
+	leader, term := s.findLeader()
+	if leader == nil || leader.dropsProposals {
+		return
+	}
+	s.logEvent("fault on shard %d: the proposals of %s are lost", s.id, leader)
+	s.countEvent("leader removed")
+	leader.dropsProposals = true
+	leader.impairmentCount++
+	deadline := s.Now() + s.limitDuration(2*time.Second)
+	s.runWhen(leaderPollInterval, func() bool {
+		_, current := s.findLeader()
+		return current != term || s.Now() >= deadline
+	}, func() {
+		leader.dropsProposals, leader.impairmentCount, leader.healthySince = false, leader.impairmentCount-1, s.Now()
+	})
+}
