@@ -14,14 +14,14 @@ import (
 
 func isAnyBatch(protocol.Hash) bool { return true }
 
-func encodeBatch(salt uint64, transactions ...*protocol.Transaction) (payload []byte, id protocol.Hash) {
-	batch := &Batch{Salt: salt, Transactions: transactions}
+func encodeBatch(transactions ...*protocol.Transaction) (payload []byte, id protocol.Hash) {
+	batch := &Batch{Transactions: transactions}
 	return codec.Encode(batch), batch.ComputeID()
 }
 
 func TestEmptyBatchIsRefusedAndItsGatewayIgnored(t *testing.T) {
 	f := newFixture()
-	empty, _ := encodeBatch(0)
+	empty, _ := encodeBatch()
 	require.ErrorIs(t, f.Add(startTime, peer.ID{1}, empty), ErrInvalidBatch)
 	require.Nil(t, f.getPayload(f.addBatch(t, 1, 1, validTransfer)))
 	require.NotNil(t, f.getPayload(f.addBatch(t, 2, 1, validTransfer)))
@@ -40,14 +40,14 @@ func TestInvalidSignatureCostsItsGatewayOneCheckAndNoProposal(t *testing.T) {
 	require.Nil(t, f.getPayload(f.addBatches(t, 1, 1, 1)[0]), "the gateway is ignored")
 	require.Equal(t, 1, f.CountTransactions())
 
-	payload, id := encodeBatch(0, validTransfer)
+	payload, id := encodeBatch(validTransfer)
 	require.NoError(t, f.Add(startTime.Add(time.Second), peer.ID{1}, payload))
 	require.NotNil(t, f.getPayload(id), "the penalty has ended")
 }
 
 func TestProposalWithAnInvalidSignatureIsRejected(t *testing.T) {
 	f := newFixture()
-	payload, id := encodeBatch(0, validTransfer, corruptSignature(validTransfer))
+	payload, id := encodeBatch(validTransfer, corruptSignature(validTransfer))
 	require.NoError(t, f.AddFetched(startTime, peer.ID{9}, payload, isAnyBatch))
 	f.verifyAll()
 	_, err := f.Resolve(startTime, []protocol.Hash{id})
@@ -148,7 +148,7 @@ func TestVoterCanFetchEveryProposalOfALeader(t *testing.T) {
 
 func TestFetchedBatchIsProposedOnlyOnceAGatewayHasSentIt(t *testing.T) {
 	f := newFixture()
-	payload, id := encodeBatch(0, validTransfer)
+	payload, id := encodeBatch(validTransfer)
 	require.NoError(t, f.AddFetched(startTime, peer.ID{9}, payload, isAnyBatch))
 	f.verifyAll()
 	require.Empty(t, f.selectBatches(MaxBatchCost))
@@ -175,7 +175,7 @@ func TestPoolHasABacklogOnceMostGatewaysWait(t *testing.T) {
 	f.Consume(startTime, slices.Concat(f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1)))
 	f.addBatches(t, 1, 1, 1)
 	require.Zero(t, f.GetBacklogTime(later))
-	payload, _ := encodeBatch(0, validTransfer)
+	payload, _ := encodeBatch(validTransfer)
 	require.NoError(t, f.Add(later, peer.ID{2}, payload))
 	require.Equal(t, later, f.GetBacklogTime(later))
 }

@@ -88,8 +88,9 @@ func (p *Pool) StartVerifiers(startedAt time.Time) {
 		var invalidIndexes []int
 		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(now time.Time) {
 			p.verifier.activeJobCount--
+			timePerTransaction := now.Sub(startedAt) / time.Duration(len(transactions))
 			for _, verified := range job {
-				verified.verificationTime = now.Sub(startedAt) * time.Duration(len(verified.transactions)) / time.Duration(len(transactions))
+				verified.verificationTime = timePerTransaction * time.Duration(len(verified.transactions))
 			}
 			p.finishVerification(now, job, invalidIndexes)
 		})

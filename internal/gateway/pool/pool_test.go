@@ -290,7 +290,8 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		f.advanceTime(100 * time.Millisecond)
 	}
 	require.Contains(t, f.executed, identity{sender: newContent(1, 1).Sender.KeyHash, nonce: 1})
-	require.LessOrEqual(t, executedCount, windowTransactions+2*mempool.MaxBatchTransactions, "the wallet waits for the window, not for the burst")
+	require.LessOrEqual(t, executedCount, windowTransactions+2*mempool.MaxBatchTransactions,
+		"the wallet waits for the window, not for the burst")
 }
 
 func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {

@@ -170,7 +170,8 @@ func (s *shard) checkLock(h *host, vote *protocol.Vote, memberIndex int) {
 	isUnlocked := slices.ContainsFunc(s.votes.listTermVotes(viewKey{vote.Epoch, lockedView}), func(signed *signedVote) bool {
 		return signed.vote.Kind == protocol.VoteFinalize && s.canFormCertificate(vote.Epoch, signed.signerMask&^(1<<memberIndex))
 	})
-	s.checkFact(TagFinality, isUnlocked, "%s finalizes view %d of epoch %d, but is locked since view %d", h, vote.View, vote.Epoch, lockedView)
+	s.checkFact(TagFinality, isUnlocked,
+		"%s finalizes view %d of epoch %d, but is locked since view %d", h, vote.View, vote.Epoch, lockedView)
 }
 
 // canFormCertificate reports whether the signers and the faulty members of epoch are a quorum.
@@ -206,7 +207,8 @@ func (s *shard) checkVoteHistory() {
 			nullified = key
 		}
 		if certified[protocol.VoteFinalize].View != 0 {
-			isCovered := nullified.view != 0 && nullified.epoch == key.epoch && consensus.GetTerm(nullified.view) == consensus.GetTerm(key.view)
+			isCovered := nullified.view != 0 && nullified.epoch == key.epoch &&
+				consensus.GetTerm(nullified.view) == consensus.GetTerm(key.view)
 			s.checkFact(TagFinality, !isCovered, "shard %d can finalize view %d of epoch %d, and nullify its term from view %d on",
 				s.id, key.view, key.epoch, nullified.view)
 			finalized = key

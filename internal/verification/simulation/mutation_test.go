@@ -38,7 +38,7 @@ var mutations = []mutation{
 		"fence ends one view too early", TagFinality, "internal/core/consensus/recovery.go",
 		"e.epoch.finalizedView > recovery.probedView", "e.epoch.finalizedView >= recovery.probedView",
 	},
-	{"no lock", TagFinality, "internal/core/consensus/terms.go", "return s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "return false"},
+	{"no lock", TagFinality, "internal/core/consensus/terms.go", "s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "false"},
 	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog.go", "return log.Sync()", "return nil"},
 	{
 		"forgotten signature ignored", TagFinality, "internal/core/consensus/witnesses.go",
@@ -110,7 +110,7 @@ var clientMutations = []mutation{
 	},
 	{
 		name: "key derived from the content", path: "internal/cli/wallet/proxy/payments.go",
-		original: "payment.Key = keys[0]", replacement: "payment.Key = string(payment.Reference)",
+		original: "payment.Key = key.Name", replacement: "payment.Key = string(payment.Reference)",
 	},
 	{
 		name: "other amount taken for the same payment", path: "lightclient/result.go",
