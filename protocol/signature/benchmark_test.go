@@ -3,6 +3,7 @@ package signature
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -50,11 +51,16 @@ var workloads = []struct {
 	{"one_invalid", prepareItems((*rand.Rand).Uint64), []int{17, 256, 2048}, true},
 }
 
-func BenchmarkFindInvalid(b *testing.B) {
+func BenchmarkFindInvalid(b *testing.B) { benchmarkWorkloads(b, func([]Item) {}) }
+
+func BenchmarkFindInvalidWithHints(b *testing.B) { benchmarkWorkloads(b, attachHints) }
+
+func benchmarkWorkloads(b *testing.B, prepare func([]Item)) {
 	for _, workload := range workloads {
 		for _, size := range workload.sizes {
 			b.Run(fmt.Sprintf("%s/%d", workload.name, size), func(b *testing.B) {
-				items, batch, offset := workload.listItems(), make([]Item, size), 0
+				items, batch, offset := slices.Clone(workload.listItems()), make([]Item, size), 0
+				prepare(items)
 				var expected []int
 				for b.Loop() {
 					offset = (offset + size) % (len(items) - size)

@@ -66,7 +66,40 @@ func verifyByDefinition(item Item) bool {
 // runWithEachInstructionSet calls check once for each set of kernels that the processor can run.
 var runWithEachInstructionSet = func(check func()) { check() }
 
-// requireAgreement checks all implementations against the definition, and returns the invalid indexes.
+func attachHints(items []Item) {
+	hints := make([]Hint, len(items))
+	for index := range items {
+		items[index].Hint = &hints[index]
+	}
+	FillHints(items)
+}
+
+// corruptHints replaces some coordinates by other roots of the same point, and some by wrong ones.
+func corruptHints(items []Item) {
+	random := rand.New(rand.NewPCG(uint64(len(items)), 0))
+	var firstRoot Hint
+	if len(items) > 0 {
+		firstRoot = *items[0].Hint
+	}
+	for _, item := range items {
+		root := item.Hint[32*random.IntN(2):][:32]
+		switch random.IntN(12) {
+		case 0:
+			copy(root, encodeInteger(new(big.Int).Sub(fieldPrime, parseInteger(root))))
+		case 1:
+			copy(root, encodeInteger(new(big.Int).Add(fieldPrime, parseInteger(root))))
+		case 2:
+			root[random.IntN(32)] ^= 1 << random.IntN(8)
+		case 3:
+			copy(root, drawLimbEncoding(random))
+		case 4:
+			copy(root, firstRoot[:32])
+		}
+	}
+}
+
+// requireAgreement checks all implementations against the definition, with no, correct and corrupted hints,
+// and returns the invalid indexes.
 func requireAgreement(t testing.TB, items []Item) (invalidIndexes []int) {
 	t.Helper()
 	for index, item := range items {
@@ -74,7 +107,14 @@ func requireAgreement(t testing.TB, items []Item) (invalidIndexes []int) {
 			invalidIndexes = append(invalidIndexes, index)
 		}
 	}
-	runWithEachInstructionSet(func() { require.Equal(t, invalidIndexes, FindInvalid(items)) })
+	runWithEachInstructionSet(func() {
+		require.Equal(t, invalidIndexes, FindInvalid(items))
+		hinted := slices.Clone(items)
+		attachHints(hinted)
+		require.Equal(t, invalidIndexes, FindInvalid(hinted))
+		corruptHints(hinted)
+		require.Equal(t, invalidIndexes, FindInvalid(hinted))
+	})
 	require.Equal(t, invalidIndexes, findInvalidPortably(items))
 	return invalidIndexes
 }

@@ -2,41 +2,119 @@
 
 package simd
 
-// decodingPairs is the number of pairs of vectors that are decoded together, so that consecutive kernel calls
+import "slices"
+
+// decodingPairs is the number of pairs of vectors whose roots are computed together, so that consecutive kernel calls
 // are independent.
 const decodingPairs = 4
 
-// Encodings of the identity, which fills unused lanes, and of the negated base point.
+// Encodings of the identity, which fills unused lanes, and of the negated base point, and the x of the base point.
 var (
 	encodedIdentity    = scalar{w0: 1}
 	encodedNegatedBase = scalar{w0: 0x6666666666666658, w1: 0x6666666666666666, w2: 0x6666666666666666, w3: 0xe666666666666666}
+	baseRoot           = scalar{w0: 0xc9562d608f25d51a, w1: 0x692cc7609525a7b2, w2: 0xc0a4e231fdd6dc5c, w3: 0x216936d3cd6e53fe}
 )
 
 type elementPairs [decodingPairs][2]element
 
-func (w *workspace) setEncoding(index int, encoded scalar) {
-	w.encodings[index/laneCount].setLane(index%laneCount, encoded)
+var zeroHint [64]byte
+
+func getHint(item *Item) *[64]byte {
+	if item.Hint == nil {
+		return &zeroHint
+	}
+	return item.Hint
+}
+
+// setEncoding sets the inputs of decodePoints. root need not be correct.
+func (w *workspace) setEncoding(index int, encoded, root scalar) {
+	vectorIndex, lane := uint(index)/laneCount, int(uint(index)%laneCount)
+	w.encodings[vectorIndex].setLane(lane, encoded)
+	w.roots[vectorIndex].setLane(lane, root)
+}
+
+func (w *workspace) setNonce(index int, item *Item) {
+	w.setEncoding(index, parseScalar(item.Signature[:32]), parseScalar(getHint(item)[:32]))
+}
+
+func (w *workspace) setKey(index int, item *Item) {
+	w.setEncoding(index, parseScalar(item.PublicKey[:]), parseScalar(getHint(item)[32:]))
 }
 
 func (w *workspace) isPointValid(index int) bool {
 	return w.points[index/laneCount].validMask[index%laneCount] != 0
 }
 
-// decodePoints decodes the first count encodings into points.
-func (w *workspace) decodePoints(count int) {
-	for ; count%(2*laneCount) != 0; count++ {
-		w.setEncoding(count, encodedIdentity)
+func (p *affinePoint) isValid() bool { return !slices.Contains(p.validMask[:], 0) }
+
+// decodePoints decodes the first count encodings into points, and reports whether all are on the curve. It computes the
+// roots of each vector in which one is wrong, so the points do not depend on the roots that the caller has set.
+func (w *workspace) decodePoints(count int) (areValid bool) {
+	for ; count%laneCount != 0; count++ {
+		w.setEncoding(count, encodedIdentity, scalar{})
 	}
-	for first := 0; first < count/laneCount; first += 2 * decodingPairs {
-		vectorCount := min(2*decodingPairs, count/laneCount-first)
-		for index := range vectorCount {
-			startDecoding(&w.powers[0][index/2][index%2], &w.encodings[first+index])
+	failedVectors := make([]int, 0, 2*decodingPairs)
+	areValid = true
+	for index := range count / laneCount {
+		if decodeWithRoots(&w.points[index], &w.encodings[index], &w.roots[index]); !w.points[index].isValid() {
+			failedVectors = append(failedVectors, index)
 		}
-		power := w.computeRootPowers(vectorCount / 2)
-		for index := range vectorCount {
-			finishDecoding(&w.points[first+index], &w.encodings[first+index], &power[index/2][index%2])
+		if len(failedVectors) == cap(failedVectors) || (len(failedVectors) > 0 && index == count/laneCount-1) {
+			areValid = w.decodeVectors(failedVectors) && areValid
+			failedVectors = failedVectors[:0]
 		}
 	}
+	return areValid
+}
+
+// decodeVectors computes the roots and points of at most 2*decodingPairs vectors, and reports whether all are on the curve.
+func (w *workspace) decodeVectors(indexes []int) (areValid bool) {
+	for slot, index := range indexes {
+		startRoots(&w.powers[0][slot/2][slot%2], &w.encodings[index])
+	}
+	power := w.computeRootPowers(divideUp(len(indexes), 2))
+	areValid = true
+	for slot, index := range indexes {
+		finishRoots(&w.roots[index], &w.encodings[index], &power[slot/2][slot%2])
+		decodeWithRoots(&w.points[index], &w.encodings[index], &w.roots[index])
+		areValid = areValid && w.points[index].isValid()
+	}
+	return areValid
+}
+
+// setPoints sets the encodings of the items' R, of the base point and of the distinct keys, in this order, and v.itemKeys.
+// It returns the number of keys, of which the base point is the first.
+func (v *verifier) setPoints(items []Item) (keyCount int) {
+	clear(v.keyIndexes)
+	v.itemKeys = v.itemKeys[:0]
+	v.setEncoding(len(items), encodedNegatedBase, baseRoot)
+	keyCount = 1
+	for index := range items {
+		item := &items[index]
+		v.setNonce(index, item)
+		keyIndex, isRepeated := v.keyIndexes[*item.PublicKey]
+		if !isRepeated {
+			keyIndex, v.keyIndexes[*item.PublicKey] = keyCount, keyCount
+			v.setKey(len(items)+keyIndex, item)
+			keyCount++
+		}
+		v.itemKeys = append(v.itemKeys, keyIndex)
+	}
+	return keyCount
+}
+
+// FillHints overwrites the Hint of each item, which must not be nil. It requires IsSupported, and is safe for concurrent use.
+func FillHints(items []Item) {
+	v := verifiers.Get().(*verifier)
+	defer verifiers.Put(v)
+	visitChunks(items, maxPippengerItems, func(_ int, chunk []Item) {
+		v.decodePoints(len(chunk) + v.setPoints(chunk))
+		for index, item := range chunk {
+			for half, pointIndex := range [...]int{index, len(chunk) + v.itemKeys[index]} {
+				v.roots[pointIndex/laneCount].getLane(pointIndex % laneCount).putBytes(item.Hint[32*half:])
+			}
+		}
+	})
 }
 
 // computeRootPowers raises the first pairCount pairs of powers[0] to (p-5)/8 = 2^252-3.

@@ -9,6 +9,9 @@
 // scalar. A small batch, or a large one that failed, is eight sums computed with Straus's method, one per lane. The
 // signatures of a lane that failed are then checked without coefficients, eight at a time.
 //
+// Decoding a point takes a square root. An item's hint replaces it with a check of the curve equation, and the root is computed
+// only where that check fails.
+//
 // All inputs are public, so nothing here runs in constant time. The package is empty on other architectures and
 // under the purego build tag.
 package simd

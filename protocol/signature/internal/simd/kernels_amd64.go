@@ -19,7 +19,7 @@ type point [4]element
 // affinePoint is a decoded point.
 type affinePoint struct {
 	coordinates [3]element // y+x, y-x and 2dxy.
-	validMask   vector     // Zero in the lanes whose encoding is not on the curve.
+	validMask   vector     // Zero in the lanes that were not decoded.
 }
 
 // entry is a single point in three cache lines. As a bucket it has the four coordinates of a point, and as an
@@ -41,10 +41,10 @@ func hashBlocks(state *[8]vector, blocks *[laneCount]*[blockBytes]byte, activeLa
 //go:noescape
 func weighScalars(group *scalarGroup)
 
-// startDecoding computes the product uv of the curve equation x^2 = u/v.
+// startRoots computes the product uv of the curve equation x^2 = u/v.
 //
 //go:noescape
-func startDecoding(product *element, encoded *wordVectors)
+func startRoots(product *element, encoded *wordVectors)
 
 // The functions on pairs keep the multipliers busier than two calls would. result may alias an input.
 //
@@ -54,10 +54,15 @@ func squarePair(result, a *[2]element)
 //go:noescape
 func multiplyPair(result, a, b *[2]element)
 
-// finishDecoding takes power = (uv)^((p-5)/8).
+// finishRoots takes power = (uv)^((p-5)/8), and returns x or -x in the lanes whose encoding is on the curve.
 //
 //go:noescape
-func finishDecoding(result *affinePoint, encoded *wordVectors, power *element)
+func finishRoots(roots, encoded *wordVectors, power *element)
+
+// decodeWithRoots accepts any roots. A lane is valid if the low 255 bits of its root are congruent to x or -x.
+//
+//go:noescape
+func decodeWithRoots(result *affinePoint, encoded, roots *wordVectors)
 
 //go:noescape
 func doublePoint(p *point)

@@ -51,32 +51,12 @@ func choosePlan(nonceCount, keyCount int) (best *windowPlan) {
 	return best
 }
 
-// checkSum reports whether all items are valid. The points are the items' R, the base point and the distinct
-// keys: items with one key share its decoding and its additions.
+// checkSum reports whether all items are valid. Items with one key share its decoding and its additions.
 func (v *verifier) checkSum(items []Item) bool {
-	clear(v.keyIndexes)
-	v.itemKeys = v.itemKeys[:0]
-	v.setEncoding(len(items), encodedNegatedBase)
-	keyCount := 1
-	for index, item := range items {
-		v.setEncoding(index, parseScalar(item.Signature[:32]))
-		keyIndex, isRepeated := v.keyIndexes[*item.PublicKey]
-		if !isRepeated {
-			keyIndex, v.keyIndexes[*item.PublicKey] = keyCount, keyCount
-			v.setEncoding(len(items)+keyIndex, parseScalar(item.PublicKey[:]))
-			keyCount++
-		}
-		v.itemKeys = append(v.itemKeys, keyIndex)
-	}
+	keyCount := v.setPoints(items)
 	plan := choosePlan(len(items), keyCount)
-	if !v.weighItems(items, keyCount, plan) {
+	if !v.weighItems(items, keyCount, plan) || !v.decodePoints(len(items)+keyCount) {
 		return false
-	}
-	v.decodePoints(len(items) + keyCount)
-	for index := range len(items) + keyCount {
-		if !v.isPointValid(index) {
-			return false
-		}
 	}
 	v.sumWords(plan, len(items))
 	v.combineLanes()

@@ -22,6 +22,12 @@ func parseScalar(encoded []byte) scalar {
 	return scalar{w0: order.Uint64(encoded), w1: order.Uint64(encoded[8:]), w2: order.Uint64(encoded[16:]), w3: order.Uint64(encoded[24:])}
 }
 
+func (s scalar) putBytes(encoded []byte) {
+	for index, word := range [...]uint64{s.w0, s.w1, s.w2, s.w3} {
+		binary.LittleEndian.PutUint64(encoded[8*index:], word)
+	}
+}
+
 func (v *wordVectors) getLane(lane int) scalar {
 	return scalar{w0: v[0][lane], w1: v[1][lane], w2: v[2][lane], w3: v[3][lane]}
 }

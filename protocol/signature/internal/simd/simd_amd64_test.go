@@ -35,7 +35,7 @@ func signItems(count, keyCount int) (items []Item) {
 	for index := range count {
 		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", index%keyCount))
 		message := fmt.Appendf(nil, "%*d", index%300, index)
-		items = append(items, Item{(*[32]byte)(key[32:]), (*[64]byte)(ed25519.Sign(key, message)), message})
+		items = append(items, Item{PublicKey: (*[32]byte)(key[32:]), Signature: (*[64]byte)(ed25519.Sign(key, message)), Message: message})
 	}
 	return items
 }
@@ -93,6 +93,29 @@ func TestOnlyTheLaneOfAnInvalidItemFails(t *testing.T) {
 			items[index].Message[0] ^= 1
 			require.Equal(t, uint8(1)<<(index%laneCount), v.checkLanes(items[:count]))
 			items[index].Message[0] ^= 1
+		}
+	})
+}
+
+// A hint that was always refused would change no result, so this test decodes without the square roots.
+func TestHintsDecodeTheirPointsAndNoOthers(t *testing.T) {
+	runWithEachInstructionSet(t, func(t *testing.T, v *verifier) {
+		items := signItems(70, 25) // With the base point they fill 12 vectors.
+		for index := range items {
+			items[index].Hint = new([64]byte)
+		}
+		FillHints(items)
+		pointCount := len(items) + v.setPoints(items)
+		require.Equal(t, 12*laneCount, pointCount)
+		for index := range pointCount / laneCount {
+			decodeWithRoots(&v.points[index], &v.encodings[index], &v.roots[index])
+			require.True(t, v.points[index].isValid())
+			for bit := range 255 {
+				roots, lane := v.roots[index], bit%laneCount
+				roots[bit/64][lane] ^= 1 << (bit % 64)
+				decodeWithRoots(&v.points[index], &v.encodings[index], &roots)
+				require.Equal(t, lane, slices.Index(v.points[index].validMask[:], 0))
+			}
 		}
 	})
 }

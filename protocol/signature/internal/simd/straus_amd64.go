@@ -26,7 +26,7 @@ var keyBias, baseBias = repeatWord(0x88888888), repeatWord(0x80808080)
 var loadBaseTable = sync.OnceValue(func() *[baseTableSize]entry {
 	w, table := new(workspace), new([baseTableSize]entry)
 	for lane := range laneCount {
-		w.setEncoding(lane, encodedNegatedBase)
+		w.setEncoding(lane, encodedNegatedBase, baseRoot)
 	}
 	w.decodePoints(laneCount)
 	w.buildTables(table[:], baseTableSize, 0, &w.points[0])
@@ -104,13 +104,13 @@ func (v *verifier) checkLanes(items []Item) (failedLanes uint8) {
 	groupCount := divideUp(len(items), laneCount)
 	firstKey := laneCount * groupCount
 	for index := range firstKey {
-		nonce, key := encodedIdentity, encodedIdentity
 		if index < len(items) {
-			nonce = parseScalar(items[index].Signature[:32])
-			key = parseScalar(items[index].PublicKey[:])
+			v.setNonce(index, &items[index])
+			v.setKey(firstKey+index, &items[index])
+		} else {
+			v.setEncoding(index, encodedIdentity, scalar{})
+			v.setEncoding(firstKey+index, encodedIdentity, scalar{})
 		}
-		v.setEncoding(index, nonce)
-		v.setEncoding(firstKey+index, key)
 	}
 	v.decodePoints(2 * firstKey)
 	for position := range v.additions {

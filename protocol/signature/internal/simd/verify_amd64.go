@@ -22,12 +22,13 @@ type Item = struct {
 	PublicKey *[32]byte
 	Signature *[64]byte
 	Message   []byte
+	Hint      *[64]byte
 }
 
 const (
 	// A failed checkSum locates nothing, so it is not tried while invalid signatures keep arriving.
 	sumsSkippedAfterFailure = 4
-	maxPointVectors         = 2*maxPippengerItems/laneCount + 2 // R and the key of each item, and the base point.
+	maxPointVectors         = 2*maxPippengerItems/laneCount + 1 // R and the key of each item, and the base point.
 	maxEntries              = max(maxStrausGroups*laneCount*keyTableSize, laneCount*(maxBucketCount+1))
 )
 
@@ -37,6 +38,7 @@ type workspace struct {
 	sum, partial point
 	powers       [5]elementPairs
 	encodings    [maxPointVectors]wordVectors
+	roots        [maxPointVectors]wordVectors // The x or -x of each encoding.
 	points       [maxPointVectors]affinePoint
 	entries      [maxEntries]entry
 }

@@ -7,7 +7,7 @@ var kernelDefinitions = []struct {
 }{
 	{"hashBlocks", buildHashBlocks},
 	{"weighScalars", buildWeighScalars},
-	{"startDecoding", func(k *kernel) {
+	{"startRoots", func(k *kernel) {
 		product := k.declarePointer("product")
 		encoded := k.loadEncodedPoint(k.declarePointer("encoded"))
 		k.storeVectors(product, k.concatElements(k.multiplyAndCarry(encoded.u, encoded.v))...)
@@ -26,10 +26,17 @@ var kernelDefinitions = []struct {
 		second := k.multiplyElements(k.loadElement(a, 1), k.loadElement(b, 1))
 		k.storeVectors(result, k.concatElements(k.carryElement(first), k.carryElement(second))...)
 	}},
-	{"finishDecoding", func(k *kernel) {
+	{"finishRoots", func(k *kernel) {
+		roots := k.declarePointer("roots")
+		encoded := k.loadEncodedPoint(k.declarePointer("encoded"))
+		root := k.computeRoot(encoded, k.loadElement(k.declarePointer("power"), 0))
+		k.storeVectors(roots, k.convertRadix(root, fieldLimbBits, 64, 4)...)
+	}},
+	{"decodeWithRoots", func(k *kernel) {
 		result := k.declarePointer("result")
 		encoded := k.loadEncodedPoint(k.declarePointer("encoded"))
-		decoded, validMask := k.decodePoint(encoded, k.loadElement(k.declarePointer("power"), 0))
+		root := k.convertRadix(k.loadVectors(k.declarePointer("roots"), 4, unbounded), 64, fieldLimbBits, limbCount)
+		decoded, validMask := k.decodePoint(encoded, root)
 		k.storeVectors(result, append(k.concatElements(decoded.sum, decoded.difference, decoded.scaledT), validMask)...)
 	}},
 	{"doublePoint", func(k *kernel) {

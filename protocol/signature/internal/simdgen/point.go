@@ -97,18 +97,27 @@ func (k *kernel) loadEncodedPoint(source pointer) encodedPoint {
 	return encodedPoint{y: y, u: k.carryElement(k.subtractElements(ySquared, one)), v: v, signMask: k.spreadSignBit(words[3])}
 }
 
-// decodePoint takes power = (uv)^((p-5)/8), so that u*power is a square root of u/v or of -u/v if there is any.
-// As ZIP-215 requires, it accepts an unreduced y, and a sign bit on x = 0.
-func (k *kernel) decodePoint(encoded encodedPoint, power element) (decoded addend, validMask *value) {
+// computeRoot returns a square root of u/v if there is any. It takes power = (uv)^((p-5)/8), so that u*power is then a
+// square root of u/v or of -u/v.
+func (k *kernel) computeRoot(encoded encodedPoint, power element) element {
 	x := k.multiplyAndCarry(encoded.u, power)
-	actualU := k.multiplyElements(k.carryElement(k.squareElement(x)), encoded.v)
-	isRoot := k.maskZeroLanes(k.subtractElements(actualU, encoded.u))
-	isRootOfNegation := k.maskZeroLanes(k.addElements(actualU, encoded.u))
-	x = k.reduceElement(k.selectElement(isRoot, x, k.multiplyElements(x, k.loadConstantLimbs(sqrtMinusOne, fieldLimbBits))))
+	isRoot := k.maskZeroLanes(k.subtractElements(k.multiplyElements(k.carryElement(k.squareElement(x)), encoded.v), encoded.u))
+	return k.reduceElement(k.selectElement(isRoot, x, k.multiplyElements(x, k.loadConstantLimbs(sqrtMinusOne, fieldLimbBits))))
+}
+
+// decodePoint returns the point of encoded in the lanes where root and y satisfy the curve equation y^2 - x^2 = 1 + d(xy)^2.
+// The sign of x comes from the encoding, so both square roots give the same point. As ZIP-215 requires, it accepts an
+// unreduced y, and a sign bit on x = 0.
+func (k *kernel) decodePoint(encoded encodedPoint, root element) (decoded addend, validMask *value) {
+	x := k.reduceElement(root)
 	hasWrongSign := k.xor(k.spreadSignBit(k.shiftLeft(x[0], 63)), encoded.signMask)
 	x = k.carryElement(k.selectElement(hasWrongSign, k.negateElement(x), x))
-	return addend{
+	t := k.multiplyAndCarry(x, encoded.y)
+	decoded = addend{
 		sum: k.carryElement(k.addElements(encoded.y, x)), difference: k.carryElement(k.subtractElements(encoded.y, x)),
-		scaledT: k.multiplyAndCarry(k.multiplyAndCarry(x, encoded.y), k.loadConstantLimbs(twiceCurveD, fieldLimbBits)),
-	}, k.or(isRoot, isRootOfNegation)
+		scaledT: k.multiplyAndCarry(t, k.loadConstantLimbs(twiceCurveD, fieldLimbBits)),
+	}
+	left := k.multiplyAndCarry(decoded.sum, decoded.difference)
+	twiceRight := k.addElements(k.multiplyElements(t, decoded.scaledT), k.loadConstantLimbs(big.NewInt(2), fieldLimbBits))
+	return decoded, k.maskZeroLanes(k.subtractElements(twiceRight, k.addElements(left, left)))
 }
