@@ -2,9 +2,11 @@ package mempool
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 const (
@@ -72,29 +74,48 @@ func (p *Pool) takeUnverified() (taken *entry) {
 func (p *Pool) StartVerifiers(startedAt time.Time) {
 	for p.verifier.activeJobCount < p.config.VerifierCount {
 		var job []*entry
-		var transactions []*protocol.Transaction
-		for len(transactions) < verifierJobTransactions {
+		transactionCount := 0
+		for transactionCount < verifierJobTransactions {
 			next := p.takeUnverified()
 			if next == nil {
 				break
 			}
 			next.state = stateVerifying
-			job, transactions = append(job, next), append(transactions, next.transactions...)
+			job, transactionCount = append(job, next), transactionCount+len(next.transactions)
 		}
 		if len(job) == 0 {
 			return
 		}
 		p.verifier.activeJobCount++
 		var invalidIndexes []int
-		p.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(transactions) }, func(now time.Time) {
+		p.config.Executor.Go(func() { invalidIndexes = findInvalidSignatures(job) }, func(now time.Time) {
 			p.verifier.activeJobCount--
-			timePerTransaction := now.Sub(startedAt) / time.Duration(len(transactions))
+			timePerTransaction := now.Sub(startedAt) / time.Duration(transactionCount)
 			for _, verified := range job {
 				verified.verificationTime = timePerTransaction * time.Duration(len(verified.transactions))
 			}
 			p.finishVerification(now, job, invalidIndexes)
 		})
 	}
+}
+
+var itemBuffers = sync.Pool{New: func() any { return new([]signature.Item) }}
+
+// findInvalidSignatures reads only the immutable fields of job, so it can run off the event loop.
+func findInvalidSignatures(job []*entry) (invalidIndexes []int) {
+	items := itemBuffers.Get().(*[]signature.Item)
+	for _, checked := range job {
+		hints := checked.getHints()
+		for index, transaction := range checked.transactions {
+			item := transaction.NewBatchItem()
+			item.Hint = (*signature.Hint)(hints[signature.HintBytes*index:])
+			*items = append(*items, item)
+		}
+	}
+	invalidIndexes = signature.FindInvalid(*items)
+	*items = slices.Delete(*items, 0, len(*items))
+	itemBuffers.Put(items)
+	return invalidIndexes
 }
 
 // finishVerification applies invalidIndexes, which count through all transactions of job.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // verifierJobEntries is the size of one signature check, and of one request's turn. Small requests share
@@ -19,11 +20,13 @@ func (p *Pool) startVerifiers(now time.Time) {
 		p.verifyDelay = now.Sub(p.origin) - job[0].admittedAt
 		var invalidIndexes []int
 		p.config.Executor.Go(func() {
-			transactions := make([]*protocol.Transaction, len(job))
+			items := make([]signature.Item, len(job))
 			for index, entry := range job {
-				transactions[index] = entry.transaction
+				items[index] = entry.transaction.NewBatchItem()
+				items[index].Hint = &entry.hint
 			}
-			invalidIndexes = protocol.FindInvalidSignatures(transactions)
+			signature.FillHints(items)
+			invalidIndexes = signature.FindInvalid(items)
 		}, func(time.Time) {
 			p.activeVerifiers--
 			p.queueVerified(job, invalidIndexes)
@@ -65,7 +68,7 @@ func (p *Pool) reserveDeferred(deferred *poolEntry, isValid bool) (entry *poolEn
 	if err != nil {
 		p.config.Publisher.Stage(waiter, subscription.Outcome{Err: err})
 	} else if entry != nil {
-		entry.admittedAt = deferred.admittedAt
+		entry.admittedAt, entry.hint = deferred.admittedAt, deferred.hint
 	}
 	return entry
 }
