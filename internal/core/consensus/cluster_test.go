@@ -243,6 +243,7 @@ type testNode struct {
 
 	records, unsyncedRecords [][]byte
 	diskErr                  error
+	diskDelay                time.Duration // Added to the syncDelay of the cluster.
 	wakeAt                   time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
 	pausedUntil              time.Duration // Its events wait until then.
@@ -343,7 +344,7 @@ func (n *testNode) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) b
 }
 
 func (n *testNode) Go(work func(), done func(now time.Time)) {
-	n.runOnLoop(n.cluster.syncDelay, func(now time.Time) {
+	n.runOnLoop(n.cluster.syncDelay+n.diskDelay, func(now time.Time) {
 		work()
 		done(now)
 	})

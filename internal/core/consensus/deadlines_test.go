@@ -79,3 +79,30 @@ func TestOnlyTheFirstTimeoutIncludesTheGracePeriod(t *testing.T) {
 	c.nodes[0].isStuck, c.nodes[1].isStuck = true, true
 	assert.Less(t, c.requireBlocks(2, 2*time.Second), BaseGracePeriod+2*minTermTimeout+testBlockInterval)
 }
+
+// The quorum needs the slow member, which the median ignores.
+func TestTimeoutsFollowOneSlowDiskBesideAStoppedMember(t *testing.T) {
+	for _, slowIndex := range []int{0, 2} {
+		c := startLedCluster(t, []uint64{1, 1, 1, 1})
+		c.killNodes(c.nodes[3])
+		c.nodes[slowIndex].diskDelay = time.Second
+		c.requireBlocks(5, 30*time.Second)
+		assert.Less(t, c.requireBlocks(10, 30*time.Second), 3*time.Second)
+	}
+}
+
+func TestSlowDisksThatTheQuorumDoesNotNeedLeaveTheTimeoutsAlone(t *testing.T) {
+	c := startLedCluster(t, equalStakes)
+	for _, node := range c.nodes[1 : 1+faultyCount] {
+		node.diskDelay = time.Second
+	}
+	c.RunFor(3 * pingInterval)
+	assert.Equal(t, minTermTimeout, c.nodes[24].engine.timing.getTermTimeout())
+}
+
+func TestOneLatePongDoesNotRaiseTheTimeouts(t *testing.T) {
+	c := startLedCluster(t, []uint64{1, 1, 1})
+	engine := c.nodes[2].engine
+	c.nodes[1].pausedUntil = c.Now() + pingInterval + time.Second
+	assert.False(t, c.RunUntil(3*pingInterval, func() bool { return engine.timing.roundTrip > ordinaryRoundTrip }))
+}

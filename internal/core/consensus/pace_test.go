@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// saturatedBlockCost keeps a member busy under a leader that proposes every testBlockInterval.
+const saturatedBlockCost = testBlockInterval
+
+func TestLeaderAtFullSpeedStaysBesideABacklog(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	term := c.nodes[6].getTerm()
+	c.blockCost = saturatedBlockCost
+	c.RunFor(10 * time.Second)
+	assert.Equal(t, term, c.nodes[6].getTerm())
+}
+
+func TestLeaderAtHalfSpeedIsReplacedOnlyBesideABacklog(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.nodes[0].proposalDelay = testBlockInterval
+	c.RunFor(5 * time.Second)
+	require.Same(t, c.nodes[0], c.getLeader())
+	c.blockCost = saturatedBlockCost
+	require.True(t, c.RunUntil(paceWindow, func() bool { return c.getLeader() == c.nodes[1] }))
+	c.RunFor(5 * time.Second)
+	assert.Same(t, c.nodes[1], c.getLeader())
+}
+
+func TestLeaderThatSlowsDownDuringItsTermIsReplaced(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.blockCost = saturatedBlockCost
+	c.RunFor(5 * time.Second)
+	c.nodes[0].proposalDelay = testBlockInterval
+	assert.True(t, c.RunUntil(paceWindow+minTermTimeout, func() bool { return c.getLeader() == c.nodes[1] }))
+}
+
+// Each of them keeps every deadline, and they never complain about each other.
+func TestEightSlowLeadersInARowAreReplacedWithinTheLivenessBound(t *testing.T) {
+	c := startDistantCluster(t, equalStakes, 10*time.Millisecond)
+	c.establishLeader(c.nodes[0])
+	for _, leader := range c.nodes[:faultyCount] {
+		leader.proposalDelay = 2 * testBlockInterval
+		leader.modifyMessage = func(message *Message) { message.Sender.IsComplaining = false }
+	}
+	c.blockCost = saturatedBlockCost
+	require.True(t, c.RunUntil(livenessBound, func() bool { return c.getLeader() == c.nodes[faultyCount] }))
+	_, blockCount := c.measureWorkGap(3 * time.Second)
+	assert.Same(t, c.nodes[faultyCount], c.getLeader())
+	assert.Greater(t, blockCount, 50)
+}
+
+// The leader alternates blocks with work and blocks whose transactions are all skipped, at full speed.
+func TestSkippedTransactionsDoNotCountAsBusyTime(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.blockCost = saturatedBlockCost
+	c.repeatEvery(testBlockInterval, func() { c.nodes[0].isCensoring = !c.nodes[0].isCensoring })
+	assert.True(t, c.RunUntil(paceWindow, func() bool { return c.getLeader() == c.nodes[1] }))
+}
+
+// The faulty members and the fastest honest ones are idle beside any leader.
+func TestComplaintsOfLessThanAQuorumRemoveNoLeader(t *testing.T) {
+	c := startLedCluster(t, equalStakes)
+	term := c.nodes[24].getTerm()
+	for _, node := range c.nodes[1 : 1+2*faultyCount] {
+		node.modifyMessage = func(message *Message) { message.Sender.IsComplaining = true }
+	}
+	c.RunFor(3 * time.Second)
+	assert.Equal(t, term, c.nodes[24].getTerm())
+}
+
+// Members of a distant committee are idle for a round trip per block, whoever leads.
+func TestRoundTripOfAFullBlockCountsAsBusyTime(t *testing.T) {
+	block := executedBlock{Workload: Workload{VerificationTime: 10 * time.Millisecond, ExecutedShare: 1, FillShare: 1}}
+	assert.Equal(t, 60*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
+	block.FillShare = 0.1
+	assert.Equal(t, 15*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
+}

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+)
+
+// leaderRun drives the blockLimit of a leader through its views.
+type leaderRun struct {
+	blockLimit
+	now time.Time
+}
+
+func (r *leaderRun) enterView(view uint64) int {
+	r.observeView(r.now, &consensus.Status{View: view, GracePeriod: consensus.BaseGracePeriod})
+	return r.getCostLimit()
+}
+
+// proposeBlocks returns the limit after count proposals that are each notarized after duration.
+func (r *leaderRun) proposeBlocks(count int, duration time.Duration) int {
+	for range count {
+		r.proposedAt, r.now = r.now, r.now.Add(duration)
+		r.enterView(r.view + 1)
+	}
+	return r.getCostLimit()
+}
+
+func TestFirstBlockOfATermIsTheSmallest(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0)}
+	assert.Equal(t, minBlockCost, r.enterView(1))
+	assert.Equal(t, initialBlockCost, r.proposeBlocks(1, time.Millisecond))
+	r.proposeBlocks(10, time.Millisecond)
+	assert.Equal(t, minBlockCost, r.enterView(consensus.GetFirstView(9)))
+}
+
+func TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r.enterView(1)
+	assert.Equal(t, maxBlockCost, r.proposeBlocks(10, consensus.BaseGracePeriod/4))
+	largestCreditLimit := r.getCreditLimit()
+	assert.Equal(t, maxBlockCost/2, r.proposeBlocks(1, 2*consensus.BaseGracePeriod))
+	assert.Equal(t, largestCreditLimit/2, r.getCreditLimit())
+	assert.Equal(t, minBlockCost, r.proposeBlocks(10, 2*consensus.BaseGracePeriod))
+}
