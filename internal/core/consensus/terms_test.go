@@ -244,7 +244,8 @@ func TestCommitteeContinuesFromTheVoteLogsOfVersion2(t *testing.T) {
 		for view := range uint64(min(index+1, 3)) {
 			stored = append(stored, buildSingleViewNullification(c.nodes[1:], view+1))
 		}
-		node.records = encodeRecords(signerState{IsComplete: true, View: uint64(len(stored) + 1), KindMask: 1 << protocol.VoteNullify}, stored)
+		signer := signerState{IsComplete: true, View: uint64(len(stored) + 1), KindMask: 1 << protocol.VoteNullify}
+		node.records = encodeRecords(signer, stored)
 	}
 	c.startNodes(c.nodes...)
 	c.requireBlocks(3, time.Second)
@@ -271,4 +272,21 @@ func TestVotesAndCertificatesShareMessagesUnderLoad(t *testing.T) {
 	c.requireBlocks(blockCount, time.Second)
 	assert.InDelta(t, blockCount, voteMessageCount, 1)
 	assert.InDelta(t, blockCount, certificateMessageCount, 1)
+}
+
+func TestFinalizationAtTheProbedViewLeavesTheFence(t *testing.T) {
+	c, node := startSingleNode(t)
+	node.engine.setFence()
+	node.receiveCertificate(buildCertificate(c.nodes[1:], 1, protocol.VoteFinalize, protocol.Hash{1}))
+	assert.Equal(t, GetFirstView(2)-1, node.engine.recovery.fence, "an earlier process may have signed in view 2")
+	node.receiveCertificate(buildCertificate(c.nodes[1:], 2, protocol.VoteFinalize, protocol.Hash{2}))
+	assert.EqualValues(t, 2, node.engine.recovery.fence)
+}
+
+func TestNoNullifyVoteCoversAnEarlierFinalizeVote(t *testing.T) {
+	var log voteLog
+	require.True(t, log.recordVote(5, protocol.VoteFinalize))
+	assert.False(t, log.recordVote(4, protocol.VoteNullify))
+	assert.False(t, log.recordVote(5, protocol.VoteNullify))
+	assert.True(t, log.recordVote(6, protocol.VoteNullify))
 }

@@ -17,9 +17,10 @@ const memberCount = 7
 
 var listedAt = startTime.Add(ListingDelay)
 
-func buildList(gateway byte, ids ...protocol.Hash) (list WaitingList) {
+// buildList lists batches of gateway 1.
+func buildList(ids ...protocol.Hash) (list WaitingList) {
 	for _, id := range ids {
-		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{gateway}, ID: id})
+		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: id})
 	}
 	return list
 }
@@ -38,12 +39,12 @@ func TestListHoldsTheOldestVerifiedBatchesOfWaitingGateways(t *testing.T) {
 	require.Empty(t, f.BuildWaitingList(listedAt, startTime).Batches, "they are not verified")
 	f.verifyAll()
 	require.Empty(t, f.BuildWaitingList(listedAt, startTime.Add(-1)).Batches)
-	require.Equal(t, buildList(1, ids[:listedBatchesPerGateway]...), f.BuildWaitingList(listedAt, startTime))
+	require.Equal(t, buildList(ids[:listedBatchesPerGateway]...), f.BuildWaitingList(listedAt, startTime))
 }
 
 func TestBatchMakesABlockDueOnlyWhileAQuorumListsIt(t *testing.T) {
 	f := newFixture()
-	list := buildList(1, f.addBatches(t, 1, 1, 1)...)
+	list := buildList(f.addBatches(t, 1, 1, 1)...)
 	for range 3 {
 		f.applyLists(listedAt, 4, list)
 	}
@@ -58,7 +59,7 @@ func TestBatchMakesABlockDueOnlyWhileAQuorumListsIt(t *testing.T) {
 
 func TestListsExpire(t *testing.T) {
 	f := newFixture()
-	f.applyLists(listedAt, 5, buildList(1, f.addBatches(t, 1, 1, 1)[0], protocol.Hash{7}))
+	f.applyLists(listedAt, 5, buildList(f.addBatches(t, 1, 1, 1)[0], protocol.Hash{7}))
 	f.Tick(listedAt.Add(listLifetime))
 	require.Zero(t, f.GetConfirmedWaitingSince())
 	require.Empty(t, f.ListMissingEndorsed())
@@ -68,9 +69,9 @@ func TestListsExpire(t *testing.T) {
 func TestLeaderProposesABatchThatItsGatewayHasWithheldOnceAThirdListsIt(t *testing.T) {
 	f := newFixture()
 	payload, id := encodeBatch(validTransfer)
-	f.applyLists(listedAt, 2, buildList(1, id))
+	f.applyLists(listedAt, 2, buildList(id))
 	require.Empty(t, f.ListMissingEndorsed(), "faulty members alone can list it")
-	f.applyLists(listedAt, 3, buildList(1, id))
+	f.applyLists(listedAt, 3, buildList(id))
 	require.Len(t, f.ListMissingEndorsed(), 1)
 	require.NoError(t, f.AddFetched(listedAt, f.ListMissingEndorsed()[0].Members[0], payload, isAnyBatch))
 	f.Tick(listedAt)
@@ -92,7 +93,7 @@ func TestGatewayCannotKeepAnEndorsedBatchOutOfAProposal(t *testing.T) {
 		prepareGateway(f)
 		payload, id := encodeBatch(signTransfer(2))
 		require.NoError(t, f.AddFetched(startTime, peer.ID{100}, payload, isAnyBatch))
-		f.applyLists(startTime, 3, buildList(1, id))
+		f.applyLists(startTime, 3, buildList(id))
 		f.verifyAll()
 		require.Contains(t, f.selectBatches(MaxBatchCost), id, name)
 	}
@@ -102,7 +103,7 @@ func TestTrickleDoesNotPostponeTheDueBlock(t *testing.T) {
 	f, later := newFixture(), startTime.Add(2*ListingDelay)
 	const batchSize = 64
 	ids := f.addBatches(t, 1, listedBatchesPerGateway, batchSize)
-	f.applyLists(listedAt, 5, buildList(1, ids...))
+	f.applyLists(listedAt, 5, buildList(ids...))
 	f.Consume(later, ids[:1])
 	require.Equal(t, startTime, f.GetConfirmedWaitingSince(), "a trickle")
 	f.Consume(later, ids[1:1+MaxBatchCost/batchSize])
@@ -113,17 +114,17 @@ func TestShareOfTheSmallestBlockIsATrickleBesideALargePartOfAnotherGateway(t *te
 	f, later := newFixture(), startTime.Add(2*ListingDelay)
 	const batchSize = 64
 	ids, favoredIDs := f.addBatches(t, 1, listedBatchesPerGateway, batchSize), f.addBatches(t, 2, 5, MaxBatchCost)
-	f.applyLists(listedAt, 5, buildList(1, ids...))
+	f.applyLists(listedAt, 5, buildList(ids...))
 	f.Consume(later, slices.Concat(ids[:MaxBatchCost/2/batchSize], favoredIDs))
 	require.Equal(t, startTime, f.GetConfirmedWaitingSince())
 }
 
 func TestRepeatedEntriesOfAListCountOnce(t *testing.T) {
 	f := newFixture()
-	f.applyLists(listedAt, 1, buildList(1, slices.Repeat([]protocol.Hash{{7}}, memberCount)...))
+	f.applyLists(listedAt, 1, buildList(slices.Repeat([]protocol.Hash{{7}}, memberCount)...))
 	require.Empty(t, f.ListMissingEndorsed())
 	f.applyLists(listedAt, 1, WaitingList{})
 	require.Empty(t, f.listing.listings)
 }
 
-func FuzzWaitingList(f *testing.F) { codectest.Fuzz(f, new(buildList(1, protocol.Hash{1}))) }
+func FuzzWaitingList(f *testing.F) { codectest.Fuzz(f, new(buildList(protocol.Hash{1}))) }

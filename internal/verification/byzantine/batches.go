@@ -1,6 +1,8 @@
 package byzantine
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -64,18 +66,58 @@ func (badSignatures) sendFlood(n *Node) {
 // duplicateBatches floods the members with the same validly signed transfers, none of which can execute.
 type duplicateBatches struct{ transactions []*protocol.Transaction }
 
-func (b *duplicateBatches) sendFlood(n *Node) {
+func (b *duplicateBatches) createBatch(n *Node) []byte {
 	if b.transactions == nil {
 		count := n.config.Flood.TransactionCount
 		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
 			return content.Sign(n.config.NodeKey)
 		})
 	}
-	n.sendToHonestMembers(peer.TopicBatch, n.encodeBatch(b.transactions), 1)
+	return n.encodeBatch(b.transactions)
 }
 
-// oversizedBatches gives one member at a time a megabyte of validly signed transactions that cannot execute. If that
-// member proposes them, every other must fetch them.
+func (b *duplicateBatches) sendFlood(n *Node) {
+	n.sendToHonestMembers(peer.TopicBatch, b.createBatch(n), 1)
+}
+
+// bypassLeader sends such batches to every member but the leader, so that the members might remove it for omitting them.
+type bypassLeader struct{ source duplicateBatches }
+
+func (b *bypassLeader) sendFlood(n *Node) {
+	payload, leader := b.source.createBatch(n), n.getLeader(0)
+	for _, member := range n.getCommittee().Directory.NodeKeys {
+		if member != leader {
+			n.sendAfter(0, member, peer.TopicBatch, payload)
+		}
+	}
+}
+
+// falseLists lists the waiting batches only to a minority, so that a block is due there first. To every member it also lists
+// batches that do not exist, the same ones as its accomplices.
+type falseLists struct{ waiting mempool.WaitingList }
+
+func (b *falseLists) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {
+	if topic != peer.TopicNotice || !mempool.IsWaitingList(payload) || codec.Decode(payload, &b.waiting) != nil {
+		n.config.Network.Send(to, topic, payload)
+	}
+}
+
+func (b *falseLists) sendFlood(n *Node) {
+	invented := make([]mempool.BatchReference, mempool.MaxGatewayBatches)
+	for index := range invented {
+		invented[index].Gateway[0], invented[index].ID = byte(index), sha256.Sum256(fmt.Append(nil, n.now.Unix(), index))
+	}
+	forMinority := slices.Concat(b.waiting.Batches, invented)[:len(invented)]
+	payloads := map[bool][]byte{
+		true: codec.Encode(&mempool.WaitingList{Batches: forMinority}), false: codec.Encode(&mempool.WaitingList{Batches: invented}),
+	}
+	for _, member := range n.listHonestMembers() {
+		n.sendAfter(0, member, peer.TopicNotice, payloads[n.isInMinority(member)])
+	}
+}
+
+// oversizedBatches gives the leader alone a megabyte of validly signed transactions that cannot execute. If it
+// proposes them, every other member must fetch them.
 type oversizedBatches struct{ transactions []*protocol.Transaction }
 
 func (b *oversizedBatches) createBatch(n *Node) *mempool.Batch {
@@ -90,9 +132,7 @@ func (b *oversizedBatches) createBatch(n *Node) *mempool.Batch {
 }
 
 func (b *oversizedBatches) sendFlood(n *Node) {
-	if members := n.listHonestMembers(); len(members) > 0 {
-		n.sendAfter(0, members[n.config.Random.IntN(len(members))], peer.TopicBatch, codec.Encode(b.createBatch(n)))
-	}
+	n.sendAfter(0, n.getLeader(0), peer.TopicBatch, codec.Encode(b.createBatch(n)))
 }
 
 // oversizedBlocks adds such batches to its own proposals, and serves them to the members that fetch them.

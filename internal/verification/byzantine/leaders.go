@@ -29,24 +29,31 @@ func hasCertificate(message *consensus.Message, kind protocol.VoteKind, view uin
 	})
 }
 
-// demoteLeaders makes itself look fast and honest leaders slow or absent. It nullifies their views instead of voting,
-// leaves a minority's votes out of its certificates, and sends that minority each proposal just before its notarization.
+// demoteLeaders tries to end the terms of honest leaders, and to keep its own. It nullifies each of their views instead of voting,
+// so that one honest vote completes a third. As a leader it leaves a minority's votes out of its certificates, and sends that
+// minority each proposal just before its notarization.
 type demoteLeaders struct {
 	withholdVotes
-	heldView     uint64
-	heldProposal []byte
+	heldProposals map[peer.ID]*consensus.Message
 }
 
 func (b *demoteLeaders) rewriteConsensus(n *Node, to peer.ID, message *consensus.Message) time.Duration {
-	if n.isInMinority(to) && message.Proposal != nil {
-		b.heldView, b.heldProposal = message.Sender.View, codec.Encode(message)
-		return dropMessage
+	delay := b.withholdVotes.rewriteConsensus(n, to, message)
+	if !n.isInMinority(to) {
+		return delay
 	}
-	if n.isInMinority(to) && hasCertificate(message, protocol.VoteNotarize, b.heldView) {
-		n.sendAfter(0, to, peer.TopicConsensus, b.heldProposal)
-		return 2 * time.Millisecond
+	if held := b.heldProposals[to]; held != nil && hasCertificate(message, protocol.VoteNotarize, held.Sender.View) {
+		n.sendAfter(0, to, peer.TopicConsensus, codec.Encode(held))
+		delete(b.heldProposals, to)
+		delay = 2 * time.Millisecond
 	}
-	return b.withholdVotes.rewriteConsensus(n, to, message)
+	if message.Proposal != nil {
+		if b.heldProposals == nil {
+			b.heldProposals = map[peer.ID]*consensus.Message{}
+		}
+		b.heldProposals[to], message.Proposal = &consensus.Message{Sender: message.Sender, Proposal: message.Proposal}, nil
+	}
+	return delay
 }
 
 func (*demoteLeaders) filterInbound(n *Node, from peer.ID, topic peer.Topic, payload []byte) bool {
@@ -72,7 +79,8 @@ func (b *censor) filterInbound(n *Node, from peer.ID, topic peer.Topic, _ []byte
 	return topic != peer.TopicRelay
 }
 
-// lateBlocks delays its proposals for as long as the members tolerate, which it finds by trial.
+// lateBlocks delays its proposals for as long as the members tolerate. It raises the delay slowly, because a failure ends its term,
+// and does not delay the first proposal of a term, which has no grace period.
 type lateBlocks struct {
 	view        uint64
 	delay       time.Duration
@@ -87,14 +95,17 @@ func (b *lateBlocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Mes
 	if message.Sender.View != b.view {
 		next := b.delay * 3 / 4
 		if b.isNotarized {
-			next = b.delay * 3 / 2
+			next = b.delay * 33 / 32
 		}
-		b.view, b.delay, b.isNotarized = message.Sender.View, min(max(next, minDelay), maxDelay), false
+		b.view, b.delay, b.isNotarized = message.Sender.View, min(max(next, 2*minDelay), maxDelay), false
+	}
+	if consensus.IsFirstView(b.view) {
+		return 0
 	}
 	return b.delay
 }
 
-// partialBlocks sends its proposals late and to too few members for a quorum, and never gives up a view.
+// partialBlocks sends its proposals late and to too few members for a quorum, and never votes.
 type partialBlocks struct{}
 
 func (partialBlocks) rewriteConsensus(n *Node, to peer.ID, message *consensus.Message) time.Duration {

@@ -35,6 +35,8 @@ type Config struct {
 	GetBehavior func(now time.Time) Name
 	// GetCommitted returns the state after the node's newest finalized block.
 	GetCommitted func() *ledger.Version
+	// GetTip returns that block's header, or nil at height 0.
+	GetTip func() *protocol.CertifiedHeader
 	// GetConsensusKey returns the node's key in document, or nil.
 	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
 	// HoldConnections keeps connections to a member's peer port open and silent for a moment. It must not block.
@@ -169,6 +171,16 @@ func (n *Node) sendToHonestMembers(topic peer.Topic, payload []byte, repeatCount
 }
 
 func (n *Node) getCommittee() *protocol.Committee { return n.config.GetCommitted().Committee }
+
+// getLeader returns the leader of view, or of the newest finalized block if view is zero, as for a gateway.
+func (n *Node) getLeader(view uint64) peer.ID {
+	if tip := n.config.GetTip(); view == 0 && tip != nil {
+		view = tip.Certificate.Vote.View
+	}
+	committee := n.getCommittee()
+	leaderIndexes := consensus.ListLeaderIndexes(&committee.Document)
+	return committee.Directory.NodeKeys[leaderIndexes[consensus.GetTerm(max(view, 1))%uint64(len(leaderIndexes))]]
+}
 
 func (n *Node) isHonest(id peer.ID) bool { return !slices.Contains(n.config.Accomplices, id) }
 

@@ -69,21 +69,21 @@ func (missingBatches) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Me
 	return 0
 }
 
-// siblingBlocks proposes a sibling of each notarized block, without a nullification. It reacts to its own finalize
-// vote, so that the proposal arrives before the finalization.
+// siblingBlocks proposes a sibling of each block that it has had notarized, without a nullification. The proposal goes with the
+// notarization, so that it arrives before the finalization.
 type siblingBlocks struct{ lastPayload []byte }
 
 func (b *siblingBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
 	if message.Proposal != nil {
 		b.lastPayload = message.Proposal.Payload
 	}
-	if len(message.Votes) > 0 && message.Votes[0].Vote.Kind == protocol.VoteFinalize {
-		sibling := &consensus.Message{
-			Sender:   message.Sender,
-			Proposal: &consensus.Proposal{ParentView: message.Votes[0].Vote.ParentView, Payload: b.lastPayload},
+	for _, certificate := range message.Certificates {
+		vote := &certificate.Vote
+		isOwnBlock := n.getLeader(vote.View) == n.config.NodeKey.PublicKey()
+		if isOwnBlock && vote.Kind == protocol.VoteNotarize && vote.View+1 == message.Sender.View {
+			message.Proposal = &consensus.Proposal{ParentView: vote.ParentView, Payload: b.lastPayload}
+			editProposal(message, func(proposal *replica.Proposal) { proposal.Time++ })
 		}
-		editProposal(sibling, func(proposal *replica.Proposal) { proposal.Time = protocol.NewTimestamp(n.now) })
-		n.sendToHonestMembers(peer.TopicConsensus, codec.Encode(sibling), 1)
 	}
 	return 0
 }

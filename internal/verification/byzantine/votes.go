@@ -26,7 +26,11 @@ func (withholdVotes) rewriteConsensus(n *Node, to peer.ID, message *consensus.Me
 // doubleVotes adds a conflicting vote to each vote.
 type doubleVotes struct{}
 
-func (doubleVotes) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
+func (doubleVotes) rewriteConsensus(n *Node, to peer.ID, message *consensus.Message) time.Duration {
+	if len(message.Votes) > 1 { // A message holds two votes at most.
+		n.sendAfter(0, to, peer.TopicConsensus, codec.Encode(message))
+		message.Votes = message.Votes[1:]
+	}
 	if len(message.Votes) == 1 {
 		vote := message.Votes[0].Vote
 		if vote.Kind == protocol.VoteNotarize {
@@ -89,4 +93,12 @@ func (probeFlood) sendFlood(n *Node) {
 	message := &consensus.Message{Sender: n.status, ProbeNonce: n.config.Random.Uint64() | 1, RequestView: n.status.View}
 	message.Sender.FinalizedView = 0
 	n.sendToHonestMembers(peer.TopicConsensus, codec.Encode(message), n.config.Flood.MessageCount)
+}
+
+// falseComplaints complains about every honest leader, and never about an accomplice.
+type falseComplaints struct{}
+
+func (falseComplaints) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
+	message.Sender.IsComplaining = n.isHonest(n.getLeader(message.Sender.View))
+	return 0
 }

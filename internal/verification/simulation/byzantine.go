@@ -49,6 +49,7 @@ func (p *process) newByzantineNode() *byzantine.Node {
 			return byzantine.SelectTurn(h.behavior, role, s.Now(), s.plan.faultPeriod)
 		},
 		GetCommitted:    func() *ledger.Version { return p.replica.Chain().GetCommitted() },
+		GetTip:          func() *protocol.CertifiedHeader { return p.replica.Chain().Tip() },
 		GetConsensusKey: func(document *protocol.StakeDocument) *protocol.PrivateKey { return h.getConsensusKey(document.Epoch) },
 		HoldConnections: func(peer.ID) {},
 		ForgeSlice:      func() *protocol.Slice { return s.forgeSlice(p.replica.Chain().State().Head()) },

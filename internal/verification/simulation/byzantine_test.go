@@ -43,3 +43,31 @@ func TestLivenessCheckNoticesCertificatesWithoutTransfers(t *testing.T) {
 	require.Contains(t, w.violation.Message, "has waited since")
 	require.Less(t, w.Now()-s.progress.committedAt, certificationLimit)
 }
+
+func TestFalseClaimsAndWithheldBatchesRemoveNoHonestLeader(t *testing.T) {
+	for _, name := range []byzantine.Name{"bypass_leader", "oversized_batches", "false_lists", "false_complaints", "demote_leaders"} {
+		t.Run(string(name), func(t *testing.T) {
+			t.Parallel()
+			p := drawPlan(behaviorTestSeed)
+			p.selectBehavior(name)
+			p.shards, p.roundTrip, p.epochDuration = p.shards[:1], 50*time.Millisecond, 24*time.Hour
+			w := newWorld(p, nil)
+			s := w.shards[0]
+			for _, h := range w.hosts {
+				h.installSigner(true)
+				h.startProcess()
+			}
+			s.startLoad()
+			w.RunFor(2 * time.Second)
+			for leader, _ := s.findLeader(); leader.isByzantine(); leader, _ = s.findLeader() {
+				s.removeLeader()
+				w.RunFor(2 * time.Second)
+			}
+			_, expectedTerm := s.findLeader()
+			w.RunFor(6 * time.Second)
+			_, term := s.findLeader()
+			require.Nil(t, w.violation)
+			require.Equal(t, expectedTerm, term)
+		})
+	}
+}

@@ -37,9 +37,10 @@ func (n withholdingNetwork) Send(to peer.ID, topic peer.Topic, payload []byte) {
 // The faulty leaders certify blocks without the transfers, and with a bare quorum that excludes the only honest leader.
 func TestLeadersCannotKeepTheParentFromAnHonestLeader(t *testing.T) {
 	const faultyCount, memberCount, roundTrip = 8, 25, 50 * time.Millisecond
-	for name, test := range map[string]struct{ sendsCertificates, isQuorumLocal bool }{
+	for name, test := range map[string]struct{ sendsCertificates, isQuorumLocal, isBusy bool }{
 		"proposals": {sendsCertificates: true}, "proposals and certificates": {},
-		"blocks that are final before a request arrives": {isQuorumLocal: true},
+		"blocks that are final before a request arrives":    {isQuorumLocal: true},
+		"blocks that keep the excluded members downloading": {isQuorumLocal: true, sendsCertificates: true, isBusy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -47,6 +48,9 @@ func TestLeadersCannotKeepTheParentFromAnHonestLeader(t *testing.T) {
 			p.selectBehavior("censor")
 			p.shards, p.roundTrip, p.maxClockSkew = p.shards[:1], time.Microsecond, 0
 			p.faultPeriod, p.meanBatchGap, p.epochDuration = 20*time.Second, 300*time.Millisecond, 24*time.Hour
+			if test.isBusy {
+				p.faultPeriod, p.meanBatchGap = 7*time.Second, 15*time.Millisecond
+			}
 			attacked := &p.shards[0]
 			attacked.stakes, attacked.mayLoseDisk = slices.Repeat([]uint64{10}, memberCount), make([]bool, memberCount)
 			attacked.behaviors = make([]byzantine.Name, memberCount)
@@ -60,7 +64,7 @@ func TestLeadersCannotKeepTheParentFromAnHonestLeader(t *testing.T) {
 				}
 				return roundTrip / 2
 			})
-			w.RunAt(4*time.Second, func() {
+			w.RunAt(time.Second, func() {
 				for _, faulty := range validators[:faultyCount] {
 					faulty.process.network = withholdingNetwork{faulty.process.network, excluded, test.sendsCertificates}
 				}

@@ -88,7 +88,7 @@ func createInterceptor(ctx context.Context, process *node.Node, observed *chain.
 	config := byzantine.Config{
 		Network: process.Network.Transport, NodeKey: process.Key, Address: process.Config.Advertise,
 		Accomplices: plan.Accomplices, Flood: flood,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), GetTime: time.Now, GetCommitted: observed.GetCommitted,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), GetTime: time.Now, GetCommitted: observed.GetCommitted, GetTip: observed.Tip,
 		GetBehavior:     func(now time.Time) byzantine.Name { return current.Load().selectBehavior(now) },
 		GetConsensusKey: func(*protocol.StakeDocument) *protocol.PrivateKey { return nil },
 		HoldConnections: newConnectionHolder(ctx, plan).holdConnections,
