@@ -22,6 +22,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/internal/testnet/devnet"
@@ -169,6 +170,7 @@ func (c *ceremonyTrial) restartWithoutVoteLogs() {
 		}
 		if !isRestored {
 			require.NoError(c.t, os.RemoveAll(filepath.Join(node.Config.SignerDirectory, consensus.LogFileName)))
+			require.NoError(c.t, os.RemoveAll(filepath.Join(node.Config.SignerDirectory, replica.MirrorDirectoryName)))
 		}
 		c.startNode(node, devnet.StartOptions{Restored: isRestored})
 	}

@@ -80,6 +80,13 @@ func (c *Codec) consumeBytes(length int) ([]byte, bool) {
 	return field, true
 }
 
+// SkipRest consumes the remaining input without decoding it. It does nothing when encoding.
+func (c *Codec) SkipRest() {
+	if c.decoding {
+		c.buffer = nil
+	}
+}
+
 // Tag identifies a format: two ASCII letters for the domain, and a version.
 type Tag struct {
 	Domain  string

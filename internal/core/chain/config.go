@@ -45,7 +45,9 @@ type Config struct {
 
 // Limits trade disk writes and memory against restart time. A zero field selects its default.
 type Limits struct {
-	SegmentBytes uint64 // The size of a segment file; 64 MiB.
+	SegmentBytes uint64 // The size of a segment file; 16 MiB.
+	// MirrorBytes is how much of the block log SyncMirror keeps; 32 MiB, which holds the largest block.
+	MirrorBytes uint64
 	// A checkpoint starts after CheckpointBlocks blocks (4,096), or after the block log has grown by
 	// CheckpointBytes (128 MiB) and by the size of the previous checkpoint.
 	CheckpointBlocks, CheckpointBytes uint64
@@ -60,7 +62,8 @@ type Limits struct {
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Limits = Limits{
-		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, 64<<20),
+		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, 16<<20),
+		MirrorBytes:         cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
 		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),

@@ -27,6 +27,7 @@ type testChain struct {
 	catchUpSources []peer.ID
 	executionCount int
 	blockSyncCount int
+	mirrorCount    int
 	servedAt       time.Time     // When the last block with work was committed.
 	undeliveredAt  time.Time     // Unless zero, work that no block serves is waiting since then.
 	proposalDelay  time.Duration // Added to testBlockInterval.
@@ -53,6 +54,11 @@ func (h *testChain) CheckRestart() error      { return nil }
 func (h *testChain) InquireWitnesses() bool   { return !h.node.cluster.hasSilentWitness }
 
 func (h *testChain) StoreNotarization(*protocol.Certificate) error { return nil }
+
+func (h *testChain) MirrorBlocks() error {
+	h.mirrorCount++
+	return nil
+}
 
 func (h *testChain) SyncBlocks() error {
 	h.blockSyncCount++
@@ -152,7 +158,7 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	}
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
-	execution := Execution{Header: header, Block: &protocol.Block{Header: *header}, Workload: Workload{VerificationTime: c.blockCost}}
+	execution := Execution{Header: header, Workload: Workload{VerificationTime: c.blockCost}}
 	if holdsWork(header) {
 		execution.ExecutedShare = 1
 	}

@@ -11,5 +11,5 @@ const (
 	maxMessageVotes           = 2
 	maxEarlyMessagesPerSender = 8 // Early messages belong to the next epoch.
 	maxEarlyBytesPerSender    = 2 << 20
-	maxLogBytes               = 1 << 20 // Appended between two rewrites of the vote log, besides the allowance for blocks.
+	maxLogBytes               = 1 << 20 // Appended between two rewrites of the vote log.
 )

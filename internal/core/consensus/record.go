@@ -25,8 +25,8 @@ func (s *signerState) hasSigned(view uint64, kind protocol.VoteKind) bool {
 	return s.View == view && s.KindMask>>kind&1 == 1
 }
 
-// isSignerRecord tells a record from the other kind of entry, which is an encoded protocol.Block.
-func isSignerRecord(encoded []byte) bool {
+// IsSignerRecord reports whether encoded belongs in Config.Records. A vote log of format version 2 also holds blocks.
+func IsSignerRecord(encoded []byte) bool {
 	return bytes.HasPrefix(encoded, []byte("N"+tagRecord.Domain))
 }
 

@@ -282,25 +282,14 @@ func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
 	}
 }
 
-func TestVoteLogKeepsItsNewestBlocksAcrossRewrites(t *testing.T) {
-	c := startTestCluster(t, []uint64{1})
-	node := c.nodes[0]
-	c.requireBlocks(3*maxRetainedBlocks, time.Minute)
-	c.killNodes(node)
-	node.start(true)
-	node.start(false)
-	blocks := node.engine.TakeVotedBlocks()
-	require.Len(t, blocks, maxRetainedBlocks)
-	assert.GreaterOrEqual(t, blocks[len(blocks)-1].Header.Height, node.tip.Certified.Header.Height)
-}
-
-func TestBlockLogIsSyncedOncePerFinalizeVote(t *testing.T) {
+func TestBlockLogIsSyncedOncePerVote(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1})
 	c.requireBlocks(3, time.Second)
 	node := c.nodes[3]
-	node.blockSyncCount = 0
+	node.blockSyncCount, node.mirrorCount = 0, 0
 	c.requireBlocks(20, 3*time.Second)
-	assert.InDelta(t, 20, node.blockSyncCount, 1)
+	assert.InDelta(t, 20, node.blockSyncCount, 1, "finalize votes")
+	assert.InDelta(t, 20, node.mirrorCount, 1, "notarize votes")
 }
 
 func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {

@@ -108,7 +108,6 @@ func (e *Engine) castRestartVote() {
 	e.restart.hasVoted, e.restart.err = true, errRestartAwaitsVotes
 	e.recovery.raiseFence(order.View) // The block may be final already, so nobody votes finalize in that view.
 	e.castVote(order.View, protocol.VoteNotarize, order.BlockView, order.BlockHash)
-	e.log.addBlock(order.BlockHash, nil)
 }
 
 // isRestartView reports whether view is that of Config.Restart.

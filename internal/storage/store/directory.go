@@ -45,6 +45,13 @@ func ListDirectory(fileSystem vfs.FS, directory string) ([]string, error) {
 	return names, err
 }
 
+func removeIfPresent(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // fileOpener opens the files of one directory for writing.
 type fileOpener struct {
 	fileSystem   vfs.FS
@@ -52,13 +59,18 @@ type fileOpener struct {
 	hasDirectory bool
 }
 
+func (o *fileOpener) makeDirectory() (err error) {
+	if !o.hasDirectory {
+		err = MakeDirectory(o.fileSystem, o.directory)
+		o.hasDirectory = err == nil
+	}
+	return err
+}
+
 // openDurable opens or creates the file at path, and makes its directory entry durable.
 func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.File, err error) {
-	if !o.hasDirectory {
-		if err := MakeDirectory(o.fileSystem, o.directory); err != nil {
-			return nil, err
-		}
-		o.hasDirectory = true
+	if err := o.makeDirectory(); err != nil {
+		return nil, err
 	}
 	if shouldTruncate {
 		file, err = o.fileSystem.Create(path, vfs.WriteCategoryUnspecified)

@@ -4,7 +4,8 @@
 // atomically, and Table an array of fixed-size rows. All three buffer writes in memory and touch the
 // disk only in Sync, so an event loop can write while another goroutine syncs. A failed Sync keeps
 // its data and can be repeated, for instance once a full disk has space again. The package starts no
-// goroutine, and its file operations depend only on the calls made to it.
+// goroutine, and its file operations depend only on the calls made to it. A Mirror keeps the end of a
+// Segments in a second directory.
 //
 // After each fsync, Segments writes a sync marker. An invalid record that no marker follows is a torn
 // tail and is dropped; one that a marker follows was durable, and is reported as damage. A scan can

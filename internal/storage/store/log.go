@@ -11,11 +11,8 @@ import (
 
 const (
 	// logSegmentBytes is small, because opening reads the replaced records of up to one segment.
-	logSegmentBytes = 256 << 10
-	// A scaled segment holds scaledSegmentRecords of the largest record, up to maxScaledSegmentBytes.
-	scaledSegmentRecords  = 16
-	maxScaledSegmentBytes = 16 << 20
-	maxRecordsPerEntry    = 1 << 20
+	logSegmentBytes    = 256 << 10
+	maxRecordsPerEntry = 1 << 20
 )
 
 var tagLogEntry = codec.Tag{Domain: "WL", Version: 1}
@@ -49,7 +46,6 @@ func (e *logEntry) mergeEntry(_ Position, encoded []byte) error {
 // concurrent use.
 type Log struct {
 	segments *Segments
-	isScaled bool
 }
 
 // OpenLog returns the log in the directory at path, and its records. It writes nothing: the first Sync creates the
@@ -74,15 +70,8 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	return &Log{segments: segments}, merged.records, nil
 }
 
-// ScaleSegments makes segments grow with the largest record appended since the last rewrite. Otherwise a record of
-// logSegmentBytes fills a segment, and the next one costs two more fsyncs. Call it before any other method.
-func (l *Log) ScaleSegments() { l.isScaled = true }
-
 // Append buffers a copy of record. It performs no I/O.
 func (l *Log) Append(record []byte) error {
-	if segmentBytes := &l.segments.segmentBytes; l.isScaled {
-		segmentBytes.Store(max(segmentBytes.Load(), min(scaledSegmentRecords*uint64(len(record)), maxScaledSegmentBytes)))
-	}
 	_, err := l.segments.Append(&logEntry{records: [][]byte{record}})
 	return err
 }
@@ -92,7 +81,6 @@ func (l *Log) Sync() error { return l.segments.Sync() }
 
 // Rewrite durably replaces all records. After an error or a crash the log holds either the old or the new ones.
 func (l *Log) Rewrite(records [][]byte) error {
-	l.segments.segmentBytes.Store(logSegmentBytes)
 	// Syncing first keeps retries against a full disk from growing the buffer.
 	if err := l.Sync(); err != nil {
 		return err

@@ -42,27 +42,6 @@ func writeLog(t *testing.T, records [][]byte) (string, []byte) {
 	return path, storetest.ReadFile(t, disk, path)
 }
 
-func TestScaledSegmentHoldsLargeRecordsUntilARewrite(t *testing.T) {
-	disk := storetest.NewDisk()
-	log, _ := openLog(t, disk)
-	log.ScaleSegments()
-	records := buildRecords(8, 300<<10)
-	for _, record := range records {
-		require.NoError(t, log.Append(record))
-		require.NoError(t, log.Sync())
-	}
-	require.Len(t, storetest.ListFiles(t, disk, logPath), 1)
-	_, recovered := openLog(t, disk.Crash(0, 0))
-	require.Equal(t, records, recovered)
-
-	for range 2 {
-		require.NoError(t, log.Rewrite(buildRecords(1, 10)))
-	}
-	paths := storetest.ListFiles(t, disk, logPath)
-	require.Len(t, paths, 1)
-	require.Less(t, len(storetest.ReadFile(t, disk, paths[0])), 100)
-}
-
 func TestTailCutAtEveryByteHeals(t *testing.T) {
 	records := buildRecords(4, 10)
 	path, data := writeLog(t, records)

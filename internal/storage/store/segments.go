@@ -1,9 +1,7 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +22,7 @@ const segmentNameFormat = "%016x.v1"
 // segment starts at the end of the valid records.
 type Segments struct {
 	fileOpener
-	segmentBytes atomic.Uint64 // A Log changes it.
+	segmentBytes uint64
 
 	mutex  sync.Mutex // Guards the next group, and is never held during I/O.
 	bases  []Position // The first position of each segment file.
@@ -59,6 +57,20 @@ func (s *Segments) getPath(base Position) string {
 func (s *Segments) findSegment(position Position) int {
 	index, _ := slices.BinarySearch(s.bases, position+1)
 	return index - 1
+}
+
+// listSegments returns, for each segment that overlaps positions, its range up to positions.End.
+func (s *Segments) listSegments(positions Range) (segments []Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := max(0, s.findSegment(positions.Begin)); index < len(s.bases) && s.bases[index] < positions.End; index++ {
+		segment := Range{s.bases[index], positions.End}
+		if index+1 < len(s.bases) {
+			segment.End = min(segment.End, s.bases[index+1])
+		}
+		segments = append(segments, segment)
+	}
+	return segments
 }
 
 // Append buffers the encoding of value, which must not be empty, and returns its position.
@@ -113,7 +125,7 @@ func (s *Segments) RemoveBefore(position Position) error {
 		return nil
 	}
 	for _, base := range obsolete {
-		if err := s.fileSystem.Remove(s.getPath(base)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := removeIfPresent(s.fileSystem, s.getPath(base)); err != nil {
 			return err
 		}
 	}

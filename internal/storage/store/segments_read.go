@@ -46,6 +46,17 @@ func (s *Segments) ReadAll(positions []Position) (records [][]byte, err error) {
 	return records, nil
 }
 
+// EvictPages frees the page cache of the segments that overlap positions, up to positions.End. The next write then reuses those
+// pages, which on a virtual machine costs much less than touching new memory. See journal/one-write-per-block.md.
+func (s *Segments) EvictPages(positions Range) {
+	for _, segment := range s.listSegments(positions) {
+		if file, err := s.fileSystem.Open(s.getPath(segment.Begin)); err == nil { // A read reports a missing segment.
+			evictPages(file, segment.End-segment.Begin)
+			_ = file.Close() // Nothing was written.
+		}
+	}
+}
+
 // segmentReader holds one segment open during a read. Between reads a Segments keeps only the
 // descriptor that it writes to, however many segments it has.
 type segmentReader struct {

@@ -23,8 +23,7 @@ func OpenSegments(
 // ListSegments finds the segments in directory, which need not exist. Recover must be called next. A
 // new segment begins once the current one holds segmentBytes.
 func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Segments, error) {
-	s := &Segments{fileOpener: fileOpener{fileSystem: fileSystem, directory: directory}, needsSegment: true}
-	s.segmentBytes.Store(segmentBytes)
+	s := &Segments{fileOpener: fileOpener{fileSystem: fileSystem, directory: directory}, segmentBytes: segmentBytes, needsSegment: true}
 	names, err := ListDirectory(fileSystem, directory)
 	for _, name := range names {
 		var base Position
@@ -75,7 +74,7 @@ func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 		return err
 	}
 	s.open.begin = end
-	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes.Load()
+	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes
 	if end > s.recovered.begin {
 		s.recovered.data, err = segment.readBytes(s.recovered.begin, end-s.recovered.begin)
 	}

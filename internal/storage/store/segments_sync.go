@@ -96,7 +96,7 @@ func (s *Segments) writeSealed() error {
 	if _, err := s.file.WriteAt(s.sealed.data[markerOffset:], int64(offset)+int64(markerOffset)); err != nil {
 		return err
 	}
-	if offset+uint64(len(s.sealed.data)) >= s.segmentBytes.Load() {
+	if offset+uint64(len(s.sealed.data)) >= s.segmentBytes {
 		// A full segment must be durable to its last byte before its successor exists.
 		if err := s.file.SyncData(); err != nil {
 			return err

@@ -188,6 +188,7 @@ func (s *shard) loseVoteLogs(t *testing.T) {
 		h.cutPower(time.Millisecond)
 		h.newestVotes = sentVotes{}
 		require.NoError(t, h.disk.memory.RemoveAll(signerDirectory+"/"+consensus.LogFileName))
+		require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
 	}
 }
 

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // checkCommit compares what a process has committed with what all others have.
@@ -124,6 +126,19 @@ func (p *process) checkDurability() {
 			isRestartTip := h.isRestartVote(&vote) && stored.GetCommitted().Hash == vote.HeaderHash
 			s.checkFact(TagFinality, isRestartTip || stored.GetPendingBlock(vote.HeaderHash) != nil,
 				"%s has lost the block that it voted for in view %d", h, vote.View)
+			s.checkFact(TagFinality, isRestartTip || h.hasMirroredBlock(stored.GetPendingBlock(vote.HeaderHash)),
+				"the signer directory of %s lacks the block that it voted for in view %d", h, vote.View)
 		}
 	}
+}
+
+// hasMirroredBlock reports whether block, which may be nil, would survive the loss of the data directory.
+func (h *host) hasMirroredBlock(block *protocol.Block) bool {
+	if block == nil {
+		return false
+	}
+	encoded := codec.Encode(block)
+	return slices.ContainsFunc(listFiles(h.disk.memory, mirrorDirectory), func(path string) bool {
+		return bytes.Contains(readFile(h.disk.memory, path), encoded)
+	})
 }

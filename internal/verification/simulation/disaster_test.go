@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"testing"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/verification/byzantine"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const disasterPeriod = 2 * time.Minute
@@ -175,6 +179,35 @@ func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {
 			}
 		})
 	}
+}
+
+// moveMirrorIntoVoteLog stores the newest blocks of a stopped validator as format version 2 did.
+func (h *host) moveMirrorIntoVoteLog(t *testing.T) {
+	voteLog, _, err := store.OpenLog(h.disk.memory, voteLogDirectory)
+	require.NoError(t, err)
+	source, err := store.ListSegments(h.disk.memory, "/absent", 1)
+	require.NoError(t, err)
+	_, err = store.OpenMirror(source, mirrorDirectory, 1, func(record []byte) {
+		if codec.Decode(record, new(protocol.Block)) == nil {
+			require.NoError(t, voteLog.Append(record))
+		}
+	})
+	require.NoError(t, errors.Join(err, voteLog.Close(), h.disk.memory.RemoveAll(mirrorDirectory)))
+}
+
+func TestBlocksInVoteLogsOfVersion2OutliveEveryDataDirectory(t *testing.T) {
+	s := startQuietWorld(t, 1, 24*time.Hour)
+	s.cutOffHost(s.gateways[0], 500*time.Millisecond)
+	s.RunFor(500 * time.Millisecond)
+	require.Less(t, s.gateways[0].getHeight()+1, uint64(len(s.history)))
+	for _, h := range s.validators {
+		h.restartProcess(100 * time.Millisecond)
+		h.moveMirrorIntoVoteLog(t)
+		h.loseDisk(diskEmptyData)
+	}
+	height := uint64(len(s.history)) + 2
+	require.True(t, s.RunUntil(100*time.Millisecond+certificationLimit, func() bool { return s.gateways[0].getHeight() > height }))
+	require.Nil(t, s.violation)
 }
 
 func TestShardKeepsSettlingAfterItsClocksWereAhead(t *testing.T) {

@@ -12,11 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
-const voteLogDirectory = signerDirectory + "/" + consensus.LogFileName
+const (
+	voteLogDirectory = signerDirectory + "/" + consensus.LogFileName
+	mirrorDirectory  = signerDirectory + "/" + replica.MirrorDirectoryName
+)
 
 var errProcessDead = errors.New("the process has been killed")
 
@@ -80,6 +84,8 @@ func (p *process) injectDiskFault(operation errorfs.Op) error {
 		return errProcessDead
 	case h.disk.isFull && needsSpace:
 		return syscall.ENOSPC
+	case operation.Kind == errorfs.OpLink && h.id[0]%2 == 0: // Half of the hosts have the signer on another file system.
+		return syscall.EXDEV
 	}
 	return nil
 }
@@ -150,7 +156,7 @@ type diskLoss string
 const (
 	diskEmpty     diskLoss = "empty"
 	diskEmptyData diskLoss = "empty_data" // The signer directory stays.
-	diskEmptyLog  diskLoss = "empty_log"  // Only the vote log is lost.
+	diskEmptyLog  diskLoss = "empty_log"  // Only the vote log and the mirror are lost.
 	diskRestored  diskLoss = "restored"   // An old copy, declared to the validator.
 	diskOld       diskLoss = "old"        // An old copy, undeclared.
 	diskDamaged   diskLoss = "damaged"    // One synced byte is flipped.
@@ -171,11 +177,12 @@ func (h *host) loseDisk(loss diskLoss) {
 	case diskEmptyData:
 		requireSuccess(errors.Join(d.memory.RemoveAll(dataDirectory), store.SyncDirectory(d.memory, "/")))
 	case diskEmptyLog:
-		requireSuccess(errors.Join(d.memory.RemoveAll(voteLogDirectory), store.SyncDirectory(d.memory, signerDirectory)))
+		requireSuccess(errors.Join(d.memory.RemoveAll(voteLogDirectory), d.memory.RemoveAll(mirrorDirectory)))
+		requireSuccess(store.SyncDirectory(d.memory, signerDirectory))
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
 	case diskDamaged:
-		h.flipStoredBit(dataDirectory, voteLogDirectory)
+		h.flipStoredBit(dataDirectory, voteLogDirectory, mirrorDirectory)
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	dataDirectory   = "/data"
 	signerDirectory = "/signer"
 	segmentBytes    = 16 << 10
+	mirrorBytes     = 128 << 10
 )
 
 // host is one machine. It outlives its processes.
@@ -194,7 +195,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
 			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
 			Limits: chain.Limits{
-				SegmentBytes: segmentBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
+				SegmentBytes: segmentBytes, MirrorBytes: mirrorBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
 				SnapshotAnswerBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
 		},

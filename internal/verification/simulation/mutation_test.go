@@ -39,7 +39,7 @@ var mutations = []mutation{
 		"e.epoch.finalizedView > recovery.probedView", "e.epoch.finalizedView >= recovery.probedView",
 	},
 	{"no lock", TagFinality, "internal/core/consensus/terms.go", "s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "false"},
-	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog.go", "return log.Sync()", "return nil"},
+	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog_write.go", "w.config.Log.Sync()", "nil"},
 	{
 		"forgotten signature ignored", TagFinality, "internal/core/consensus/witnesses.go",
 		"return e.log.lacksVote(vote) &&", "return false &&",
@@ -48,8 +48,20 @@ var mutations = []mutation{
 		"restart without cursors", TagFinality, "internal/core/replica/restart.go",
 		"case shard == head.Header.Shard:", "case true:",
 	},
-	{"vote without its block", TagFinality, "internal/core/consensus/proposal.go", "e.log.addBlock(hash, block)", "_ = block"},
-	{"no fsync of a fetched parent", TagFinality, "internal/core/consensus/voted_blocks.go", "l.needsBlockSync = true", ""},
+	{
+		"vote without its block", TagFinality, "internal/core/consensus/votelog_write.go",
+		"jobs = append(jobs, w.syncBlocks)", "",
+	},
+	{
+		"vote after only one of its two fsyncs", TagFinality, "internal/core/consensus/votelog_write.go",
+		"successCount.Add(1) < int64(len(jobs))", "successCount.Add(1) > 1",
+	},
+	{"block not mirrored", TagFinality, "internal/core/replica/application.go", "a.chain.SyncMirror()", "a.chain.Sync()"},
+	{"no fsync of the mirror's copy", TagFinality, "internal/storage/store/mirror.go", "return target.SyncData()", "return nil"},
+	{
+		"no fsync of the mirror's link", TagFinality, "internal/storage/store/mirror.go",
+		"return link, SyncDirectory(m.fileSystem, m.directory)", "return link, nil",
+	},
 	{
 		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",
 		"return e.recovery.isCold && e.log.signer.IsComplete", "return true",

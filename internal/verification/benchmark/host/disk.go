@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
@@ -123,7 +124,8 @@ func (n *nodeRunner) replaceDisk(offset time.Duration) (err error) {
 		}
 		if fault.Disk == benchmark.DiskEmpty {
 			err = errors.Join(err, os.RemoveAll(n.node.Config.DataDirectory),
-				os.RemoveAll(filepath.Join(n.node.Config.SignerDirectory, consensus.LogFileName)))
+				os.RemoveAll(filepath.Join(n.node.Config.SignerDirectory, consensus.LogFileName)),
+				os.RemoveAll(filepath.Join(n.node.Config.SignerDirectory, replica.MirrorDirectoryName)))
 		}
 		// Without a copy, the fault began at the start, and the current disk is as old as any.
 		if _, statErr := os.Stat(getCopyPath(n.node.Config.SignerDirectory, fault)); fault.Disk == benchmark.DiskOld && statErr == nil {
