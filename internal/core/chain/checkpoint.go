@@ -52,6 +52,7 @@ type checkpointJob struct {
 func (j *checkpointJob) writeStep() error {
 	err := j.writeRecords()
 	if segments := j.writer.segments; segments != nil {
+		segments.EvictPages(segments.GetBounds())
 		err = errors.Join(err, segments.Close()) // The next write reopens it.
 	}
 	if err != nil {

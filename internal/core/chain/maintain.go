@@ -26,8 +26,9 @@ func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t
 
 // maintenance is the state of the background jobs.
 type maintenance struct {
-	flush, checkpoint, save, recompute, reclaim task
-	flushAt                                     time.Time
+	flush, checkpoint, save, recompute, reclaim, evict task
+	flushAt                                            time.Time
+	evictedEnd                                         store.Position // The block log below it has left the page cache.
 	// unfinished is the checkpoint that is being written, or nil.
 	unfinished  *unfinishedCheckpoint
 	dueRevision uint64 // The manifest revision that must be saved.
@@ -63,6 +64,7 @@ func (c *Chain) Tick(now time.Time) time.Time {
 // Maintain starts the background jobs that are due. The chain calls it after each finalization and each job.
 func (c *Chain) Maintain(now time.Time) {
 	c.startFlush(now)
+	c.startEviction(now)
 	c.advanceCheckpoint(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {

@@ -79,6 +79,7 @@ func (c *Chain) recoverChain() error {
 	if c.files.blocks, err = store.ListSegments(c.config.FS, c.files.getPath("blocks"), segmentBytes); err != nil {
 		return err
 	}
+	c.maintenance.evictedEnd = stored.restart.replayPosition
 	return c.replayLogs(stored.restart.replayPosition)
 }
 

@@ -78,8 +78,9 @@ func (c *Chain) listStoredRecords() (ids store.RangeSet) {
 
 // scrubStep reads about scrubStepBytes, which reports their damage. It returns only other errors, and skips those records too.
 func (c *Chain) scrubStep(s *scrubber) (stepErr error) {
+	var id RecordID
 	for byteCount := 0; byteCount < scrubStepBytes && len(s.remaining) > 0; {
-		id := RecordID(s.remaining[0].Begin)
+		id = RecordID(s.remaining[0].Begin)
 		if later := s.remaining.FindNextRange(uint64(s.firstBlock)); id >= kindBlock && later.End != 0 {
 			id = RecordID(later.Begin)
 		}
@@ -96,6 +97,9 @@ func (c *Chain) scrubStep(s *scrubber) (stepErr error) {
 		if byteCount += readCount; s.position == 0 {
 			s.remaining = s.remaining.RemoveRange(uint64(id), uint64(id)+1)
 		}
+	}
+	if id.getKind() == kindBlock {
+		c.evictScrubbedBlocks(id.getIndex())
 	}
 	return stepErr
 }
@@ -163,6 +167,7 @@ func (c *Chain) scrubCheckpoint(id RecordID, position *store.Position) (byteCoun
 	}
 	if err == nil {
 		end, err = segments.Scan(begin, begin+scrubStepBytes, visitor)
+		segments.EvictPages(store.Range{End: end})
 	}
 	if err == nil && end < stored.bytes {
 		*position = end

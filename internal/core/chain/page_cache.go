@@ -1,0 +1,35 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/storage/store"
+)
+
+const (
+	// cachedLogBytes of the block log stay in the page cache, for peers that lag by a few blocks.
+	cachedLogBytes = 8 << 20
+	// evictionStepBytes is small, so that the next writes reuse the pages before the kernel returns them to a hypervisor.
+	evictionStepBytes = 2 << 20
+)
+
+// startEviction frees the page cache of the older part of the block log.
+func (c *Chain) startEviction(now time.Time) {
+	m, durableEnd := &c.maintenance, c.files.blocks.GetBounds().End
+	if !m.evict.isIdle(now) || durableEnd < m.evictedEnd+evictionStepBytes+cachedLogBytes {
+		return
+	}
+	positions := store.Range{Begin: m.evictedEnd, End: durableEnd - cachedLogBytes}
+	c.runTask(&m.evict, "free the page cache", func() error {
+		c.files.blocks.EvictPages(positions)
+		return nil
+	}, func(error) { m.evictedEnd = positions.End })
+}
+
+// evictScrubbedBlocks frees the page cache of the blocks that precede height in its log, so that the next pass reads the disk.
+func (c *Chain) evictScrubbedBlocks(height uint64) {
+	if record, log, err := c.decodeCommitRecord(height); err == nil {
+		end := record.blockPosition
+		log.EvictPages(store.Range{Begin: end - min(end, c.config.Limits.SegmentBytes), End: end})
+	}
+}
