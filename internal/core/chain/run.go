@@ -24,23 +24,26 @@ type Run struct {
 	Blocks [][]byte
 }
 
-// NewRun returns the blocks of one finalization as a Run, or nil if there are none or too many.
-func NewRun(results []*ledger.Result, tip *protocol.CertifiedHeader) *Run {
+// RunEncoder builds runs in one buffer, which it reuses.
+type RunEncoder struct {
+	buffer []byte
+}
+
+// EncodeRun returns the blocks of one finalization as a Run, or nil if there are none or too many. The result is valid until the
+// next call.
+func (e *RunEncoder) EncodeRun(results []*ledger.Result, tip *protocol.CertifiedHeader) *Run {
 	if len(results) == 0 || len(results) > MaxRunBlocks {
 		return nil
 	}
-	run, totalBytes := &Run{Last: protocol.HeaderProof{Certified: *tip}}, 0
+	run := &Run{Last: protocol.HeaderProof{Certified: *tip}}
+	e.buffer = e.buffer[:0]
 	for _, result := range results {
-		capacity := 1024
-		for _, transaction := range result.Block.Body.Transactions {
-			capacity += len(transaction.Bytes())
-		}
-		block := codec.Append(make([]byte, 0, capacity), result.Block)
-		totalBytes += len(block)
-		if totalBytes > MaxRunBytes {
+		offset := len(e.buffer)
+		if e.buffer = codec.Append(e.buffer, result.Block); len(e.buffer) > MaxRunBytes {
+			e.buffer = nil
 			return nil
 		}
-		run.Blocks = append(run.Blocks, block)
+		run.Blocks = append(run.Blocks, e.buffer[offset:])
 	}
 	return run
 }
