@@ -8,16 +8,14 @@ import (
 	"github.com/nalora/nalora/internal/config/configfile"
 )
 
-// DefaultClientRequestsPerSecond leaves room for a firm, whose SDK sends many transfers per request.
-const DefaultClientRequestsPerSecond = 1000
-
 // Gateway holds the settings of a gateway's public API.
 type Gateway struct {
 	TLSCertificate string `toml:"tls_certificate,omitempty"` // Path of a PEM certificate chain. Without one the API is plain HTTP.
 	TLSKey         string `toml:"tls_key,omitempty"`         // Path of the certificate's PEM private key.
-	// ClientRequestsPerSecond limits each IPv4 address and IPv6 /64. 0 selects DefaultClientRequestsPerSecond.
+	// ClientRequestsPerSecond limits each IPv4 address and IPv6 /64. The default, 0, sets no limit,
+	// because one address can be a whole mobile network.
 	ClientRequestsPerSecond int `toml:"client_requests_per_second,omitempty"`
-	// UnlimitedNetworks have no rate limit. Without the key they are the loopback networks.
+	// UnlimitedNetworks are the reverse proxies, which have no rate limit. Without the key they are the loopback networks.
 	UnlimitedNetworks []netip.Prefix `toml:"unlimited_networks,omitempty"`
 	// Network is the path of a clients' network file. The live page shows the shards of its gateways, or
 	// only this gateway's shard without it.
@@ -42,7 +40,7 @@ func (g *Gateway) validate() error {
 		return errors.New(`keys "gateway.tls_certificate" and "gateway.tls_key" must be set together`)
 	}
 	if g.ClientRequestsPerSecond < 0 || g.ClientRequestsPerSecond > maxClientRequestsPerSecond {
-		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 1 and %d`,
+		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 0 and %d`,
 			g.ClientRequestsPerSecond, maxClientRequestsPerSecond)
 	}
 	return nil

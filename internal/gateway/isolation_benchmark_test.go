@@ -32,6 +32,7 @@ const (
 	transferTimeout  = 5 * time.Second
 	firmRate         = 500
 	phoneRate        = 100
+	carrierRate      = 400
 )
 
 // The second byte of a client's loopback address.
@@ -39,6 +40,7 @@ const (
 	floodNetwork = 1 + iota
 	firmNetwork
 	phoneNetwork
+	carrierNetwork
 )
 
 // processNetwork is four validators and one gateway with four cores, as processes on loopback.
@@ -146,21 +148,29 @@ func measureP99(rate int, duration time.Duration, operate func(ctx context.Conte
 	return latencies[len(latencies)*99/100]
 }
 
-// measureHonestClients returns the p99 of a connected firm's transfers, and that of phones that each connect, read and pay.
-func (n *processNetwork) measureHonestClients(firm api.GatewayServiceClient, duration time.Duration) (firmP99, phoneP99 time.Duration) {
+// measureHonestClients returns the p99 of a connected firm's transfers, and that of phones that each connect, read and pay,
+// from addresses of their own and from one carrier's address.
+func (n *processNetwork) measureHonestClients(firm api.GatewayServiceClient, duration time.Duration) map[string]time.Duration {
+	var firmP99, phoneP99, carrierP99 time.Duration
+	token := n.issueToken(0)
+	runPhone := func(ctx context.Context, network byte, index int) bool {
+		phone, disconnect := n.connectFrom(network, index, false)
+		defer disconnect()
+		_, err := phone.GetAccount(ctx, &api.GetAccountRequest{Token: token})
+		return err == nil && n.settleTransfer(ctx, phone)
+	}
 	var running sync.WaitGroup
 	running.Go(func() {
 		firmP99 = measureP99(firmRate, duration, func(ctx context.Context) bool { return n.settleTransfer(ctx, firm) })
 	})
-	token := n.issueToken(0)
+	running.Go(func() {
+		carrierP99 = measureP99(carrierRate, duration, func(ctx context.Context) bool { return runPhone(ctx, carrierNetwork, 0) })
+	})
 	phoneP99 = measureP99(phoneRate, duration, func(ctx context.Context) bool {
-		phone, disconnect := n.connectFrom(phoneNetwork, int(n.phoneCount.Add(1)), false)
-		defer disconnect()
-		_, err := phone.GetAccount(ctx, &api.GetAccountRequest{Token: token})
-		return err == nil && n.settleTransfer(ctx, phone)
+		return runPhone(ctx, phoneNetwork, int(n.phoneCount.Add(1)))
 	})
 	running.Wait()
-	return firmP99, phoneP99
+	return map[string]time.Duration{"firm": firmP99, "phone": phoneP99, "carrier": carrierP99}
 }
 
 // measureBusyCores returns the mean number of cores that process uses during measure.
@@ -187,22 +197,18 @@ func BenchmarkFloodIsolation(b *testing.B) {
 			firm, _ := n.connectFrom(firmNetwork, 0, true)
 			n.measureHonestClients(firm, time.Second)
 			for b.Loop() {
-				quietFirm, quietPhone := n.measureHonestClients(firm, measuredDuration)
+				measurePhase := func(phase string, duration time.Duration) {
+					for client, p99 := range n.measureHonestClients(firm, duration) {
+						b.ReportMetric(float64(p99.Milliseconds()), client+"-"+phase+"-ms")
+					}
+				}
+				measurePhase("before", measuredDuration)
 				flooder, stopFloods := n.startFloodProcess(b, name, nil)
-				onsetFirm, onsetPhone := n.measureHonestClients(firm, onsetDuration)
-				var floodedFirm, floodedPhone time.Duration
+				measurePhase("onset", onsetDuration)
 				b.ReportMetric(measureBusyCores(b, n.gateway, func() {
-					b.ReportMetric(measureBusyCores(b, flooder, func() {
-						floodedFirm, floodedPhone = n.measureHonestClients(firm, measuredDuration)
-					}), "flood-cores")
+					b.ReportMetric(measureBusyCores(b, flooder, func() { measurePhase("during", measuredDuration) }), "flood-cores")
 				}), "gateway-cores")
 				stopFloods()
-				for unit, p99 := range map[string]time.Duration{
-					"firm-before-ms": quietFirm, "firm-during-ms": floodedFirm, "firm-onset-ms": onsetFirm,
-					"phone-before-ms": quietPhone, "phone-during-ms": floodedPhone, "phone-onset-ms": onsetPhone,
-				} {
-					b.ReportMetric(float64(p99.Milliseconds()), unit)
-				}
 			}
 		})
 	}

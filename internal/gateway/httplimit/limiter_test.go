@@ -8,47 +8,46 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
 )
 
 const (
-	overloaded        = "REFUSAL_CODE_OVERLOADED"
-	minTurnsPerSecond = minRate * float64(time.Second/minTurnCost)
-	submitPath        = api.GatewayServiceSubmitProcedure
+	overloaded = "REFUSAL_CODE_OVERLOADED"
+	submitPath = api.GatewayServiceSubmitProcedure
 )
 
-// newLimiter returns a limiter whose cores are saturated, so it grants at least minTurnsPerSecond turns per second.
-func newLimiter(requestsPerSecond int) *Limiter {
-	limiter := New(Config{
-		CoreCount: 1, RequestsPerSecond: requestsPerSecond, ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
+// newLimiter returns a limiter whose one core takes exactly the estimated time for the admitted work.
+func newLimiter(t *testing.T, requestsPerSecond int) *Limiter {
+	limiter, err := New(Config{
+		CoreCount: 1, RequestsPerSecond: requestsPerSecond, ProxyNetworks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")},
 		WriteRefusal: func(writer http.ResponseWriter, _ *http.Request, refusal *api.Refusal) {
 			_, _ = io.WriteString(writer, refusal.GetCode().String())
 		},
 	})
-	limiter.pacer.measureCPU = func(time.Time) utilization { return utilization{process: 1} }
+	require.NoError(t, err)
+	require.NoError(t, limiter.Close())
+	limiter.scheduler.waitForIdleProcessor = func() { time.Sleep(admissionQuantum - limiter.scheduler.allowance) }
 	return limiter
 }
 
-func connectClient(limiter *Limiter, address string) *Client {
-	return limiter.findConnectionClient(netip.AddrPortFrom(netip.MustParseAddr(address), 1))
+func connectClient(limiter *Limiter, address string) *connectionState {
+	return limiter.newConnectionState(netip.AddrPortFrom(netip.MustParseAddr(address), 1))
 }
 
-func connectNumberedClient(limiter *Limiter, index int) *Client {
+func connectNumberedClient(limiter *Limiter, index int) *connectionState {
 	return connectClient(limiter, fmt.Sprintf("2001:db8:%x::1", index))
 }
 
 // newRequest returns a request that is only passed to a handler, and never sent.
-func newRequest(ctx context.Context, client *Client, path string, body io.Reader) *http.Request {
-	return httptest.NewRequestWithContext(context.WithValue(ctx, clientKey{}, client), http.MethodPost, path, body)
+func newRequest(ctx context.Context, connection *connectionState, path string, body io.Reader) *http.Request {
+	return httptest.NewRequestWithContext(context.WithValue(ctx, connectionKey{}, connection), http.MethodPost, path, body)
 }
 
 func newBody(byteCount int) *strings.Reader { return strings.NewReader(strings.Repeat("x", byteCount)) }
@@ -64,9 +63,9 @@ func respondAtOnce(http.ResponseWriter, *http.Request) {}
 
 func waitUntilCancelled(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }
 
-func TestRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
+func TestConfiguredRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter(2)
+		limiter := newLimiter(t, 2)
 		countAdmitted := func(address string, forwardedFor ...string) (count int) {
 			client := connectClient(limiter, address)
 			for range 20 {
@@ -78,15 +77,18 @@ func TestRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
 			}
 			return count
 		}
-		const burst = 2 * burstSeconds
+		const burst = 2 * rateBurstSeconds
 		require.Equal(t, []int{burst, burst, burst, 0, burst, 20}, []int{
 			countAdmitted("192.0.2.1"), countAdmitted("192.0.2.2"),
 			countAdmitted("2001:db8::1"), countAdmitted("2001:db8::2"), countAdmitted("2001:db8:0:1::1"), countAdmitted("10.1.1.1"),
 		})
 		require.Equal(t, burst, countAdmitted("10.1.1.1", "192.0.2.1, 192.0.2.3"), "the proxy appended the last address")
 		require.Zero(t, countAdmitted("10.1.1.1", "192.0.2.4", "192.0.2.3, 10.2.2.2"), "behind two proxies")
-		require.Zero(t, countAdmitted("192.0.2.1", "192.0.2.5"), "only an exempt address may forward")
-		require.Equal(t, 20, countAdmitted("10.1.1.1", "192.0.2.1, unknown"))
+		require.Zero(t, countAdmitted("192.0.2.1", "192.0.2.5"), "only a proxy may forward")
+		for _, field := range []string{"192.0.2.1:50123", "[2001:db8::1]:50123", "[2001:db8::1]", "::ffff:192.0.2.1"} {
+			require.Zero(t, countAdmitted("10.1.1.1", field), field)
+		}
+		require.Equal(t, []int{burst, 0}, []int{countAdmitted("10.1.1.1", "192.0.2.6, unknown"), countAdmitted("10.1.1.1", "_hidden")})
 		time.Sleep(time.Second)
 		require.Equal(t, 2, countAdmitted("192.0.2.1"))
 	})
@@ -94,7 +96,7 @@ func TestRateIsLimitedPerAddressOrIPv6NetworkAlsoBehindAProxy(t *testing.T) {
 
 func TestClientThatFillsABudgetYieldsAnEqualShareAndNoOtherBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter(1 << 20)
+		limiter := newLimiter(t, 0)
 		ctx, cancel := context.WithCancel(t.Context())
 		const path, streamCount = api.GatewayServiceWatchHeadersProcedure, 2048
 		var openCounts [4]atomic.Int64
@@ -128,11 +130,11 @@ func TestClientThatFillsABudgetYieldsAnEqualShareAndNoOtherBudget(t *testing.T) 
 func TestLargestSubmissionsOfOneConnectionExcludeNoOtherConnectionOrKind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestBytes = requestOverheadBytes + bodyExpansion*api.MaxRequestBytes
-		limiter, address := newLimiter(1), netip.MustParseAddr("10.0.0.1")
-		busy := limiter.findConnectionClient(netip.AddrPortFrom(address, 1))
-		other := limiter.findConnectionClient(netip.AddrPortFrom(address, 2))
+		limiter, address := newLimiter(t, 0), netip.MustParseAddr("10.0.0.1")
+		busy := limiter.newConnectionState(netip.AddrPortFrom(address, 1))
+		other := limiter.newConnectionState(netip.AddrPortFrom(address, 2))
 		ctx, cancel := context.WithCancel(t.Context())
-		serveLargest := func(client *Client, path string, handle http.HandlerFunc) string {
+		serveLargest := func(client *connectionState, path string, handle http.HandlerFunc) string {
 			return serveRequest(limiter, newRequest(ctx, client, path, newBody(api.MaxRequestBytes)), handle)
 		}
 		admittedCount := budgets[classSubmit].capacityBytes / requestBytes
@@ -153,7 +155,7 @@ func TestLargestSubmissionsOfOneConnectionExcludeNoOtherConnectionOrKind(t *test
 func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, sentBytes = 1000, 100
-		limiter := newLimiter(1000)
+		limiter := newLimiter(t, 0)
 		openRequests := func(requestsPerClient int) {
 			for index := range clientCount * requestsPerClient {
 				unsent, sender := io.Pipe()
@@ -163,7 +165,7 @@ func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 				request.ContentLength = api.MaxRequestBytes
 				go serveRequest(limiter, request, respondAtOnce)
 			}
-			time.Sleep(time.Duration(2*clientCount*requestsPerClient) * time.Second / time.Duration(minTurnsPerSecond))
+			time.Sleep(time.Duration(requestsPerClient) * 3 * time.Second)
 			synctest.Wait()
 		}
 		openRequests(1)
@@ -179,7 +181,7 @@ func TestIncompleteBodiesAreChargedWhatTheySentAndExcludeNobody(t *testing.T) {
 func TestHeldLongPollsDoNotExcludeALargerRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, path = 1000, api.GatewayServiceWatchCreditsProcedure
-		limiter := newLimiter(1000)
+		limiter := newLimiter(t, 0)
 		for index := range 5 * clientCount {
 			request := newRequest(t.Context(), connectNumberedClient(limiter, index%clientCount), path, newBody(8<<10))
 			go serveRequest(limiter, request, waitUntilCancelled)
@@ -191,103 +193,8 @@ func TestHeldLongPollsDoNotExcludeALargerRequest(t *testing.T) {
 	})
 }
 
-func TestFloodDelaysNeitherALightClientNorOneThatSettlesTransfers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const clientCount = 200
-		limiter := newLimiter(1000)
-		ctx, cancel := context.WithCancel(t.Context())
-		var floodCount atomic.Int64
-		for index := range 4 * clientCount {
-			go func() {
-				for ctx.Err() == nil {
-					serveRequest(limiter, newRequest(ctx, connectNumberedClient(limiter, index%clientCount), "/", nil), respondAtOnce)
-					floodCount.Add(1)
-				}
-			}()
-		}
-		time.Sleep(5 * time.Second) // The pacer reaches its lowest rate.
-		floodCount.Store(0)
-		time.Sleep(10 * time.Second)
-		require.InEpsilon(t, 10*minRate*float64(time.Second)/float64(requestCost), floodCount.Load(), 0.2)
-		measureRequest := func(client *Client, resultCount int) time.Duration {
-			startedAt := time.Now()
-			require.Empty(t, serveRequest(limiter, newRequest(ctx, client, "/", nil), func(_ http.ResponseWriter, request *http.Request) {
-				CreditResults(request.Context(), resultCount)
-			}))
-			return time.Since(startedAt)
-		}
-		for range 10 {
-			require.LessOrEqual(t, measureRequest(connectClient(limiter, "192.0.2.1"), 0), 4*time.Second/time.Duration(minTurnsPerSecond))
-		}
-		payer := connectClient(limiter, "192.0.2.2")
-		measureRequest(payer, 1)
-		for range 1000 {
-			require.Zero(t, measureRequest(payer, 1))
-		}
-		cancel()
-		time.Sleep(time.Second)
-	})
-}
-
-func TestNewConnectionsGetTheRateOfBusySourcesAndCreditForTheirFirstRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const phoneCount = 100
-		limiter := newLimiter(1000)
-		limiter.pacer.measureCPU = func(time.Time) utilization { return utilization{process: targetUtilization} }
-		ctx, cancel := context.WithCancel(t.Context())
-		for index := range 10 {
-			go func() {
-				for ctx.Err() == nil && connectNumberedClient(limiter, index).ChargeWork(ctx, requestCost) == nil {
-				}
-			}()
-		}
-		time.Sleep(time.Second)
-		startedAt := time.Now()
-		var phones sync.WaitGroup
-		for index := range phoneCount {
-			phones.Go(func() {
-				phone := connectNumberedClient(limiter, 10+index)
-				assert.NoError(t, phone.chargeConnection(ctx, phone.source.Network.Addr()))
-				connectedAt := time.Now()
-				assert.NoError(t, phone.ChargeWork(ctx, 2*requestCost))
-				assert.Zero(t, time.Since(connectedAt))
-			})
-		}
-		phones.Wait()
-		require.InEpsilon(t, float64(phoneCount*connectionCost)/initialRate, float64(time.Since(startedAt)), 0.1)
-		cancel()
-		time.Sleep(time.Second)
-	})
-}
-
-func TestManyConnectionsLeaveNoCreditForABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := connectClient(newLimiter(1), "192.0.2.1")
-		for range 100 {
-			require.NoError(t, client.chargeConnection(t.Context(), client.source.Network.Addr()))
-		}
-		require.Equal(t, connectionCredit, client.credit)
-	})
-}
-
-func TestCancelledRequestLeavesItsCostAsADebt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newLimiter(1000)
-		client := connectClient(limiter, "192.0.2.1")
-		go func() { _ = connectClient(limiter, "192.0.2.2").ChargeWork(t.Context(), maxCredit) }()
-		synctest.Wait()
-		cancelled, cancel := context.WithCancel(t.Context())
-		cancel()
-		for range 100 {
-			require.Equal(t, overloaded, serveRequest(limiter, newRequest(cancelled, client, "/", nil), respondAtOnce))
-		}
-		require.Equal(t, -100*requestCost, client.credit)
-		time.Sleep(time.Minute)
-	})
-}
-
 func TestOversizeBodyIsRefusedWithOrWithoutALength(t *testing.T) {
-	limiter := newLimiter(2)
+	limiter := newLimiter(t, 2)
 	client, body := connectClient(limiter, "10.0.0.1"), newBody(2*maxBodyBytes)
 	request := newRequest(t.Context(), client, "/", body)
 	require.Equal(t, "REFUSAL_CODE_TOO_LARGE", serveRequest(limiter, request, respondAtOnce))
@@ -297,20 +204,8 @@ func TestOversizeBodyIsRefusedWithOrWithoutALength(t *testing.T) {
 	require.Zero(t, limiter.budgets[classIncomplete].GetUsage())
 }
 
-func TestOccasionalInvalidTransactionsDoNotMakeAClientSuspect(t *testing.T) {
-	var client Client
-	for range 1000 {
-		client.RecordTransactions(95, 5)
-	}
-	require.False(t, client.IsSuspect())
-	client.RecordTransactions(0, 1_000_000)
-	require.True(t, client.IsSuspect())
-	client.RecordTransactions(maxPenalty, 0)
-	require.False(t, client.IsSuspect())
-}
-
 func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
-	limiter := newLimiter(1)
+	limiter := newLimiter(t, 0)
 	largestBytes := int(budgets[classRead].capacityBytes / responseExpansion)
 	request := newRequest(t.Context(), connectClient(limiter, "10.0.0.1"), "/", nil)
 	require.Empty(t, serveRequest(limiter, request, func(_ http.ResponseWriter, request *http.Request) {
@@ -320,16 +215,4 @@ func TestUnreadResponsesCountTowardsTheBudget(t *testing.T) {
 		require.EqualValues(t, requestOverheadBytes, limiter.budgets[classRead].GetUsage())
 	}))
 	require.Zero(t, limiter.budgets[classRead].GetUsage())
-}
-
-func TestConcurrentSmallChargesLeaveNoCreditForABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := connectClient(newLimiter(1), "192.0.2.1")
-		var running sync.WaitGroup
-		for range 10_000 {
-			running.Go(func() { assert.NoError(t, client.ChargeWork(t.Context(), readCost)) })
-		}
-		running.Wait()
-		require.Less(t, client.credit, minTurnCost)
-	})
 }

@@ -18,7 +18,8 @@ const refusalTimeout = 250 * time.Millisecond
 
 // reservation is the memory that one request is charged for.
 type reservation struct {
-	client     *Client
+	meter      *meter
+	source     fairshare.Source
 	controller *http.ResponseController
 	header     http.Header
 	isHTTP1    bool
@@ -34,10 +35,11 @@ type reservation struct {
 type reservationKey struct{}
 
 // newReservation returns an empty reservation, and a copy of request whose context has it and ends when it is revoked.
-func newReservation(writer http.ResponseWriter, request *http.Request, client *Client) (*reservation, *http.Request) {
+func newReservation(writer http.ResponseWriter, request *http.Request, requestMeter *meter) (*reservation, *http.Request) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	r := &reservation{
-		client: client, controller: http.NewResponseController(writer), header: writer.Header(), isHTTP1: request.ProtoMajor == 1,
+		meter: requestMeter, source: requestMeter.client.selectSource(resourceMemory),
+		controller: http.NewResponseController(writer), header: writer.Header(), isHTTP1: request.ProtoMajor == 1,
 		cancel: cancel, isReceiving: request.ContentLength != 0,
 	}
 	return r, request.WithContext(context.WithValue(ctx, reservationKey{}, r))
@@ -48,7 +50,7 @@ func getReservation(ctx context.Context) *reservation {
 }
 
 // GetClient returns the client of a request's context.
-func GetClient(ctx context.Context) *Client { return getReservation(ctx).client }
+func GetClient(ctx context.Context) *Client { return getReservation(ctx).meter.client }
 
 // ChargeResponse charges the request of ctx for a response message of byteCount bytes, which stays in memory
 // until the client reads it. It replaces the charge for the previous message. Its error is a Connect error.
@@ -64,7 +66,7 @@ func (r *reservation) moveToBudget(budget *fairshare.Pool, byteCount int64, isAg
 	if r.lease != nil && !r.lease.Release() {
 		return newOverloadRefusal()
 	}
-	r.lease, r.baseBytes = budget.NewLease(r.client.source, r.revoke), byteCount
+	r.lease, r.baseBytes = budget.NewLease(r.source, r.revoke), byteCount
 	if r.lease.SetIdle(isAging); !r.lease.Resize(byteCount) {
 		return newOverloadRefusal()
 	}

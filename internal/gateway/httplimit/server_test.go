@@ -20,10 +20,10 @@ const waitTimeout = httpserver.WriteTimeout / 2
 
 // startServer serves HTTP/1.1 and HTTP/2 over TLS, with room for one request in the budget of scarceClass.
 func startServer(t *testing.T, scarceClass class, handle http.HandlerFunc) (*Limiter, *httptest.Server) {
-	limiter := newLimiter(1000)
+	limiter := newLimiter(t, 0)
 	limiter.budgets[scarceClass] = fairshare.NewPool(2*requestOverheadBytes-1, time.Nanosecond)
 	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener = limiter.NewServer(handle), httpserver.NewListener(server.Listener, 4)
+	server.Config, server.Listener = limiter.NewServer(handle), limiter.NewListener(server.Listener, 4)
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
 	server.TLS, server.EnableHTTP2 = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}, true
 	server.StartTLS()

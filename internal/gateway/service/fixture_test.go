@@ -30,7 +30,6 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/pool"
-	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/node/eventloop"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -110,13 +109,15 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 	})
 	mux := http.NewServeMux()
 	f.service.RegisterHandlers(mux)
-	limiter := httplimit.New(httplimit.Config{
-		CoreCount:      2,
-		ExemptNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
-		WriteRefusal:   f.service.WriteRefusal,
+	limiter, err := httplimit.New(httplimit.Config{
+		CoreCount:     2,
+		ProxyNetworks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		WriteRefusal:  f.service.WriteRefusal,
 	})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, limiter.Close()) })
 	server := httptest.NewUnstartedServer(nil)
-	server.Config, server.Listener, server.EnableHTTP2 = limiter.NewServer(mux), httpserver.NewListener(server.Listener, 1024), true
+	server.Config, server.Listener, server.EnableHTTP2 = limiter.NewServer(mux), limiter.NewListener(server.Listener, 1024), true
 	server.StartTLS()
 	f.url, f.httpClient = server.URL, server.Client()
 	f.GatewayServiceClient = api.NewGatewayServiceClient(f.httpClient, server.URL)

@@ -38,7 +38,7 @@ func (l *lane) runWork(ctx context.Context, work func() error) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).GetSource(), func() time.Duration {
+	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).SelectSource(), func() time.Duration {
 		startedAt := time.Now()
 		err = work()
 		return time.Since(startedAt)

@@ -35,7 +35,7 @@ type replyStream struct {
 	unansweredCount int
 	refusals        map[error]*api.Refusal // Of the next message.
 	results         []*api.ProvenReceipts
-	observeMessage  func(refusals []*api.Refusal, resultCount int)
+	observeRefusals func([]*api.Refusal)
 }
 
 func (s *Service) newReplyStream(elementCount int, sendMessage messageSender) *replyStream {
@@ -140,8 +140,8 @@ func (r *replyStream) flushAnswers() error {
 		resultCount += len(result.GetIndexes())
 	}
 	r.service.metrics.receipts.Add(float64(resultCount))
-	if r.observeMessage != nil {
-		r.observeMessage(refusals, resultCount)
+	if r.observeRefusals != nil && len(refusals) > 0 {
+		r.observeRefusals(refusals)
 	}
 	return r.sendMessage(refusals, results)
 }

@@ -27,8 +27,6 @@ import (
 const (
 	// catchUpTimeout is how long a request waits for a height or an epoch that its client has already seen.
 	catchUpTimeout = 2 * time.Second
-	// suspectTransactionsPerSecond is shared by all suspect clients. It takes at most a fifth of one core.
-	suspectTransactionsPerSecond = 4096
 	// messageCost and messageItemCost estimate the CPU time of sending a message, and of each header or proof in it.
 	messageCost      = 100 * time.Microsecond
 	messageItemCost  = 30 * time.Microsecond
@@ -62,10 +60,10 @@ type Service struct {
 	errorWriter *connect.ErrorWriter
 
 	// Lanes keep each kind of work from taking the cores that block execution and admission need.
-	readLane    *lane // Account reads and lookups.
-	historyLane *lane // Pages of statements, and chains that are not cached.
-	retryLane   *lane // Transactions that the state does not admit, and credits of the past.
-	suspectRate *rate.Limiter
+	readLane      *lane // Account reads and lookups.
+	historyLane   *lane // Pages of statements, and chains that are not cached.
+	retryLane     *lane // Transactions that the state does not admit, and credits of the past.
+	signatureLane *lane // Batches of clients without recent results.
 
 	chains    *chainCache
 	status    statusCache
@@ -79,11 +77,11 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
-		retryLane:   newLane(width, func() bool { return false }),
-		suspectRate: rate.NewLimiter(suspectTransactionsPerSecond, api.MaxRequestElements),
-		chains:      newChainCache(config.Chain),
-		accounts:    &accountWatcher{signals: map[protocol.Address]map[chan struct{}]struct{}{}},
-		startedAt:   time.Now(),
+		retryLane:     newLane(width, func() bool { return false }),
+		signatureLane: newLane(width, func() bool { return false }),
+		chains:        newChainCache(config.Chain),
+		accounts:      &accountWatcher{signals: map[protocol.Address]map[chan struct{}]struct{}{}},
+		startedAt:     time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
 	s.readLane = newLane(width, s.isCongested)
@@ -112,7 +110,7 @@ func disableProxyBuffering(next http.Handler) http.Handler {
 
 // chargeMessage waits until the client of ctx may be sent a stream's next message, with itemCount headers or proofs.
 func chargeMessage(ctx context.Context, itemCount int) error {
-	return httplimit.GetClient(ctx).ChargeWork(ctx, messageCost+time.Duration(itemCount)*messageItemCost)
+	return httplimit.ChargeWork(ctx, messageCost+time.Duration(itemCount)*messageItemCost)
 }
 
 func (s *Service) requireCaughtUp(next http.Handler) http.Handler {

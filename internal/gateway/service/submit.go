@@ -75,19 +75,14 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, life
 		return err
 	}
 	client := httplimit.GetClient(ctx)
-	isSuspect := client.IsSuspect()
-	if isSuspect && !s.suspectRate.AllowN(time.Now(), len(encoded)) {
-		return fmt.Errorf("%w: this client sent many invalid transactions", errLaneBusy)
-	}
 	request := &submission{replyStream: s.newReplyStream(len(encoded), sendMessage)}
 	request.needsExamination, request.examine = dependsOnState, request.examineOutcomes
-	request.observeMessage = func(refusals []*api.Refusal, resultCount int) {
-		client.RecordTransactions(resultCount, countForgeries(refusals))
-	}
+	request.observeRefusals = func(refusals []*api.Refusal) { client.RecordForgeries(countForgeries(refusals)) }
 	request.decodeTransactions(encoded)
-	if isSuspect {
-		// Forged transactions would otherwise occupy their alleged sender's share of the pool.
-		request.refuseInvalidSignatures(request.listDecoded())
+	if client.NeedsVerification(len(encoded)) {
+		if err := request.verifyInLane(ctx); err != nil {
+			return err
+		}
 	}
 	source := s.config.Follower.Submit(slices.Clone(request.transactions))
 	defer source.Close()
@@ -142,6 +137,19 @@ func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transactio
 		selected[position] = r.transactions[index]
 	}
 	return selected
+}
+
+// verifyInLane refuses forged transactions before they can occupy the pool and its signature checks.
+func (r *submission) verifyInLane(ctx context.Context) error {
+	for indexes := range slices.Chunk(r.listDecoded(), examinedPerMessage) {
+		if err := r.service.signatureLane.runWork(ctx, func() error {
+			r.refuseInvalidSignatures(indexes)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *submission) refuseInvalidSignatures(indexes []uint32) {

@@ -158,27 +158,23 @@ func TestOversizeRequestsAreRefused(t *testing.T) {
 	}
 }
 
-func TestClientThatSendsBadSignaturesIsThrottledAlone(t *testing.T) {
+func TestForgeriesNeitherEnterThePoolNorExcludeTheirAddress(t *testing.T) {
 	f := newFixture(t)
-	forged := make([]*protocol.Transaction, 100)
+	forged := make([]*protocol.Transaction, 1024)
 	for index := range forged {
 		forged[index] = forgeSignature(f.signTransfer(1, uint64(1+index)))
 	}
-	f.submit(forged...)()
+	isReleased := make(chan struct{})
+	f.loop.Post(func(time.Time) { <-isReleased }) // The pool runs on the loop.
+	answers := f.submit(forged...)()
+	close(isReleased)
+	require.Equal(t, "INVALID_SIGNATURE", answers[1023].refusal)
+
 	waitForAnswers := f.submit(forged[0], f.signTransfer(1, 1))
 	f.commitBatches(1)
-	answers := waitForAnswers()
+	answers = waitForAnswers()
 	require.Equal(t, "INVALID_SIGNATURE", answers[0].refusal)
-	require.Equal(t, protocol.ReceiptDebit, answers[1].receipt.Kind, "a suspect client's valid transfers still settle")
-
-	f.service.suspectRate.SetBurst(0)
-	request := &api.SubmitOneRequest{Transaction: f.signTransfer(1, 1).Bytes()}
-	_, err := f.SubmitOne(f.ctx, request)
-	requireRefusal(t, "OVERLOADED", err)
-	require.Positive(t, api.FindRefusal(err).GetRetryAfter())
-	f.httpClient.CloseIdleConnections() // On loopback, another connection is another client.
-	_, err = f.SubmitOne(f.ctx, request)
-	require.NoError(t, err)
+	require.Equal(t, protocol.ReceiptDebit, answers[1].receipt.Kind)
 }
 
 func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {

@@ -133,3 +133,33 @@ func TestNewSourcesDoNotStarveAKnownOne(t *testing.T) {
 		require.Greater(t, known.Load(), int64(100+900/(4*waiterCount)))
 	})
 }
+
+func TestLongTurnOfOneSourceDoesNotPutNewSourcesBehindTheBusyOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turnDuration = time.Millisecond
+		queue := NewQueue(2, 10*turnDuration)
+		ctx, cancel := context.WithCancel(t.Context())
+		runTurn := func(port uint16, cost time.Duration) {
+			_ = queue.RunInTurn(ctx, Source{Port: port}, func() time.Duration {
+				time.Sleep(turnDuration)
+				return cost
+			})
+		}
+		for index := range uint16(300) {
+			go func() {
+				for ctx.Err() == nil {
+					runTurn(index%100, turnDuration)
+				}
+			}()
+		}
+		time.Sleep(time.Second + turnDuration/2)
+		go runTurn(100, time.Second) // Both turns run at once.
+		go runTurn(100, time.Second)
+		time.Sleep(time.Second)
+		startedAt := time.Now()
+		runTurn(101, turnDuration)
+		require.LessOrEqual(t, time.Since(startedAt), 2*turnDuration)
+		cancel()
+		time.Sleep(time.Second)
+	})
+}

@@ -11,7 +11,11 @@ import (
 	"github.com/tidwall/btree"
 )
 
-const maxTrackedSources = 1 << 16
+const (
+	maxTrackedSources = 1 << 16
+	// earnedBurstDivisor gives an earned source about one turn more than the burst.
+	earnedBurstDivisor = 16
+)
 
 // Queue grants a fixed number of slots by fair queueing: a free slot goes to the waiting source that has been
 // charged least. A source that uses less than an equal share therefore waits only for the next free slot.
@@ -38,7 +42,7 @@ func NewQueue(slotCount int, burst time.Duration) *Queue {
 	flows, _ := simplelru.NewLRU[Source, *flow](maxTrackedSources, nil) // It fails only for a size below 1.
 	isEarlier := func(a, b *flow) bool { return cmp.Or(cmp.Compare(a.charge, b.charge), cmp.Compare(a.id, b.id)) < 0 }
 	return &Queue{
-		burst: burst, freeSlotCount: slotCount, flows: flows, virtualTime: burst,
+		burst: burst, freeSlotCount: slotCount, flows: flows, virtualTime: 2 * burst,
 		waitingFlows: btree.NewBTreeGOptions(isEarlier, btree.Options{NoLocks: true}),
 	}
 }
@@ -66,7 +70,11 @@ func (q *Queue) acquireSlot(ctx context.Context, source Source) (*flow, error) {
 		q.flows.Add(source, current)
 	}
 	if current.waiters.Len() == 0 {
-		current.charge = max(current.charge, q.virtualTime-q.burst)
+		savings := q.burst
+		if source.IsEarned {
+			savings += q.burst / earnedBurstDivisor
+		}
+		current.charge = max(current.charge, q.virtualTime-savings)
 	}
 	if q.freeSlotCount > 0 {
 		q.freeSlotCount--
@@ -95,11 +103,13 @@ func (q *Queue) releaseSlot(current *flow, cost time.Duration) {
 	defer q.mutex.Unlock()
 	_, isWaiting := q.waitingFlows.Delete(current)
 	// Advancing by half an equal share lets busy sources catch up, and keeps a stream of new sources from starving them.
-	q.virtualTime = max(q.virtualTime+cost/time.Duration(2*(q.waitingFlows.Len()+1)), current.charge)
+	q.virtualTime += cost / time.Duration(2*(q.waitingFlows.Len()+1))
 	if current.charge += cost; isWaiting {
 		q.waitingFlows.Set(current)
 	}
 	if next, exists := q.waitingFlows.Min(); exists {
+		// Only the least charge counts. A source with a long turn in another slot is far ahead of the rest.
+		q.virtualTime = max(q.virtualTime, next.charge)
 		close(q.removeWaiter(next, next.waiters.Front()))
 	} else {
 		q.freeSlotCount++

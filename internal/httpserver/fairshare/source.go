@@ -13,6 +13,9 @@ const ipv6SourceBits = 48
 type Source struct {
 	Network netip.Prefix
 	Port    uint16 // Not 0 if the source is a single connection.
+	Index   uint16 // It distinguishes the sources of a party that has several shares.
+	// IsEarned marks a share that its party has paid for. In a Queue it precedes sources that have only just appeared.
+	IsEarned bool
 }
 
 // NewSource returns the source of an IPv4 address, or of the /48 network of an IPv6 address.

@@ -242,9 +242,6 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()
-		if placement.Host != loopbackHost { // One load generator stands in for many clients.
-			settings.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
-		}
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
 		settings.Testing = config.Testing{

@@ -145,10 +145,8 @@ func (r *runner) assignEndpoint(node *devnet.Node) (_ devnet.Placement, err erro
 func (r *runner) configureNode(node *devnet.Node) {
 	node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
 	node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
-	if node.Role == devnet.RoleGateway { // One load or wallet host stands for many clients with their own addresses.
-		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{
-			netip.PrefixFrom(netip.IPv4Unspecified(), 0), netip.PrefixFrom(netip.IPv6Unspecified(), 0),
-		}
+	if node.Role == devnet.RoleGateway { // All clients of a host share one address, also on IPv4 loopback.
+		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("::1/128")}
 	}
 	if r.network.Spec.AllowFaults {
 		node.Config.Testing.LinkFaults = filepath.Join(node.Directory, "link_faults.json")

@@ -1,0 +1,12 @@
+package httplimit
+
+import "runtime"
+
+// idleProbe yields to the runnable goroutines, because the Go scheduler does not poll pipes on Windows.
+type idleProbe struct{}
+
+func newIdleProbe() (*idleProbe, error) { return &idleProbe{}, nil }
+
+func (*idleProbe) waitForIdleProcessor() { runtime.Gosched() }
+
+func (*idleProbe) Close() error { return nil }
