@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 )
 
@@ -14,10 +15,12 @@ const (
 	// maxPeerJobs admits a request for blocks, one for parts and one for the backfill.
 	maxPeerJobs    = 3
 	maxRunningJobs = 2
-	// servedBytesPerSecond bounds the share of the core, the disk and the link that all requesters take together. It
-	// exceeds the rate at which a chain grows, and half of the burst admits a snapshot.
+	// servedBytesPerSecond bounds the share of the core, the disk and the link that all requesters take together.
+	// The growth of the chain is added to it, so a requester gains on the tip at any load. Half of the burst admits a snapshot.
 	servedBytesPerSecond = 24 << 20
 	servedBurstBytes     = 64 << 20
+	// creditBytes estimates the encoding of one outbox entry.
+	creditBytes = 128
 	// jobOverheadBytes expresses the fixed cost of a job as a size.
 	jobOverheadBytes = 64 << 10
 	// forgottenBytesPerSecond is the rate at which a requester's usage decays.
@@ -60,6 +63,18 @@ func (q *jobQueue) chargeBytes(now time.Time, requester peer.ID, byteCount int) 
 	byteCount = min(byteCount, servedBurstBytes)
 	q.usages[requester].ReserveN(now, byteCount)
 	q.budget.ReserveN(now, byteCount)
+}
+
+// extendBudget adds the approximate size of the new blocks in results to the budget, up to servedBurstBytes.
+func (q *jobQueue) extendBudget(now time.Time, results []*ledger.Result) {
+	byteCount := 0
+	for _, result := range results {
+		byteCount += ledger.CountCredits(&result.Block.Body) * creditBytes
+		for _, transaction := range result.Block.Body.Transactions {
+			byteCount += len(transaction.Bytes())
+		}
+	}
+	q.budget.ReserveN(now, -byteCount)
 }
 
 // selectJob returns the waiting job that is next, or nil if there is none or maxRunningJobs are running.

@@ -138,3 +138,12 @@ func TestFloodsShareOneBudgetAndDoNotSlowAJoiner(t *testing.T) {
 		return joiner.GetHeight() == c.getTipHeight()
 	})
 }
+
+func TestNewBlocksExtendTheBudgetByTheirSize(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	source := c.sources[0]
+	source.server.chargeBytes(c.now, peer.ID{9}, servedBurstBytes)
+	c.appendBlocks(10)
+	transactionBytes := len(c.reference.Results[1].Block.Body.Transactions[0].Bytes())
+	require.InEpsilon(t, 10*3*transactionBytes, source.server.budget.TokensAt(c.now), 0.05)
+}
