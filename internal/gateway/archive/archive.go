@@ -65,6 +65,7 @@ type Archive struct {
 
 	storeMutex     sync.Mutex
 	unflushedCount int
+	entryBuffer    []index.Entry // Reused by storeBlock.
 }
 
 // Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
@@ -141,12 +142,12 @@ func (a *Archive) storeBlock(block queuedBlock) error {
 	if err != nil {
 		return err
 	}
-	entries := make([]index.Entry, 0, 2*len(receipts)+chunkReceipts)
-	if entries, err = a.appendChunks(entries, chunkRecord{blockPosition: blockPosition, height: height}, receipts); err != nil {
+	a.entryBuffer, err = a.appendChunks(a.entryBuffer[:0], chunkRecord{blockPosition: blockPosition, height: height}, receipts)
+	if err != nil {
 		return err
 	}
 	a.keys.addKeys(receipts)
-	a.publishBlock(height, blockPosition, entries)
+	a.publishBlock(height, blockPosition, a.entryBuffer)
 	return nil
 }
 

@@ -60,12 +60,6 @@ func (s *keyLogSummary) Code(c *codec.Codec) {
 	}
 }
 
-// numberedKey is the key of a receipt with its Receipt.GetKeyNumber.
-type numberedKey struct {
-	number uint64
-	key    protocol.PaymentKey
-}
-
 // keyLog lists the payment keys of each account. It buffers them until the archive flushes its index, so that a busy
 // account's keys form few records. After a crash the archive's replay supplies the buffered keys again, which can
 // store a key twice. Retention deletes nothing from it.
@@ -77,10 +71,10 @@ type keyLog struct {
 	summary    keyLogSummary
 
 	mutex       sync.RWMutex
-	active      map[protocol.Address][]numberedKey
-	frozen      map[protocol.Address][]numberedKey // Only the flushing goroutine changes it.
-	holes       store.RangeSet                     // The damaged positions of log whose keys have been added again.
-	hasNewHoles bool                               // The stored summary lacks some of holes.
+	active      *keyBuffer
+	frozen      *keyBuffer     // Empty unless a flush is running or has failed. Only the flushing goroutine replaces it.
+	holes       store.RangeSet // The damaged positions of log whose keys have been added again.
+	hasNewHoles bool           // The stored summary lacks some of holes.
 }
 
 // openKeyLog indexes the records that the stored index lacks. The scrubber finds their damage.
@@ -90,7 +84,7 @@ func (a *Archive) openKeyLog() (*keyLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &keyLog{index: opened, active: map[protocol.Address][]numberedKey{}, holes: summary.holes, summary: summary}
+	k := &keyLog{index: opened, active: newKeyBuffer(), frozen: newKeyBuffer(), holes: summary.holes, summary: summary}
 	indexer := keyIndexer{keys: k}
 	directory := a.config.FS.PathJoin(a.config.Directory, keyLogDirectory)
 	if k.log, err = store.ListSegments(a.config.FS, directory, a.config.SegmentBytes); err == nil {
@@ -109,7 +103,7 @@ func (k *keyLog) addKeys(receipts []protocol.Receipt) {
 	defer k.mutex.Unlock()
 	for slot := range receipts {
 		if receipt := &receipts[slot]; !receipt.PaymentKey.IsZero() {
-			k.active[receipt.Account] = append(k.active[receipt.Account], numberedKey{receipt.GetKeyNumber(), receipt.PaymentKey})
+			k.active.addKey(bufferedKey{account: receipt.Account, key: receipt.PaymentKey, number: receipt.GetKeyNumber()})
 		}
 	}
 }
@@ -117,13 +111,14 @@ func (k *keyLog) addKeys(receipts []protocol.Receipt) {
 // flush makes the keys so far durable. Calls must not overlap. After an error the next call writes them again.
 func (k *keyLog) flush() error {
 	k.mutex.Lock()
-	for account, keys := range k.frozen {
-		k.active[account] = append(keys, k.active[account]...)
+	for _, unwritten := range k.frozen.keys {
+		k.active.addKey(unwritten)
 	}
-	k.frozen, k.active = k.active, make(map[protocol.Address][]numberedKey, len(k.active))
+	k.frozen.clearKeys()
+	k.frozen, k.active = k.active, k.frozen
 	hasNewHoles, holes := k.hasNewHoles, k.holes
 	k.mutex.Unlock()
-	if len(k.frozen) == 0 && !hasNewHoles {
+	if len(k.frozen.keys) == 0 && !hasNewHoles {
 		return nil
 	}
 	// After a failure, this keeps repeated records from filling the log's buffer.
@@ -139,7 +134,8 @@ func (k *keyLog) flush() error {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.frozen, k.hasNewHoles = nil, !slices.Equal(k.holes, holes)
+	k.frozen.clearKeys()
+	k.hasNewHoles = !slices.Equal(k.holes, holes)
 	return nil
 }
 
@@ -157,24 +153,13 @@ func (k *keyLog) flushEntries(entries []index.Entry, summary keyLogSummary) erro
 
 // appendFrozen appends the frozen keys to the log, and returns the index entries of their records.
 func (k *keyLog) appendFrozen() ([]index.Entry, error) {
-	entries := make([]index.Entry, 0, len(k.frozen))
-	var sorted []numberedKey
-	var record keyRecord
-	for account, keys := range k.frozen {
-		// Backfilled blocks arrive after newer ones. Readers share keys, so a copy is sorted.
-		sorted = append(sorted[:0], keys...)
-		slices.SortFunc(sorted, func(left, right numberedKey) int { return cmp.Compare(left.number, right.number) })
-		for keys = slices.Compact(sorted); len(keys) > 0; {
-			record = keyRecord{account: account, firstNumber: keys[0].number, keys: record.keys[:0]}
-			for len(keys) > 0 && record.countKeys() < maxRecordKeys && keys[0].number == record.firstNumber+record.countKeys() {
-				record.keys, keys = append(record.keys, keys[0].key[:]...), keys[1:]
-			}
-			position, err := k.log.Append(&record)
-			if err != nil {
-				return nil, err
-			}
-			entries = append(entries, record.newIndexEntry(position))
+	entries := make([]index.Entry, 0, len(k.frozen.keys))
+	for record := range k.frozen.listRecords {
+		position, err := k.log.Append(record)
+		if err != nil {
+			return nil, err
 		}
+		entries = append(entries, record.newIndexEntry(position))
 	}
 	return entries, nil
 }
@@ -201,15 +186,16 @@ func (p *keyPage) setKey(number uint64, key protocol.PaymentKey) {
 // listKeys returns the concatenation of count keys of account from firstNumber on, or ErrIncomplete.
 func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count int) ([]byte, error) {
 	page := &keyPage{firstNumber: firstNumber, keys: make([]byte, count*paymentKeyBytes), missingCount: count}
-	// A key leaves the buffers after it is indexed, so reading in this order misses none. Lists are only appended to.
+	// A key leaves the buffers after it is indexed, so reading in this order misses none.
 	k.mutex.RLock()
-	frozen, active := k.frozen[account], k.active[account]
-	k.mutex.RUnlock()
-	for _, buffer := range [...][]numberedKey{frozen, active} {
-		for _, buffered := range buffer {
-			page.setKey(buffered.number, buffered.key)
+	for _, buffer := range [...]*keyBuffer{k.frozen, k.active} {
+		for buffered := range buffer.listBucket(*buffer.getHead(&account)) {
+			if buffered.account == account {
+				page.setKey(buffered.number, buffered.key)
+			}
 		}
 	}
+	k.mutex.RUnlock()
 	if page.missingCount > 0 {
 		if err := k.readRecords(account, page, firstNumber+uint64(count)-1); err != nil {
 			return nil, err

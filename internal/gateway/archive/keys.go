@@ -7,6 +7,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/index"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/digest"
 )
 
 // The lists that the index holds for each account. A list's key is the account's key plus one of these.
@@ -23,8 +24,22 @@ const blockListKey = 0
 // computeAccountKey hashes address again, because a payer can choose any recipient and could otherwise
 // fill the lists of another account.
 func computeAccountKey(address *protocol.Address) uint64 {
-	digest := sha256.Sum256(address.KeyHash[:])
-	return binary.BigEndian.Uint64(digest[:])
+	hash := sha256.Sum256(address.KeyHash[:])
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// computeAccountKeys is computeAccountKey for the accounts of at most chunkReceipts receipts, hashed in parallel.
+func computeAccountKeys(receipts []protocol.Receipt) (keys [chunkReceipts]uint64) {
+	var messages [chunkReceipts][]byte
+	var hashes [chunkReceipts]protocol.Hash
+	for slot := range receipts {
+		messages[slot] = receipts[slot].Account.KeyHash[:]
+	}
+	digest.SumMessages(hashes[:], messages[:len(receipts)])
+	for slot := range receipts {
+		keys[slot] = binary.BigEndian.Uint64(hashes[slot][:])
+	}
+	return keys
 }
 
 // splitID returns the key and the ordinal of a transaction ID.
@@ -52,9 +67,9 @@ func appendBlockEntry(entries []index.Entry, height uint64, position store.Posit
 
 // appendIndexEntries appends the entries of the chunk at position. Their value is position and slot in one integer.
 func appendIndexEntries(entries []index.Entry, position store.Position, receipts []protocol.Receipt, isAnchor bool) []index.Entry {
+	accountKeys := computeAccountKeys(receipts)
 	for slot := range receipts {
-		receipt, location := &receipts[slot], position<<chunkLevel|uint64(slot)
-		accountKey := computeAccountKey(&receipt.Account)
+		receipt, location, accountKey := &receipts[slot], position<<chunkLevel|uint64(slot), accountKeys[slot]
 		addToList := func(list, ordinal uint64) {
 			entries = append(entries, index.Entry{Key: accountKey + list, Ordinal: ordinal, Value: location})
 		}

@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"slices"
 )
 
@@ -13,7 +12,7 @@ const mergeWidth = 8
 // calls merge different runs, so a long merge of a high level need not delay the low ones.
 func (x *Index) Compact(ctx context.Context) error {
 	for inputs := x.claimInputs(); inputs != nil; inputs = x.claimInputs() {
-		merged, err := x.createRun(inputs[0].level+1, func(writer *runWriter) error { return mergeRuns(ctx, inputs, writer) })
+		merged, err := x.createRun(inputs[0].level+1, func(writer *runWriter) error { return mergeFiles(ctx, inputs, writer) })
 		if err == nil {
 			err = x.replaceRuns(inputs, merged)
 		}
@@ -59,55 +58,15 @@ func (x *Index) replaceRuns(inputs []*runFile, merged *runFile) error {
 	return x.installRuns(files, x.stored, func() {})
 }
 
-// cursor reads one run in order.
-type cursor struct {
-	run      *runFile
-	nextPage uint64
-	storage  [pageEntries]Entry
-	unread   []Entry
-}
-
-// readNextPage refills unread, which stays empty at the end of the run.
-func (c *cursor) readNextPage(ctx context.Context, buffer *page) (err error) {
-	if c.nextPage < c.run.countPages() {
-		c.unread, err = c.run.readEntries(c.nextPage, buffer, c.storage[:])
-		c.nextPage++
-	}
-	return errors.Join(err, ctx.Err())
-}
-
-func mergeRuns(ctx context.Context, inputs []*runFile, writer *runWriter) error {
-	buffer := new(page)
-	var cursors []*cursor
-	for _, run := range inputs {
-		input := &cursor{run: run}
-		if err := input.readNextPage(ctx, buffer); err != nil {
-			return err
+// mergeFiles writes the sorted union of inputs. It holds one page of each.
+func mergeFiles(ctx context.Context, inputs []*runFile, writer *runWriter) error {
+	buffer, storage, nextPages := new(page), make([][pageEntries]Entry, len(inputs)), make([]uint64, len(inputs))
+	return mergeRuns(make([][]Entry, len(inputs)), func(runIndex int) ([]Entry, error) {
+		pageNumber := nextPages[runIndex]
+		if pageNumber == inputs[runIndex].countPages() || ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
-		if len(input.unread) > 0 {
-			cursors = append(cursors, input)
-		}
-	}
-	for len(cursors) > 0 {
-		lowest := 0
-		for index := 1; index < len(cursors); index++ {
-			if cursors[index].unread[0].isBefore(&cursors[lowest].unread[0]) {
-				lowest = index
-			}
-		}
-		input := cursors[lowest]
-		if err := writer.appendEntry(&input.unread[0]); err != nil {
-			return err
-		}
-		input.unread = input.unread[1:]
-		if len(input.unread) == 0 {
-			if err := input.readNextPage(ctx, buffer); err != nil {
-				return err
-			}
-			if len(input.unread) == 0 {
-				cursors = slices.Delete(cursors, lowest, lowest+1)
-			}
-		}
-	}
-	return nil
+		nextPages[runIndex]++
+		return inputs[runIndex].readEntries(pageNumber, buffer, storage[runIndex][:])
+	}, writer)
 }

@@ -13,6 +13,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+// maxMergedEntries is the length above which a run in memory is merged only by Flush. The run of a large block is then
+// never copied, and a lookup searches a few more runs.
+const maxMergedEntries = 1 << 14
+
 // Index is safe for concurrent use, except that calls to Add and Freeze must not overlap, nor calls to
 // Freeze and Flush. Add and Freeze never wait for the disk.
 type Index struct {
@@ -54,15 +58,15 @@ func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
 	return x, x.stored.recoveryPoint, nil
 }
 
-// Add inserts entries.
+// Add inserts a copy of entries.
 func (x *Index) Add(entries []Entry) {
 	if len(entries) == 0 {
 		return
 	}
 	entries = sortEntries(entries)
-	// Each run is more than twice as long as the next, which keeps their number logarithmic.
+	// Each short run is more than twice as long as the next, which keeps their number logarithmic.
 	runs := x.active
-	for len(runs) > 0 && len(runs[len(runs)-1]) <= 2*len(entries) {
+	for len(runs) > 0 && len(runs[len(runs)-1]) <= min(2*len(entries), maxMergedEntries) {
 		runs, entries = runs[:len(runs)-1], mergeEntries(runs[len(runs)-1], entries)
 	}
 	x.mutex.Lock()
@@ -107,15 +111,8 @@ func (x *Index) Freeze() {
 // Flush makes the frozen entries durable, atomically with recoveryPoint. After an error they stay frozen.
 // It also deletes, for good, the entries whose value is below minValue.
 func (x *Index) Flush(recoveryPoint []byte, minValue uint64) error {
-	var entries []Entry
-	for _, run := range slices.Backward(x.frozen) {
-		entries = mergeEntries(run, entries)
-	}
-	run, err := x.createRun(0, func(writer *runWriter) (err error) {
-		for index := 0; index < len(entries) && err == nil; index++ {
-			err = writer.appendEntry(&entries[index])
-		}
-		return err
+	run, err := x.createRun(0, func(writer *runWriter) error {
+		return mergeRuns(slices.Clone(x.frozen), func(int) ([]Entry, error) { return nil, nil }, writer)
 	})
 	if err != nil {
 		return err
