@@ -10,6 +10,10 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// maxPendingPayments bounds the signed payments of one Account that have no receipt. It covers one second at 65,536 per
+// second, and is small enough that the point of a payment stays within protocol.MaxRecentKeys while it waits.
+const maxPendingPayments = 1 << 16
+
 // ErrReadOnly means that an Account with a delegation was asked to sign for the account.
 var ErrReadOnly = errors.New("a delegate can only read")
 
@@ -37,7 +41,7 @@ type Account struct {
 // OpenAccount performs no I/O.
 func (c *Client) OpenAccount(config AccountConfig) *Account {
 	return &Account{
-		client: c, config: config, signingSlots: semaphore.NewWeighted(maxSenderInFlight),
+		client: c, config: config, signingSlots: semaphore.NewWeighted(maxPendingPayments),
 		tokens: map[protocol.Scope]cachedToken{},
 	}
 }

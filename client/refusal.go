@@ -26,7 +26,7 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 	var retried, delayed, ended []*transfer
 	l.mutex.Lock()
 	source.inFlightCount -= len(refused)
-	if refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
+	if refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED || refusal.Code == api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT {
 		source.recordOverload()
 	}
 	if !isPermanent && isWholeBatch && source.inFlightCount == 0 && refusal.Code != api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT {

@@ -120,7 +120,7 @@ func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, er
 		return result, err
 	}
 	if s.account.signingSlots.Acquire(ctx, 1) != nil {
-		return result, fmt.Errorf("wait for one of the account's %d pending payments: %w", maxSenderInFlight, context.Cause(ctx))
+		return result, fmt.Errorf("wait for one of the account's %d pending payments: %w", maxPendingPayments, context.Cause(ctx))
 	}
 	s.hasSlot = true
 	if result.ID, err = s.submitSigning(ctx); err != nil {

@@ -3,16 +3,12 @@ package client
 import (
 	"slices"
 
+	"github.com/nalora/nalora/internal/sdk/fairqueue"
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	// maxSenderInFlight bounds the transactions of one sender that are on their way to a receipt, so
-	// that its burst neither exceeds its share of a gateway's pool nor queues ahead of other senders.
-	maxSenderInFlight = 8192
-	// nonceGroupSize is the resolution at which the lowest nonce in flight is tracked.
-	nonceGroupSize = 4096
-)
+// nonceGroupSize is the resolution at which the lowest nonce in flight is tracked.
+const nonceGroupSize = 4096
 
 // nonceGroup counts the nonces in flight from index*nonceGroupSize on.
 type nonceGroup struct {
@@ -25,7 +21,8 @@ type nonceGroup struct {
 type senderWindow struct {
 	groups        []nonceGroup // Ascending; none is empty.
 	inFlightCount int
-	waiting       []*transfer
+	waiting       []*transfer    // They have left the queue, and their nonces do not fit yet.
+	flow          fairqueue.Flow // Those that are still in the queue.
 }
 
 func (w *senderWindow) findGroup(nonce uint64) (int, bool) {
@@ -36,7 +33,7 @@ func (w *senderWindow) findGroup(nonce uint64) (int, bool) {
 
 // reserveTransaction counts transaction as in flight if the window has room for it.
 func (w *senderWindow) reserveTransaction(transaction *protocol.Transaction) bool {
-	if w.inFlightCount >= maxSenderInFlight || transaction.PaymentKey.IsZero() && !w.reserveNonce(transaction.Nonce) {
+	if transaction.PaymentKey.IsZero() && !w.reserveNonce(transaction.Nonce) {
 		return false
 	}
 	w.inFlightCount++
@@ -62,26 +59,42 @@ func (w *senderWindow) releaseNonce(nonce uint64) {
 	}
 }
 
-// senderWindows has an entry for each sender with a transaction in flight.
-type senderWindows map[protocol.Address]*senderWindow
+// submissionQueue holds the submissions that no gateway has had room for yet.
+type submissionQueue struct {
+	queue   fairqueue.Queue[*transfer]
+	windows map[protocol.Address]*senderWindow // Of each sender with a transaction that is queued or in flight.
+}
 
-// admitTransfer appends pending to ready, or keeps it until releaseTransfer makes room.
-func (s senderWindows) admitTransfer(ready []*transfer, pending *transfer) []*transfer {
-	window := s[pending.Transaction.Sender]
+func (s *submissionQueue) pushTransfer(pending *transfer) {
+	window := s.windows[pending.Transaction.Sender]
 	if window == nil {
 		window = &senderWindow{}
-		s[pending.Transaction.Sender] = window
+		s.windows[pending.Transaction.Sender] = window
 	}
-	if len(window.waiting) == 0 && window.reserveTransaction(pending.Transaction) {
+	s.queue.Push(&window.flow, pending)
+}
+
+// fillReady moves queued transfers to ready until it has count of them. They are then in flight.
+func (s *submissionQueue) fillReady(ready []*transfer, count int) []*transfer {
+	for len(ready) < count && !s.queue.IsEmpty() {
+		pending := s.queue.Pop()
+		ready = s.windows[pending.Transaction.Sender].admitTransfer(ready, pending)
+	}
+	return ready
+}
+
+// admitTransfer appends pending to ready, or keeps it until releaseTransfer makes room.
+func (w *senderWindow) admitTransfer(ready []*transfer, pending *transfer) []*transfer {
+	if len(w.waiting) == 0 && w.reserveTransaction(pending.Transaction) {
 		return append(ready, pending)
 	}
-	window.waiting = append(window.waiting, pending)
+	w.waiting = append(w.waiting, pending)
 	return ready
 }
 
 // releaseTransfer stops counting an admitted transfer, and appends those that waited for it to ready.
-func (s senderWindows) releaseTransfer(ready []*transfer, finished *transfer) []*transfer {
-	window := s[finished.Transaction.Sender]
+func (s *submissionQueue) releaseTransfer(ready []*transfer, finished *transfer) []*transfer {
+	window := s.windows[finished.Transaction.Sender]
 	window.inFlightCount--
 	if finished.Transaction.PaymentKey.IsZero() {
 		window.releaseNonce(finished.Transaction.Nonce)
@@ -90,8 +103,20 @@ func (s senderWindows) releaseTransfer(ready []*transfer, finished *transfer) []
 		ready = append(ready, window.waiting[0])
 		window.waiting[0], window.waiting = nil, window.waiting[1:]
 	}
-	if window.inFlightCount == 0 {
-		delete(s, finished.Transaction.Sender)
+	if window.inFlightCount == 0 && window.flow.IsEmpty() {
+		delete(s.windows, finished.Transaction.Sender)
 	}
 	return ready
+}
+
+// drainTransfers appends all transfers that are not in flight to drained. The queue must not be used afterwards.
+func (s *submissionQueue) drainTransfers(drained []*transfer) []*transfer {
+	for _, window := range s.windows {
+		drained = append(drained, window.waiting...)
+	}
+	for !s.queue.IsEmpty() {
+		drained = append(drained, s.queue.Pop())
+	}
+	s.windows = nil
+	return drained
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -13,13 +14,14 @@ import (
 // Any order of execution of the transfers in flight must void none of them, and all must be released.
 func TestSenderWindowNeverVoidsANonceInFlight(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		windows, inFlight := senderWindows{}, []*transfer(nil)
+		windows, inFlight := &submissionQueue{windows: map[protocol.Address]*senderWindow{}}, []*transfer(nil)
 		var nonce uint64
 		for _, step := range rapid.SliceOfN(rapid.Uint64Range(1, protocol.NonceWindow/3), 1, 60).Draw(t, "nonce steps") {
 			nonce += step
 			transaction := &protocol.Transaction{TransactionContent: protocol.TransactionContent{Nonce: nonce}}
-			inFlight = windows.admitTransfer(inFlight, &transfer{Submission: Submission{Transaction: transaction}})
+			windows.pushTransfer(&transfer{Submission: Submission{Transaction: transaction}})
 		}
+		inFlight = windows.fillReady(inFlight, math.MaxInt)
 		var ledger protocol.Nonces
 		for len(inFlight) > 0 {
 			index := rapid.IntRange(0, len(inFlight)-1).Draw(t, "next to execute")
@@ -32,6 +34,6 @@ func TestSenderWindowNeverVoidsANonceInFlight(t *testing.T) {
 			inFlight = windows.releaseTransfer(slices.Delete(inFlight, index, index+1), executed)
 		}
 		require.Equal(t, nonce, ledger.Highest)
-		require.Empty(t, windows)
+		require.Empty(t, windows.windows)
 	})
 }

@@ -34,10 +34,8 @@ func (p *Pool) checkDelivery(now time.Time) {
 	if !p.isUndelivered || wasUndelivered {
 		return
 	}
-	for _, firstVariant := range p.entries {
-		for entry := firstVariant; entry != nil; entry = entry.nextVariant {
-			p.releaseWaitersIfUndelivered(entry)
-		}
+	for entry := range p.entries.listEntries {
+		p.releaseWaitersIfUndelivered(entry)
 	}
 }
 

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestBacklogReleasesNoWaiter(t *testing.T) {
 	f := newFixture(t)
 	target := f.submitVerified(1, 1, transactionCount)
 	f.advanceTime(0)
-	for len(f.entries) > 0 {
+	for len(slices.Collect(f.entries.listEntries)) > 0 {
 		f.commitOtherBatches(minUndeliveredCommits-1, slowBlockInterval)
 		f.commitBlock(1)
 		f.advanceTime(0)

@@ -304,7 +304,7 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 		}
 		f.advanceTime(blockInterval)
 		require.GreaterOrEqual(t, len(f.commitBlock(blockTransactions).Receipts), blockTransactions)
-		require.LessOrEqual(t, len(f.entries), capacity)
+		require.LessOrEqual(t, len(slices.Collect(f.entries.listEntries)), capacity)
 		require.LessOrEqual(t, f.GetStats().Outstanding, windowTransactions, "the backlog stays in the gateway")
 	}
 	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
@@ -376,7 +376,7 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 			}
 		}
 		require.Equal(t, Stats{}, f.GetStats())
-		require.Empty(t, f.entries)
-		require.Empty(t, f.queue.senders)
+		require.Empty(t, slices.Collect(f.entries.listEntries))
+		require.Empty(t, f.senders)
 	})
 }

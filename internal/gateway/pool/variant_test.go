@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestSigningsOfOnePaymentShareOneReceiptAndTheShardSeesOne(t *testing.T) {
 	for _, target := range targets {
 		require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
 	}
-	require.Empty(t, f.entries)
+	require.Empty(t, slices.Collect(f.entries.listEntries))
 }
 
 func TestNextSigningReplacesOneThatTheShardSkips(t *testing.T) {
@@ -92,7 +93,7 @@ func TestForgeriesDoNotUseUpTheLimitsOfTheirSender(t *testing.T) {
 			f.advanceTime(0)
 			require.Equal(t, []subscription.Outcome{{Block: f.commitBlock(1)}}, target.TakeOutcomes())
 			require.Zero(t, f.GetStats().Size)
-			require.Empty(t, f.queue.senders)
+			require.Empty(t, f.senders)
 		})
 	}
 }

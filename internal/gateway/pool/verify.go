@@ -89,7 +89,7 @@ func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 			entry.isVerified = true
 			entry.sender.verifiedSlotCount += entry.countSlots()
 			if entry.isActive = !p.hasActiveVariant(entry); entry.isActive {
-				p.queue.pushEntry(entry)
+				p.queue.Push(&entry.sender.flow, entry)
 			}
 			p.releaseWaitersIfUndelivered(entry)
 		}
