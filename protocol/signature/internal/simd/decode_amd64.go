@@ -2,7 +2,10 @@
 
 package simd
 
-import "slices"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // decodingPairs is the number of pairs of vectors whose roots are computed together, so that consecutive kernel calls
 // are independent.
@@ -85,22 +88,33 @@ func (w *workspace) decodeVectors(indexes []int) (areValid bool) {
 // setPoints sets the encodings of the items' R, of the base point and of the distinct keys, in this order, and v.itemKeys.
 // It returns the number of keys, of which the base point is the first.
 func (v *verifier) setPoints(items []Item) (keyCount int) {
-	clear(v.keyIndexes)
+	clear(v.keySlots[:])
 	v.itemKeys = v.itemKeys[:0]
 	v.setEncoding(len(items), encodedNegatedBase, baseRoot)
 	keyCount = 1
 	for index := range items {
 		item := &items[index]
 		v.setNonce(index, item)
-		keyIndex, isRepeated := v.keyIndexes[*item.PublicKey]
-		if !isRepeated {
-			keyIndex, v.keyIndexes[*item.PublicKey] = keyCount, keyCount
-			v.setKey(len(items)+keyIndex, item)
+		slot := v.findKeySlot(len(items), parseScalar(item.PublicKey[:]))
+		if *slot == 0 {
+			*slot = uint16(keyCount)
+			v.setKey(len(items)+keyCount, item)
 			keyCount++
 		}
-		v.itemKeys = append(v.itemKeys, keyIndex)
+		v.itemKeys = append(v.itemKeys, int(*slot))
 	}
 	return keyCount
+}
+
+// findKeySlot returns the element of v.keySlots that holds the index of key among the encodings from firstKey on, or else a zero
+// one. The hash has a secret seed, so a sender cannot choose keys that collide.
+func (v *verifier) findKeySlot(firstKey int, key scalar) *uint16 {
+	for position := maphash.Comparable(v.keySeed, key); ; position++ {
+		slot := &v.keySlots[position%uint64(len(v.keySlots))]
+		if index := firstKey + int(*slot); *slot == 0 || v.encodings[index/laneCount].getLane(index%laneCount) == key {
+			return slot
+		}
+	}
 }
 
 // FillHints overwrites the Hint of each item, which must not be nil. It requires IsSupported, and is safe for concurrent use.

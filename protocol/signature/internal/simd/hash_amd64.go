@@ -2,7 +2,10 @@
 
 package simd
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	blockBytes  = 128
@@ -26,11 +29,18 @@ func fillVector(word uint64) vector { return vector{word, word, word, word, word
 
 // hashChallenges sets lane i of state to the SHA-512 state of R, the key and the message of items[i].
 func (v *verifier) hashChallenges(state *[8]vector, items []Item) {
-	for lane, item := range items {
-		input := append(append(append(v.hashInputs[lane][:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
-		bitCount := 8 * uint64(len(input))
-		input = append(append(input, 0x80), zeroBlock[:-(len(input)+1+lengthBytes)&(blockBytes-1)]...)
-		v.hashInputs[lane] = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, 0), bitCount)
+	for lane := range items {
+		item := &items[lane]
+		length := 64 + len(item.Message)
+		paddedLength := (length + 1 + lengthBytes + blockBytes - 1) &^ (blockBytes - 1)
+		input := slices.Grow(v.hashInputs[lane][:0], paddedLength)[:paddedLength]
+		parseScalar(item.Signature[:32]).putBytes(input)
+		parseScalar(item.PublicKey[:]).putBytes(input[32:])
+		copy(input[64:], item.Message)
+		clear(input[length:])
+		input[length] = 0x80
+		binary.BigEndian.PutUint64(input[paddedLength-8:], 8*uint64(length))
+		v.hashInputs[lane] = input
 	}
 	*state = initialHashState
 	for offset := 0; ; offset += blockBytes {

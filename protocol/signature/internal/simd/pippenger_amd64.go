@@ -5,7 +5,6 @@ package simd
 const (
 	minPippengerItems = 64
 	maxPippengerItems = 2048
-	maxBucketCount    = 128
 	wordBits          = 256 / laneCount // Of each scalar, per lane.
 	// minCoefficientBits is the number of random bits in each lane's word of a coefficient.
 	minCoefficientBits = 128 / laneCount
@@ -132,15 +131,18 @@ func (w *workspace) listLaneEntries(row int) (entries [laneCount]*entry) {
 }
 
 func (v *verifier) fillBuckets(firstPoint, endPoint int, shift uint, digits *digitTable) {
+	entries := &v.entries
+	var buckets [laneCount]*entry
+	selectBucket := func(words *recodedScalar, lane int) (negatedLane uint64) {
+		next := digits[uint8(words[lane]>>(shift%wordBits))]
+		buckets[lane] = &entries[laneCount*int(next.magnitude)+lane]
+		return uint64(next.signBit) << lane
+	}
 	for index := uint(firstPoint); index < uint(endPoint); index++ {
-		var buckets [laneCount]*entry
-		var negatedLanes uint64
 		words := &v.recoded[index]
-		for lane := laneCount - 1; lane >= 0; lane-- {
-			next := digits[uint8(words[lane]>>(shift%wordBits))]
-			buckets[lane] = &v.entries[laneCount*int(next.magnitude)+lane]
-			negatedLanes = 2*negatedLanes + uint64(next.signBit)
-		}
+		// A loop over the lanes would take twice the instructions.
+		negatedLanes := selectBucket(words, 0) | selectBucket(words, 1) | selectBucket(words, 2) | selectBucket(words, 3) |
+			selectBucket(words, 4) | selectBucket(words, 5) | selectBucket(words, 6) | selectBucket(words, 7)
 		addToBuckets(&buckets, &v.points[index/laneCount].coordinates[0][0][index%laneCount], negatedLanes)
 	}
 }

@@ -18,14 +18,16 @@ type recodedScalar [laneCount]uint32
 var groupOrder = scalar{w0: 0x5812631a5cf5d3ed, w1: 0x14def9dea2f79cd6, w2: 0, w3: 1 << 60}
 
 func parseScalar(encoded []byte) scalar {
-	order := binary.LittleEndian
-	return scalar{w0: order.Uint64(encoded), w1: order.Uint64(encoded[8:]), w2: order.Uint64(encoded[16:]), w3: order.Uint64(encoded[24:])}
+	order, words := binary.LittleEndian, (*[32]byte)(encoded)
+	return scalar{w0: order.Uint64(words[:]), w1: order.Uint64(words[8:]), w2: order.Uint64(words[16:]), w3: order.Uint64(words[24:])}
 }
 
 func (s scalar) putBytes(encoded []byte) {
-	for index, word := range [...]uint64{s.w0, s.w1, s.w2, s.w3} {
-		binary.LittleEndian.PutUint64(encoded[8*index:], word)
-	}
+	order, words := binary.LittleEndian, (*[32]byte)(encoded)
+	order.PutUint64(words[:], s.w0)
+	order.PutUint64(words[8:], s.w1)
+	order.PutUint64(words[16:], s.w2)
+	order.PutUint64(words[24:], s.w3)
 }
 
 func (v *wordVectors) getLane(lane int) scalar {

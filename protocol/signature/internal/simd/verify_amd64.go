@@ -4,6 +4,7 @@ package simd
 
 import (
 	cryptorand "crypto/rand"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,8 +29,8 @@ type Item = struct {
 const (
 	// A failed checkSum locates nothing, so it is not tried while invalid signatures keep arriving.
 	sumsSkippedAfterFailure = 4
-	maxPointVectors         = 2*maxPippengerItems/laneCount + 1 // R and the key of each item, and the base point.
-	maxEntries              = max(maxStrausGroups*laneCount*keyTableSize, laneCount*(maxBucketCount+1))
+	maxPointVectors         = 2*maxPippengerItems/laneCount + 1                          // R and the key of each item, and the base point.
+	maxEntries              = max(maxStrausGroups*laneCount*keyTableSize, laneCount*256) // A row of buckets for each uint8.
 )
 
 // workspace has no pointers and only fields of whole cache lines, so the allocator aligns every vector.
@@ -49,10 +50,11 @@ type verifier struct {
 	random     *rand.Rand
 	hashInputs [laneCount][]byte
 
-	keySums    []scalar
-	recoded    [laneCount * maxPointVectors]recodedScalar // The scalars of the points.
-	keyIndexes map[[32]byte]int
-	itemKeys   []int
+	keySums  []scalar
+	recoded  [laneCount * maxPointVectors]recodedScalar // The scalars of the points.
+	keySlots [4 * maxPippengerItems]uint16              // A hash table with linear probing.
+	keySeed  maphash.Seed
+	itemKeys []int
 	// remainingSkipCount is the number of upcoming batches that go straight to checkLanes.
 	remainingSkipCount int
 	additions          additionSchedule
@@ -65,7 +67,7 @@ var verifiers = sync.Pool{New: func() any {
 }}
 
 func newVerifier(source rand.Source) *verifier {
-	return &verifier{workspace: new(workspace), random: rand.New(source), keyIndexes: map[[32]byte]int{}}
+	return &verifier{workspace: new(workspace), random: rand.New(source), keySeed: maphash.MakeSeed()}
 }
 
 // FindInvalid returns the ascending indexes of the invalid items. It requires IsSupported, and is safe for
