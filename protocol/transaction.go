@@ -173,13 +173,14 @@ func (t *Transaction) codeWithoutHashes(c *codec.Codec) {
 		c.Fixed(t.encoded)
 		return
 	}
-	input := c.Buffer()
+	if c.Err() == nil && t.parseTransaction(c.Buffer()) {
+		c.Alias(&t.encoded, len(t.encoded))
+		return
+	}
+	// The definition of the format finds the cause.
 	t.TransactionContent.Code(c)
 	new(Signature).Code(c)
-	if c.Err() == nil {
-		length := len(input) - len(c.Buffer())
-		t.encoded = input[:length:length]
-	}
+	c.Failf("transaction is malformed")
 }
 
 // Bytes returns the encoding of t. The caller must not modify it.

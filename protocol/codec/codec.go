@@ -131,6 +131,15 @@ func (c *Codec) Fixed(value []byte) {
 	}
 }
 
+// Alias is Fixed for length bytes that decoding does not copy.
+func (c *Codec) Alias(value *[]byte, length int) {
+	if !c.decoding {
+		c.buffer = append(c.buffer, (*value)[:length]...)
+	} else {
+		*value, _ = c.consumeBytes(length)
+	}
+}
+
 // Uint8 codes one byte.
 func (c *Codec) Uint8(value *uint8) {
 	if !c.decoding {
