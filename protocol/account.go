@@ -22,23 +22,17 @@ type Account struct {
 }
 
 // Code implements codec.Value.
-func (a *Account) Code(c *codec.Codec) {
-	isExtended := a.codePrefix(c)
-	a.Nonces.Unused.Code(c)
-	a.codeSuffix(c, isExtended)
-}
+func (a *Account) Code(c *codec.Codec) { a.codeFields(c, a.Nonces.Unused.Code) }
 
-func (a *Account) codePrefix(c *codec.Codec) (isExtended bool) {
-	isExtended = c.ExtensibleTag(tagAccount, a.PaymentKeys.Count > 0)
+// codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused.
+func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
+	isExtended := c.ExtensibleTag(tagAccount, a.PaymentKeys.Count > 0)
 	a.Address.Code(c)
 	a.Key.codeOptional(c)
 	a.RecoveryKey.codeOptional(c)
 	c.Uint64(&a.Balance)
 	c.Varint(&a.Nonces.Highest)
-	return isExtended
-}
-
-func (a *Account) codeSuffix(c *codec.Codec, isExtended bool) {
+	codeUnused(c)
 	c.Varint(&a.EntryCount)
 	a.EntryHash.Code(c)
 	if isExtended {
@@ -50,24 +44,10 @@ func (a *Account) codeSuffix(c *codec.Codec, isExtended bool) {
 	}
 }
 
-// EncodeHashInput writes the message of ComputeHash. It does not read Nonces.Unused: unusedHash must be
-// their ComputeHash, which a caller can keep between blocks.
-func (a *Account) EncodeHashInput(c *codec.Codec, unusedHash *Hash) {
-	isExtended := a.codePrefix(c)
-	hasUnused := *unusedHash != Hash{}
-	c.Bool(&hasUnused)
-	if hasUnused {
-		unusedHash.Code(c)
-	}
-	a.codeSuffix(c, isExtended)
-}
-
 // ComputeHash returns the account's hash in the state tree: that of its encoding with the unused nonces
 // replaced by their optional hash.
 func (a *Account) ComputeHash() Hash {
-	var c codec.Codec
-	a.EncodeHashInput(&c, new(a.Nonces.Unused.ComputeHash()))
-	return sha256.Sum256(c.Buffer())
+	return sha256.Sum256(a.AppendHashInput(nil, new(a.Nonces.Unused.ComputeHash())))
 }
 
 // HasKey reports whether key is the account's current key.

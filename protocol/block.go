@@ -34,11 +34,25 @@ func (b *Body) Code(c *codec.Codec) {
 
 // ComputeHash returns Header.BodyHash: the hash of the encoding with each transaction replaced by its ID.
 func (b *Body) ComputeHash() Hash {
-	var c codec.Codec
-	c.Reset(make([]byte, 0, 1024+len(Hash{})*len(b.Transactions)))
-	b.codePrefix(&c)
-	codec.List(&c, &b.Transactions, MaxBlockTransfers, func(transaction **Transaction, c *codec.Codec) { (*transaction).ID.Code(c) })
-	return sha256.Sum256(c.Buffer())
+	transactionIDs := make([]byte, 0, len(Hash{})*len(b.Transactions))
+	for _, transaction := range b.Transactions {
+		transactionIDs = append(transactionIDs, transaction.ID[:]...)
+	}
+	return b.ComputeHashFromIDs(transactionIDs)
+}
+
+// ComputeHashFromIDs is ComputeHash for a caller that has the concatenated IDs of Transactions.
+func (b *Body) ComputeHashFromIDs(transactionIDs []byte) (hash Hash) {
+	encoder := encoderPool.Get().(*codec.Codec)
+	defer encoderPool.Put(encoder)
+	encoder.Reset(encoder.Buffer()[:0])
+	b.codePrefix(encoder)
+	encoder.Length(len(b.Transactions), MaxBlockTransfers)
+	hasher := sha256.New()
+	hasher.Write(encoder.Buffer())
+	hasher.Write(transactionIDs)
+	hasher.Sum(hash[:0])
+	return hash
 }
 
 // Block is a header with the body that it commits to.

@@ -87,6 +87,15 @@ type OutboxEntry struct {
 
 // Code implements codec.Value.
 func (e *OutboxEntry) Code(c *codec.Codec) {
+	if c.IsDecoding() {
+		e.codeFields(c)
+	} else {
+		c.Reset(e.AppendEncoding(c.Buffer()))
+	}
+}
+
+// codeFields defines the format that AppendEncoding writes.
+func (e *OutboxEntry) codeFields(c *codec.Codec) {
 	c.Tag(tagOutboxEntry)
 	e.TransactionID.Code(c)
 	e.Sender.Code(c)

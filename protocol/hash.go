@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 
@@ -13,11 +14,17 @@ type Hash [32]byte
 
 // HashValue returns the hash of the canonical encoding of value.
 func HashValue(value codec.Value) Hash {
-	buffers := hashBufferPool.Get().(*hashBuffers)
-	defer hashBufferPool.Put(buffers)
-	buffers.encoder.Reset(buffers.encoder.Buffer()[:0])
-	value.Code(&buffers.encoder)
-	return sha256.Sum256(buffers.encoder.Buffer())
+	encoder := encoderPool.Get().(*codec.Codec)
+	defer encoderPool.Put(encoder)
+	encoder.Reset(encoder.Buffer()[:0])
+	value.Code(encoder)
+	return sha256.Sum256(encoder.Buffer())
+}
+
+// IsZero reports whether all bytes of h are zero. Unlike a comparison of arrays, it compiles to no call.
+func (h *Hash) IsZero() bool {
+	order := binary.LittleEndian
+	return order.Uint64(h[:])|order.Uint64(h[8:])|order.Uint64(h[16:])|order.Uint64(h[24:]) == 0
 }
 
 // Code implements codec.Value.

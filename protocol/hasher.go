@@ -10,29 +10,37 @@ import (
 // hashBatchSize is the number of encodings per call to package digest. One batch fits the level 1 cache.
 const hashBatchSize = 64
 
-type hashBuffers struct {
-	encoder  codec.Codec
-	messages [hashBatchSize][]byte
+// encoderPool holds encoders whose buffers are reused for the messages of hashes.
+var encoderPool = sync.Pool{New: func() any { return new(codec.Codec) }}
+
+// HashMessages sets each digests[index] to the hash of what appendMessage appends to output for that index. For many
+// messages it is several times faster than hashing each by itself.
+func HashMessages(digests []Hash, appendMessage func(output []byte, index int) []byte) {
+	encoder := encoderPool.Get().(*codec.Codec)
+	output := encoder.Buffer()
+	var messages [hashBatchSize][]byte
+	for first := 0; first < len(digests); first += hashBatchSize {
+		batch := messages[:min(hashBatchSize, len(digests)-first)]
+		output = output[:0]
+		for offset := range batch {
+			start := len(output)
+			output = appendMessage(output, first+offset)
+			batch[offset] = output[start:]
+		}
+		digest.SumMessages(digests[first:], batch)
+	}
+	encoder.Reset(output)
+	encoderPool.Put(encoder)
 }
 
-var hashBufferPool = sync.Pool{New: func() any { return new(hashBuffers) }}
-
-// HashValues sets each digests[index] to the hash of what encodeValue writes for that index. For many
-// values it is several times faster than HashValue.
+// HashValues is HashMessages for the messages that encodeValue writes.
 func HashValues(digests []Hash, encodeValue func(index int, c *codec.Codec)) {
-	buffers := hashBufferPool.Get().(*hashBuffers)
-	encoder := &buffers.encoder
-	for first := 0; first < len(digests); first += hashBatchSize {
-		encoder.Reset(encoder.Buffer()[:0])
-		messages := buffers.messages[:min(hashBatchSize, len(digests)-first)]
-		for offset := range messages {
-			start := len(encoder.Buffer())
-			encodeValue(first+offset, encoder)
-			messages[offset] = encoder.Buffer()[start:]
-		}
-		digest.SumMessages(digests[first:], messages)
-	}
-	hashBufferPool.Put(buffers)
+	var encoder codec.Codec
+	HashMessages(digests, func(output []byte, index int) []byte {
+		encoder.Reset(output)
+		encodeValue(index, &encoder)
+		return encoder.Buffer()
+	})
 }
 
 // HashEach returns the HashValue of each of values, by HashValues.

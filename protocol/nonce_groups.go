@@ -42,8 +42,7 @@ func HashNonceGroup(group NonceRanges) Hash {
 	var c codec.Codec
 	c.Reset(make([]byte, 0, 32+2*len(group)))
 	c.Tag(tagNonceGroup)
-	group.Code(&c)
-	return sha256.Sum256(c.Buffer())
+	return sha256.Sum256(group.AppendEncoding(c.Buffer()))
 }
 
 // HashNonceGroups returns NonceRanges.ComputeHash, given the hashes of all groups in order.

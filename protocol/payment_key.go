@@ -69,14 +69,11 @@ func (k *KeyChain) Code(c *codec.Codec) {
 	k.Hash.Code(c)
 }
 
-// Extend returns k with keys appended. Each link's message fits one SHA-256 block, and is built without a Codec so
-// that it stays on the stack.
+// Extend returns k with keys appended.
 func (k KeyChain) Extend(keys ...PaymentKey) KeyChain {
-	const tagBytes = 4
-	message := [tagBytes + len(Hash{}) + len(PaymentKey{})]byte{'N', tagKeyChain.Domain[0], tagKeyChain.Domain[1], tagKeyChain.Version}
+	var buffer fieldBuffer
 	for index := range keys {
-		*(*Hash)(message[tagBytes:]), *(*PaymentKey)(message[tagBytes+len(Hash{}):]) = k.Hash, keys[index]
-		k.Hash = sha256.Sum256(message[:])
+		k.Hash = sha256.Sum256(k.AppendLinkInput(buffer[:0], &keys[index]))
 	}
 	k.Count += uint64(len(keys))
 	return k

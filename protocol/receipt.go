@@ -106,6 +106,15 @@ type Receipt struct {
 
 // Code implements codec.Value.
 func (r *Receipt) Code(c *codec.Codec) {
+	if c.IsDecoding() {
+		r.codeFields(c)
+	} else {
+		c.Reset(r.AppendEncoding(c.Buffer()))
+	}
+}
+
+// codeFields defines the format that AppendEncoding writes.
+func (r *Receipt) codeFields(c *codec.Codec) {
 	isExtended := c.ExtensibleTag(tagReceipt, !r.PaymentKey.IsZero())
 	c.Uint8((*uint8)(&r.Kind))
 	c.Uint8((*uint8)(&r.Reason))

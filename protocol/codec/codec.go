@@ -93,10 +93,15 @@ type Tag struct {
 	Version uint8
 }
 
+// AppendEncoding appends the four bytes that Codec.Tag codes to output.
+func (t Tag) AppendEncoding(output []byte) []byte {
+	return append(output, 'N', t.Domain[0], t.Domain[1], t.Version)
+}
+
 // Tag codes the four bytes 'N', domain and version. Decoding fails on any other domain or version.
 func (c *Codec) Tag(tag Tag) {
 	if !c.decoding {
-		c.buffer = append(c.buffer, 'N', tag.Domain[0], tag.Domain[1], tag.Version)
+		c.buffer = tag.AppendEncoding(c.buffer)
 		return
 	}
 	switch field, ok := c.consumeBytes(4); {

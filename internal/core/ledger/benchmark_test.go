@@ -1,165 +1,77 @@
 package ledger_test
 
 import (
-	"crypto/sha256"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	benchmarkFirmCount = 75
 	// warmUpTransferCount fills the recent keys, so that the measured blocks forget as many keys as they add.
-	warmUpTransferCount    = 528_000
-	benchmarkTransferCount = 256_000
+	warmUpTransferCount = 1_100_000
+	// evictionBytes exceeds the level 3 cache of one core.
+	evictionBytes = 64 << 20
 )
 
-// workload is the traffic of one shard: 60% of transfers have a firm, drawn by a Zipf law, on one side,
-// a third leave the shard, and as many credits arrive. Each block's transfers are shuffled, as
-// batches from several gateways are, which puts firms' nonces out of order.
-type workload struct {
-	workloadOptions
-	network *ledgertest.Network
-	keys    []protocol.PublicKey // Execution verifies no signature, so they need no private halves.
-	nonces  [2][]uint64
-	random  *rand.Rand
-	bodies  [][]byte
-}
-
-type workloadOptions struct {
-	accountCount, blockSize int
-	isKeyed                 bool
-	hasOneSender            bool
-}
-
-func newWorkload(b *testing.B, options workloadOptions) *workload {
-	accountCount, blockSize := options.accountCount, options.blockSize
-	w := &workload{
-		workloadOptions: options,
-		network:         ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2)),
-	}
-	for index := range accountCount {
-		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
-	}
-	for shard := range protocol.ShardID(2) {
-		allocations := make(protocol.Allocations, accountCount)
-		initial := &w.network.Genesis.Shards[shard]
-		for index, key := range w.keys {
-			allocations[index] = protocol.Allocation{Address: protocol.NewAddress(shard, key), Balance: 1e11}
-		}
-		w.network.Allocations[shard], w.nonces[shard] = allocations, make([]uint64, accountCount)
-		initial.AllocationsHash = protocol.HashValue(&allocations)
-		initial.Supply = 1 + uint64(accountCount)*1e11
-	}
-	w.network.ID = w.network.Genesis.ComputeNetworkID()
-	source := w.network.NewChain(b, 1)
-	for range (warmUpTransferCount + benchmarkTransferCount) / blockSize {
-		result := source.AppendTransactions(w.makeTransfers(1, blockSize/3, 1)...)
-		slice := protocol.Slice{
-			Source:  *source.CertifyTip(),
-			Channel: result.Version.BuildChannelTable().ProveChannel(0),
-			Entries: result.Outbox[0],
-		}
-		slice.FirstIndex = slice.Channel.Channel.Outbox.Size - uint64(len(slice.Entries))
-		w.bodies = append(w.bodies,
-			codec.Encode(&protocol.Body{Slices: []protocol.Slice{slice}, Transactions: w.makeTransfers(0, blockSize, 1.0/3)}))
-	}
-	return w
-}
-
-func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardShare float64) []*protocol.Transaction {
-	transactions := make([]*protocol.Transaction, count)
-	blockPoints := map[int]uint64{}
-	for _, position := range w.random.Perm(count) {
-		sides := [2]int{w.random.IntN(len(w.keys)), w.random.IntN(len(w.keys))}
-		if w.random.Float64() < 0.6 {
-			sides[w.random.IntN(2)] = int(math.Pow(benchmarkFirmCount+1, w.random.Float64())) - 1
-		}
-		destination := shard
-		if w.random.Float64() < crossShardShare {
-			destination = 1 - shard
-		}
-		if w.hasOneSender {
-			sides[0] = 0
-		}
-		if _, isKnown := blockPoints[sides[0]]; !isKnown {
-			blockPoints[sides[0]] = w.nonces[shard][sides[0]]
-		}
-		w.nonces[shard][sides[0]]++
-		content := protocol.TransactionContent{
-			Network: w.network.ID, Sender: w.network.Allocations[shard][sides[0]].Address, Key: w.keys[sides[0]],
-			Recipient: w.network.Allocations[destination][sides[1]].Address, Amount: 1 + w.random.Uint64N(100_000),
-			Nonce: w.nonces[shard][sides[0]], ValidUntil: w.network.Genesis.Time.Add(time.Hour),
-		}
-		if w.isKeyed {
-			content.PaymentKey, _ = protocol.HashPaymentKey(content.Sender, fmt.Sprint(content.Nonce))
-			content.Nonce, content.KeyPoint, content.HasMaxFee, content.MaxFee = 0, blockPoints[sides[0]], true, 1
-		}
-		transactions[position] = content.AttachSignature(protocol.Signature{})
-	}
-	return transactions
-}
-
-// variant is one way to execute the same transfers.
-type variant struct {
-	name       string
-	isVersion1 bool
-	workload   *workload
-	state      *ledger.State
-	elapsed    time.Duration
-}
-
-// BenchmarkExecute reports the time to decode and execute a transfer, with a third of a credit: under version 1, and under
-// version 2 with a nonce and with a payment key. They take turns by block, so that a busy machine slows them alike.
+// BenchmarkExecute reports the time to execute a transfer and its share of the credits, as the median of all blocks. A node
+// verifies signatures between decoding a large block and executing it, so such a block starts with empty caches.
 func BenchmarkExecute(b *testing.B) {
-	for _, options := range []workloadOptions{
-		{accountCount: 187_500, blockSize: 100}, {accountCount: 187_500, blockSize: 4000},
-		{accountCount: 187_500, blockSize: 4000, hasOneSender: true}, {accountCount: 1_875_000, blockSize: 4000},
+	for _, variant := range []struct {
+		name          string
+		keepsReceipts bool
+		workloadOptions
+	}{
+		{"local", false, workloadOptions{accountCount: 187_500, blockSize: 8000}},
+		{"cross_shard", false, workloadOptions{accountCount: 187_500, blockSize: 8000, crossShardShare: 1.0 / 3}},
+		{"gateway", true, workloadOptions{accountCount: 187_500, blockSize: 8000, crossShardShare: 1.0 / 3}},
+		{"small_blocks", false, workloadOptions{accountCount: 187_500, blockSize: 100, crossShardShare: 1.0 / 3}},
+		{"one_sender", false, workloadOptions{accountCount: 187_500, blockSize: 8000, crossShardShare: 0.9, senderCount: 1}},
+		{"many_accounts", false, workloadOptions{accountCount: 1_875_000, blockSize: 8000, crossShardShare: 1.0 / 3}},
+		{"dense_nonces", false, workloadOptions{accountCount: 187_500, blockSize: 1000, senderCount: 2000, nonceStride: 1}},
+		{"sparse_nonces", false, workloadOptions{accountCount: 187_500, blockSize: 1000, senderCount: 2000, nonceStride: 1024}},
 	} {
-		name := fmt.Sprintf("accounts=%d/block=%d/one_sender=%t", options.accountCount, options.blockSize, options.hasOneSender)
-		b.Run(name, func(b *testing.B) {
-			unkeyed, keyedOptions := newWorkload(b, options), options
-			keyedOptions.isKeyed = true
-			variants := []*variant{
-				{name: "version1", isVersion1: true, workload: unkeyed}, {name: "nonce", workload: unkeyed},
-				{name: "key", workload: newWorkload(b, keyedOptions)},
+		b.Run(variant.name, func(b *testing.B) {
+			w := newWorkload(variant.workloadOptions)
+			state := w.network.NewState(b, 0)
+			if !variant.keepsReceipts {
+				state.OmitReceipts()
 			}
-			for b.Loop() {
-				for index := range unkeyed.bodies {
-					for _, v := range variants {
-						v.executeBlock(b, index)
-					}
-				}
+			for range warmUpTransferCount / w.blockSize {
+				executeBody(b, state, w.makeBody(b))
 			}
-			b.ReportMetric(0, "ns/op")
-			for _, v := range variants {
-				b.ReportMetric(float64(v.elapsed)/float64(b.N*benchmarkTransferCount), v.name+"-ns/transfer")
-			}
+			measureBlocks(b, w, state)
 		})
 	}
 }
 
-func (v *variant) executeBlock(b *testing.B, index int) {
-	if index == 0 {
-		v.state = v.workload.network.NewState(b, 0)
+func measureBlocks(b *testing.B, w *workload, state *ledger.State) {
+	var durations []time.Duration
+	var before, after runtime.MemStats
+	var allocatedBytes uint64
+	evictionBuffer := make([]byte, evictionBytes)
+	for b.Loop() {
+		body := w.makeBody(b)
+		for offset := 0; w.blockSize >= 1000 && offset < len(evictionBuffer); offset += 64 {
+			evictionBuffer[offset]++
+		}
+		runtime.ReadMemStats(&before)
+		start := time.Now()
+		executeBody(b, state, body)
+		durations = append(durations, time.Since(start))
+		runtime.ReadMemStats(&after)
+		allocatedBytes += after.TotalAlloc - before.TotalAlloc
 	}
-	var body protocol.Body
-	start := time.Now()
-	require.NoError(b, codec.Decode(v.workload.bodies[index], &body))
-	body.IsVersion1 = v.isVersion1
-	if executeBody(b, v.state, &body); index >= warmUpTransferCount/v.workload.blockSize {
-		v.elapsed += time.Since(start)
-	}
+	slices.Sort(durations)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(durations[b.N/2])/float64(w.blockSize), "ns/transfer")
+	b.ReportMetric(float64(allocatedBytes)/float64(b.N*w.blockSize), "B/transfer")
 }
 
 func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
@@ -173,7 +85,7 @@ func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
 func BenchmarkState(b *testing.B) {
 	for _, accountCount := range []int{187_500, 1_875_000} {
 		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
-			network := newWorkload(b, workloadOptions{accountCount: accountCount, blockSize: 4000}).network
+			network := newWorkload(workloadOptions{accountCount: accountCount}).network
 			baseBytes := measureLiveHeap()
 			state := network.NewState(b, 0)
 			executeBody(b, state, &protocol.Body{})

@@ -44,7 +44,7 @@ func (s *recordStore) computeFirstSecret() protocol.Hash {
 	var c codec.Codec
 	c.Tag(tagFirstSecret)
 	for index := uint32(listHeadIndex + 1); int(index) < s.size; index++ {
-		if s.encodeHashInput(index, &c); len(c.Buffer()) >= 1<<14 {
+		if c.Reset(s.appendHashInput(c.Buffer(), index)); len(c.Buffer()) >= 1<<14 {
 			hasher.Write(c.Buffer())
 			c.Reset(c.Buffer()[:0])
 		}

@@ -225,7 +225,7 @@ func (m *model) migrate() {
 	var c codec.Codec
 	c.Fixed([]byte("NLF\x01"))
 	for _, account := range m.accounts {
-		account.EncodeHashInput(&c, new(account.Nonces.Unused.ComputeHash()))
+		c.Reset(account.AppendHashInput(c.Buffer(), new(account.Nonces.Unused.ComputeHash())))
 	}
 	m.isVersion1, m.secret = false, sha256.Sum256(c.Buffer())
 	for index := range 1 + len(m.accounts) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/nalora/nalora/protocol"
@@ -30,11 +31,11 @@ func (b *blind) newLink(addressHash *protocol.Hash) protocol.AccountLink {
 // deriveBlinds replaces the blinds of the records at indexes. One blind reveals neither secret nor another blind.
 func (s *recordStore) deriveBlinds(secret *protocol.Hash, indexes []uint32) {
 	var hashes [hashBatchSize]protocol.Hash
+	prefix := tagBlind.AppendEncoding(make([]byte, 0, 64))
+	prefix = append(prefix, secret[:]...)
 	for batch := range slices.Chunk(indexes, hashBatchSize) {
-		protocol.HashValues(hashes[:len(batch)], func(position int, c *codec.Codec) {
-			c.Tag(tagBlind)
-			secret.Code(c)
-			c.Uint64(new(uint64(batch[position])))
+		protocol.HashMessages(hashes[:len(batch)], func(output []byte, position int) []byte {
+			return binary.BigEndian.AppendUint64(append(output, prefix...), uint64(batch[position]))
 		})
 		for position, index := range batch {
 			s.getRecord(index).blind = blind(hashes[position][:])

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -105,6 +104,14 @@ func (s *recordStore) getAddress(index uint32) protocol.Address {
 	return protocol.Address{Shard: s.shard, KeyHash: s.getRecord(index).keyHash}
 }
 
+// hashAddresses sets each hashes[position] to the protocol.AccountLink.AddressHash of the record at indexes[position].
+func (s *recordStore) hashAddresses(hashes []protocol.Hash, indexes []uint32) {
+	protocol.HashMessages(hashes[:len(indexes)], func(output []byte, position int) []byte {
+		address := s.getAddress(indexes[position])
+		return address.AppendEncoding(output)
+	})
+}
+
 // hashAddress returns the protocol.AccountLink.AddressHash of the record at index.
 func (s *recordStore) hashAddress(index uint32) protocol.Hash {
 	if s.isListHead(index) {
@@ -113,14 +120,16 @@ func (s *recordStore) hashAddress(index uint32) protocol.Hash {
 	return protocol.HashValue(new(s.getAddress(index)))
 }
 
-// readAccount overwrites account with everything but the unused nonces.
+// readAccount overwrites account with everything but the unused nonces. Assigning a composite literal would copy each field twice.
 func (s *recordStore) readAccount(index uint32, account *protocol.Account) {
 	stored, extended := s.getRecord(index), s.readExtension(index)
-	*account = protocol.Account{
-		Address: protocol.Address{Shard: s.shard, KeyHash: stored.keyHash}, Key: extended.key, RecoveryKey: extended.recoveryKey,
-		Balance: stored.balance, Nonces: protocol.Nonces{Highest: stored.highestNonce},
-		EntryCount: stored.entryCount, EntryHash: stored.entryHash, PaymentKeys: stored.paymentKeys,
-	}
+	account.Address.Shard = s.shard
+	account.Address.KeyHash = stored.keyHash
+	account.Key = extended.key
+	account.RecoveryKey = extended.recoveryKey
+	account.Balance, account.Nonces.Highest, account.EntryCount = stored.balance, stored.highestNonce, stored.entryCount
+	account.EntryHash = stored.entryHash
+	account.PaymentKeys = stored.paymentKeys
 }
 
 // copyAccount returns the whole account at index without aliasing the store.
@@ -130,11 +139,11 @@ func (s *recordStore) copyAccount(index uint32) (account protocol.Account) {
 	return account
 }
 
-// encodeHashInput writes the message of protocol.Account.ComputeHash for the record at index.
-func (s *recordStore) encodeHashInput(index uint32, c *codec.Codec) {
+// appendHashInput appends the message of protocol.Account.ComputeHash for the record at index to output.
+func (s *recordStore) appendHashInput(output []byte, index uint32) []byte {
 	var account protocol.Account
 	s.readAccount(index, &account)
-	account.EncodeHashInput(c, &s.readExtension(index).unusedNonces.hash)
+	return account.AppendHashInput(output, &s.readExtension(index).unusedNonces.hash)
 }
 
 // writeAccount replaces the record at index, and takes ownership of the account's unused nonces.
