@@ -56,7 +56,8 @@ func TestEncodersHoldTheLongestValues(t *testing.T) {
 		Reference: make([]byte, MaxReferenceBytes), PaymentKey: PaymentKey{1},
 	}
 	account := Account{
-		Key: PublicKey{1}, RecoveryKey: PublicKey{2}, Nonces: Nonces{Highest: longest}, EntryCount: longest, PaymentKeys: KeyChain{Count: longest},
+		Key: PublicKey{1}, RecoveryKey: PublicKey{2}, Nonces: Nonces{Highest: longest}, EntryCount: longest,
+		PaymentKeys: KeyChain{Count: longest},
 	}
 	var expected codec.Codec
 	receipt.codeFields(&expected)

@@ -32,6 +32,8 @@ type Config struct {
 	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
 	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
 	ShouldOmitReceipts bool
+	// CoreCount is the argument of ledger.State.SetCoreCount.
+	CoreCount int
 
 	// OnReplay receives each finalized block that Open replays after the checkpoint.
 	OnReplay func(*ledger.Result)

@@ -145,6 +145,7 @@ func (c *Chain) checkOrigin(header *protocol.Header) error {
 // installState makes state, which is at point, the committed state.
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
+	state.SetCoreCount(c.config.CoreCount)
 	if c.config.ShouldOmitReceipts {
 		state.OmitReceipts()
 	}

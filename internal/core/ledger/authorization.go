@@ -87,7 +87,7 @@ func (a *authorizer) checkReplay(senderIndex uint32, transaction *protocol.Trans
 		if transaction.Nonce <= sender.highestNonce && !a.accounts.readExtension(senderIndex).unusedNonces.contains(transaction.Nonce) {
 			return ErrNonceUsed
 		}
-	case a.recentKeys.keys.contains(recentKey{transaction.PaymentKey, senderIndex}):
+	case a.recentKeys.containsKey(&recentKey{transaction.PaymentKey, senderIndex}):
 		return ErrKeyUsed
 	case transaction.KeyPoint < keyCount-a.recentKeys.countKeys(senderIndex):
 		return ErrStalePoint

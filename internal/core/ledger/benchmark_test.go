@@ -40,6 +40,7 @@ func BenchmarkExecute(b *testing.B) {
 		b.Run(variant.name, func(b *testing.B) {
 			w := newWorkload(variant.workloadOptions)
 			state := w.network.NewState(b, 0)
+			state.SetCoreCount(runtime.GOMAXPROCS(0))
 			if !variant.keepsReceipts {
 				state.OmitReceipts()
 			}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -14,18 +16,53 @@ func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *
 	debit.OutboxIndex = channel.Outbox.Size
 	channel.Outbox.Size++ // extendOutboxes computes the root.
 	channel.SentAmount += transaction.Amount
-	e.result.Outbox[destination] = append(e.result.Outbox[destination], newOutboxEntry(transaction, debit.Nonce))
+	e.outbox.appendEntry(transaction, debit.Nonce)
 	return protocol.ReasonNone
 }
 
+// outboxLog collects the outbox entries of the executing block, for all destinations, in buffers that every block reuses.
+// It hashes them in batches while their references are in the processor's cache.
+type outboxLog struct {
+	entries []protocol.OutboxEntry
+	leaves  []protocol.Hash // Of a prefix of entries.
+}
+
+func (l *outboxLog) appendEntry(transaction *protocol.Transaction, nonce uint64) {
+	l.entries = append(l.entries, newOutboxEntry(transaction, nonce))
+	if len(l.entries)-len(l.leaves) == hashBatchSize {
+		l.hashEntries()
+	}
+}
+
+func (l *outboxLog) hashEntries() {
+	unhashed := l.entries[len(l.leaves):]
+	l.leaves = slices.Grow(l.leaves, len(unhashed))[:len(l.entries)]
+	protocol.HashMessages(l.leaves[len(l.leaves)-len(unhashed):], func(output []byte, position int) []byte {
+		return unhashed[position].AppendEncoding(output)
+	})
+}
+
+// extendOutboxes moves the entries of the outboxLog to the result, and computes the roots of their channels.
 func (e *execution) extendOutboxes() {
-	for destination, entries := range e.result.Outbox {
-		if len(entries) == 0 {
-			continue
+	log, result, version := &e.outbox, e.result, e.version
+	log.hashEntries()
+	for destination := range version.Channels {
+		if count := version.Channels[destination].Outbox.Size - version.Outboxes[destination].Size; count > 0 {
+			result.Outbox[destination] = make([]protocol.OutboxEntry, 0, count)
+			result.OutboxLeaves[destination] = make([]protocol.Hash, 0, count)
 		}
-		leaves := protocol.HashEach(entries)
-		e.result.OutboxLeaves[destination] = leaves
-		e.version.Outboxes[destination] = e.version.Outboxes[destination].Extend(leaves...)
-		e.version.Channels[destination].Outbox = e.version.Outboxes[destination].ComputeTree()
+	}
+	for index := range log.entries {
+		destination := log.entries[index].Recipient.Shard
+		result.Outbox[destination] = append(result.Outbox[destination], log.entries[index])
+		result.OutboxLeaves[destination] = append(result.OutboxLeaves[destination], log.leaves[index])
+	}
+	clear(log.entries) // Their references would keep the block's body in memory.
+	log.entries, log.leaves = log.entries[:0], log.leaves[:0]
+	for destination, leaves := range result.OutboxLeaves {
+		if len(leaves) > 0 {
+			version.Outboxes[destination] = version.Outboxes[destination].Extend(leaves...)
+			version.Channels[destination].Outbox = version.Outboxes[destination].ComputeTree()
+		}
 	}
 }

@@ -1,32 +1,35 @@
 package ledger
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"math/bits"
 )
 
 // accountIndex maps key hashes to record indexes by linear probing. Unlike a Go map, it lets a caller
 // load the slots of many keys before it needs any of them.
 type accountIndex struct {
-	// seed is random because anyone can choose the addresses of new accounts. It affects no result.
-	seed maphash.Seed
+	hasher keyHasher
 	// A slot is 0 if empty, and otherwise the upper half of the key's hash over the record's index.
 	slots []uint64
 }
 
 // newAccountIndex indexes the accounts of store in a table that is at most half full.
 func newAccountIndex(store *recordStore) accountIndex {
-	x := accountIndex{seed: maphash.MakeSeed(), slots: make([]uint64, 2<<bits.Len(uint(store.size)))}
+	x := accountIndex{hasher: newKeyHasher(), slots: make([]uint64, 2<<bits.Len(uint(store.size)))}
 	for index := uint32(listHeadIndex + 1); int(index) < store.size; index++ {
 		x.insertRecord(store, index)
 	}
 	return x
 }
 
-func (x *accountIndex) hashKey(keyHash *[20]byte) uint64 { return maphash.Bytes(x.seed, keyHash[:]) }
+func (x *accountIndex) hashKey(keyHash *[20]byte) uint64 {
+	return x.hasher.hashKey((*[16]byte)(keyHash[:]), binary.LittleEndian.Uint32(keyHash[16:]))
+}
 
 // getFirstSlot returns the slot at which the search for a key with hash starts.
-func (x *accountIndex) getFirstSlot(hash uint64) uint64 { return x.slots[hash&uint64(len(x.slots)-1)] }
+func (x *accountIndex) getFirstSlot(hash uint64) *uint64 {
+	return &x.slots[hash&uint64(len(x.slots)-1)]
+}
 
 // guessRecord returns the record that a key with hash most likely has, without reading any record.
 func (x *accountIndex) guessRecord(hash uint64) uint32 {

@@ -31,10 +31,12 @@ func (t *accountTable) prepareMigration() {
 		return
 	}
 	secret, indexes, leaves := t.computeFirstSecret(), listIndexes(0, t.size), t.newLeaves()
-	t.deriveBlinds(&secret, indexes)
+	for _, index := range indexes {
+		t.getRecord(index).needsBlind = true
+	}
 	blinded := t.recordStore
 	blinded.isBlinded = true
-	blinded.hashLeaves(leaves, indexes)
+	blinded.hashLeaves(leaves, indexes, &secret)
 	t.migration = &migration{secret: secret, inactiveTree: merkle.NewTree(leaves)}
 }
 

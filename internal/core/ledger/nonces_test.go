@@ -31,7 +31,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 		for range 12 {
 			previous := table.readExtension(index)
 			previousRanges := previous.unusedNonces.listRanges()
-			table.beginBlock(nil)
+			table.beginBlock()
 			for range 8 {
 				nonce := drawNonce(t, &expected)
 				require.Equal(t, expected.Unused.Contains(nonce), table.readExtension(index).unusedNonces.contains(nonce))
@@ -39,7 +39,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 					require.Equal(t, expected.Use(nonce), table.useNonce(index, nonce))
 				}
 			}
-			table.finishBlock(nil)
+			table.finishBlock(nil, 1)
 			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.copyAccount(index).Nonces.Unused)
 			require.Equal(t, expected.Unused.ComputeHash(), table.readExtension(index).unusedNonces.hash)
 			require.Equal(t, previousRanges, previous.unusedNonces.listRanges())

@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -28,37 +27,44 @@ func (b *blind) newLink(addressHash *protocol.Hash) protocol.AccountLink {
 	return link
 }
 
-// deriveBlinds replaces the blinds of the records at indexes. One blind reveals neither secret nor another blind.
+// deriveBlinds replaces the blind of each record at indexes that needs one. It takes at most hashBatchSize indexes. One blind
+// reveals neither secret nor another blind.
 func (s *recordStore) deriveBlinds(secret *protocol.Hash, indexes []uint32) {
-	var hashes [hashBatchSize]protocol.Hash
-	prefix := tagBlind.AppendEncoding(make([]byte, 0, 64))
-	prefix = append(prefix, secret[:]...)
-	for batch := range slices.Chunk(indexes, hashBatchSize) {
-		protocol.HashMessages(hashes[:len(batch)], func(output []byte, position int) []byte {
-			return binary.BigEndian.AppendUint64(append(output, prefix...), uint64(batch[position]))
-		})
-		for position, index := range batch {
-			s.getRecord(index).blind = blind(hashes[position][:])
+	selected := make([]uint32, 0, hashBatchSize)
+	for _, index := range indexes {
+		if s.getRecord(index).needsBlind {
+			selected = append(selected, index)
 		}
+	}
+	var hashes [hashBatchSize]protocol.Hash
+	prefix := append(tagBlind.AppendEncoding(make([]byte, 0, 64)), secret[:]...)
+	protocol.HashMessages(hashes[:len(selected)], func(output []byte, position int) []byte {
+		return binary.BigEndian.AppendUint64(append(output, prefix...), uint64(selected[position]))
+	})
+	for position, index := range selected {
+		target := s.getRecord(index)
+		target.blind, target.needsBlind = blind(hashes[position][:]), false
 	}
 }
 
-// advanceSecret returns the shard's secret after body. A transaction ID covers a signature and is known only to the
-// parties, so whoever is not a party to every transfer since the genesis cannot compute the result.
-func advanceSecret(secret protocol.Hash, body *protocol.Body) protocol.Hash {
-	var c codec.Codec
-	c.Reset(make([]byte, 0, len(secret)*(2+CountCredits(body)+len(body.Transactions))))
-	c.Tag(tagSecret)
-	secret.Code(&c)
-	for _, slice := range body.Slices {
-		for index := range slice.Entries {
-			slice.Entries[index].TransactionID.Code(&c)
+// advanceSecret returns the shard's secret after a block with the slices credited and the concatenated transactionIDs.
+// A transaction ID covers a signature and is known only to the parties, so whoever is not a party to every transfer since
+// the genesis cannot compute the result.
+func advanceSecret(secret protocol.Hash, credited []protocol.Slice, transactionIDs []byte) protocol.Hash {
+	hasher := sha256.New()
+	buffer := append(tagSecret.AppendEncoding(make([]byte, 0, 1024)), secret[:]...)
+	for index := range credited {
+		for position := range credited[index].Entries {
+			if len(buffer)+len(secret) > cap(buffer) {
+				hasher.Write(buffer)
+				buffer = buffer[:0]
+			}
+			buffer = append(buffer, credited[index].Entries[position].TransactionID[:]...)
 		}
 	}
-	for _, transaction := range body.Transactions {
-		transaction.ID.Code(&c)
-	}
-	return sha256.Sum256(c.Buffer())
+	hasher.Write(buffer)
+	hasher.Write(transactionIDs)
+	return protocol.Hash(hasher.Sum(buffer[:0]))
 }
 
 // privateState is what a header of version 2 commits to and no proof opens. The secret blinds its hash.

@@ -3,23 +3,30 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"runtime"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
 	// maxKeySegments is the number of parts in which the recent keys are hashed, sent and forgotten.
-	maxKeySegments = 128
-	maxSegmentKeys = protocol.MaxRecentKeys / maxKeySegments
+	maxKeySegments  = 128
+	maxSegmentKeys  = protocol.MaxRecentKeys / maxKeySegments
+	encodedKeyBytes = 4 + len(protocol.PaymentKey{})
 )
 
 var (
 	tagKeySegment = codec.Tag{Domain: "LR", Version: 1}
 	tagKeyQueue   = codec.Tag{Domain: "LQ", Version: 1}
 )
+
+// recentKey is a payment key with the index of its account's record, which is never listHeadIndex.
+type recentKey struct {
+	key          protocol.PaymentKey
+	accountIndex uint32
+}
 
 // keySegment is consecutive recent keys. It is immutable.
 type keySegment struct {
@@ -30,15 +37,21 @@ type keySegment struct {
 // Code implements codec.Value. The encoding is also the segment's snapshot chunk.
 func (s *keySegment) Code(c *codec.Codec) {
 	c.Tag(tagKeySegment)
-	codec.List(c, &s.keys, maxSegmentKeys, func(recent *recentKey, c *codec.Codec) {
-		var encodedIndex [4]byte
-		binary.BigEndian.PutUint32(encodedIndex[:], recent.accountIndex)
-		c.Fixed(encodedIndex[:])
-		c.Fixed(recent.key[:])
-		if c.IsDecoding() {
+	if c.IsDecoding() {
+		codec.List(c, &s.keys, maxSegmentKeys, func(recent *recentKey, c *codec.Codec) {
+			var encodedIndex [4]byte
+			c.Fixed(encodedIndex[:])
+			c.Fixed(recent.key[:])
 			recent.accountIndex = binary.BigEndian.Uint32(encodedIndex[:])
-		}
-	})
+		})
+		return
+	}
+	c.Length(len(s.keys), maxSegmentKeys)
+	output := slices.Grow(c.Buffer(), len(s.keys)*encodedKeyBytes)
+	for index := range s.keys {
+		output = append(binary.BigEndian.AppendUint32(output, s.keys[index].accountIndex), s.keys[index].key[:]...)
+	}
+	c.Reset(output)
 }
 
 // keyQueue is the recent keys after one block, oldest first. Only its last segment can be incomplete. It is immutable.
@@ -52,26 +65,32 @@ func (q *keyQueue) Code(c *codec.Codec) {
 
 // keyChange is the effect of one block on the recent keys.
 type keyChange struct {
-	added     []recentKey
-	forgotten keyQueue // May include keys of added.
+	parent keyQueue
+	// extended is parent with the block's keys, of which the block has forgotten the first forgottenCount segments.
+	extended       keyQueue
+	forgottenCount int
 }
 
 // recentKeys answers queries about the keyQueue of Head, and about the keys that the executing block has added.
 type recentKeys struct {
 	segmentLength, segmentCount int
-	keys                        keySet
+	queue                       keyQueue
+	added                       []recentKey
+	// The keys of queue and then of added have consecutive sequence numbers from firstSequence on, modulo 2^32.
+	firstSequence uint32
+	hasher        keyHasher
+	set           keySet
 	// counts holds the number of keys by account index. Missing elements are 0.
 	counts []uint32
-	added  []recentKey
 }
 
 func newRecentKeys(genesis *protocol.Genesis, queue keyQueue) *recentKeys {
 	capacity := int(cmp.Or(genesis.RecentKeys, protocol.MaxRecentKeys))
 	segmentLength := (capacity + maxKeySegments - 1) / maxKeySegments
-	r := &recentKeys{segmentLength: segmentLength, segmentCount: capacity / segmentLength, keys: newKeySet()}
-	for _, segment := range queue {
-		r.insertKeys(segment.keys)
+	r := &recentKeys{
+		segmentLength: segmentLength, segmentCount: capacity / segmentLength, queue: queue, hasher: newKeyHasher(), set: newKeySet(),
 	}
+	r.visitKeys(queue, 0, r.insertKey)
 	return r
 }
 
@@ -82,74 +101,100 @@ func (r *recentKeys) countKeys(accountIndex uint32) uint64 {
 	return uint64(r.counts[accountIndex])
 }
 
-// prefetchKeys loads what the other methods read for at most prefetchCount keys.
-func (r *recentKeys) prefetchKeys(keys []recentKey) {
-	r.keys.prefetchKeys(keys)
-	var sum uint64
-	for index := range keys {
-		sum += r.countKeys(keys[index].accountIndex)
-	}
-	runtime.KeepAlive(byte(sum))
+func (r *recentKeys) hashKey(recent *recentKey) uint32 {
+	return uint32(r.hasher.hashKey((*[16]byte)(&recent.key), recent.accountIndex)) | 1<<31
 }
 
-func (r *recentKeys) insertKey(recent *recentKey) {
+func (r *recentKeys) containsKey(recent *recentKey) bool {
+	return r.set.containsSlot(r.hashKey(recent), func(sequence uint32) bool {
+		offset, queuedCount := int(sequence-r.firstSequence), r.set.keyCount-len(r.added)
+		if offset >= queuedCount {
+			return r.added[offset-queuedCount] == *recent
+		}
+		return r.queue[offset/r.segmentLength].keys[offset%r.segmentLength] == *recent
+	})
+}
+
+// prefetchKey prefetches what the other methods read for recent.
+func (r *recentKeys) prefetchKey(recent *recentKey) {
+	prefetch.Value(&r.set.slots[r.hashKey(recent)&r.set.getMask()])
+	if int(recent.accountIndex) < len(r.counts) {
+		prefetch.Value(&r.counts[recent.accountIndex])
+	}
+}
+
+func (r *recentKeys) insertKey(recent *recentKey, sequence uint32) {
 	if missingCount := int(recent.accountIndex) + 1 - len(r.counts); missingCount > 0 {
 		r.counts = append(r.counts, make([]uint32, missingCount)...)
 	}
 	r.counts[recent.accountIndex]++
-	r.keys.insertKey(recent)
+	r.set.insertSlot(keySlot{r.hashKey(recent), sequence})
 }
 
-func (r *recentKeys) insertKeys(keys []recentKey) {
-	for index := range keys {
-		r.insertKey(&keys[index])
-	}
+func (r *recentKeys) deleteKey(recent *recentKey, sequence uint32) {
+	r.counts[recent.accountIndex]--
+	r.set.deleteSlot(keySlot{r.hashKey(recent), sequence})
 }
 
-func (r *recentKeys) deleteKeys(keys []recentKey) {
-	for batch := range slices.Chunk(keys, prefetchCount) {
-		r.prefetchKeys(batch)
-		for index := range batch {
-			r.counts[batch[index].accountIndex]--
-			r.keys.deleteKey(&batch[index])
+// visitKeys calls visitKey for the keys of segments from firstOffset on. The first key of segments must have firstSequence.
+func (r *recentKeys) visitKeys(segments keyQueue, firstOffset int, visitKey func(recent *recentKey, sequence uint32)) {
+	for index := firstOffset / r.segmentLength; index < len(segments); index++ {
+		keys, segmentOffset := segments[index].keys, index*r.segmentLength
+		for position := max(0, firstOffset-segmentOffset); position < len(keys); position++ {
+			if position+2*prefetchCount < len(keys) {
+				r.prefetchKey(&keys[position+2*prefetchCount])
+			}
+			visitKey(&keys[position], r.firstSequence+uint32(segmentOffset+position))
 		}
 	}
 }
 
 // addKey records a key that the executing block uses.
 func (r *recentKeys) addKey(recent recentKey) {
-	r.insertKey(&recent)
+	r.insertKey(&recent, r.firstSequence+uint32(r.set.keyCount))
 	r.added = append(r.added, recent)
 }
 
-// finishBlock appends the block's keys to the queue of its parent, and forgets the segments beyond the capacity.
-func (r *recentKeys) finishBlock(parent keyQueue) (keyQueue, keyChange) {
-	change := keyChange{added: r.added}
-	if len(change.added) == 0 {
-		return parent, change
-	}
-	r.added = make([]recentKey, 0, len(change.added))
-	queue, unhashed := slices.Clone(parent), change.added
-	if last := len(queue) - 1; last >= 0 && len(queue[last].keys) < r.segmentLength {
-		queue, unhashed = queue[:last], slices.Concat(queue[last].keys, unhashed)
-	}
-	for keys := range slices.Chunk(unhashed, r.segmentLength) {
-		segment := keySegment{keys: slices.Clone(keys)}
-		segment.hash = protocol.HashValue(&segment)
-		queue = append(queue, segment)
-	}
-	excessCount := max(0, len(queue)-r.segmentCount)
-	change.forgotten = queue[:excessCount]
-	for _, segment := range change.forgotten {
-		r.deleteKeys(segment.keys)
-	}
-	return queue[excessCount:], change
+// finishBlock appends the block's keys to the queue, and forgets the segments beyond the capacity.
+func (r *recentKeys) finishBlock() keyChange {
+	change := keyChange{parent: r.queue, extended: r.extendQueue()}
+	r.added = r.added[:0]
+	change.forgottenCount = max(0, len(change.extended)-r.segmentCount)
+	r.visitKeys(change.extended[:change.forgottenCount], 0, r.deleteKey)
+	r.firstSequence += uint32(change.forgottenCount * r.segmentLength)
+	r.queue = change.getQueue()
+	return change
 }
+
+// extendQueue returns queue with the added keys.
+func (r *recentKeys) extendQueue() keyQueue {
+	if len(r.added) == 0 {
+		return r.queue
+	}
+	queue := append(make(keyQueue, 0, len(r.queue)+len(r.added)/r.segmentLength+1), r.queue...)
+	for remaining := r.added; len(remaining) > 0; {
+		if len(queue) == 0 || len(queue[len(queue)-1].keys) == r.segmentLength {
+			queue = append(queue, keySegment{})
+		}
+		last := &queue[len(queue)-1]
+		count := min(len(remaining), r.segmentLength-len(last.keys))
+		last.keys, remaining = slices.Concat(last.keys, remaining[:count]), remaining[count:]
+		last.hash = protocol.HashValue(last)
+	}
+	return queue
+}
+
+// getQueue returns the recent keys after the block.
+func (c *keyChange) getQueue() keyQueue { return c.extended[c.forgottenCount:] }
 
 // revertBlock undoes the newest block.
 func (r *recentKeys) revertBlock(change *keyChange) {
-	for _, segment := range change.forgotten {
-		r.insertKeys(segment.keys)
+	r.firstSequence -= uint32(change.forgottenCount * r.segmentLength)
+	r.visitKeys(change.extended[:change.forgottenCount], 0, r.insertKey)
+	parentKeyCount := 0
+	for _, segment := range change.parent {
+		parentKeyCount += len(segment.keys)
 	}
-	r.deleteKeys(change.added)
+	r.visitKeys(change.extended, parentKeyCount, r.deleteKey)
+	r.queue = change.parent
 }

@@ -13,8 +13,8 @@ const (
 // record holds the fields that every account has. It contains no pointer.
 type record struct {
 	keyHash [20]byte
-	// undoIndex is the record's entry in the undo log of the executing block, if that entry names the record.
-	undoIndex    uint32
+	// lastUnhashed is the account's newest receipt that receiptLog has not hashed. It is noReceipt between blocks.
+	lastUnhashed receiptSlot
 	balance      uint64
 	highestNonce uint64
 	entryCount   uint64
@@ -23,7 +23,9 @@ type record struct {
 	paymentKeys  protocol.KeyChain
 	// hasExtension spares most accounts the cache miss of looking for one.
 	hasExtension bool
-	blind        blind // Unused in version 1.
+	// needsBlind is set from the account's first receipt in a block of version 2 until that block hashes its leaf.
+	needsBlind bool
+	blind      blind // Unused in version 1.
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -32,6 +34,7 @@ type extension struct {
 	key          protocol.PublicKey
 	recoveryKey  protocol.PublicKey
 	unusedNonces nonceSet
+	isMutable    bool // The executing block has allocated it.
 }
 
 // emptyExtension stands for the extension of an account that has none. It is never modified.

@@ -126,7 +126,7 @@ func (v *Version) advanceChannel(slice *protocol.Slice, inbox protocol.Frontier)
 func (e *execution) creditSlice(slice *protocol.Slice) {
 	for index := range slice.Entries {
 		if index%prefetchCount == 0 {
-			e.accounts.prefetchCredits(slice.Entries[index:min(index+prefetchCount, len(slice.Entries))])
+			e.accounts.prefetchCredits(slice.Entries, index)
 		}
 		e.creditTransfer(&slice.Entries[index]).OutboxIndex = slice.FirstIndex + uint64(index)
 	}

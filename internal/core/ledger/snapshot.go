@@ -22,8 +22,8 @@ type Snapshot struct {
 	spanRoots []protocol.Hash // Of the full spans.
 
 	// The state's snapshotMutex guards the next group.
-	savedBits    []uint64      // By record index: the record is in savedRecords.
-	savedRecords [][]undoEntry // By span.
+	savedSet     indexSet   // The records in savedRecords.
+	savedRecords []undoList // By span.
 	// firstSpan is the oldest span that can still be read.
 	firstSpan int
 
@@ -39,8 +39,9 @@ func (s *State) Snapshot() *Snapshot {
 	size := s.committed.countRecords()
 	snapshot := &Snapshot{
 		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, spanRoots: s.readCommittedSpanRoots(),
-		savedBits: make([]uint64, size/64+1), savedRecords: make([][]undoEntry, size/spanSize+1),
+		savedRecords: make([]undoList, size/spanSize+1),
 	}
+	snapshot.savedSet.growSet(size)
 	for index := range s.speculative {
 		snapshot.saveRecords(&s.speculative[index].undo)
 	}
@@ -55,8 +56,8 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 		return nil
 	}
 	swapBlock := func(index int) {
-		s.accounts.swapRecords(&s.speculative[index].undo)
-		s.accounts.updateTree(&s.speculative[index].undo)
+		undo := &s.speculative[index].undo
+		s.accounts.swapRecords(undo, s.selectCoreCount(undo.length))
 	}
 	for index := range slices.Backward(s.speculative) {
 		if swapBlock(index); s.speculative[index].isMigration {
@@ -77,12 +78,9 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 
 // saveRecords keeps the earlier values of the records that a block is the first to modify.
 func (s *Snapshot) saveRecords(undo *undoLog) {
-	for position := range undo.entries {
-		entry := &undo.entries[position]
-		index, span := int(entry.index), int(entry.index/spanSize)
-		if index < s.size && span >= s.firstSpan && s.savedBits[index/64]>>(index%64)&1 == 0 {
-			s.savedBits[index/64] |= 1 << (index % 64)
-			s.savedRecords[span] = append(s.savedRecords[span], *entry)
+	for entry := range undo.listEntries() {
+		if span := int(entry.index / spanSize); int(entry.index) < s.size && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
+			*s.savedRecords[span].appendEntry() = *entry
 		}
 	}
 }
@@ -107,8 +105,7 @@ func (s *Snapshot) copySpan(span int) *recordStore {
 		*copied.getRecord(index) = *live.getRecord(leafIndex)
 		copied.setExtension(index, live.getExtension(leafIndex))
 	}
-	for position := range s.savedRecords[span] {
-		saved := &s.savedRecords[span][position]
+	for saved := range s.savedRecords[span].listEntries() {
 		saved.restoreRecord(copied, saved.index%spanSize)
 	}
 	return copied
@@ -138,6 +135,6 @@ func (s *Snapshot) Release() {
 
 func (s *Snapshot) releaseSpans(endSpan int) {
 	for ; s.firstSpan < endSpan; s.firstSpan++ {
-		s.savedRecords[s.firstSpan] = nil
+		s.savedRecords[s.firstSpan].releasePages()
 	}
 }

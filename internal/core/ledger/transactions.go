@@ -19,7 +19,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	}
 	for position, transaction := range candidates {
 		if position%prefetchCount == 0 {
-			e.prefetchTransactions(candidates[position:min(position+prefetchCount, len(candidates))])
+			e.prefetchTransactions(candidates, position)
 		}
 		senderIndex, err := checker.authorizeTransaction(transaction)
 		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
@@ -33,6 +33,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 			body.Transactions = make([]*protocol.Transaction, 0, len(candidates))
 		}
 		body.Transactions = append(body.Transactions, transaction)
+		e.transactionIDs = append(e.transactionIDs, transaction.ID[:]...)
 		e.executeTransaction(senderIndex, transaction)
 	}
 }
@@ -42,7 +43,7 @@ func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Tr
 	if !transaction.PaymentKey.IsZero() {
 		e.recentKeys.addKey(recentKey{transaction.PaymentKey, senderIndex})
 		keys := &e.accounts.modifyRecord(senderIndex).paymentKeys
-		*keys = keys.Extend(transaction.PaymentKey)
+		keys.Count++ // The receiptLog computes the hash.
 		return protocol.KeyedNonceBase + keys.Count
 	}
 	if voided := e.accounts.useNonce(senderIndex, transaction.Nonce); len(voided) > 0 {

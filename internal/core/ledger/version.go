@@ -30,10 +30,11 @@ type Version struct {
 
 // Result is the outcome of one block. It is immutable, and its byte slices alias the block's body.
 type Result struct {
-	Version     *Version
-	Block       *protocol.Block
-	Receipts    []protocol.Receipt // Nil after State.OmitReceipts.
-	ReceiptTree *merkle.Tree       // Its leaves are the hashes of the receipts.
+	Version *Version
+	Block   *protocol.Block
+	// Receipts and ReceiptTree, whose leaves are their hashes, are nil after State.OmitReceipts.
+	Receipts    []protocol.Receipt
+	ReceiptTree *merkle.Tree
 	// Outbox holds, by destination shard, the entries that the block appended, and OutboxLeaves their hashes.
 	Outbox       [][]protocol.OutboxEntry
 	OutboxLeaves [][]protocol.Hash

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -139,23 +138,23 @@ func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardSh
 
 // The expected hashes are those of the release faa490a. A header commits to its parent, so each covers all blocks.
 func TestLargeBlocksKeepTheirHeadersOnAnyNumberOfCores(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for expected, options := range map[string]workloadOptions{
 		"beb8d9d7d12f220968f2cec7069aacc34cfce9d9f38e096ac752ae172e8ea4ce": {
-accountCount: 20_000, blockSize: 3000, crossShardShare: 1.0 / 3, recentKeyCount: 2500,
-},
+			accountCount: 20_000, blockSize: 3000, crossShardShare: 1.0 / 3, recentKeyCount: 2500,
+		},
 		"bf0f6e280d53c9e2f17fdc1c1cb059a6f243f786caf0615a1f00dd39ac9fdb24": {
-accountCount: 5000, blockSize: 3000, crossShardShare: 0.9, senderCount: 1, recentKeyCount: 700,
-},
+			accountCount: 5000, blockSize: 3000, crossShardShare: 0.9, senderCount: 1, recentKeyCount: 700,
+		},
 		"c0840be1020f46966a31a5cfa78edcc05636eb012576aa3072e8960683fe82d2": {
-accountCount: 5000, blockSize: 1000, senderCount: 40, nonceStride: 1500,
-},
+			accountCount: 5000, blockSize: 1000, senderCount: 40, nonceStride: 1500,
+		},
 	} {
 		for _, coreCount := range []int{1, 4} {
-			runtime.GOMAXPROCS(coreCount)
 			w := newWorkload(options)
 			gateway, validator := w.network.NewState(t, 0), w.network.NewState(t, 0)
 			validator.OmitReceipts()
+			validator.SetCoreCount(coreCount)
+			gateway.SetCoreCount(coreCount)
 			for range 12 {
 				body := w.makeBody(t)
 				_, err := validator.Execute(validator.Head().Header.Time+2, body)

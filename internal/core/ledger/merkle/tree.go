@@ -8,13 +8,12 @@ import (
 	"github.com/nalora/nalora/protocol/digest"
 )
 
-// batchSize is the number of digests per call to package digest. One batch fits the level 1 cache.
-const batchSize = 128
-
 // Tree holds every node of a dense Merkle tree. Methods other than Update are safe for concurrent use.
 type Tree struct {
 	// levels[level][index] is the root of the perfect subtree over the leaves [index<<level, (index+1)<<level).
 	levels [][]protocol.Hash
+	// changedNodes is the buffer of Update.
+	changedNodes []protocol.Hash
 }
 
 // NewTree builds the tree over leaves, and takes ownership of that slice. The tree can grow to the capacity
@@ -28,6 +27,19 @@ func NewTree(leaves []protocol.Hash) *Tree {
 		children = parents
 	}
 	return &Tree{levels: levels}
+}
+
+// ComputeTreeInPlace returns the commitment to leaves, and overwrites them.
+func ComputeTreeInPlace(leaves []protocol.Hash) protocol.Tree {
+	frontier := protocol.Frontier{Size: uint64(len(leaves))}
+	for nodes := leaves; len(nodes) > 0; nodes = nodes[:len(nodes)/2] {
+		if len(nodes)%2 == 1 {
+			frontier.Roots = append(frontier.Roots, nodes[len(nodes)-1])
+		}
+		digest.SumPairs(nodes[:len(nodes)/2], nodes)
+	}
+	slices.Reverse(frontier.Roots)
+	return frontier.ComputeTree()
 }
 
 // Size returns the number of leaves.
@@ -45,54 +57,4 @@ func (t *Tree) ComputeTree() protocol.Tree {
 // ProveLeaves returns the proof for indexes, which must ascend strictly and be less than Size.
 func (t *Tree) ProveLeaves(indexes ...uint64) protocol.Proof {
 	return protocol.ProveLeaves(t.Size(), indexes, t.ReadNode)
-}
-
-// Update changes the number of leaves to size and sets leaf indexes[i] to leaves[i]. The indexes must
-// ascend strictly, be less than size, and include every added leaf. Update overwrites indexes.
-func (t *Tree) Update(size int, indexes []uint32, leaves []protocol.Hash) {
-	t.resizeLevels(size)
-	for position, index := range indexes {
-		t.levels[0][index] = leaves[position]
-	}
-	for level := 1; level < len(t.levels); level++ {
-		indexes = selectParents(indexes, len(t.levels[level]))
-		rehashNodes(t.levels[level], t.levels[level-1], indexes)
-	}
-}
-
-func (t *Tree) resizeLevels(size int) {
-	t.levels = resizeSlice(t.levels, max(1, bits.Len(uint(size))))
-	for level := range t.levels {
-		t.levels[level] = resizeSlice(t.levels[level], size>>level)
-	}
-}
-
-func resizeSlice[Element any](elements []Element, length int) []Element {
-	return slices.Grow(elements, max(0, length-len(elements)))[:length]
-}
-
-// selectParents replaces ascending node indexes by the distinct indexes of their parents below parentCount.
-func selectParents(indexes []uint32, parentCount int) []uint32 {
-	for position := range indexes {
-		indexes[position] /= 2
-	}
-	indexes = slices.Compact(indexes)
-	if last := len(indexes) - 1; last >= 0 && int(indexes[last]) >= parentCount {
-		return indexes[:last]
-	}
-	return indexes
-}
-
-func rehashNodes(parents, children []protocol.Hash, parentIndexes []uint32) {
-	var inputs [2 * batchSize]protocol.Hash
-	var outputs [batchSize]protocol.Hash
-	for batch := range slices.Chunk(parentIndexes, batchSize) {
-		for position, index := range batch {
-			inputs[2*position], inputs[2*position+1] = children[2*int(index)], children[2*int(index)+1]
-		}
-		digest.SumPairs(outputs[:len(batch)], inputs[:])
-		for position, index := range batch {
-			parents[index] = outputs[position]
-		}
-	}
 }

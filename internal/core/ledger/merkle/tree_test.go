@@ -26,19 +26,23 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 		tree := merkle.NewTree(slices.Clone(expected))
 		for round := 1; round <= 6; round++ {
 			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
+			require.Equal(t, protocol.NewTree(expected), merkle.ComputeTreeInPlace(slices.Clone(expected)))
 			size := rapid.IntRange(0, 700).Draw(t, "size")
 			stride := rapid.IntRange(1, 800).Draw(t, "stride")
 			replacements := makeLeaves(1000*round, size)
 			var indexes []uint32
-			var leaves []protocol.Hash
 			for index := range size {
 				if index >= len(expected) || (index+round)%stride == 0 {
-					indexes, leaves = append(indexes, uint32(index)), append(leaves, replacements[index])
+					indexes = append(indexes, uint32(index))
 				} else {
 					replacements[index] = expected[index]
 				}
 			}
-			tree.Update(size, indexes, leaves)
+			tree.Update(size, indexes, rapid.IntRange(1, 5).Draw(t, "coreCount"), func(leaves []protocol.Hash, indexes []uint32) {
+				for position, index := range indexes {
+					leaves[position] = replacements[index]
+				}
+			})
 			expected = replacements
 			if size > 0 {
 				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")

@@ -1,0 +1,107 @@
+package merkle
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/digest"
+)
+
+const (
+	// batchSize is the number of digests per call to package digest. One batch fits the level 1 cache.
+	batchSize = 64
+	// topLevelCount is the number of levels above the subtrees that Update distributes among the cores.
+	topLevelCount = 8
+	// partsPerCore keeps one slow core from delaying an update by its whole share.
+	partsPerCore = 4
+)
+
+// change is new values for some nodes of one level.
+type change struct {
+	indexes []uint32 // Ascending.
+	nodes   []protocol.Hash
+}
+
+// Update changes the number of leaves to size and replaces the leaves at indexes, on at most coreCount cores. The indexes must
+// ascend strictly, be less than size, and include every added leaf. Update overwrites them.
+//
+// computeLeaves must set each leaves[position] to the leaf at indexes[position]. It is called concurrently for disjoint parts.
+func (t *Tree) Update(size int, indexes []uint32, coreCount int, computeLeaves func(leaves []protocol.Hash, indexes []uint32)) {
+	t.resizeLevels(size)
+	t.changedNodes = resizeSlice(t.changedNodes, len(indexes))
+	whole, splitLevel := change{indexes, t.changedNodes}, max(0, len(t.levels)-topLevelCount)
+	parts := []change{whole}
+	if coreCount > 1 {
+		parts = whole.splitAtSubtrees(splitLevel, coreCount*partsPerCore)
+	}
+	parallel.RunIndexes(coreCount, len(parts), func(index int) {
+		part := &parts[index]
+		computeLeaves(part.nodes, part.indexes)
+		for level := range splitLevel {
+			t.applyChange(level, part)
+		}
+	})
+	top := change{whole.indexes[:0], whole.nodes[:0]}
+	for _, part := range parts {
+		top = change{append(top.indexes, part.indexes...), append(top.nodes, part.nodes...)}
+	}
+	for level := splitLevel; level < len(t.levels); level++ {
+		t.applyChange(level, &top)
+	}
+}
+
+// splitAtSubtrees divides a change of leaves into at most partCount parts of similar length that share no node up to level.
+func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
+	minLength := len(c.indexes)/partCount + 1
+	for len(c.indexes) > 0 {
+		end := min(minLength, len(c.indexes))
+		for end < len(c.indexes) && c.indexes[end]>>level == c.indexes[end-1]>>level {
+			end++
+		}
+		parts = append(parts, change{c.indexes[:end], c.nodes[:end]})
+		c = change{c.indexes[end:], c.nodes[end:]}
+	}
+	return parts
+}
+
+// applyChange stores the nodes of c in level, and replaces c by the change of the next level. It reads and writes each pair of
+// siblings, which is one cache line, only once.
+func (t *Tree) applyChange(level int, c *change) {
+	stored, indexes, nodes := t.levels[level], c.indexes, c.nodes
+	var children [2 * batchSize]protocol.Hash
+	var position, prefetchedCount, parentCount int
+	for position < len(indexes) {
+		for end := min(position+2*batchSize, len(indexes)); prefetchedCount < end; prefetchedCount++ {
+			prefetch.Value(&stored[indexes[prefetchedCount]])
+		}
+		pairCount := 0
+		for ; position < len(indexes) && pairCount < batchSize; position++ {
+			index := int(indexes[position])
+			stored[index] = nodes[position]
+			// The parent waits for a sibling that changes too. The last node of a level of odd length has no parent.
+			if index|1 < len(stored) && (position+1 == len(indexes) || int(indexes[position+1]) != index|1) {
+				children[2*pairCount] = stored[index&^1]
+				children[2*pairCount+1] = stored[index|1]
+				indexes[parentCount+pairCount] = uint32(index / 2)
+				pairCount++
+			}
+		}
+		digest.SumPairs(nodes[parentCount:][:pairCount], children[:])
+		parentCount += pairCount
+	}
+	*c = change{indexes[:parentCount], nodes[:parentCount]}
+}
+
+func (t *Tree) resizeLevels(size int) {
+	t.levels = resizeSlice(t.levels, max(1, bits.Len(uint(size))))
+	for level := range t.levels {
+		t.levels[level] = resizeSlice(t.levels[level], size>>level)
+	}
+}
+
+func resizeSlice[Element any](elements []Element, length int) []Element {
+	return slices.Grow(elements, max(0, length-len(elements)))[:length]
+}
