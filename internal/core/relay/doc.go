@@ -3,7 +3,8 @@
 // For each source shard, two of this shard's online leaders are the carriers. A carrier subscribes to
 // one member of the source, which streams slices from the carrier's position within a window that the
 // carrier renews. The same stream serves live traffic and drains a backlog. The carrier verifies each
-// slice, buffers it, and offers it to the validator that proposes next.
+// slice, buffers it, and offers it to the proposer. The slices of a heavy channel go to every member
+// instead, and a proposal names their entries by index.
 //
 // Nothing here is trusted: execution verifies every slice again, and only the certified cursor
 // deduplicates. A carrier replaces a silent member. Every leader also has a standby subscription with

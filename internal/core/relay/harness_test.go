@@ -109,7 +109,8 @@ func (h *harness) step() {
 			h.appendBlock(chain, protocol.Body{Slices: h.getRelay(members[3]).CollectSlices(MaxCreditLimit)})
 		}
 		for _, id := range members {
-			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], NextProposers: members[3:], CreditLimit: MaxCreditLimit})
+			h.getRelay(id).UpdateCreditWaits(h.now)
+			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], Proposer: members[3]})
 		}
 	}
 	h.executor.RunAll(h.now)

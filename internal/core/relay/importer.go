@@ -37,8 +37,10 @@ type importer struct {
 	advancedAt time.Time
 	isQuiet    bool
 
-	wait    channelWait
-	offered progress // What Relay.offeredTo has received from this validator.
+	wait              channelWait
+	isFirstCarrier    bool
+	heavyUntil        time.Time
+	broadcastEndIndex uint64 // The end of the entries that have arrived in a broadcast.
 }
 
 func (m *importer) listMembers() []peer.ID {
@@ -150,6 +152,9 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Deliver
 	if received.Slice != nil {
 		if err := m.add(*received.Slice, committed, head); err != nil && !errors.Is(err, errGap) {
 			return err
+		}
+		if m.getEnd().Index >= previousEnd.Index+heavySliceEntries {
+			m.heavyUntil = now.Add(leaseDuration)
 		}
 	}
 	if received.StreamID != m.sent.StreamID {

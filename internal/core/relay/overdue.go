@@ -6,7 +6,6 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // fullBlockCredits is at most what a proposer selects from a backlog, at the smallest credit limit.
@@ -16,6 +15,7 @@ const fullBlockCredits = 768
 type channelWait struct {
 	arrivals      []arrival // Of the uncommitted entries and epoch changes, oldest first.
 	creditedIndex uint64    // The committed cursor at the last update.
+	passedCount   int       // The full blocks in a row that have left a backlog in this channel without serving it.
 	servedAt      time.Time // When a full block last left a backlog in this channel.
 }
 
@@ -42,8 +42,7 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 	var creditCount uint64
 	for _, channel := range r.importers {
 		if channel != nil {
-			cursor := getCursor(committed, channel.source).Index
-			creditCount, channel.wait.creditedIndex = creditCount+cursor-channel.wait.creditedIndex, cursor
+			creditCount += getCursor(committed, channel.source).Index - channel.wait.creditedIndex
 		}
 	}
 	for _, channel := range r.importers {
@@ -61,29 +60,38 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 		if last := len(wait.arrivals) - 1; cursor.isBefore(end) && (last < 0 || wait.arrivals[last].end.isBefore(end)) {
 			wait.arrivals = append(wait.arrivals, arrival{end, now})
 		}
-		if creditCount >= fullBlockCredits && end.Index > cursor.Index+uint64(fullBlockCredits/len(r.importers)) {
-			wait.servedAt = now
+		share := uint64(fullBlockCredits / len(r.importers))
+		if cursor.Index >= wait.creditedIndex+share || len(wait.arrivals) == 0 {
+			wait.passedCount = 0
 		}
+		// A proposer serves the channels in turn, so each has had one within as many full blocks as there are shards.
+		if creditCount >= fullBlockCredits && end.Index > cursor.Index+share && wait.passedCount <= len(r.importers) {
+			wait.servedAt = now
+			wait.passedCount++
+		}
+		wait.creditedIndex = cursor.Index
 		earliest = peer.PickEarliest(earliest, wait.getWaitingSince())
 	}
 	return earliest
 }
 
-// listWaitingSegments returns each channel's segments up to its first uncommitted credit, or all without one, from the channel that
+// listWaitingSegments returns each channel's segments up to its first unexecuted credit, or all without one, from the channel that
 // has waited longest until they hold segmentEntries.
 func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
+	_, head := r.alignInboxes()
 	channels := slices.DeleteFunc(slices.Clone(r.importers), func(channel *importer) bool { return channel == nil })
 	slices.SortStableFunc(channels, func(first, second *importer) int {
 		return first.wait.getWaitingSince().Compare(second.wait.getWaitingSince())
 	})
 	entryCount := 0
 	for _, channel := range channels {
-		index := slices.IndexFunc(channel.segments, hasEntries)
+		pending := getProgress(head, channel.source).dropKnownSegments(channel.segments)
+		index := slices.IndexFunc(pending, hasEntries)
 		if index < 0 && len(channel.wait.arrivals) > 0 {
-			index = len(channel.segments) - 1
+			index = len(pending) - 1
 		}
 		if index >= 0 && entryCount < segmentEntries && len(segments)+index < protocol.MaxBlockSlices {
-			segments, entryCount = append(segments, channel.segments[:index+1]...), entryCount+len(channel.segments[index].Entries)
+			segments, entryCount = append(segments, pending[:index+1]...), entryCount+len(pending[index].Entries)
 		}
 	}
 	return segments
@@ -92,14 +100,5 @@ func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 // OfferWaitingCredits sends members the credits that have waited longest, which proves to them that a block is due. It
 // sends nothing while only an unfinalized block holds them.
 func (r *Relay) OfferWaitingCredits(members []peer.ID) {
-	segments := r.listWaitingSegments()
-	if len(segments) == 0 {
-		return
-	}
-	payload := codec.Encode(&Message{Offer: segments})
-	for _, member := range members {
-		if member != r.config.Self {
-			r.config.Network.Send(member, peer.TopicRelay, payload)
-		}
-	}
+	r.sendOffer(members, &Message{Offer: r.listWaitingSegments()})
 }

@@ -217,7 +217,7 @@ func TestStalledShardGetsOneSegmentPerStandbySubscription(t *testing.T) {
 		if received := decoded.Delivery; received != nil && received.StreamID == 0 {
 			standbyEntryCounts[sent.To] += len(received.Slice.Entries)
 		}
-		return true
+		return !decoded.IsBroadcast // A leader that has the entries needs no standby delivery.
 	})
 	h.sendTransfers(2 * segmentEntries)
 	h.runFor(5 * time.Second)

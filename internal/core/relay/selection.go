@@ -1,13 +1,8 @@
 package relay
 
 import (
-	"slices"
-	"time"
-
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -92,39 +87,4 @@ func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
 		}
 	}
 	return creditCount, hasSlices
-}
-
-// sendOffer sends the next proposers one block's worth of the carried channels, each entry once per head.
-func (r *Relay) sendOffer(now time.Time, leaders Leaders, head *ledger.Version) {
-	if !slices.Equal(r.offeredTo, leaders.NextProposers) || r.offeredOn != head {
-		r.offeredTo, r.offeredOn = leaders.NextProposers, head
-		for _, channel := range r.importers {
-			if channel != nil {
-				channel.offered = progress{}
-			}
-		}
-	}
-	var offer []protocol.Slice
-	isCarried := func(channel *importer) bool { return channel.isOffering(now) }
-	for _, selected := range r.selectSegments(head, leaders.CreditLimit, isCarried) {
-		channel, known := selected.channel, getProgress(head, selected.channel.source)
-		if !channel.offered.cursor.isBefore(known.cursor) {
-			known = progress{channel.offered.cursor, max(known.acknowledged, channel.offered.acknowledged)}
-		}
-		sliceCount := len(offer)
-		offer = selected.appendSlices(offer, known)
-		if len(offer) > sliceCount {
-			last := &offer[len(offer)-1]
-			channel.offered = progress{getEnd(last), getAcknowledgement(last)}
-		}
-	}
-	if len(offer) == 0 {
-		return
-	}
-	payload := codec.Encode(&Message{Offer: offer})
-	for _, proposer := range leaders.NextProposers {
-		if proposer != r.config.Self {
-			r.config.Network.Send(proposer, peer.TopicRelay, payload)
-		}
-	}
 }

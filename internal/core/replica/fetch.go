@@ -40,6 +40,7 @@ type fetcher struct {
 	batchSources, listedSources, blockSources *retry.Fetcher
 	batches                                   map[protocol.Hash]*batchFetch
 	blocks                                    map[protocol.Hash]*blockFetch
+	entries                                   entryFetch
 	// blocksAllowedAt is the earliest time of the next request for a block.
 	blocksAllowedAt time.Time
 	orphans         []orphan // Ordered from newest to oldest.
@@ -64,17 +65,23 @@ func (f *fetcher) send(to peer.ID, message *FetchMessage) {
 	f.config.Network.Send(to, peer.TopicFetch, codec.Encode(message))
 }
 
-// sendReply drops the reply if the peer has exceeded replyBytesPerSecond.
 func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *FetchMessage) {
+	f.sendWithinBudget(now, to, peer.TopicFetch, func() []byte { return codec.Encode(reply) })
+}
+
+// sendWithinBudget sends the result of encode, unless that is nil or the peer has exceeded replyBytesPerSecond.
+func (f *fetcher) sendWithinBudget(now time.Time, to peer.ID, topic peer.Topic, encode func() []byte) {
 	budget := f.replyBudgets[to]
 	if budget == nil {
 		budget = rate.NewLimiter(replyBytesPerSecond, peer.MaxPayloadBytes)
 		f.replyBudgets[to] = budget
 	}
-	if budget.TokensAt(now) > 0 {
-		payload := codec.Encode(reply)
+	if budget.TokensAt(now) <= 0 {
+		return
+	}
+	if payload := encode(); payload != nil {
 		budget.ReserveN(now, len(payload))
-		f.config.Network.Send(to, peer.TopicFetch, payload)
+		f.config.Network.Send(to, topic, payload)
 	}
 }
 
@@ -88,6 +95,8 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 		f.serveBatches(now, from, message.BatchIDs)
 	case FetchBatchReply:
 		return f.pool.AddFetched(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
+	case FetchEntryRequest:
+		return f.serveEntries(now, from, message.Ranges)
 	case FetchBlockRequest:
 		f.serveBlocks(now, from, &message)
 	case FetchBlockReply:

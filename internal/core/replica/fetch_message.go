@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/nalora/nalora/internal/core/mempool"
+	"github.com/nalora/nalora/internal/core/relay"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -19,6 +20,7 @@ const (
 	FetchBatchReply
 	FetchBlockRequest
 	FetchBlockReply
+	FetchEntryRequest // The reply is an offer on peer.TopicRelay.
 )
 
 // FetchMessage is the payload of peer.TopicFetch.
@@ -26,6 +28,7 @@ type FetchMessage struct {
 	Kind     FetchKind
 	BatchIDs []protocol.Hash
 	Batch    []byte
+	Ranges   []relay.EntryRange
 	Hash     protocol.Hash
 	Height   uint64 // The requester's finalized height.
 	IsUrgent bool   // The request is also for recently finalized blocks.
@@ -42,6 +45,8 @@ func (m *FetchMessage) Code(c *codec.Codec) {
 		codec.List(c, &m.BatchIDs, protocol.MaxBlockBatches, (*protocol.Hash).Code)
 	case FetchBatchReply:
 		c.Bytes(&m.Batch, mempool.MaxBatchBytes)
+	case FetchEntryRequest:
+		codec.List(c, &m.Ranges, protocol.MaxBlockSlices, (*relay.EntryRange).Code)
 	case FetchBlockRequest:
 		m.Hash.Code(c)
 		c.Varint(&m.Height)

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// The entries of a light channel go to the proposer, which sends them with its proposal. For a heavy channel that upload would
+// take much of a proposer's core, so one carrier broadcasts them ahead, and the proposal only names them.
+
+const (
+	// heavySliceEntries is the size of a delivery that makes its channel heavy for leaseDuration.
+	heavySliceEntries = 128
+	// broadcastCreditLimit bounds what a carrier broadcasts beyond its head: the current block's credits and the next one's.
+	broadcastCreditLimit = 2 * MaxCreditLimit
+)
+
+// isHeavy reports whether the entries of the channel are broadcast.
+func (m *importer) isHeavy(now time.Time) bool { return now.Before(m.heavyUntil) }
+
+// isLate reports whether the oldest entry has waited so long that the first carrier, or its broadcast, may have failed.
+func (m *importer) isLate(now time.Time) bool {
+	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
+}
+
+// sendOffers sends the proposer the light and the late channels, each entry once per head. It broadcasts each entry of a heavy
+// channel once, if this validator is its first carrier or the channel is late.
+func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
+	if r.offeredTo != proposer || r.offeredOn != head {
+		r.offeredTo, r.offeredOn = proposer, head
+		clear(r.offered)
+	}
+	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *importer) bool {
+		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isLate(now))
+	})})
+	if !slices.ContainsFunc(r.importers, func(channel *importer) bool { return channel != nil && channel.isHeavy(now) }) {
+		return time.Time{}
+	}
+	// A message costs as much as a thousand entries, so the heavy channels of one carrier share one.
+	if dueAt := r.broadcastAt.Add(deliveryInterval / 2); now.Before(dueAt) {
+		return dueAt
+	}
+	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *importer) bool {
+		return channel.isOffering(now) && channel.isHeavy(now) && (channel.isFirstCarrier || channel.isLate(now))
+	})
+	if len(offer) > 0 {
+		r.broadcastAt = now
+		r.sendOffer(head.Committee.Directory.NodeKeys, &Message{Offer: offer, IsBroadcast: true})
+	}
+	return time.Time{}
+}
+
+// takeUnoffered returns what the selected channels hold beyond head and beyond offered, which it advances.
+func (r *Relay) takeUnoffered(head *ledger.Version, offered []progress, creditLimit int, isSelected func(*importer) bool) []protocol.Slice {
+	var offer []protocol.Slice
+	for _, selected := range r.selectSegments(head, creditLimit, isSelected) {
+		sent, known := &offered[selected.channel.source], getProgress(head, selected.channel.source)
+		if !sent.cursor.isBefore(known.cursor) {
+			known = progress{sent.cursor, max(known.acknowledged, sent.acknowledged)}
+		}
+		for _, segment := range known.dropKnownSegments(selected.segments[:selected.selectedCount]) {
+			offer = append(offer, trimSlice(segment, known.cursor.Index))
+			*sent = progress{getEnd(&segment), getAcknowledgement(&segment)}
+		}
+	}
+	return offer[:min(len(offer), protocol.MaxBlockSlices)]
+}
+
+// sendOffer skips this validator, and an offer without slices.
+func (r *Relay) sendOffer(recipients []peer.ID, message *Message) {
+	if len(message.Offer) == 0 {
+		return
+	}
+	payload := codec.Encode(message)
+	for _, recipient := range recipients {
+		if recipient != r.config.Self {
+			r.config.Network.Send(recipient, peer.TopicRelay, payload)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// EntryRange names the entries of one channel from FirstIndex to before EndIndex. Only verified entries are buffered, so
+// a range means the same entries to every member.
+type EntryRange struct {
+	Source               protocol.ShardID
+	FirstIndex, EndIndex uint64
+}
+
+// Code implements codec.Value.
+func (e *EntryRange) Code(c *codec.Codec) {
+	e.Source.Code(c)
+	c.Varint(&e.FirstIndex)
+	c.Varint(&e.EndIndex)
+}
+
+// MissingEntriesError lists the ranges that are not buffered.
+type MissingEntriesError struct {
+	Ranges []EntryRange
+}
+
+func (e *MissingEntriesError) Error() string {
+	return fmt.Sprintf("%d ranges of outbox entries are missing", len(e.Ranges))
+}
+
+// OmitBroadcastEntries removes from a result of CollectSlices the entries that a carrier has broadcast, and returns their ranges.
+func (r *Relay) OmitBroadcastEntries(collected []protocol.Slice) (omitted []EntryRange) {
+	for index := range collected {
+		slice := &collected[index]
+		source := slice.Source.Header.Shard
+		if endIndex := min(r.importers[source].broadcastEndIndex, getEnd(slice).Index); endIndex > slice.FirstIndex {
+			omitted = append(omitted, EntryRange{Source: source, FirstIndex: slice.FirstIndex, EndIndex: endIndex})
+			*slice = trimSlice(*slice, endIndex)
+		}
+	}
+	return omitted
+}
+
+// RestoreEntries reverses OmitBroadcastEntries on a copy of proposed. It fails with *MissingEntriesError if it can succeed later.
+func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) ([]protocol.Slice, error) {
+	r.alignInboxes()
+	if err := r.checkRanges(omitted); err != nil {
+		return nil, err
+	}
+	missing := slices.DeleteFunc(slices.Clone(omitted), func(named EntryRange) bool { return r.importers[named.Source].holdsRange(named) })
+	if len(missing) > 0 {
+		return nil, &MissingEntriesError{Ranges: missing}
+	}
+	restored := slices.Clone(proposed)
+	for _, named := range omitted {
+		index := slices.IndexFunc(restored, func(slice protocol.Slice) bool {
+			return slice.Source.Header.Shard == named.Source && slice.FirstIndex == named.EndIndex
+		})
+		if index < 0 {
+			return nil, fmt.Errorf("no slice of shard %d continues the omitted entries at index %d", named.Source, named.EndIndex)
+		}
+		slice := &restored[index]
+		entries := make([]protocol.OutboxEntry, 0, int(named.EndIndex-named.FirstIndex)+len(slice.Entries))
+		slice.FirstIndex, slice.Entries = named.FirstIndex, append(r.importers[named.Source].appendRange(entries, named), slice.Entries...)
+	}
+	return restored, nil
+}
+
+func (r *Relay) checkRanges(ranges []EntryRange) error {
+	var entryCount uint64
+	for _, named := range ranges {
+		if int(named.Source) >= len(r.importers) || r.importers[named.Source] == nil {
+			return fmt.Errorf("%w %d as the source of omitted entries", protocol.ErrUnknownShard, named.Source)
+		}
+		if named.EndIndex <= named.FirstIndex || named.EndIndex-named.FirstIndex > protocol.MaxBlockCredits-entryCount {
+			return fmt.Errorf("range from %d to %d is empty, or exceeds the block's %d credits",
+				named.FirstIndex, named.EndIndex, protocol.MaxBlockCredits)
+		}
+		entryCount += named.EndIndex - named.FirstIndex
+	}
+	return nil
+}
+
+// EncodeOffer returns a payload of peer.TopicRelay with the buffered slices that hold ranges, or nil if there are none.
+func (r *Relay) EncodeOffer(ranges []EntryRange) ([]byte, error) {
+	if err := r.checkRanges(ranges); err != nil {
+		return nil, err
+	}
+	var offer []protocol.Slice
+	for _, named := range ranges {
+		for _, segment := range r.importers[named.Source].segments {
+			isNamed := segment.FirstIndex < named.EndIndex && getEnd(&segment).Index > named.FirstIndex
+			if isNamed && len(offer) < protocol.MaxBlockSlices {
+				offer = append(offer, trimSlice(segment, named.FirstIndex))
+			}
+		}
+	}
+	if len(offer) == 0 {
+		return nil, nil
+	}
+	return codec.Encode(&Message{Offer: offer}), nil
+}
+
+func (b *inbox) holdsRange(named EntryRange) bool {
+	return len(b.segments) > 0 && b.segments[0].FirstIndex <= named.FirstIndex && named.EndIndex <= b.frontier.Size
+}
+
+// appendRange requires holdsRange.
+func (b *inbox) appendRange(entries []protocol.OutboxEntry, named EntryRange) []protocol.OutboxEntry {
+	for index := range b.segments {
+		segment := &b.segments[index]
+		if first, end := max(segment.FirstIndex, named.FirstIndex), min(getEnd(segment).Index, named.EndIndex); first < end {
+			entries = append(entries, segment.Entries[first-segment.FirstIndex:end-segment.FirstIndex]...)
+		}
+	}
+	return entries
+}
