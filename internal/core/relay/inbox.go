@@ -48,6 +48,10 @@ func getProgress(version *ledger.Version, source protocol.ShardID) progress {
 	return progress{getCursor(version, source), version.Channels[source].Acknowledged}
 }
 
+func (p progress) isBefore(other progress) bool {
+	return p.cursor.isBefore(other.cursor) || (p.cursor == other.cursor && p.acknowledged < other.acknowledged)
+}
+
 // isAdvancedBy reports whether slice has entries, an epoch change or an acknowledgement beyond p.
 func (p progress) isAdvancedBy(slice *protocol.Slice) bool {
 	end := getEnd(slice)

@@ -13,7 +13,7 @@ const fullBlockCredits = 768
 
 // channelWait is the wait of one channel's buffered entries for a finalized block.
 type channelWait struct {
-	arrivals      []arrival // Of the uncommitted entries and epoch changes, oldest first.
+	arrivals      []arrival // Of the uncommitted entries, epoch changes and acknowledgements, oldest first.
 	creditedIndex uint64    // The committed cursor at the last update.
 	passedCount   int       // The full blocks in a row that have left a backlog in this channel without serving it.
 	servedAt      time.Time // When a full block last left a backlog in this channel.
@@ -21,7 +21,7 @@ type channelWait struct {
 
 // arrival is the time at which the buffer first reached end.
 type arrival struct {
-	end Position
+	end progress
 	at  time.Time
 }
 
@@ -34,7 +34,7 @@ func (w *channelWait) getWaitingSince() time.Time {
 
 func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 
-// UpdateCreditWaits returns since when a verified credit, or an epoch change that later credits need, has been waiting for a
+// UpdateCreditWaits returns since when a verified credit, epoch change or acknowledgement has been waiting for a
 // finalized block, or zero. Only a full block restarts the wait, and only that of a channel with more than its share. So neither
 // a trickle nor another channel hides censorship.
 func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
@@ -50,16 +50,7 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 			continue
 		}
 		wait, cursor := &channel.wait, getCursor(committed, channel.source)
-		end := cursor
-		if len(channel.segments) > 0 {
-			end = channel.getEnd()
-		}
-		wait.arrivals = slices.DeleteFunc(wait.arrivals, func(old arrival) bool {
-			return !cursor.isBefore(old.end) || (end.isBefore(old.end) && getCursor(head, channel.source).isBefore(old.end))
-		})
-		if last := len(wait.arrivals) - 1; cursor.isBefore(end) && (last < 0 || wait.arrivals[last].end.isBefore(end)) {
-			wait.arrivals = append(wait.arrivals, arrival{end, now})
-		}
+		end := channel.updateArrivals(now, getProgress(committed, channel.source), getProgress(head, channel.source)).cursor
 		share := uint64(fullBlockCredits / len(r.importers))
 		if cursor.Index >= wait.creditedIndex+share || len(wait.arrivals) == 0 {
 			wait.passedCount = 0
@@ -73,6 +64,21 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 		earliest = peer.PickEarliest(earliest, wait.getWaitingSince())
 	}
 	return earliest
+}
+
+// updateArrivals drops the arrivals that are committed, or that neither the buffer nor the head has any more, and returns the buffer's end.
+func (m *importer) updateArrivals(now time.Time, committed, head progress) (end progress) {
+	wait := &m.wait
+	if end = committed; len(m.segments) > 0 {
+		end = progress{m.getEnd(), getAcknowledgement(&m.segments[len(m.segments)-1])}
+	}
+	wait.arrivals = slices.DeleteFunc(wait.arrivals, func(old arrival) bool {
+		return !committed.isBefore(old.end) || (end.isBefore(old.end) && head.isBefore(old.end))
+	})
+	if last := len(wait.arrivals) - 1; committed.isBefore(end) && (last < 0 || wait.arrivals[last].end.isBefore(end)) {
+		wait.arrivals = append(wait.arrivals, arrival{end, now})
+	}
+	return end
 }
 
 // listWaitingSegments returns each channel's segments up to its first unexecuted credit, or all without one, from the channel that
