@@ -107,12 +107,13 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 }
 
 // The faulty leaders finalize quickly, and their blocks are empty.
-func TestFinalizationsWithoutTheDueWorkDoNotPostponeTheDeadline(t *testing.T) {
+func TestFinalizationsWithoutTheDueWorkPostponeTheDeadlineOnlyOnce(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.establishLeader(c.nodes[1])
 	c.nodes[1].isCensoring, c.nodes[2].isCensoring = true, true
 	gap, _ := c.measureWorkGap(5 * time.Second)
-	assert.Less(t, gap, BaseGracePeriod+2*minTermTimeout+2*testBlockInterval)
+	spareTime := c.nodes[0].engine.timing.getSpareTime(len(c.nodes[0].engine.epoch.leaderIndexes))
+	assert.Less(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout+2*testBlockInterval)
 }
 
 func TestLateProposalDoesNotPostponeTheTimeout(t *testing.T) {
@@ -138,7 +139,7 @@ func TestFaultyMemberCannotKeepOthersOutOfATerm(t *testing.T) {
 	c.nodes[0].isStuck = true
 	c.RunFor(10 * time.Millisecond)
 	node, term := c.nodes[3], c.nodes[3].getTerm()
-	node.undeliveredAt = c.getTime().Add(-BaseGracePeriod - time.Millisecond)
+	node.undeliveredAt = c.getTime().Add(-2*BaseGracePeriod - time.Millisecond) // Due, even with the spare time.
 	nullification := buildCertificate(c.nodes[:3], node.getStatus().View, protocol.VoteNullify, protocol.Hash{})
 	node.runOnLoop(0, func(time.Time) {
 		require.NoError(t, node.receiveMessage(c.nodes[0], &Message{

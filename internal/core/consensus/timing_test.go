@@ -19,7 +19,8 @@ func TestTimingBudgetAddsUpToLessThanTheLivenessBound(t *testing.T) {
 	assert.Len(t, ListLeaderIndexes(&newTestCluster(t, equalStakes).buildCommittee(0).Document), promisedLeaderCount)
 	for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
 		for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
-			assert.Less(t, timing{roundTrip: roundTrip}.computeWorstWait(leaderCount)+gatewayAllowance, livenessBound, roundTrip)
+			intervals := timing{roundTrip: roundTrip}
+			assert.Less(t, intervals.computeWorstWait(leaderCount)+intervals.getSpareTime(leaderCount)+gatewayAllowance, livenessBound, roundTrip)
 		}
 		assert.Equal(t, 3*time.Second, ComputeLivenessBound(roundTrip))
 	}
