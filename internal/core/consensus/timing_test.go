@@ -20,7 +20,8 @@ func TestTimingBudgetAddsUpToLessThanTheLivenessBound(t *testing.T) {
 	for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
 		for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
 			intervals := timing{roundTrip: roundTrip}
-			assert.Less(t, intervals.computeWorstWait(leaderCount)+intervals.getSpareTime(leaderCount)+gatewayAllowance, livenessBound, roundTrip)
+			worstWait := intervals.computeWorstWait(leaderCount) + intervals.getSpareTime(leaderCount)
+			assert.Less(t, worstWait+gatewayAllowance, livenessBound, roundTrip)
 		}
 		assert.Equal(t, 3*time.Second, ComputeLivenessBound(roundTrip))
 	}

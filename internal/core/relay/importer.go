@@ -153,9 +153,7 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Deliver
 		if err := m.add(*received.Slice, committed, head); err != nil && !errors.Is(err, errGap) {
 			return err
 		}
-		if m.getEnd().Index >= previousEnd.Index+heavySliceEntries {
-			m.heavyUntil = now.Add(leaseDuration)
-		}
+		m.recordGrowth(now, previousEnd)
 	}
 	if received.StreamID != m.sent.StreamID {
 		if previousEnd.isBefore(m.getEnd()) && from == m.getMember(1, head) {

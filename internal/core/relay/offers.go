@@ -23,6 +23,13 @@ const (
 // isHeavy reports whether the entries of the channel are broadcast.
 func (m *importer) isHeavy(now time.Time) bool { return now.Before(m.heavyUntil) }
 
+// recordGrowth runs after a delivery or a broadcast has extended the buffer from previousEnd.
+func (m *importer) recordGrowth(now time.Time, previousEnd Position) {
+	if m.getEnd().Index >= previousEnd.Index+heavySliceEntries {
+		m.heavyUntil = now.Add(leaseDuration)
+	}
+}
+
 // isLate reports whether the oldest entry has waited so long that the first carrier, or its broadcast, may have failed.
 func (m *importer) isLate(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
