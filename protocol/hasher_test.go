@@ -57,6 +57,19 @@ func TestTransactionsDecodeAlikeInListsAndAlone(t *testing.T) {
 	var decoded transactionList
 	require.NoError(t, codec.Decode(codec.Encode(&list), &decoded))
 	require.Equal(t, list, decoded)
+
+	var encoded [][]byte
+	for _, transaction := range list {
+		encoded = append(encoded, transaction.Bytes())
+	}
+	encoded[7], encoded[149], list[7], list[149] = encoded[7][1:], append(encoded[149], 0), nil, nil
+	var failedIndexes []int
+	decoded = protocol.DecodeTransactions(encoded, func(index int, err error) {
+		require.ErrorIs(t, err, codec.ErrMalformed)
+		failedIndexes = append(failedIndexes, index)
+	})
+	require.Equal(t, list, decoded)
+	require.Equal(t, []int{7, 149}, failedIndexes)
 }
 
 type transactionList []*protocol.Transaction

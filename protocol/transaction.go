@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/digest"
@@ -219,6 +220,29 @@ func CodeTransactions(c *codec.Codec, transactions *[]*Transaction, limit int) {
 	if c.Err() == nil {
 		computeBatchHashes(batch)
 	}
+}
+
+// unhashedTransaction is a Transaction whose Code leaves the hashes to computeBatchHashes.
+type unhashedTransaction Transaction
+
+// Code implements codec.Value.
+func (t *unhashedTransaction) Code(c *codec.Codec) { (*Transaction)(t).codeWithoutHashes(c) }
+
+// DecodeTransactions is codec.Decode for each element of encoded, with the hashes computed in batches. An element
+// that does not decode is nil in the result, and goes to reportError.
+func DecodeTransactions(encoded [][]byte, reportError func(index int, err error)) []*Transaction {
+	storage, transactions := make([]Transaction, len(encoded)), make([]*Transaction, len(encoded))
+	for index := range storage {
+		if err := codec.Decode(encoded[index], (*unhashedTransaction)(&storage[index])); err != nil {
+			reportError(index, err)
+		} else {
+			transactions[index] = &storage[index]
+		}
+	}
+	for batch := range slices.Chunk(storage, hashBatchSize) {
+		computeBatchHashes(batch)
+	}
+	return transactions
 }
 
 // computeBatchHashes is computeHashes for at most hashBatchSize transactions.

@@ -294,6 +294,23 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		"the wallet waits for the window, not for the burst")
 }
 
+func TestManySendersDoNotStarveABusyOne(t *testing.T) {
+	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
+	f := newFixture(t)
+	f.submitVerified(0, 1, windowTransactions)
+	f.advanceTime(0)
+	firm, walletCount, executedCount := f.submitVerified(1, 1, firmCount), 0, 0
+	for answeredCount := 0; answeredCount < firmCount; answeredCount += len(firm.TakeOutcomes()) {
+		for range blockTransactions {
+			walletCount++
+			f.submitVerified(1+walletCount, 1, 1)
+		}
+		executedCount += len(f.commitBlock(blockTransactions).Receipts)
+		f.advanceTime(100 * time.Millisecond)
+		require.LessOrEqual(t, executedCount, windowTransactions+firmCount*4/3+blockTransactions)
+	}
+}
+
 func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 	const blockTransactions, blockInterval, senderCount = 2048, 100 * time.Millisecond, 96
 	f := newFixture(t)

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,21 +104,17 @@ func countForgeries(refusals []*api.Refusal) (count int) {
 }
 
 func (r *submission) decodeTransactions(encoded [][]byte) {
-	s, storage := r.service, make([]protocol.Transaction, len(encoded))
-	r.transactions = make([]*protocol.Transaction, len(encoded))
-	for index := range encoded {
-		transaction := &storage[index]
-		err := decodeField("transaction", encoded[index], transaction)
-		if err == nil {
-			err = transaction.Validate(s.network, len(s.config.Genesis.Shards))
+	s := r.service
+	r.transactions = protocol.DecodeTransactions(encoded, func(index int, err error) {
+		r.refuseElement(uint32(index), newMalformedError("transaction", err))
+	})
+	for index, transaction := range r.transactions {
+		if transaction == nil {
+			continue
 		}
-		if err == nil {
-			err = s.checkShard(transaction.Sender.Shard)
-		}
-		if err != nil {
+		if err := cmp.Or(transaction.Validate(s.network, len(s.config.Genesis.Shards)), s.checkShard(transaction.Sender.Shard)); err != nil {
 			r.refuseElement(uint32(index), err)
-		} else {
-			r.transactions[index] = transaction
+			r.transactions[index] = nil
 		}
 	}
 }

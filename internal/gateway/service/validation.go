@@ -11,9 +11,13 @@ import (
 // decodeField decodes a field of a request.
 func decodeField(name string, encoded []byte, value codec.Value) error {
 	if err := codec.Decode(encoded, value); err != nil {
-		return fmt.Errorf("%w: %s: %w", errMalformed, name, err)
+		return newMalformedError(name, err)
 	}
 	return nil
+}
+
+func newMalformedError(fieldName string, cause error) error {
+	return fmt.Errorf("%w: %s: %w", errMalformed, fieldName, cause)
 }
 
 func checkElementCount(name string, count int) error {
