@@ -120,17 +120,5 @@ func (d *Directory) saveFile(now time.Time) time.Time {
 
 // writeCache replaces the file atomically and durably: after a power loss, a cold start needs it to find its witnesses.
 func writeCache(fileSystem vfs.FS, path string, saved *cache) error {
-	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(codec.AppendChecksum(codec.Encode(saved)))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
+	return store.ReplaceFile(fileSystem, path, codec.AppendChecksum(codec.Encode(saved)))
 }

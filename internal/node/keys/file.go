@@ -48,7 +48,7 @@ func readKeyFile(fileSystem vfs.FS, path string) (key *protocol.PrivateKey, epoc
 		return nil, 0, fmt.Errorf("read key file: %w", err)
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if isOperatingSystemFile(file) {
+	if store.IsOperatingSystemFile(file) {
 		if err := atomicfile.CheckPrivate(path, 0o600); err != nil {
 			return nil, 0, fmt.Errorf("key file %w", err)
 		}
@@ -90,39 +90,10 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 	if err != nil {
 		return err
 	}
-	temporaryPath := path + ".tmp"
-	file, err := createPrivateFile(fileSystem, temporaryPath)
-	if err != nil {
-		return fmt.Errorf("create key file: %w", err)
-	}
-	_, err = file.Write(append(data, '\n'))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := store.ReplaceFile(fileSystem, path, append(data, '\n')); err != nil {
 		return fmt.Errorf("write key file: %w", err)
 	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
-}
-
-// isOperatingSystemFile reports whether file has permissions, which the files of a simulated disk lack.
-func isOperatingSystemFile(file vfs.File) bool { return file.Fd() != vfs.InvalidFd }
-
-// createPrivateFile replaces path with an empty file that no other user can ever have opened.
-// vfs.FS.Create cannot do that: it has no mode parameter.
-func createPrivateFile(fileSystem vfs.FS, path string) (vfs.File, error) {
-	directory, err := fileSystem.OpenDir(fileSystem.PathDir(path))
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	if !isOperatingSystemFile(directory) {
-		return fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	}
-	if err := atomicfile.WriteBytes(path, nil, 0o600); err != nil {
-		return nil, err
-	}
-	return fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return nil
 }
 
 // eraseFile calls unlinkFile, which must durably replace or remove the existing file at path, and
