@@ -23,22 +23,31 @@ func (c *Client) AdoptPeerCommittee(ctx context.Context, ownShard, peer protocol
 	if err != nil || ownShard == peer || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
 		return err
 	}
-	document, err := Query(ctx, c, ownShard, func(ctx context.Context, source *Gateway) (*protocol.StakeDocument, error) {
+	_, err = Query(ctx, c, ownShard, func(ctx context.Context, source *Gateway) (any, error) {
 		proof, err := source.Provider.FetchPeerCommittee(ctx, peer)
 		if err != nil {
 			return nil, err
 		}
-		if err := proof.VerifyInclusion(peer); err != nil {
-			return nil, err
-		}
-		return &proof.Document, c.VerifyHeader(ctx, source, &proof.Header)
+		return nil, c.AcceptPeerCommittee(ctx, source, peer, proof)
 	})
-	if err != nil {
+	return err
+}
+
+// AcceptPeerCommittee is AdoptPeerCommittee for a proof that source has already sent.
+func (c *Client) AcceptPeerCommittee(ctx context.Context, source *Gateway, peer protocol.ShardID, proof *protocol.PeerCommitteeProof) error {
+	shard, err := c.openShard(peer)
+	if err != nil || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
+		return err
+	}
+	if err := proof.VerifyInclusion(peer); err != nil {
+		return err
+	}
+	if err := c.VerifyHeader(ctx, source, &proof.Header); err != nil {
 		return err
 	}
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.trustDocument(document, nil)
+	return shard.trustDocument(&proof.Document, nil)
 }
 
 // FollowShard keeps the checkpoint of shard at the current epoch, so that no result waits for an epoch

@@ -102,13 +102,34 @@ func ClassifyReceipt(transaction *protocol.Transaction, receipt *protocol.Receip
 // VerifyReceipts checks that the shard of source finalized the receipts of proof, and that they belong
 // to its own accounts.
 func (c *Client) VerifyReceipts(ctx context.Context, source *Gateway, proof *protocol.ReceiptProof) error {
-	for index := range proof.Receipts {
-		if account := proof.Receipts[index].Account; account.Shard != source.Shard {
-			return fmt.Errorf("%w: receipt of %s from shard %d", protocol.ErrInvalidProof, account, source.Shard)
-		}
-	}
-	if err := proof.VerifyInclusion(); err != nil {
+	if err := verifyInclusion(source.Shard, proof); err != nil {
 		return err
 	}
 	return c.VerifyHeader(ctx, source, &proof.Header.Certified)
+}
+
+// VerifyRelayedReceipts is VerifyReceipts for receipts of shard that another shard's gateway has passed on. It performs no I/O,
+// and fails with ErrUnconfirmed where a catch-up or witnesses are needed, since those must be independent of the proof's origin.
+func (c *Client) VerifyRelayedReceipts(shard protocol.ShardID, proof *protocol.ReceiptProof) error {
+	state, err := c.openShard(shard)
+	if err != nil {
+		return err
+	}
+	if err := verifyInclusion(shard, proof); err != nil {
+		return err
+	}
+	required, err := state.acceptHeader(&proof.Header.Certified)
+	if err == nil && required != (requirement{}) {
+		err = fmt.Errorf("%w: a relayed header of epoch %d of shard %d", ErrUnconfirmed, proof.Header.Certified.Header.Epoch, shard)
+	}
+	return err
+}
+
+func verifyInclusion(shard protocol.ShardID, proof *protocol.ReceiptProof) error {
+	for index := range proof.Receipts {
+		if account := proof.Receipts[index].Account; account.Shard != shard {
+			return fmt.Errorf("%w: receipt of %s from shard %d", protocol.ErrInvalidProof, account, shard)
+		}
+	}
+	return proof.VerifyInclusion()
 }

@@ -17,8 +17,8 @@ type Gateway struct {
 	ClientRequestsPerSecond int `toml:"client_requests_per_second,omitempty"`
 	// UnlimitedNetworks are the reverse proxies, which have no rate limit. Without the key they are the loopback networks.
 	UnlimitedNetworks []netip.Prefix `toml:"unlimited_networks,omitempty"`
-	// Network is the path of a clients' network file. The live page shows the shards of its gateways, or
-	// only this gateway's shard without it.
+	// Network is the path of a clients' network file. The gateway fetches phones' cross-shard credits from its gateways, and
+	// the live page shows their shards. Without it, phones ask the recipient's shard themselves.
 	Network string `toml:"network,omitempty"`
 }
 

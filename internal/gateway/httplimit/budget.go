@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 )
 
 // class selects a memory budget, so that no kind of request can displace another.
@@ -20,6 +21,8 @@ const (
 )
 
 var classByPath = map[string]class{
+	single.TransferPath:                      classSubmit,
+	single.CreditsPath:                       classCredits,
 	api.GatewayServiceSubmitProcedure:        classSubmit,
 	api.GatewayServiceSubmitOneProcedure:     classSubmit,
 	api.GatewayServiceWatchCreditsProcedure:  classCredits,

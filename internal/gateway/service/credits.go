@@ -1,10 +1,10 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -19,14 +19,21 @@ func (s *Service) WatchCredits(
 	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
 ) error {
 	credits, err := s.parseCredits(request.GetCredits())
-	if err = cmp.Or(err, s.checkFollowing()); err != nil {
+	if err != nil {
 		return err
 	}
+	reply := s.newCreditStream(ctx, credits, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
+	})
+	return s.streamCredits(ctx, reply, credits, streamLifetime)
+}
+
+func (s *Service) newCreditStream(ctx context.Context, credits []subscription.Credit, sendMessage messageSender) *replyStream {
 	reply := s.newReplyStream(len(credits), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		if err := chargeMessage(ctx, len(results)); err != nil {
 			return err
 		}
-		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
+		return sendMessage(refusals, results)
 	})
 	reply.needsExamination = func(err error) bool { return errors.Is(err, subscription.ErrAlreadyCredited) }
 	reply.examine = func(ctx context.Context, outcomes []subscription.Outcome) error {
@@ -35,9 +42,16 @@ func (s *Service) WatchCredits(
 			return nil
 		})
 	}
+	return reply
+}
+
+func (s *Service) streamCredits(ctx context.Context, reply *replyStream, credits []subscription.Credit, lifetime time.Duration) error {
+	if err := s.checkFollowing(); err != nil {
+		return err
+	}
 	source, stop := s.config.Follower.WatchCredits(credits)
 	defer stop()
-	return reply.streamOutcomes(ctx, source, streamLifetime)
+	return reply.streamOutcomes(ctx, source, lifetime)
 }
 
 func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credit, error) {

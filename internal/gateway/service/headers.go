@@ -9,7 +9,6 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -59,10 +58,5 @@ func (s *Service) GetPeerCommittee(_ context.Context, request *api.GetPeerCommit
 	if err != nil {
 		return nil, err
 	}
-	view := s.config.Follower.GetView()
-	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(&protocol.PeerCommitteeProof{
-		Header:   *view.Tip,
-		Channel:  view.Version.BuildChannelTable().ProveChannel(peerShard),
-		Document: *view.Version.PeerDocuments[peerShard],
-	})}, nil
+	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(provePeerCommittee(s.config.Follower.GetView(), peerShard))}, nil
 }

@@ -30,6 +30,8 @@ type replyStream struct {
 	// needsExamination reports whether examine must answer an element whose wait ended with err.
 	needsExamination func(err error) bool
 	examine          func(ctx context.Context, outcomes []subscription.Outcome) error
+	// hasSeparateProofs gives each element its own result, because the elements belong to different clients.
+	hasSeparateProofs bool
 
 	isAnswered      []bool
 	unansweredCount int
@@ -82,14 +84,23 @@ func (r *replyStream) addMatches(view *follower.View, reader *archive.Reader, ma
 		indexesByHeight[match.Height] = append(indexesByHeight[match.Height], index)
 	}
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		indexes := indexesByHeight[height]
-		blockMatches := make([]archive.Match, len(indexes))
-		for position, index := range indexes {
-			blockMatches[position] = matches[index]
+		for indexes := range slices.Chunk(indexesByHeight[height], r.getMaxProofElements()) {
+			blockMatches := make([]archive.Match, len(indexes))
+			for position, index := range indexes {
+				blockMatches[position] = matches[index]
+			}
+			proven, err := r.service.proveMatches(view, reader, blockMatches, indexes)
+			r.addResult(indexes, proven, err)
 		}
-		proven, err := r.service.proveMatches(view, reader, blockMatches, indexes)
-		r.addResult(indexes, proven, err)
 	}
+}
+
+// getMaxProofElements returns the number of elements that may share one proof.
+func (r *replyStream) getMaxProofElements() int {
+	if r.hasSeparateProofs {
+		return 1
+	}
+	return len(r.isAnswered)
 }
 
 // addReceipts answers with the receipts of outcomes, which all name the same block.
@@ -155,7 +166,9 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 			for count < len(outcomes) && outcomes[count].Block == first.Block {
 				count++
 			}
-			r.addReceipts(outcomes[:count])
+			for group := range slices.Chunk(outcomes[:count], r.getMaxProofElements()) {
+				r.addReceipts(group)
+			}
 			httplimit.CreditResults(ctx, countDistinctReceipts(outcomes[:count]))
 		case r.needsExamination(first.Err):
 			examined = append(examined, first)

@@ -1,5 +1,5 @@
-// Package service implements the public API of a gateway: the Connect service of the package api, and
-// the cacheable GET requests for the chain of stake documents.
+// Package service implements the public API of a gateway: the Connect service of the package api,
+// the requests of the package api/single, and the cacheable GET requests for the chain of stake documents.
 //
 // It discloses nothing about an account without a credential: a read token, a transaction that the
 // account's key signed, or the ID of a transaction.
@@ -47,6 +47,8 @@ type Config struct {
 	CoreCount  int
 	// GetHealth returns the gateway's newest summary.
 	GetHealth func() *health.Summary
+	// FetchCredit returns the encoded proof of the credit of a cross-shard debit.
+	FetchCredit func(ctx context.Context, debit *protocol.Receipt) ([]byte, error)
 	// FindEpochChange returns the change that closed an epoch of another shard, or nil if it is unknown.
 	FindEpochChange func(ctx context.Context, shard protocol.ShardID, epoch uint64) *protocol.EpochChange
 }
@@ -96,8 +98,24 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 		connect.WithCompression("gzip", nil, nil),
 		api.WithProtoFieldLimit(maxRequestFields), api.WithJSONFieldLimit(maxRequestFields),
 		connect.WithInterceptors(refusalInterceptor{s}))
-	mux.Handle(path, s.requireCaughtUp(disableProxyBuffering(handler)))
+	mux.Handle(path, s.requireCaughtUp(disableProxyBuffering(applyContentTypeParameter(handler))))
+	s.registerSingleHandlers(mux)
 	s.registerChainHandlers(mux)
+}
+
+// applyContentTypeParameter lets the query parameter content_type replace a missing Content-Type header, for which a
+// browser would first send a CORS preflight.
+func applyContentTypeParameter(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		setContentType(request)
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func setContentType(request *http.Request) {
+	if request.Method == http.MethodPost && request.Header.Get("Content-Type") == "" {
+		request.Header.Set("Content-Type", request.URL.Query().Get("content_type"))
+	}
 }
 
 // disableProxyBuffering makes nginx forward each message of a stream at once.
@@ -137,6 +155,11 @@ func (s *Service) checkFollowing() error {
 // WriteRefusal answers request with refusal, in the protocol of the request.
 func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
 	s.metrics.countRefusal(refusal.GetCode(), 1)
+	if isSingleRequest(request) {
+		writeSingleRefusal(writer, refusal)
+		return
+	}
+	setContentType(request)
 	_ = s.errorWriter.Write(writer, request, refusal.BuildError()) // Fails only if the client has disconnected.
 }
 

@@ -1,0 +1,152 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// singleLifetime ends a wait for results with errPending. The response has no heartbeats, so it is below the idle timeout of
+// common proxies.
+const singleLifetime = 25 * time.Second
+
+func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
+	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
+	mux.Handle("POST "+single.CreditsPath, newSingleHandler(s, single.CreditsPath, s.serveCredits))
+}
+
+func isSingleRequest(request *http.Request) bool {
+	return request.URL.Path == single.TransferPath || request.URL.Path == single.CreditsPath
+}
+
+// newSingleHandler decodes the request for serve, and answers an error of serve with a refusal.
+func newSingleHandler[T any, P interface {
+	*T
+	codec.Value
+}](s *Service, path string, serve func(context.Context, http.ResponseWriter, P) error) http.Handler {
+	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.metrics.countRequest(path)
+		setSingleHeaders(writer.Header())
+		decoded := P(new(T))
+		body, err := io.ReadAll(request.Body) // The limiter has bounded and received it.
+		if err == nil {
+			err = decodeField("request body", body, decoded)
+		}
+		if err == nil {
+			err = serve(request.Context(), writer, decoded)
+		}
+		if refusal := api.FindRefusal(s.convertError(request.Context(), err)); refusal != nil {
+			writeSingleRefusal(writer, refusal)
+		}
+	}))
+}
+
+func setSingleHeaders(header http.Header) {
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Accel-Buffering", "no")
+}
+
+func convertRefusal(refusal *api.Refusal) *single.Refusal {
+	return &single.Refusal{
+		CodeNumber: uint64(refusal.GetCode()), Text: refusal.GetMessage(), RetryAfterMillis: uint64(refusal.GetRetryAfterMs()),
+	}
+}
+
+func writeSingleRefusal(writer http.ResponseWriter, refusal *api.Refusal) {
+	setSingleHeaders(writer.Header())
+	_ = single.WriteMessage(writer, &single.Message{Refusal: convertRefusal(refusal)}) // Fails only if the client has disconnected.
+}
+
+// serveTransfer flushes only a cross-shard debit, so any other response leaves in one write.
+func (s *Service) serveTransfer(ctx context.Context, writer http.ResponseWriter, request *single.TransferRequest) error {
+	var message single.Message
+	if err := s.submitTransactions(ctx, [][]byte{request.Transaction}, singleLifetime,
+		func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+			for _, refusal := range refusals {
+				message.Refusal, message.Tariff = convertRefusal(refusal), s.proveExplainingTariff(refusal)
+			}
+			for _, result := range results {
+				message.Receipt = result.GetReceiptProof()
+			}
+			return nil
+		}); err != nil {
+		return err
+	}
+	if message.Refusal != nil {
+		return single.WriteMessage(writer, &message)
+	}
+	proof, err := message.DecodeReceipt()
+	if err != nil {
+		return err
+	}
+	debit := &proof.Receipts[0]
+	if lightclient.ClassifyOwnReceipt(debit) != lightclient.StatusDebited {
+		return single.WriteMessage(writer, &message)
+	}
+	// The view of the receipt's own header spares the client a second certificate check.
+	views := s.config.Follower.ListViews(proof.Header.Certified.Header.Height - 1)
+	if destination := debit.Counterparty.Shard; views[0].Version.PeerDocuments[destination].Epoch > request.DestinationEpoch {
+		message.PeerCommittee = provePeerCommittee(views[0], destination)
+	}
+	if err := errors.Join(single.WriteMessage(writer, &message), http.NewResponseController(writer).Flush()); err != nil {
+		return err
+	}
+	if credit, err := s.config.FetchCredit(ctx, debit); err == nil { // Without it the client asks the destination.
+		return single.WriteMessage(writer, &single.Message{Receipt: credit})
+	}
+	return nil
+}
+
+// proveExplainingTariff returns the current fee and block time if they are the cause of refusal, or else nil.
+func (s *Service) proveExplainingTariff(refusal *api.Refusal) (proof *protocol.TariffProof) {
+	switch refusal.GetCode() {
+	case api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT, api.RefusalCode_REFUSAL_CODE_EXPIRED, api.RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG:
+		view := s.config.Follower.GetView()
+		proof, _ = view.Version.ProveTariff(view.Tip)
+	}
+	return proof
+}
+
+func provePeerCommittee(view *follower.View, peer protocol.ShardID) *protocol.PeerCommitteeProof {
+	return &protocol.PeerCommitteeProof{
+		Header: *view.Tip, Channel: view.Version.BuildChannelTable().ProveChannel(peer), Document: *view.Version.PeerDocuments[peer],
+	}
+}
+
+func (s *Service) serveCredits(ctx context.Context, writer http.ResponseWriter, request *single.CreditsRequest) error {
+	credits := make([]subscription.Credit, len(request.Queries))
+	for index, query := range request.Queries {
+		if _, err := s.parsePeerShard("a query's source", uint32(query.Source)); err != nil {
+			return err
+		}
+		credits[index] = subscription.Credit(query)
+	}
+	var reply *replyStream
+	reply = s.newCreditStream(ctx, credits, func(refusals []*api.Refusal, results []*api.ProvenReceipts) (err error) {
+		for _, refusal := range refusals {
+			for _, index := range refusal.GetIndexes() {
+				err = errors.Join(err, single.WriteMessage(writer, &single.Message{Index: uint64(index), Refusal: convertRefusal(refusal)}))
+			}
+		}
+		for _, result := range results {
+			message := &single.Message{Index: uint64(result.GetIndexes()[0]), Receipt: result.GetReceiptProof()}
+			err = errors.Join(err, single.WriteMessage(writer, message))
+		}
+		if err == nil && len(refusals)+len(results) > 0 && reply.unansweredCount > 0 {
+			err = http.NewResponseController(writer).Flush()
+		}
+		return err
+	})
+	reply.hasSeparateProofs = true
+	return s.streamCredits(ctx, reply, credits, singleLifetime)
+}
