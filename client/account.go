@@ -34,6 +34,9 @@ type Account struct {
 	// signingSlots delays signing until a transaction can be sent, because its point ages while it waits.
 	signingSlots *semaphore.Weighted
 
+	signingOnce  sync.Once
+	signingState *SigningState // As it was loaded, or nil.
+
 	tokenMutex sync.Mutex
 	tokens     map[protocol.Scope]cachedToken
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -35,9 +37,10 @@ func (a *attempt) runAttempt() {
 	ctx, cancel := context.WithCancelCause(a.lane.client.ctx)
 	defer cancel(nil)
 	a.watchProgress(ctx, cancel)
-	err := errStreamEnded
+	err, recordFirstMessage := errStreamEnded, sync.OnceFunc(a.recordFirstMessage)
 	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch) {
 		if streamErr == nil {
+			recordFirstMessage()
 			streamErr = a.handleAnswers(ctx, message)
 		}
 		if streamErr != nil {
@@ -68,6 +71,38 @@ func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
 		a.lane.handleRefusal(a.route, refused, newRefusalError(refusal), len(refused) == len(a.batch))
 	}
 	return nil
+}
+
+// handleRefusal retries refused transfers or ends them.
+func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *RefusalError, isWholeBatch bool) {
+	now, delay := time.Now(), failover.FindRetryAfter(refusal)
+	isPermanent := delay == 0 && l.operation == submitOperation
+	l.mutex.Lock()
+	source.inFlightCount -= len(refused)
+	if refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED || refusal.Code == api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT {
+		source.recordOverload()
+	}
+	if !isPermanent && isWholeBatch && source.inFlightCount == 0 && refusal.Code != api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT {
+		source.health.RecordFailure(now, refusal)
+	}
+	var availableBits uint64
+	for _, other := range l.routes {
+		if other.isAvailable(now) {
+			availableBits |= other.bit
+		}
+	}
+	l.mutex.Unlock()
+	var byAction [endTransfer + 1][]*transfer
+	for _, pending := range refused {
+		action := pending.applyRefusal(now, refusal, source.bit, len(l.routes), availableBits)
+		byAction[action] = append(byAction[action], pending)
+	}
+	l.enqueueTransfers(byAction[retryNow], 0)
+	l.enqueueTransfers(byAction[retryLater], max(delay, refusalRetryDelay))
+	l.releaseTransfers(byAction[endTransfer])
+	for _, pending := range byAction[endTransfer] {
+		l.client.finishTransfer(pending, pending.newRefusedResult())
+	}
 }
 
 // handleReceipts trusts the indexes of proven only to find the receipt to compare with a transaction.
@@ -115,19 +150,13 @@ func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position
 	return nil
 }
 
-func isCreditOf(debit, receipt *protocol.Receipt) bool {
-	return receipt.Kind == protocol.ReceiptCredit && receipt.TransactionID == debit.TransactionID && receipt.Account == debit.Counterparty
-}
-
 // reportReceipts finishes each transfer with its receipt, or moves it to its destination's credit lane.
 func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Receipt) {
 	debited := map[protocol.ShardID][]*transfer{}
 	for index, pending := range transfers {
 		receipt := receipts[index]
 		if pending.debit != nil {
-			result := newReceiptResult(pending.debit)
-			result.Status, result.Credit = StatusSettled, receipt
-			c.finishTransfer(pending, result)
+			c.finishTransfer(pending, pending.newSettledResult(receipt))
 			continue
 		}
 		result := pending.classifyReceipt(receipt)
@@ -135,11 +164,8 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 			c.finishTransfer(pending, result)
 			continue
 		}
-		*pending = transfer{Submission: pending.Submission, debit: receipt}
 		debited[receipt.Counterparty.Shard] = append(debited[receipt.Counterparty.Shard], pending)
-		if pending.OnDebited != nil {
-			pending.OnDebited(result)
-		}
+		pending.recordDebit(result)
 	}
 	for destination, group := range debited {
 		lanes, err := c.openLanes(destination, group[0].Transaction.Sender.Shard)

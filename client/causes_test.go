@@ -97,17 +97,14 @@ func payThrough(t *testing.T, server *httptest.Server) error {
 func TestAbandonedPaymentNamesTheGatewaysFailure(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
-	require.Regexp(t, "did not answer over HTTP/2.*"+server.URL, payThrough(t, server).Error())
+	require.Regexp(t, "POST /v1/transfer: status 404.*"+server.URL, payThrough(t, server).Error())
 }
 
 func TestAbandonedPaymentNamesAWrongClock(t *testing.T) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
 		writer.WriteHeader(http.StatusBadRequest)
 	}))
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
 	defer server.Close()
 	clockErr, isNamed := errors.AsType[*ClockError](payThrough(t, server))
 	require.True(t, isNamed)

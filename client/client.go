@@ -55,8 +55,9 @@ type Client struct {
 	tariffCalls singleflight.Group
 	blockTimes  []atomic.Int64 // By shard: the highest verified protocol.Timestamp of a tariff or balance.
 
-	mutex  sync.Mutex
-	shards []*shardLanes // Each is nil until its first transaction.
+	mutex   sync.Mutex
+	shards  []*shardLanes // Each is nil until its first batch.
+	singles []*transfer   // The pending transfers outside of lanes.
 }
 
 // New returns a client. It performs no I/O; connections open on first use.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -37,8 +38,11 @@ const (
 // httpRequest is a plain request to a gateway. connection.sendRequest sends it on every platform.
 type httpRequest struct {
 	method, path string
-	contentType  string // Empty without a body.
+	contentType  string // Empty sends no header.
 	body         []byte
+	// reportStage, if not nil, selects HTTP/1.1. Where the platform shows them, it gets handshakeHedgeDelay when the TLS handshake
+	// starts, and resultHedgeDelay when the connection is ready.
+	reportStage func(hedgeDelay time.Duration)
 }
 
 // httpResponse is the response to an httpRequest. Its receiver closes body.
@@ -55,6 +59,7 @@ type connection struct {
 	network     protocol.NetworkID
 	clockOffset clockOffset
 	streamErr   atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
+	respondedAt atomic.Int64          // Of the newest response, in Unix nanoseconds.
 	source      lightclient.Gateway
 	serviceOnce sync.Once
 	service     api.GatewayServiceClient
@@ -66,6 +71,11 @@ func newConnection(clientCtx context.Context, gateway Gateway, dial dialFunc) *c
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
 }
+
+// GetHealth implements failover.Endpoint.
+func (n *connection) GetHealth() *failover.Health { return n.source.GetHealth() }
+
+func (n *connection) String() string { return n.source.String() }
 
 // getService returns the RPC client of a source that newConnection created.
 func getService(source *lightclient.Gateway) api.GatewayServiceClient {
@@ -80,6 +90,7 @@ func (n *connection) getService() api.GatewayServiceClient {
 
 // recordResponse records the Date header of the response to a request that was sent at sentAt.
 func (n *connection) recordResponse(method, date string, sentAt time.Time) {
+	n.respondedAt.Store(time.Now().UnixNano())
 	if method == methodPost { // A cache can answer a GET, with an old date.
 		n.clockOffset.recordDate(date, sentAt, time.Now())
 	}

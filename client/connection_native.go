@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,8 +31,12 @@ func (n *connection) newService() api.GatewayServiceClient {
 
 // Do implements connect.HTTPClient.
 func (n *connection) Do(request *http.Request) (*http.Response, error) {
+	return n.sendThrough(n.roundTrip, request)
+}
+
+func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, error), request *http.Request) (*http.Response, error) {
 	sentAt := time.Now()
-	response, err := n.roundTrip(request)
+	response, err := roundTrip(request)
 	if err == nil {
 		n.recordResponse(request.Method, response.Header.Get("Date"), sentAt)
 	}
@@ -39,6 +44,12 @@ func (n *connection) Do(request *http.Request) (*http.Response, error) {
 }
 
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
+	if request.reportStage != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			TLSHandshakeStart: func() { request.reportStage(handshakeHedgeDelay) },
+			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(resultHedgeDelay) },
+		})
+	}
 	converted, err := http.NewRequestWithContext(ctx, request.method, n.gateway.URL+request.path, bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
@@ -46,7 +57,11 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 	if request.contentType != "" {
 		converted.Header.Set("Content-Type", request.contentType)
 	}
-	response, err := n.Do(converted) //nolint:bodyclose // The caller closes it.
+	roundTrip := n.roundTrip
+	if request.reportStage != nil {
+		roundTrip = n.getSerial().RoundTrip
+	}
+	response, err := n.sendThrough(roundTrip, converted) //nolint:bodyclose // The caller closes it.
 	if err != nil {
 		return nil, err
 	}

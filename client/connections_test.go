@@ -28,6 +28,6 @@ func TestOneTransferOpensOneConnectionUnlessTheClientIsPrepared(t *testing.T) {
 		require.EqualValues(t, 1, dialCount.Load())
 		require.NoError(t, connected.Prepare(t.Context(), 0))
 		time.Sleep(time.Second)
-		require.EqualValues(t, gatewaysPerShard, dialCount.Load())
+		require.EqualValues(t, 1+gatewaysPerShard, dialCount.Load())
 	})
 }

@@ -48,6 +48,12 @@ func (e *RefusalError) canFollowStalePoint() bool {
 	return e.Code == api.RefusalCode_REFUSAL_CODE_STALE_POINT || e.Code == historyIncomplete
 }
 
+// canFollowOldTariff reports whether a signing with the current fee and block time may avoid the refusal.
+func (e *RefusalError) canFollowOldTariff() bool {
+	return e.Code == api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT || e.Code == api.RefusalCode_REFUSAL_CODE_EXPIRED ||
+		e.Code == api.RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG
+}
+
 // Is makes the code NOT_FOUND match ErrNotFound.
 func (e *RefusalError) Is(target error) bool {
 	return target == ErrNotFound && e.Code == api.RefusalCode_REFUSAL_CODE_NOT_FOUND

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -33,6 +34,7 @@ type gatewayFault struct {
 	entryDelay        time.Duration         // Precedes each page, which then has one entry.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
 	dateOffset        time.Duration         // Is added to the Date header.
+	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
 	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
 	lacksOldBlocks    bool                  // Answers a stale point with HISTORY_INCOMPLETE.
 	alterKeys         func([]byte) []byte
@@ -47,6 +49,8 @@ type mockGateway struct {
 	listener       *pipeListener
 	server         *http.Server
 	fault          atomic.Pointer[gatewayFault]
+	network        *mockNetwork
+	requestCount   atomic.Int64
 	streamCount    atomic.Int64
 	streamTimes    []time.Time  // The lock of shard guards it.
 	elementCount   atomic.Int64 // In all requests for result streams.
@@ -64,13 +68,17 @@ func (g *mockGateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewGatewayServiceHandler(g))
 	g.shard.RegisterChainHandlers(mux)
+	mux.HandleFunc(single.TransferPath, g.serveTransfer)
+	mux.HandleFunc(single.CreditsPath, g.serveCredits)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(g.getFault().dateOffset).UTC().Format(http.TimeFormat))
 		if g.getFault().isPaused {
 			<-request.Context().Done()
 			return
 		}
-		if body := g.getFault().submitBody; body != nil && request.URL.Path == api.GatewayServiceSubmitProcedure {
+		g.requestCount.Add(1)
+		isSubmission := request.URL.Path == api.GatewayServiceSubmitProcedure || request.URL.Path == single.TransferPath
+		if body := g.getFault().submitBody; body != nil && isSubmission {
 			g.streamCount.Add(1)
 			writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
 			_, _ = writer.Write(body)
@@ -152,8 +160,14 @@ func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32)
 }
 
 func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
-	transactions := make([]*protocol.Transaction, len(request.GetTransactions()))
-	for index, encoded := range request.GetTransactions() {
+	return g.submitTransactions(ctx, request.GetTransactions(), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
+	})
+}
+
+func (g *mockGateway) submitTransactions(ctx context.Context, encodings [][]byte, send func([]*api.Refusal, []*api.ProvenReceipts) error) error {
+	transactions := make([]*protocol.Transaction, len(encodings))
+	for index, encoded := range encodings {
 		transactions[index] = &protocol.Transaction{}
 		if err := codec.Decode(encoded, transactions[index]); err != nil {
 			return err
@@ -161,9 +175,7 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 	}
 	invalidIndexes := protocol.FindInvalidSignatures(transactions)
 	isPooled := make([]bool, len(transactions))
-	return g.streamAnswers(ctx, len(transactions), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
-		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
-	}, func(index uint32) (receiptLocation, *api.Refusal) {
+	return g.streamAnswers(ctx, len(transactions), send, func(index uint32) (receiptLocation, *api.Refusal) {
 		transaction, state := transactions[index], g.shard.Chain.State
 		location := g.shard.findConsumer(transaction)
 		switch err := state.CheckTransaction(transaction, state.Head().Header.Time); {

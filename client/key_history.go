@@ -46,6 +46,12 @@ func (h *keyHistory) recordCount(count uint64) {
 	h.count, h.hasCount = max(h.count, count), true
 }
 
+func (h *keyHistory) getCount() (count uint64, hasCount bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.count, h.hasCount
+}
+
 func (h *keyHistory) takeGeneratedKey(key string) (point uint64, isGenerated bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -58,10 +64,8 @@ func (h *keyHistory) takeGeneratedKey(key string) (point uint64, isGenerated boo
 // that the payment can be repeated. Its first use through this Account needs none of the account's history.
 func (a *Account) GenerateKey(ctx context.Context) (string, error) {
 	h := &a.keys
-	h.mutex.Lock()
-	hasCount := h.hasCount
-	h.mutex.Unlock()
-	if !hasCount {
+	a.loadSigningState()
+	if _, hasCount := h.getCount(); !hasCount {
 		if _, err := acceptStale(a.GetBalance(ctx)); err != nil {
 			return "", fmt.Errorf("read the account's key count: %w", err)
 		}

@@ -137,7 +137,7 @@ func runOnNetwork(t *testing.T, options ledgertest.Options, test func(*testing.T
 }
 
 func (n *mockNetwork) startGateway(shard *mockShard, name string) *mockGateway {
-	gateway := &mockGateway{shard: shard, name: name, listener: &pipeListener{make(chan net.Conn), make(chan struct{})}}
+	gateway := &mockGateway{network: n, shard: shard, name: name, listener: &pipeListener{make(chan net.Conn), make(chan struct{})}}
 	shard.gateways = append(shard.gateways, gateway)
 	gateway.server = &http.Server{
 		Handler:   gateway.newHandler(),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/sdk/failover"
 )
 
@@ -19,6 +20,10 @@ const (
 	maxProgressTimeout = 2 * time.Second
 	// attemptTimeout moves transfers that a gateway leaves unanswered while it answers others.
 	attemptTimeout = 6 * time.Second
+	// A silence of all gateways adds to each of these timeouts, up to maxLinkDelay, since the link may be slower than they are.
+	maxLinkDelay = 30 * time.Second
+	// usualResponseDelay is the time in which a gateway on a fast link sends a result or a heartbeat.
+	usualResponseDelay = api.HeartbeatInterval + 200*time.Millisecond
 	// stalledTimeoutCount is the number of rounds of timeouts after which a shard is taken to be stalled.
 	stalledTimeoutCount = 2
 )
@@ -38,6 +43,10 @@ type laneProgress struct {
 	// timeoutCount counts the rounds of timeouts since progressAt. The newest ended at timeoutAt.
 	timeoutCount int
 	timeoutAt    time.Time
+	// linkDelay doubles when an attempt times out without any message from any gateway. A quick message lowers it, and no
+	// message raises it, so one gateway cannot.
+	linkDelay time.Duration
+	messageAt time.Time // Of the newest message from any gateway.
 }
 
 // isStalled reports whether only one probe per gateway may be in flight, however many transfers wait.
@@ -48,28 +57,36 @@ func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseF
 	if ctx.Err() != nil {
 		return
 	}
-	switch remaining, now := a.computeRemainingTime(), time.Now(); {
+	switch remaining, linkDelay := a.computeRemainingTime(); {
 	case remaining <= 0:
 		cancel(errNoProgress)
-	case now.Sub(a.startedAt) >= attemptTimeout:
+	case time.Since(a.startedAt) >= attemptTimeout+linkDelay:
 		cancel(errUnanswered)
 	default:
 		time.AfterFunc(min(remaining, minProgressTimeout), func() { a.watchProgress(ctx, cancel) })
 	}
 }
 
-func (a *attempt) computeRemainingTime() time.Duration {
+func (a *attempt) computeRemainingTime() (remaining, linkDelay time.Duration) {
 	l, now := a.lane, time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	timeout := max(latencyFactor*l.latency, minProgressTimeout) << l.timeoutCount
-	silence := min(now.Sub(a.startedAt), now.Sub(a.route.progressAt))
-	remaining := timeout - min(silence, now.Sub(l.resumedAt))
+	silence := min(now.Sub(a.startedAt), now.Sub(a.route.progressAt)) - l.linkDelay
+	remaining = timeout - min(silence, now.Sub(l.resumedAt))
 	if remaining <= 0 && now.Sub(l.progressAt) > timeout/2 && l.attemptCount > a.route.attemptCount {
 		// Sending the transfers to another silent gateway would only give the validators duplicates.
 		l.isSilent, remaining = true, maxProgressTimeout
 	}
-	return min(remaining, maxProgressTimeout-silence)
+	return min(remaining, maxProgressTimeout-silence), l.linkDelay
+}
+
+// recordFirstMessage measures the link by the time until the attempt's first result or heartbeat.
+func (a *attempt) recordFirstMessage() {
+	l, now := a.lane, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.messageAt, l.linkDelay = now, min(l.linkDelay, 2*max(0, now.Sub(a.startedAt)-usualResponseDelay))
 }
 
 func (a *attempt) recordProgress(resultCount int) {
@@ -110,6 +127,9 @@ func (a *attempt) recordFailure(now time.Time, cause error) {
 		}
 		if !a.startedAt.Before(l.timeoutAt) {
 			l.timeoutCount, l.timeoutAt = min(l.timeoutCount+1, stalledTimeoutCount), now
+			if l.messageAt.Before(a.startedAt) && now.Sub(a.startedAt) > usualResponseDelay {
+				l.linkDelay = min(2*l.linkDelay+time.Second, maxLinkDelay)
+			}
 		}
 	}
 	isWorking := func(other *route) bool { return other != a.route && other.health.GetRetryTime().IsZero() }

@@ -27,6 +27,8 @@ type settlement struct {
 	hasSlot     bool
 	// endsIfStale is set for the first signing. Later ones need all gateways' word, so that one cannot cause a loop.
 	endsIfStale bool
+	// stored is the state from which the fee limit and the expiry are chosen without a read, until a gateway refuses them.
+	stored *SigningState
 }
 
 func (a *Account) newSettlement(kind protocol.TransactionKind, payment Payment) *settlement {
@@ -69,6 +71,8 @@ func (s *settlement) prepareContent(ctx context.Context) (err error) {
 	s.content.Key = s.account.config.Signer.PublicKey()
 	if s.payment.MaxFee != nil {
 		s.content.MaxFee = *s.payment.MaxFee
+	} else if s.stored != nil {
+		s.content.MaxFee = s.stored.Fee
 	} else if tariff, err := s.account.client.GetTariff(ctx, s.content.Sender.Shard); err != nil {
 		return err
 	} else {
@@ -114,6 +118,9 @@ func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
 // start submits the first signing, and returns what is known without a callback. After an error no callback runs.
 func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, error) {
 	s.callerContext, s.callbacks, s.endsIfStale = ctx, callbacks, true
+	if !s.account.client.hasTariff(s.content.Sender.Shard) {
+		s.stored = s.account.loadSigningState()
+	}
 	err := s.prepareContent(ctx)
 	result := Result{Key: s.payment.Key, Nonce: s.payment.Nonce, Status: StatusRefused}
 	if err != nil {
@@ -137,7 +144,7 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 	if err == nil {
 		err = s.account.client.Submit(ctx, Submission{
 			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult,
-			endsIfStale: s.endsIfStale && !s.isKeyUsed && !s.content.PaymentKey.IsZero(),
+			endsIfStale: s.endsIfStale && !s.isKeyUsed && !s.content.PaymentKey.IsZero(), endsIfOutdated: s.stored != nil,
 		})
 	}
 	if err != nil {
@@ -165,17 +172,19 @@ func (s *settlement) reportResult(callback func(Result), result Result) {
 
 func (s *settlement) handleDebit(result Result) {
 	s.account.recordKeyReceipt(result.Receipt)
+	s.account.saveSigningState(result.Receipt)
 	s.reportResult(s.callbacks.OnDebited, result)
 }
 
 func (s *settlement) handleResult(result Result) {
 	if result.Credit == nil {
 		s.account.recordKeyReceipt(result.Receipt)
+		s.account.saveSigningState(result.Receipt)
 	}
 	var refusalCode api.RefusalCode
-	var isPointStale bool
+	var isPointStale, isTariffOld bool
 	if refusal, isRefusal := errors.AsType[*RefusalError](result.Err); isRefusal && result.Receipt == nil {
-		refusalCode, isPointStale = refusal.Code, refusal.canFollowStalePoint()
+		refusalCode, isPointStale, isTariffOld = refusal.Code, refusal.canFollowStalePoint(), refusal.canFollowOldTariff()
 	}
 	switch {
 	case result.Status == StatusImported && s.content.Kind != protocol.KindImport:
@@ -188,6 +197,8 @@ func (s *settlement) handleResult(result Result) {
 		s.reportResult(s.callbacks.OnResult, result)
 	case isPointStale && !s.content.PaymentKey.IsZero():
 		s.signAgain(result, func(ctx context.Context) error { return s.renewPoint(ctx, result.Err) })
+	case isTariffOld && s.stored != nil:
+		s.signAgain(result, s.renewTariff)
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_EXPIRED && s.payment.ValidUntil.IsZero() && s.callerContext.Err() == nil:
 		s.signAgain(result, func(ctx context.Context) error { return s.renewValidity(ctx, result.Err) })
 	case refusalCode == api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT:
@@ -196,6 +207,15 @@ func (s *settlement) handleResult(result Result) {
 	default:
 		s.reportResult(s.callbacks.OnResult, result)
 	}
+}
+
+// renewTariff replaces what was chosen from the stored state. The refusal has usually brought the tariff, so that nothing is read.
+func (s *settlement) renewTariff(ctx context.Context) error {
+	tariff, err := s.account.client.GetTariff(ctx, s.content.Sender.Shard)
+	if s.stored, s.content.ValidUntil = nil, 0; s.payment.MaxFee == nil {
+		s.content.MaxFee = tariff.Fee
+	}
+	return err
 }
 
 // renewValidity makes the next signing choose a new expiry. It returns refusal if neither the clock nor a verified block time

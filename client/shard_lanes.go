@@ -24,6 +24,11 @@ func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, er
 	}
 	lanes := &shardLanes{submissions: newLane(c, shard, submitOperation), credits: newLane(c, shard, creditOperation)}
 	c.shards[shard] = lanes
+	for _, pending := range c.singles { // Their nonces must not leave the ledger's window either.
+		if pending.Transaction.Sender.Shard == shard {
+			lanes.submissions.senders.admitTransfer(nil, pending)
+		}
+	}
 	c.workers.Go(lanes.submissions.runDispatcher)
 	c.workers.Go(lanes.credits.runDispatcher)
 	// This worker only saves latency, so its failures need no handling.
@@ -32,4 +37,23 @@ func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, er
 		_ = c.verifier.FollowShard(c.ctx, shard)
 	})
 	return lanes, nil
+}
+
+func (c *Client) hasLanes(shard protocol.ShardID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shards[shard] != nil
+}
+
+// admitToLane queues pending for a batch.
+func (c *Client) admitToLane(pending *transfer) error {
+	transaction := pending.Transaction
+	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
+	if err == nil && isCrossShard(transaction) {
+		_, err = c.openLanes(transaction.Recipient.Shard, transaction.Sender.Shard)
+	}
+	if err == nil && !source.submissions.admitTransfer(pending) {
+		err = ErrClosed
+	}
+	return err
 }

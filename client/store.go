@@ -62,6 +62,26 @@ func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 	return nil
 }
 
+func (s *FileStore) buildSigningPath(network protocol.NetworkID, address protocol.Address) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%s-%s.signing", network, address))
+}
+
+// LoadSigningState implements SigningStore.
+func (s *FileStore) LoadSigningState(network protocol.NetworkID, address protocol.Address) *SigningState {
+	state := &SigningState{}
+	if isFound, _ := readRecord(s.buildSigningPath(network, address), state); !isFound {
+		return nil
+	}
+	return state
+}
+
+// SaveSigningState implements SigningStore.
+func (s *FileStore) SaveSigningState(network protocol.NetworkID, address protocol.Address, state SigningState) {
+	if os.MkdirAll(s.directory, 0o700) == nil {
+		_ = writeRecord(s.buildSigningPath(network, address), &state)
+	}
+}
+
 // readRecord decodes a file that writeRecord wrote. A missing file is not an error.
 func readRecord(path string, value codec.Value) (isFound bool, err error) {
 	data, err := os.ReadFile(path)

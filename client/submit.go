@@ -72,11 +72,18 @@ type Submission struct {
 	OnDebited   func(Result)
 	// endsIfStale makes one gateway's word for a stale point enough, because the payment is then signed again.
 	endsIfStale bool
+	// endsIfOutdated is the same for a fee limit or an expiry that was chosen without reading the shard.
+	endsIfOutdated bool
 }
 
 // transfer is a pending Submission. One queue or one attempt owns it at a time.
 type transfer struct {
 	Submission
+	transferState
+}
+
+// transferState is what the gateways of one shard have answered.
+type transferState struct {
 	debit      *protocol.Receipt
 	refusal    *RefusalError // The newest one.
 	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
@@ -112,33 +119,59 @@ func (s *Submission) classifyReceipt(receipt *protocol.Receipt) Result {
 	return result
 }
 
+func isCreditOf(debit, receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptCredit && receipt.TransactionID == debit.TransactionID && receipt.Account == debit.Counterparty
+}
+
+// recordDebit starts the wait for the credit of a cross-shard transfer.
+func (t *transfer) recordDebit(result Result) {
+	t.transferState = transferState{debit: result.Receipt}
+	if t.OnDebited != nil {
+		t.OnDebited(result)
+	}
+}
+
+func (t *transfer) newSettledResult(credit *protocol.Receipt) Result {
+	result := newReceiptResult(t.debit)
+	result.Status, result.Credit = StatusSettled, credit
+	return result
+}
+
 // Submit queues a transaction, and blocks only while Options.MaxPending others have no result. ctx
 // bounds that wait alone: the client retries until it has a result or is closed. After an error no
 // callback runs. Submitting the same payment again, in this or another signing, is safe and gives the
 // same result. Account.SubmitPayment also signs, and signs again when that is needed.
+//
+// A transaction takes one HTTP/1.1 request to its final result. From the first concurrent one on, or after Prepare,
+// transactions share batches on HTTP/2 streams.
 func (c *Client) Submit(ctx context.Context, submission Submission) error {
 	transaction := submission.Transaction
 	if err := transaction.Validate(c.network.ID, len(c.shards)); err != nil {
 		submission.OnResult(submission.newResult(StatusRefused, err))
 		return nil
 	}
-	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
-	if err != nil {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	if _, err := c.GetCheckpoint(transaction.Sender.Shard); err != nil {
 		return err
 	}
-	if transaction.Recipient.Shard != transaction.Sender.Shard && transaction.Kind == protocol.KindTransfer {
-		if _, err := c.openLanes(transaction.Recipient.Shard, transaction.Sender.Shard); err != nil {
+	if isCrossShard(transaction) {
+		if _, err := c.GetCheckpoint(transaction.Recipient.Shard); err != nil {
 			return err
 		}
 	}
-	if err := c.capacity.Acquire(ctx, 1); err != nil {
-		return err
+	err := c.capacity.Acquire(ctx, 1)
+	if pending := (&transfer{Submission: submission}); err == nil && !c.startSingle(pending) {
+		if err = c.admitToLane(pending); err != nil {
+			c.capacity.Release(1)
+		}
 	}
-	if !source.submissions.admitTransfer(&transfer{Submission: submission}) {
-		c.capacity.Release(1)
-		return ErrClosed
-	}
-	return nil
+	return err
+}
+
+func isCrossShard(transaction *protocol.Transaction) bool {
+	return transaction.Recipient.Shard != transaction.Sender.Shard && transaction.Kind == protocol.KindTransfer
 }
 
 // Execute submits a transaction and waits. The error is nil exactly if the result is final. If ctx ends
@@ -191,16 +224,15 @@ func (c *Client) finishTransfer(pending *transfer, result Result) {
 	pending.OnResult(result)
 }
 
-// abandonTransfer reports the last known result of a transfer that the client stops pursuing for cause.
-func (c *Client) abandonTransfer(pending *transfer, cause error) {
+// newAbandonedResult returns the last known result of a transfer that the client stops pursuing for cause.
+func (t *transfer) newAbandonedResult(cause error) Result {
 	switch {
-	case pending.debit != nil:
-		result := newReceiptResult(pending.debit)
+	case t.debit != nil:
+		result := newReceiptResult(t.debit)
 		result.Err = cause
-		c.finishTransfer(pending, result)
-	case pending.refusal != nil && !pending.isExposed:
-		c.finishTransfer(pending, pending.newRefusedResult())
-	default:
-		c.finishTransfer(pending, pending.newResult(StatusUnknown, cause))
+		return result
+	case t.refusal != nil && !t.isExposed:
+		return t.newRefusedResult()
 	}
+	return t.newResult(StatusUnknown, cause)
 }

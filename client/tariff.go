@@ -14,8 +14,7 @@ import (
 // epochTariff is a verified tariff with the epoch in which it applies. A tariff changes only between epochs.
 type epochTariff struct {
 	protocol.Tariff
-	epoch     uint64
-	blockTime protocol.Timestamp // The time of the header that proved it.
+	epoch uint64
 }
 
 // GetTariff returns the verified fee and currency of shard. It reads them once per epoch.
@@ -49,22 +48,31 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 		if err := codec.Decode(response.GetTariffProof(), &proof); err != nil {
 			return nil, err
 		}
-		if err := proof.VerifyInclusion(len(c.shards)); err != nil {
-			return nil, err
-		}
-		tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch, blockTime: proof.Header.Header.Time}
-		if proof.Header.Header.IsClosing() {
-			tariff.epoch++
-		}
-		return tariff, c.verifier.VerifyHeader(ctx, source, &proof.Header)
+		return c.acceptTariff(ctx, source, &proof)
 	}
-	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
-	if err == nil {
-		c.tariffs[shard].Store(tariff)
-		c.recordBlockTime(shard, tariff.blockTime)
+	return lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
+}
+
+// acceptTariff verifies proof, and makes it the tariff of the shard of source.
+func (c *Client) acceptTariff(ctx context.Context, source *lightclient.Gateway, proof *protocol.TariffProof) (*epochTariff, error) {
+	if err := proof.VerifyInclusion(len(c.shards)); err != nil {
+		return nil, err
 	}
-	return tariff, err
+	if err := c.verifier.VerifyHeader(ctx, source, &proof.Header); err != nil {
+		return nil, err
+	}
+	tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch}
+	if proof.Header.Header.IsClosing() {
+		tariff.epoch++
+	}
+	c.tariffs[source.Shard].Store(tariff)
+	c.recordBlockTime(source.Shard, proof.Header.Header.Time)
+	return tariff, nil
 }
 
 // forgetTariff makes the next payment read the fee again, after a refusal suggests that it or the block time has changed.
 func (c *Client) forgetTariff(shard protocol.ShardID) { c.tariffs[shard].Store(nil) }
+
+func (c *Client) hasTariff(shard protocol.ShardID) bool {
+	return int(shard) < len(c.tariffs) && c.tariffs[shard].Load() != nil
+}

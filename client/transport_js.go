@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"io"
+	"math"
+	"strings"
 	"syscall/js"
 	"time"
 
@@ -17,6 +19,13 @@ type (
 	tlsConfig = struct{}
 )
 
+const (
+	// maxSingleTransfers gives each transfer its own request, because a page has few.
+	maxSingleTransfers = math.MaxInt32
+	// connectHedgeDelay covers a whole request, because fetch shows no stages.
+	connectHedgeDelay = 1500 * time.Millisecond
+)
+
 var dialTCP dialFunc
 
 // transport sends requests with the host's fetch function.
@@ -28,6 +37,8 @@ type transport struct {
 }
 
 func (*transport) startMultiplexing() {}
+
+func (*transport) getRoundTripTime() time.Duration { return 0 }
 
 func (n *connection) newService() api.GatewayServiceClient {
 	post := func(ctx context.Context, path, contentType string, body []byte) (int, io.ReadCloser, error) {
@@ -44,8 +55,11 @@ func (n *connection) newService() api.GatewayServiceClient {
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
 	controller := js.Global().Get("AbortController").New()
 	options := map[string]any{"method": request.method, "signal": controller.Get("signal"), "redirect": "error", "credentials": "omit"}
-	if request.contentType != "" {
-		options["headers"], options["body"] = map[string]any{"Content-Type": request.contentType}, jsbridge.CopyToArray(request.body)
+	if request.method == methodPost {
+		options["body"] = jsbridge.CopyToArray(request.body)
+	}
+	if request.contentType != "" { // The header would cost a CORS preflight.
+		request.path += "?content_type=" + strings.ReplaceAll(request.contentType, "+", "%2B")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	stopWatching := context.AfterFunc(n.clientCtx, cancel)

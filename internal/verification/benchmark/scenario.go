@@ -89,6 +89,8 @@ type Load struct {
 	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
 	// PhoneShare is the share of wallets' transfers that are each sent by a new client, over new connections.
 	PhoneShare float64 `toml:"phone_share" json:"phone_share,omitempty"`
+	// PhoneRoundTrip is added to each round trip of a phone, its handshakes included.
+	PhoneRoundTrip Duration `toml:"phone_round_trip" json:"phone_round_trip,omitzero"`
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
 	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.

@@ -59,6 +59,11 @@ func newTemplate(commonName string) *x509.Certificate {
 // NewClientConfig returns a configuration that trusts only this authority.
 func (a *Authority) NewClientConfig() *tls.Config { return &tls.Config{RootCAs: a.roots} }
 
+// WriteRoot writes the authority's own certificate as a PEM file.
+func (a *Authority) WriteRoot(path string) error {
+	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.root.Raw}), 0o600)
+}
+
 // IssueCertificate writes a new server certificate for host, a name or an IP address, and its key as PEM files.
 func (a *Authority) IssueCertificate(host, certificatePath, keyPath string) error {
 	template := newTemplate(host)

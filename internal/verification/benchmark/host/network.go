@@ -124,7 +124,8 @@ func (r *runner) issueCertificates() (err error) {
 	}
 	for _, n := range r.nodes {
 		if settings := &n.node.Config.Gateway; settings.TLSCertificate != "" {
-			err = errors.Join(err, r.authority.IssueCertificate(r.endpoints[n.process].Address, settings.TLSCertificate, settings.TLSKey))
+			err = errors.Join(err, r.authority.IssueCertificate(r.endpoints[n.process].Address, settings.TLSCertificate, settings.TLSKey),
+				r.authority.WriteRoot(n.getRootCertificatePath()))
 		}
 	}
 	return err

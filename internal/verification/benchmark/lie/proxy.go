@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/load"
@@ -77,6 +78,8 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure, p.serveSubmit))
 	routes.Handle(api.GatewayServiceWatchCreditsProcedure,
 		connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
+	routes.Handle("POST "+single.TransferPath, p.newSingleHandler(relay))
+	routes.Handle("POST "+single.CreditsPath, p.newSingleHandler(relay))
 	routes.Handle("GET /v1/networks/{network}/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))
 	routes.Handle("GET /v1/networks/{network}/shards/{shard}/closing/{last}", p.newDocumentHandler(relay, p.falsifyClosingHash))
 	p.server = http.Server{

@@ -2,11 +2,15 @@ package lie
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"net/http/httputil"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -53,6 +57,43 @@ func relayReceipts[Request, Response any](
 		return p.withholdAnswer(ctx)
 	}
 	return input.Err()
+}
+
+// newSingleHandler relays a request of the package single, and falsifies each message by the mode at that time.
+func (p *Proxy) newSingleHandler(truthfulRelay *httputil.ReverseProxy) http.Handler {
+	relay := *truthfulRelay
+	relay.ModifyResponse = func(response *http.Response) error {
+		input := response.Body
+		reader, writer := io.Pipe()
+		response.Body, response.ContentLength = reader, -1
+		response.Header.Del("Content-Length")
+		go func() {
+			defer func() { _ = input.Close() }()
+			writer.CloseWithError(p.relayMessages(response.Request.Context(), input, writer))
+		}()
+		return nil
+	}
+	return &relay
+}
+
+func (p *Proxy) relayMessages(ctx context.Context, input io.Reader, output io.Writer) error {
+	for {
+		message, err := single.ReadMessage(input)
+		if err != nil {
+			return err
+		}
+		switch mode, result := p.chooseMode(ctx), (&api.ProvenReceipts{ReceiptProof: message.Receipt}); {
+		case message.Refusal != nil || mode == truthful:
+		case mode == benchmark.LieWithheld || mode == benchmark.LieStale:
+			return p.withholdAnswer(ctx)
+		case p.falsifyReceipts(ctx, mode, result):
+			message.Receipt = result.GetReceiptProof()
+			p.countLie(mode)
+		}
+		if err := single.WriteMessage(output, message); err != nil {
+			return err
+		}
+	}
 }
 
 // falsifyReceipts reports whether it changed result.

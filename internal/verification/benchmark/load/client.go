@@ -42,12 +42,12 @@ func (e Environment) GetDirectClient() *http.Client { return e.directClient }
 
 type dialFunc = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error)
 
-// newDialer returns the dialer of a client in the region of homeShard.
-func (e Environment) newDialer(homeShard int) dialFunc {
+// newDialer returns the dialer of a client in the region of homeShard, whose own link adds roundTrip.
+func (e Environment) newDialer(homeShard int, roundTrip time.Duration) dialFunc {
 	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		var dialer latency.Dialer
+		dialer := latency.Dialer{Delay: roundTrip / 2}
 		if e.Scenario.Network.Latency == benchmark.LatencyRegions {
-			dialer.Delay = latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)),
+			dialer.Delay += latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)),
 				latency.GetShardRegion(gateway.Shard))
 		}
 		return dialer.DialContext(ctx, "tcp", address)
@@ -70,7 +70,7 @@ func (e Environment) selectGateways(listIndexes func(shard int) []int) *client.N
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
 	return client.New(e.selectGateways(e.Scenario.ListLoadGateways), client.Options{
-		DialGateway: e.newDialer(homeShard),
+		DialGateway: e.newDialer(homeShard, 0),
 		MaxPending:  benchmark.MaxRows,
 		TLSConfig:   e.authority.NewClientConfig(),
 	})

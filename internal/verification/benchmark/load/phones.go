@@ -28,8 +28,7 @@ type phoneGroup struct {
 }
 
 func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
-	// A phone can connect to each gateway of two shards over HTTP/2, and to one more over HTTP/1.1.
-	connectionsPerPhone := 2*environment.Scenario.Network.GatewaysPerShard + 1
+	const connectionsPerPhone = 8 // The attempts and hedges of a phone that waits for a minute.
 	group := &phoneGroup{
 		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
 		slots:         semaphore.NewWeighted(int64(max(1, httpserver.ComputeConnectionLimit(maxPhoneConnections)/connectionsPerPhone))),
@@ -55,7 +54,7 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 	g.recordSendLag(g.clock.Now() - row.OffsetMicros)
 	finished := make(chan struct{})
 	onFinished := func() { close(finished) }
-	sdk, err := g.openPhone(g.Scenario.Network.GetShard(row.Sender))
+	sdk, err := g.openPhone(row)
 	if err == nil {
 		defer sdk.Close()
 		if row.IsKeyed && row.IsWellFormed() && !g.phones.isRepeated[keyName{row.Sender, row.Nonce}] {
@@ -74,15 +73,36 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 	}
 }
 
-// openPhone returns a client in the region of homeShard that trusts that shard's current stake document, and has verified no header.
-func (g *Generator) openPhone(homeShard int) (*client.Client, error) {
+// phoneStore holds what a wallet has stored from its last payment.
+type phoneStore struct {
+	walletStore
+	state client.SigningState
+}
+
+func (s *phoneStore) LoadSigningState(protocol.NetworkID, protocol.Address) *client.SigningState {
+	return &s.state
+}
+
+func (*phoneStore) SaveSigningState(protocol.NetworkID, protocol.Address, client.SigningState) {}
+
+// openPhone returns a client in the region of the sender of row. It has that shard's current stake document, the fee and the
+// key count of the sender's earlier results. It has verified no header, and knows other shards only from the genesis.
+func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
+	homeShard := g.Scenario.Network.GetShard(row.Sender)
 	current, err := g.clients[homeShard].GetCheckpoint(protocol.ShardID(homeShard))
 	if err != nil {
 		return nil, err
 	}
+	store := &phoneStore{
+		walletStore: walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
+		state:       client.SigningState{Fee: g.Scenario.Network.Fee},
+	}
+	if row.IsKeyed {
+		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)
+	}
 	return client.New(g.phones.network, client.Options{
-		Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
-		DialGateway: g.newDialer(homeShard),
+		Checkpoints: store,
+		DialGateway: g.newDialer(homeShard, g.Scenario.Load.PhoneRoundTrip.Duration),
 		TLSConfig:   g.authority.NewClientConfig(),
 	})
 }

@@ -121,7 +121,7 @@ func (g *WalletGroup) wakeWallet(
 	ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet,
 	mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead,
 ) error {
-	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account))
+	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account), 0)
 	sdk, err := client.New(network, client.Options{
 		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
 		TLSConfig: g.authority.NewClientConfig(),

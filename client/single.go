@@ -1,0 +1,238 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// An attempt is hedged when it stays in one stage for that stage's delay plus hedgeRoundTrips round trips of the link.
+	// From the third hedge on, these times double up to maxHedgeDelay.
+	handshakeHedgeDelay = 300 * time.Millisecond
+	resultHedgeDelay    = time.Second
+	hedgeRoundTrips     = 2
+	// maxHedgeDelay exceeds the time for which a gateway holds a request, so a long stall leaves one attempt open.
+	maxHedgeDelay = 30 * time.Second
+	// singleAttemptTimeout only frees dead connections. Until then a slow attempt stays open, and can still win.
+	singleAttemptTimeout = 2 * time.Minute
+	// After immediateRetryCount failures, each retry waits for the gateway's delay, or else for a doubling one.
+	immediateRetryCount = 2
+	minRetryDelay       = 50 * time.Millisecond
+	maxRetryDelay       = 500 * time.Millisecond
+	maxDoublings        = 10
+	// reuseWindow is the time after a response in which its connection is probably still open.
+	reuseWindow = 15 * time.Second
+)
+
+// singleTransfer pursues a transfer that shares no request with others. It usually needs one request, to a gateway of the sender's
+// shard. After a cross-shard debit, further attempts ask the destination's gateways. One goroutine owns it.
+type singleTransfer struct {
+	*transfer
+	client *Client
+	ctx    context.Context // Ends with the result.
+	events chan singleEvent
+
+	gateways     []*connection // Of the shard that is asked, in the order of their use. The index selects a bit of transfer.refusedBy.
+	nextIndex    int
+	attempts     []*singleAttempt // The open ones, oldest first.
+	newest       *singleAttempt
+	retryAt      time.Time // If not zero, newest has failed and is replaced then.
+	hedgeCount   int
+	failureCount int
+}
+
+// startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
+func (c *Client) startSingle(pending *transfer) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil || c.shards[pending.Transaction.Sender.Shard] != nil || len(c.singles) >= maxSingleTransfers {
+		return false
+	}
+	c.singles = append(c.singles, pending)
+	c.workers.Go(func() {
+		ctx, cancel := context.WithCancel(c.ctx)
+		result := (&singleTransfer{transfer: pending, client: c, ctx: ctx, events: make(chan singleEvent)}).awaitResult()
+		cancel()
+		c.removeSingle(pending)
+		c.finishTransfer(pending, result)
+	})
+	return true
+}
+
+func (c *Client) removeSingle(finished *transfer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.singles = slices.DeleteFunc(c.singles, func(other *transfer) bool { return other == finished })
+	if lanes := c.shards[finished.Transaction.Sender.Shard]; lanes != nil {
+		lanes.submissions.releaseTransfers([]*transfer{finished})
+	}
+}
+
+func (s *singleTransfer) awaitResult() Result {
+	s.selectShard(s.Transaction.Sender.Shard)
+	s.startAttempt(time.Now())
+	timer := time.NewTimer(maxHedgeDelay)
+	defer timer.Stop()
+	for {
+		timer.Reset(time.Until(s.findNextStart()))
+		select {
+		case <-s.ctx.Done():
+			s.isExposed = s.isExposed || len(s.attempts) > 0
+			return s.newAbandonedResult(context.Cause(s.ctx))
+		case <-timer.C:
+			if s.retryAt.IsZero() {
+				s.hedgeCount++
+			}
+			s.startAttempt(time.Now())
+		case event := <-s.events:
+			if result, isLast := s.handleEvent(time.Now(), event); isLast {
+				return result
+			}
+		}
+	}
+}
+
+// selectShard orders the gateways of shard randomly, except that an open connection comes first and failing gateways last.
+func (s *singleTransfer) selectShard(shard protocol.ShardID) {
+	s.gateways, s.nextIndex, s.hedgeCount, s.failureCount = failover.OrderEndpoints(s.client.connections[shard]), 0, 0, 0
+	newestAt := time.Now().Add(-reuseWindow).UnixNano()
+	for index, gateway := range s.gateways {
+		if respondedAt := gateway.respondedAt.Load(); respondedAt > newestAt && gateway.GetHealth().GetRetryTime().IsZero() {
+			newestAt, s.nextIndex = respondedAt, index
+		}
+	}
+}
+
+// findNextStart returns the time of the next retry or hedge.
+func (s *singleTransfer) findNextStart() time.Time {
+	if !s.retryAt.IsZero() {
+		return s.retryAt
+	}
+	return slices.MaxFunc(s.attempts, func(left, right *singleAttempt) int { return left.hedgeAt.Compare(right.hedgeAt) }).hedgeAt
+}
+
+// scheduleHedge measures the link by the fastest gateway, so that a slow one cannot postpone its own hedge.
+func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, stageDelay time.Duration) {
+	var roundTripTime time.Duration
+	for _, gateway := range s.gateways {
+		if measured := gateway.getRoundTripTime(); measured > 0 && (roundTripTime == 0 || measured < roundTripTime) {
+			roundTripTime = measured
+		}
+	}
+	delay := (stageDelay + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
+	attempt.hedgeAt = now.Add(min(delay, maxHedgeDelay))
+}
+
+// findAvailableBits returns the gateways that are neither failing nor late with an open attempt.
+func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
+	for index, gateway := range s.gateways {
+		isLate := func(attempt *singleAttempt) bool { return attempt.gateway == gateway && !now.Before(attempt.hedgeAt) }
+		if !now.Before(gateway.GetHealth().GetRetryTime()) && !slices.ContainsFunc(s.attempts, isLate) {
+			bits |= 1 << index
+		}
+	}
+	return bits
+}
+
+// startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are.
+func (s *singleTransfer) startAttempt(now time.Time) {
+	index, preferredBits := s.nextIndex, s.findAvailableBits(now)&^(s.refusedBy|s.deferredBy)
+	for preferredBits != 0 && preferredBits&(1<<index) == 0 {
+		index = (index + 1) % len(s.gateways)
+	}
+	s.nextIndex = (index + 1) % len(s.gateways)
+	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], bit: 1 << index, debit: s.debit}
+	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
+	s.scheduleHedge(now, attempt, connectHedgeDelay)
+	s.client.workers.Go(attempt.runAttempt)
+}
+
+func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result Result, isLast bool) {
+	attempt := event.attempt
+	switch {
+	case event.err != nil:
+		return s.handleFailure(now, attempt, event.err)
+	case event.receipt == nil:
+		if s.isCurrent(attempt) {
+			s.scheduleHedge(now, attempt, event.stageDelay)
+		}
+	case event.isCredit:
+		s.recordWinner(now, attempt)
+		return s.newSettledResult(event.receipt), true
+	case s.debit == nil:
+		s.recordWinner(now, attempt)
+		if result = s.classifyReceipt(event.receipt); result.Status != StatusDebited {
+			return result, true
+		}
+		for _, other := range s.attempts {
+			other.hedgeAt = time.Time{}
+		}
+		s.newest, s.retryAt = attempt, time.Time{}
+		s.hedgeCount = 0
+		s.scheduleHedge(now, attempt, resultHedgeDelay)
+		s.selectShard(event.receipt.Counterparty.Shard)
+		s.recordDebit(result)
+	}
+	return Result{}, false
+}
+
+// isCurrent reports whether attempt went to the shard that is asked now.
+func (s *singleTransfer) isCurrent(attempt *singleAttempt) bool { return attempt.debit == s.debit }
+
+// recordWinner counts a failure for each gateway that winner has overtaken, so that the next transfer starts elsewhere.
+func (s *singleTransfer) recordWinner(now time.Time, winner *singleAttempt) {
+	for _, overtaken := range s.attempts[:slices.Index(s.attempts, winner)] {
+		if s.isCurrent(overtaken) {
+			overtaken.gateway.GetHealth().RecordFailure(now, nil)
+		}
+	}
+	winner.gateway.GetHealth().RecordSuccess()
+	winner.gateway.streamErr.Store(nil)
+}
+
+func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, cause error) (result Result, isLast bool) {
+	s.attempts = slices.DeleteFunc(s.attempts, func(other *singleAttempt) bool { return other == attempt })
+	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
+		s.isExposed = true
+		return s.newAbandonedResult(conflict), true
+	}
+	var delay time.Duration
+	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up, not of the transfer.
+	case !s.isCurrent(attempt):
+	case isRefusal:
+		action := s.applyRefusal(now, refusal, attempt.bit, len(s.gateways), s.findAvailableBits(now))
+		if action == endTransfer {
+			return s.newRefusedResult(), true
+		}
+		if refusal.RetryAfter > 0 {
+			delay = s.recordFailure(now, attempt, cause)
+		}
+		if action == retryLater {
+			delay = max(failover.FindRetryAfter(refusal), refusalRetryDelay)
+		}
+	default:
+		s.isExposed = true
+		delay = s.recordFailure(now, attempt, cause)
+	}
+	if attempt == s.newest { // Any other has been replaced by a hedge.
+		s.retryAt = now.Add(failover.AddJitter(delay))
+	}
+	return Result{}, false
+}
+
+// recordFailure returns the delay before the next attempt.
+func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, cause error) time.Duration {
+	attempt.gateway.streamErr.Store(&cause)
+	attempt.gateway.GetHealth().RecordFailure(now, cause)
+	if s.failureCount++; s.failureCount <= immediateRetryCount {
+		return 0
+	}
+	doubled := minRetryDelay << min(s.failureCount-immediateRetryCount-1, maxDoublings)
+	return max(failover.FindRetryAfter(cause), min(doubled, maxRetryDelay))
+}
