@@ -26,7 +26,7 @@ func (c *Client) openLanes(shard, senderShard protocol.ShardID) (*shardLanes, er
 	c.shards[shard] = lanes
 	for _, pending := range c.singles { // Their nonces must not leave the ledger's window either.
 		if pending.Transaction.Sender.Shard == shard {
-			lanes.submissions.senders.admitTransfer(nil, pending)
+			lanes.submissions.submissions.openWindow(pending.Transaction.Sender).reserveTransaction(pending.Transaction)
 		}
 	}
 	c.workers.Go(lanes.submissions.runDispatcher)

@@ -65,13 +65,17 @@ type submissionQueue struct {
 	windows map[protocol.Address]*senderWindow // Of each sender with a transaction that is queued or in flight.
 }
 
-func (s *submissionQueue) pushTransfer(pending *transfer) {
-	window := s.windows[pending.Transaction.Sender]
+func (s *submissionQueue) openWindow(sender protocol.Address) *senderWindow {
+	window := s.windows[sender]
 	if window == nil {
 		window = &senderWindow{}
-		s.windows[pending.Transaction.Sender] = window
+		s.windows[sender] = window
 	}
-	s.queue.Push(&window.flow, pending)
+	return window
+}
+
+func (s *submissionQueue) pushTransfer(pending *transfer) {
+	s.queue.Push(&s.openWindow(pending.Transaction.Sender).flow, pending)
 }
 
 // fillReady moves queued transfers to ready until it has count of them. They are then in flight.
