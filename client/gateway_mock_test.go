@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -73,6 +74,7 @@ func (g *mockGateway) newHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(g.getFault().dateOffset).UTC().Format(http.TimeFormat))
 		if g.getFault().isPaused {
+			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
 			<-request.Context().Done()
 			return
 		}

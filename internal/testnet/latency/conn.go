@@ -16,10 +16,9 @@ const (
 
 var readBufferPool = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
-// WrapConn returns a connection that delays every byte to and from connection by delay, without
-// limiting throughput to one write per delay.
-func WrapConn(connection net.Conn, delay time.Duration) net.Conn {
-	delayed := &delayedConn{Conn: connection, inbound: newDelayQueue(delay), outbound: newDelayQueue(delay)}
+// wrapConn returns a connection that delays every byte to and from connection, without limiting throughput to one write per delay.
+func (d Dialer) wrapConn(connection net.Conn) net.Conn {
+	delayed := &delayedConn{Conn: connection, inbound: newDelayQueue(d), outbound: newDelayQueue(d)}
 	go delayed.receiveChunks()
 	go delayed.sendChunks()
 	return delayed
@@ -89,7 +88,7 @@ type chunk struct {
 
 // delayQueue is one direction of a connection.
 type delayQueue struct {
-	delay     time.Duration
+	link      Dialer
 	mutex     sync.Mutex
 	changed   sync.Cond
 	chunks    []chunk
@@ -97,8 +96,8 @@ type delayQueue struct {
 	isClosed  bool
 }
 
-func newDelayQueue(delay time.Duration) *delayQueue {
-	queue := &delayQueue{delay: delay}
+func newDelayQueue(link Dialer) *delayQueue {
+	queue := &delayQueue{link: link}
 	queue.changed.L = &queue.mutex
 	return queue
 }
@@ -111,7 +110,7 @@ func (q *delayQueue) pushChunk(data []byte) bool {
 		q.changed.Wait()
 	}
 	if !q.isClosed && len(data) > 0 {
-		q.chunks = append(q.chunks, chunk{bytes.Clone(data), time.Now().Add(q.delay)})
+		q.chunks = append(q.chunks, chunk{bytes.Clone(data), time.Now().Add(q.link.drawDelay(len(data)))})
 		q.byteCount += len(data)
 		q.changed.Broadcast()
 	}
@@ -122,7 +121,7 @@ func (q *delayQueue) closeQueue() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isClosed {
-		q.chunks = append(q.chunks, chunk{dueAt: time.Now().Add(q.delay)})
+		q.chunks = append(q.chunks, chunk{dueAt: time.Now().Add(q.link.Delay)})
 		q.isClosed = true
 		q.changed.Broadcast()
 	}

@@ -36,7 +36,7 @@ func TestWrapConnDelaysBothDirectionsWithoutSerializingWrites(t *testing.T) {
 		const delay, writeCount = 50 * time.Millisecond, 100
 		client, server := net.Pipe()
 		go func() { _, _ = io.Copy(server, server) }()
-		delayed, startedAt := WrapConn(client, delay), time.Now()
+		delayed, startedAt := Dialer{Delay: delay}.wrapConn(client), time.Now()
 		var expected []byte
 		for index := range byte(writeCount) {
 			_, err := delayed.Write([]byte{index})

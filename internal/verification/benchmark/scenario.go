@@ -91,6 +91,8 @@ type Load struct {
 	PhoneShare float64 `toml:"phone_share" json:"phone_share,omitempty"`
 	// PhoneRoundTrip is added to each round trip of a phone, its handshakes included.
 	PhoneRoundTrip Duration `toml:"phone_round_trip" json:"phone_round_trip,omitzero"`
+	// PhoneLoss is the share of a phone's TCP segments that are lost, in each direction.
+	PhoneLoss float64 `toml:"phone_loss" json:"phone_loss,omitempty"`
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
 	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.

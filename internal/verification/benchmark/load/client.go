@@ -42,10 +42,10 @@ func (e Environment) GetDirectClient() *http.Client { return e.directClient }
 
 type dialFunc = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error)
 
-// newDialer returns the dialer of a client in the region of homeShard, whose own link adds roundTrip.
-func (e Environment) newDialer(homeShard int, roundTrip time.Duration) dialFunc {
+// newDialer returns the dialer of a client in the region of homeShard, whose own link adds the delay and loss of link.
+func (e Environment) newDialer(homeShard int, link latency.Dialer) dialFunc {
 	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		dialer := latency.Dialer{Delay: roundTrip / 2}
+		dialer := link
 		if e.Scenario.Network.Latency == benchmark.LatencyRegions {
 			dialer.Delay += latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)),
 				latency.GetShardRegion(gateway.Shard))
@@ -70,7 +70,7 @@ func (e Environment) selectGateways(listIndexes func(shard int) []int) *client.N
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
 	return client.New(e.selectGateways(e.Scenario.ListLoadGateways), client.Options{
-		DialGateway: e.newDialer(homeShard, 0),
+		DialGateway: e.newDialer(homeShard, latency.Dialer{}),
 		MaxPending:  benchmark.MaxRows,
 		TLSConfig:   e.authority.NewClientConfig(),
 	})

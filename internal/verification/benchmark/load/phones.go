@@ -2,11 +2,13 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/httpserver"
+	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -21,6 +23,7 @@ type keyName struct{ sender, nonce uint32 }
 // phoneGroup is the benchmark's state about the phones of one load process.
 type phoneGroup struct {
 	network *client.Network
+	link    latency.Dialer
 	// slots bounds the open phones, so that a backlog cannot exhaust the file descriptors of the process.
 	slots         *semaphore.Weighted
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
@@ -34,6 +37,10 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 		slots:         semaphore.NewWeighted(int64(max(1, httpserver.ComputeConnectionLimit(maxPhoneConnections)/connectionsPerPhone))),
 		isRepeated:    map[keyName]bool{},
 		generatedKeys: make([]protocol.PaymentKey, len(rows)),
+	}
+	settings := &environment.Scenario.Load
+	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
+		group.link.IsLost = func() bool { return rand.Float64() < settings.PhoneLoss }
 	}
 	for _, row := range rows {
 		if row.IsKeyed && row.IsRepeat() {
@@ -102,7 +109,7 @@ func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
 	}
 	return client.New(g.phones.network, client.Options{
 		Checkpoints: store,
-		DialGateway: g.newDialer(homeShard, g.Scenario.Load.PhoneRoundTrip.Duration),
+		DialGateway: g.newDialer(homeShard, g.phones.link),
 		TLSConfig:   g.authority.NewClientConfig(),
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/lightclient"
@@ -121,7 +122,7 @@ func (g *WalletGroup) wakeWallet(
 	ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet,
 	mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead,
 ) error {
-	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account), 0)
+	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account), latency.Dialer{})
 	sdk, err := client.New(network, client.Options{
 		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
 		TLSConfig: g.authority.NewClientConfig(),
