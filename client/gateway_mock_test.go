@@ -167,7 +167,9 @@ func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, st
 	})
 }
 
-func (g *mockGateway) submitTransactions(ctx context.Context, encodings [][]byte, send func([]*api.Refusal, []*api.ProvenReceipts) error) error {
+func (g *mockGateway) submitTransactions(
+	ctx context.Context, encodings [][]byte, send func([]*api.Refusal, []*api.ProvenReceipts) error,
+) error {
 	transactions := make([]*protocol.Transaction, len(encodings))
 	for index, encoded := range encodings {
 		transactions[index] = &protocol.Transaction{}

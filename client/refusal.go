@@ -44,7 +44,8 @@ func (t *transfer) applyRefusal(
 		return retryLater
 	case canRetry:
 		return retryNow
-	case (t.deferredBy == 0 || protocol.NewTimestamp(now) > t.Transaction.ValidUntil) && bits.OnesCount64(t.refusedBy) >= min(2, gatewayCount):
+	case (t.deferredBy == 0 || protocol.NewTimestamp(now) > t.Transaction.ValidUntil) &&
+		bits.OnesCount64(t.refusedBy) >= min(2, gatewayCount):
 		// After valid_until a deferral does not count, so one gateway cannot delay the result for ever.
 		return endTransfer
 	}

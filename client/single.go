@@ -203,7 +203,7 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 		return s.newAbandonedResult(conflict), true
 	}
 	var delay time.Duration
-	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up, not of the transfer.
+	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up.
 	case !s.isCurrent(attempt):
 	case isRefusal:
 		action := s.applyRefusal(now, refusal, attempt.bit, len(s.gateways), s.findAvailableBits(now))

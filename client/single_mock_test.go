@@ -59,7 +59,8 @@ func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Req
 
 func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, id protocol.Hash) {
 	message := &single.Message{}
-	if g.streamAnswers(ctx, 1, storeAnswer(ctx, message), func(uint32) (receiptLocation, *api.Refusal) { return g.shard.byID[id], nil }) == nil {
+	findCredit := func(uint32) (receiptLocation, *api.Refusal) { return g.shard.byID[id], nil }
+	if g.streamAnswers(ctx, 1, storeAnswer(ctx, message), findCredit) == nil {
 		_ = single.WriteMessage(writer, message)
 	}
 }

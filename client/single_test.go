@@ -156,7 +156,7 @@ func TestPhoneSettlesWhileTwoOfThreeGatewaysFail(t *testing.T) {
 		"false refusal": {refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "")},
 		"false fee":     {resultRefusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT, "")},
 		"malformed":     {submitBody: []byte("no response")},
-		"altered":       {alterProof: alterReceipts(func(proof *protocol.ReceiptProof) { proof.Receipts[0].Kind = protocol.ReceiptRejected })},
+		"altered":       {alterProof: alterReceipts(func(proof *protocol.ReceiptProof) { proof.Receipts[0].Fee++ })},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {

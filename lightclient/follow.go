@@ -34,7 +34,9 @@ func (c *Client) AdoptPeerCommittee(ctx context.Context, ownShard, peer protocol
 }
 
 // AcceptPeerCommittee is AdoptPeerCommittee for a proof that source has already sent.
-func (c *Client) AcceptPeerCommittee(ctx context.Context, source *Gateway, peer protocol.ShardID, proof *protocol.PeerCommitteeProof) error {
+func (c *Client) AcceptPeerCommittee(
+	ctx context.Context, source *Gateway, peer protocol.ShardID, proof *protocol.PeerCommitteeProof,
+) error {
 	shard, err := c.openShard(peer)
 	if err != nil || !isOverdue(&shard.getCheckpoint().Document, c.config.Now()) {
 		return err

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -31,7 +32,7 @@ func (c *cluster) postSingle(node *devnet.Node, path string, body []byte) (messa
 	require.Equal(c.t, "*", response.Header.Get("Access-Control-Allow-Origin"))
 	for {
 		message, err := single.ReadMessage(response.Body)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return messages
 		}
 		require.NoError(c.t, err)
@@ -95,13 +96,15 @@ func TestSingleRequestsAreRefusedInTheirOwnFormat(t *testing.T) {
 	expired, err := c.openAccount(gateway, client.Options{}).SignPayment(c.ctx,
 		client.Payment{Recipient: recipient, Amount: 5, Nonce: 1, ValidUntil: time.Unix(1, 0)})
 	require.NoError(t, err)
+	expiredBody := codec.Encode(&single.TransferRequest{Transaction: expired.Bytes()})
+	ownShardBody := codec.Encode(&single.CreditsRequest{Queries: []single.CreditQuery{{Source: 0}}})
 	for expected, request := range map[api.RefusalCode]struct {
 		path string
 		body []byte
 	}{
 		api.RefusalCode_REFUSAL_CODE_MALFORMED:   {single.TransferPath, []byte("no request")},
-		api.RefusalCode_REFUSAL_CODE_EXPIRED:     {single.TransferPath, codec.Encode(&single.TransferRequest{Transaction: expired.Bytes()})},
-		api.RefusalCode_REFUSAL_CODE_WRONG_SHARD: {single.CreditsPath, codec.Encode(&single.CreditsRequest{Queries: []single.CreditQuery{{}}})},
+		api.RefusalCode_REFUSAL_CODE_EXPIRED:     {single.TransferPath, expiredBody},
+		api.RefusalCode_REFUSAL_CODE_WRONG_SHARD: {single.CreditsPath, ownShardBody},
 	} {
 		messages := c.postSingle(gateway, request.path, request.body)
 		require.Len(t, messages, 1)
