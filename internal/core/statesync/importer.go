@@ -18,7 +18,8 @@ const (
 	maxQueuedBytes = 2 * peer.MaxPayloadBytes
 )
 
-// importer verifies received runs off the loop and applies them on it, one at a time and in order.
+// importer verifies received runs off the loop and applies them on it, one at a time and in order. While it applies
+// one, it verifies the next.
 type importer struct {
 	queue       []*queuedRun // The first is in progress.
 	queuedBytes int
@@ -28,12 +29,26 @@ type importer struct {
 
 type queuedRun struct {
 	chain.Run
-	bytes      int
-	earlierErr error // Of another run in the same message.
-	isAtTip    bool  // Its source pushed it as the newest blocks of the shard.
-	isApplied  bool  // It extended the chain.
+	bytes        int
+	earlierErr   error            // Of another run in the same message.
+	isAtTip      bool             // Its source pushed it as the newest blocks of the shard.
+	isApplied    bool             // It extended the chain.
+	verification *runVerification // Nil until it has started.
 	// done receives an error only if the run is invalid or cannot be stored.
 	done func(now time.Time, run *queuedRun, err error)
+}
+
+// runVerification is one call of chain.Run.Verify.
+type runVerification struct {
+	document  *protocol.StakeDocument
+	blocks    []*protocol.Block
+	err       error
+	isDone    bool
+	isAwaited bool // Its run is the first of the queue, and continues when it is done.
+}
+
+func (r *queuedRun) containsHeight(height uint64) bool {
+	return r.getLastHeight() >= height && r.getLastHeight()-height < uint64(len(r.Blocks))
 }
 
 func (r *queuedRun) getLastHeight() uint64 {
@@ -87,21 +102,40 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 
 // verifyRun skips a run that does not contain the next block.
 func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
-	nextHeight := s.getNextHeight()
-	if run.getLastHeight() < nextHeight || run.getLastHeight()-nextHeight >= uint64(len(run.Blocks)) {
+	if !run.containsHeight(s.getNextHeight()) {
 		s.finishRun(now, nil)
 		return
 	}
+	s.startVerification(run)
+	if run.verification.isAwaited = true; run.verification.isDone {
+		s.finishVerification(now, run)
+	}
+}
+
+// startVerification verifies run against the document of the committed epoch, unless that has started.
+func (s *Syncer) startVerification(run *queuedRun) {
 	document := &s.chain.GetCommitted().Committee.Document
-	var blocks []*protocol.Block
-	var err error
-	s.config.Executor.Go(func() { blocks, err = run.Verify(s.network, document) }, func(now time.Time) {
-		if err != nil {
-			s.finishRun(now, err)
-		} else {
-			s.verifySignatures(now, run, blocks)
+	if run.verification != nil && run.verification.document == document {
+		return
+	}
+	started := &runVerification{document: document}
+	run.verification = started
+	s.config.Executor.Go(func() { started.blocks, started.err = run.Verify(s.network, document) }, func(now time.Time) {
+		if started.isDone = true; started.isAwaited {
+			s.finishVerification(now, run)
 		}
 	})
+}
+
+func (s *Syncer) finishVerification(now time.Time, run *queuedRun) {
+	if run.verification.err != nil {
+		s.finishRun(now, run.verification.err)
+		return
+	}
+	if queue := s.importer.queue; len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() {
+		s.startVerification(queue[1])
+	}
+	s.verifySignatures(now, run, run.verification.blocks)
 }
 
 func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
