@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
@@ -26,6 +27,9 @@ type blockAnswers struct {
 	answers  []answer
 }
 
+// receiptBuffers holds *[]protocol.Receipt, because a proof needs a copy of its receipts only until it is encoded.
+var receiptBuffers = sync.Pool{New: func() any { return new([]protocol.Receipt) }}
+
 // proveAnswers proves the receipts of block under view, which must not be older than block.
 func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.ProvenReceipts, error) {
 	header, err := s.config.Chain.ProveHeader(block.height, view.Tip)
@@ -34,7 +38,8 @@ func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.P
 	}
 	slices.SortFunc(block.answers, func(left, right answer) int { return cmp.Compare(left.receiptIndex, right.receiptIndex) })
 	count := len(block.answers)
-	proof := protocol.ReceiptProof{Header: header, Indexes: make([]uint64, 0, count), Receipts: make([]protocol.Receipt, 0, count)}
+	receiptBuffer, _ := receiptBuffers.Get().(*[]protocol.Receipt)
+	proof := protocol.ReceiptProof{Header: header, Indexes: make([]uint64, 0, count), Receipts: slices.Grow(*receiptBuffer, count)}
 	proven := &api.ProvenReceipts{Indexes: make([]uint32, count), ReceiptPositions: make([]uint32, count)}
 	for index, next := range block.answers {
 		if index == 0 || next.receiptIndex != block.answers[index-1].receiptIndex {
@@ -48,6 +53,9 @@ func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.P
 	const headerBytesEstimate, receiptBytesEstimate = 4096, 176
 	buffer := make([]byte, 0, headerBytesEstimate+receiptBytesEstimate*count+len(protocol.Hash{})*len(proof.Proof))
 	proven.ReceiptProof = codec.Append(buffer, &proof)
+	clear(proof.Receipts) // Their references would keep the block's body in memory.
+	*receiptBuffer = proof.Receipts[:0]
+	receiptBuffers.Put(receiptBuffer)
 	return proven, nil
 }
 

@@ -30,11 +30,14 @@ type Queue[T any] struct {
 	slots         []slot[T] // In arrival order. The first holds an item.
 	firstSequence uint64    // Of slots[0].
 	rotation      []*Flow   // It can hold flows that have become empty.
-	popCount      uint
+	popCount      uint64
 }
 
 // IsEmpty reports whether q holds no item.
 func (q *Queue[T]) IsEmpty() bool { return len(q.slots) == 0 }
+
+// CountItems returns the number of items in q.
+func (q *Queue[T]) CountItems() int { return int(q.firstSequence + uint64(len(q.slots)) - q.popCount) }
 
 // Push adds item as the newest of flow.
 func (q *Queue[T]) Push(flow *Flow, item T) {

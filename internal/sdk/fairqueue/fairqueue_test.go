@@ -17,6 +17,7 @@ func TestEveryItemLeavesInFlowOrderWithinBothBounds(t *testing.T) {
 		popItem := func() {
 			popped := queue.Pop()
 			itemCount, popCount = itemCount-1, popCount+1
+			require.Equal(t, itemCount, queue.CountItems())
 			require.Equal(t, poppedCounts[popped.flowIndex], popped.number)
 			require.LessOrEqual(t, popCount, popped.maxPopCount)
 			poppedCounts[popped.flowIndex]++
