@@ -69,7 +69,7 @@ func FuzzSumMessages(f *testing.F) {
 }
 
 func BenchmarkSum(b *testing.B) {
-	for _, count := range []int{1, 4, 128} {
+	for _, count := range []int{1, 2, 4, 6, 128} {
 		digests, children := make([][32]byte, count), make([][32]byte, 2*count)
 		measure := func(name string, sum func()) {
 			b.Run(fmt.Sprintf("%s/count=%d", name, count), func(b *testing.B) {

@@ -11,10 +11,10 @@ import (
 
 const (
 	laneCount = 16
-	// minLaneCount is the number of messages below which crypto/sha256 is faster than a partly filled group.
-	minLaneCount = 4
-	// maxLaneBytes keeps one long message from delaying the other lanes.
-	maxLaneBytes = 1024
+	// minLaneCount is the number of messages below which the SHA extensions are faster than a partly filled group.
+	minLaneCount = 7
+	// maxShortBytes is the length up to which a message stays in its group even if it delays the other lanes.
+	maxShortBytes = 1024
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
@@ -51,7 +51,7 @@ func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {
 		sumPairGroups(unsafe.Pointer(&group), unsafe.Pointer(&group), 1, &constants)
 		count += copy(digests[count:], group[:])
 	}
-	return count
+	return count + sumPairsInStreams(digests[count:], children[2*count:])
 }
 
 // sumMessagesInLanes computes a prefix of SumMessages and returns its length.
@@ -73,23 +73,30 @@ func sumMessagesInLanes[Digest ~[32]byte](digests []Digest, messages [][]byte) (
 		sumGroup(&groupDigests, &groupMessages)
 		count += copy(digests[count:], groupDigests[:])
 	}
-	return count
+	return count + sumMessagesInStreams(digests[count:], messages[count:])
 }
 
 func sumGroup[Digest ~[32]byte](digests *[laneCount]Digest, messages *[laneCount][]byte) {
 	var lengths [laneCount]uint32
-	maxLength, hasLongMessage := 0, false
+	maxLength, totalLength := 0, 0
 	for lane := range messages {
-		if length := len(messages[lane]); length <= maxLaneBytes {
-			lengths[lane], maxLength = uint32(length), max(maxLength, length)
-		} else {
-			hasLongMessage = true
+		length := len(messages[lane])
+		lengths[lane], maxLength, totalLength = uint32(length), max(maxLength, length), totalLength+length
+	}
+	if maxLength <= maxShortBytes || (maxLength <= maxKernelBytes && totalLength >= minLaneCount*maxLength) {
+		sumMessageGroup(unsafe.Pointer(digests), messages, &lengths, countPaddedBlocks(maxLength), &constants)
+		return
+	}
+	short := *messages
+	for lane, message := range messages {
+		if len(message) > maxShortBytes {
+			short[lane] = message[:0]
 		}
 	}
-	sumMessageGroup(unsafe.Pointer(digests), messages, &lengths, countPaddedBlocks(maxLength), &constants)
-	for lane := 0; hasLongMessage && lane < laneCount; lane++ {
-		if len(messages[lane]) > maxLaneBytes {
-			digests[lane] = sha256.Sum256(messages[lane])
+	sumGroup(digests, &short)
+	for lane, message := range messages {
+		if len(message) > maxShortBytes {
+			digests[lane] = sha256.Sum256(message)
 		}
 	}
 }
