@@ -2,9 +2,9 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"iter"
-
-	"github.com/nalora/nalora/protocol/codec"
+	"slices"
 )
 
 // nonceGroupSize is the number of consecutive nonces in which the ranges of one group end. An account's
@@ -30,29 +30,25 @@ func (r NonceRanges) ListGroups() iter.Seq[NonceRanges] {
 
 // ComputeHash returns the commitment to r in an account's hash, which is zero if r is empty.
 func (r NonceRanges) ComputeHash() Hash {
-	var groupHashes []Hash
-	for group := range r.ListGroups() {
-		groupHashes = append(groupHashes, HashNonceGroup(group))
-	}
-	return HashNonceGroups(groupHashes)
-}
-
-// HashNonceGroup returns the hash of one result of NonceRanges.ListGroups.
-func HashNonceGroup(group NonceRanges) Hash {
-	var c codec.Codec
-	c.Reset(make([]byte, 0, 32+2*len(group)))
-	c.Tag(tagNonceGroup)
-	return sha256.Sum256(group.AppendEncoding(c.Buffer()))
-}
-
-// HashNonceGroups returns NonceRanges.ComputeHash, given the hashes of all groups in order.
-func HashNonceGroups(groupHashes []Hash) Hash {
-	if len(groupHashes) == 0 {
+	if len(r) == 0 {
 		return Hash{}
 	}
-	var c codec.Codec
-	c.Reset(make([]byte, 0, 8+len(Hash{})*len(groupHashes)))
-	c.Tag(tagNonceGroups)
-	codec.List(&c, &groupHashes, NonceWindow/nonceGroupSize+1, (*Hash).Code)
-	return sha256.Sum256(c.Buffer())
+	groups := slices.Collect(r.ListGroups())
+	message := AppendNonceGroupsPrefix(nil, len(groups))
+	for _, group := range groups {
+		hash := sha256.Sum256(AppendNonceGroupInput(nil, group))
+		message = append(message, hash[:]...)
+	}
+	return sha256.Sum256(message)
+}
+
+// AppendNonceGroupInput appends to output the message whose hash stands for one result of NonceRanges.ListGroups.
+func AppendNonceGroupInput(output []byte, group NonceRanges) []byte {
+	return group.AppendEncoding(tagNonceGroup.AppendEncoding(output))
+}
+
+// AppendNonceGroupsPrefix appends to output the start of the message of NonceRanges.ComputeHash. The hashes of all groupCount
+// groups follow it in order.
+func AppendNonceGroupsPrefix(output []byte, groupCount int) []byte {
+	return binary.AppendUvarint(tagNonceGroups.AppendEncoding(output), uint64(groupCount))
 }

@@ -73,7 +73,7 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 	for position, allocation := range allocations {
 		*store.getRecord(uint32(1 + position)) = record{keyHash: allocation.Address.KeyHash, balance: allocation.Balance}
 	}
-	addressHashes := hashAddresses(&store)
+	addressHashes := store.listLinkStarts(listIndexes(0, store.size))
 	sorted := sortAddresses(addressHashes)
 	for position := 1; position < len(sorted); position++ {
 		previous, next := sorted[position-1], sorted[position]

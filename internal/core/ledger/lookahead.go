@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 )
@@ -28,7 +30,7 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 		prefetch.Value(transaction)
 	}
 	for _, transaction := range selectBatch(transactions, position, 2) {
-		prefetch.Bytes(transaction.Payload)
+		prefetch.Slice(transaction.Payload)
 		e.accounts.prefetchSlot(&transaction.Sender)
 		e.accounts.prefetchSlot(&transaction.Recipient)
 	}
@@ -38,6 +40,35 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 		if !transaction.PaymentKey.IsZero() {
 			e.recentKeys.prefetchKey(&recentKey{transaction.PaymentKey, senderIndex})
 		}
+	}
+	e.accounts.prefetchNonces(selectBatch(transactions, position, 0))
+}
+
+// prefetchNonces prefetches what the nonces of at most prefetchCount transactions read of their senders' unused nonces, which
+// is mostly the two ends of the window. Each loop follows one pointer of all senders, so that their cache misses overlap.
+func (t *accountTable) prefetchNonces(transactions []*protocol.Transaction) {
+	sets := make([]*nonceSet, 0, prefetchCount)
+	for _, transaction := range transactions {
+		if !transaction.PaymentKey.IsZero() {
+			continue
+		}
+		if extended := t.getExtension(t.index.guessRecord(t.index.hashKey(&transaction.Sender.KeyHash))); extended != nil {
+			prefetch.Value(extended)
+			sets = append(sets, &extended.unusedNonces)
+		}
+	}
+	sets = slices.DeleteFunc(sets, func(set *nonceSet) bool { return len(set.pages) == 0 || set.hash.IsZero() })
+	for _, set := range sets {
+		prefetch.Slice(set.pages)
+	}
+	for _, set := range sets {
+		newest := &set.pages[len(set.pages)-1]
+		prefetch.Slice(newest.groups)
+		prefetch.Slice(newest.hashes)
+		prefetch.Value(&set.pages[0].groups[0])
+	}
+	for _, set := range sets {
+		prefetch.Value(&set.pages[0].groups[0][0])
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 // drawNonce prefers the ends of unused ranges, of groups and of the window.
 func drawNonce(t *rapid.T, nonces *protocol.Nonces) uint64 {
 	anchors := []uint64{
-		nonces.Highest, nonces.Highest + 3, nonces.Highest | 1023, nonces.Highest + 5000, nonces.Highest + protocol.NonceWindow,
+		nonces.Highest, nonces.Highest + 3, nonces.Highest | 1023, nonces.Highest | (16*1024 - 1), nonces.Highest + 5000,
+		nonces.Highest + protocol.NonceWindow,
 	}
 	if len(nonces.Unused) > 0 {
 		unused := rapid.SampledFrom(nonces.Unused).Draw(t, "range")
@@ -20,6 +21,13 @@ func drawNonce(t *rapid.T, nonces *protocol.Nonces) uint64 {
 			(unused.First+unused.Last)/2, unused.Last+protocol.NonceWindow)
 	}
 	return rapid.SampledFrom(anchors).Draw(t, "anchor") + uint64(rapid.IntRange(-2, 2).Draw(t, "offset"))
+}
+
+func listGroupHashes(set *nonceSet) (hashes []byte) {
+	for _, page := range set.pages {
+		hashes = append(hashes, page.hashes...)
+	}
+	return hashes
 }
 
 func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
@@ -31,6 +39,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 		for range 12 {
 			previous := table.readExtension(index)
 			previousRanges := previous.unusedNonces.listRanges()
+			previousHashes := listGroupHashes(&previous.unusedNonces)
 			table.beginBlock()
 			for range 8 {
 				nonce := drawNonce(t, &expected)
@@ -43,6 +52,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.copyAccount(index).Nonces.Unused)
 			require.Equal(t, expected.Unused.ComputeHash(), table.readExtension(index).unusedNonces.hash)
 			require.Equal(t, previousRanges, previous.unusedNonces.listRanges())
+			require.Equal(t, previousHashes, listGroupHashes(&previous.unusedNonces))
 		}
 	})
 }

@@ -33,17 +33,6 @@ func (e orderEntry) isBefore(other orderEntry) bool {
 	return e.getPrefix() < other.getPrefix() || (e.getPrefix() == other.getPrefix() && e.index < other.index)
 }
 
-// hashAddresses returns the address hash of every record of store, which is zero for the list head.
-func hashAddresses(store *recordStore) []protocol.Hash {
-	addressHashes := make([]protocol.Hash, store.size)
-	protocol.HashValues(addressHashes, func(index int, c *codec.Codec) {
-		address := store.getAddress(uint32(index))
-		address.Code(c)
-	})
-	addressHashes[listHeadIndex] = protocol.Hash{}
-	return addressHashes
-}
-
 // sortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
 func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
 	entries := make([]orderEntry, len(addressHashes))
@@ -59,7 +48,7 @@ func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
 	return entries
 }
 
-// linkRecords sets the link hash of every record from the results of hashAddresses and sortAddresses.
+// linkRecords sets the link hash of every record from the results of listLinkStarts and sortAddresses.
 func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []orderEntry) {
 	var linkHashes [1024]protocol.Hash
 	for len(sorted) > 0 {
@@ -111,18 +100,17 @@ func (o addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
 	return indexes
 }
 
-// findLink returns the link that starts at addressHash or whose interval contains it, and its leaf index.
-func (o addressOrder) findLink(
-	addressHash protocol.Hash, hashAddress func(index uint32) protocol.Hash,
-) (link protocol.AccountLink, index uint32) {
-	for _, neighborIndex := range o.listNeighbors(&addressHash) {
-		switch hash := hashAddress(neighborIndex); {
+// selectLink returns the link that starts at addressHash or whose interval contains it, and its leaf index. neighbors is
+// the result of listNeighbors, and neighborHashes that of listLinkStarts for them.
+func selectLink(addressHash *protocol.Hash, neighbors []uint32, neighborHashes []protocol.Hash) (link protocol.AccountLink, index uint32) {
+	for position, hash := range neighborHashes {
+		switch {
 		case bytes.Compare(hash[:], addressHash[:]) > 0:
-			if link.NextHash == (protocol.Hash{}) || bytes.Compare(hash[:], link.NextHash[:]) < 0 {
+			if link.NextHash.IsZero() || bytes.Compare(hash[:], link.NextHash[:]) < 0 {
 				link.NextHash = hash
 			}
 		case bytes.Compare(hash[:], link.AddressHash[:]) >= 0:
-			link.AddressHash, index = hash, neighborIndex
+			link.AddressHash, index = hash, neighbors[position]
 		}
 	}
 	return link, index

@@ -11,16 +11,19 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-func TestFindLinkTellsApartHashesWithOnePrefix(t *testing.T) {
+func TestSelectLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 	hashes := rapid.Custom(func(t *rapid.T) protocol.Hash {
 		return protocol.Hash{7: rapid.ByteRange(0, 4).Draw(t, "prefix"), 8: rapid.ByteRange(1, 5).Draw(t, "suffix")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		addressHashes := append([]protocol.Hash{{}}, rapid.SliceOfDistinct(hashes, rapid.ID).Draw(t, "addresses")...)
 		sought := hashes.Draw(t, "sought")
-		link, index := newAddressOrder(sortAddresses(addressHashes)).findLink(sought, func(index uint32) protocol.Hash {
-			return addressHashes[index]
-		})
+		neighbors := newAddressOrder(sortAddresses(addressHashes)).listNeighbors(&sought)
+		var neighborHashes []protocol.Hash
+		for _, neighbor := range neighbors {
+			neighborHashes = append(neighborHashes, addressHashes[neighbor])
+		}
+		link, index := selectLink(&sought, neighbors, neighborHashes)
 
 		sorted := slices.SortedFunc(slices.Values(addressHashes), func(first, second protocol.Hash) int {
 			return bytes.Compare(first[:], second[:])

@@ -41,7 +41,7 @@ type extension struct {
 var emptyExtension extension
 
 func (e *extension) isEmpty() bool {
-	return len(e.unusedNonces.groups) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
+	return len(e.unusedNonces.pages) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
 }
 
 type page struct {
@@ -107,7 +107,7 @@ func (s *recordStore) getAddress(index uint32) protocol.Address {
 	return protocol.Address{Shard: s.shard, KeyHash: s.getRecord(index).keyHash}
 }
 
-// hashAddresses sets each hashes[position] to the protocol.AccountLink.AddressHash of the record at indexes[position].
+// hashAddresses sets each hashes[position] to the hash of the address of the record at indexes[position].
 func (s *recordStore) hashAddresses(hashes []protocol.Hash, indexes []uint32) {
 	protocol.HashMessages(hashes[:len(indexes)], func(output []byte, position int) []byte {
 		address := s.getAddress(indexes[position])
@@ -115,12 +115,16 @@ func (s *recordStore) hashAddresses(hashes []protocol.Hash, indexes []uint32) {
 	})
 }
 
-// hashAddress returns the protocol.AccountLink.AddressHash of the record at index.
-func (s *recordStore) hashAddress(index uint32) protocol.Hash {
-	if s.isListHead(index) {
-		return protocol.Hash{}
+// listLinkStarts returns the protocol.AccountLink.AddressHash of each record at indexes. It is zero for the list head.
+func (s *recordStore) listLinkStarts(indexes []uint32) []protocol.Hash {
+	hashes := make([]protocol.Hash, len(indexes))
+	s.hashAddresses(hashes, indexes)
+	for position, index := range indexes {
+		if s.isListHead(index) {
+			hashes[position] = protocol.Hash{}
+		}
 	}
-	return protocol.HashValue(new(s.getAddress(index)))
+	return hashes
 }
 
 // readAccount overwrites account with everything but the unused nonces. Assigning a composite literal would copy each field twice.

@@ -108,7 +108,7 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	accounts := newAccountTable(r.store, sortAddresses(hashAddresses(&r.store)), r.leaves)
+	accounts := newAccountTable(r.store, sortAddresses(r.store.listLinkStarts(listIndexes(0, r.store.size))), r.leaves)
 	return &State{
 		genesis: r.genesis, accounts: accounts, recentKeys: newRecentKeys(r.genesis, r.manifest.keyQueue),
 		committed: new(r.manifest.version), committedKeys: r.manifest.keyQueue,

@@ -6,9 +6,9 @@ import "unsafe"
 // Value prefetches all cache lines of the value at pointer.
 func Value[T any](pointer *T) { prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 
-// Bytes prefetches all cache lines of data.
-func Bytes(data []byte) {
-	if len(data) > 0 {
-		prefetchRange(unsafe.Pointer(&data[0]), uintptr(len(data)))
+// Slice prefetches all cache lines of elements.
+func Slice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }
