@@ -48,7 +48,7 @@ func TestKernelsMatchTheStandardLibraryOnMessages(t *testing.T) {
 			digests := make([][32]byte, len(messages)+1)
 			SumMessages(digests, messages)
 			for index, message := range messages {
-				require.True(t, sha256.Sum256(message) == digests[index], "message %d of %d has %d bytes", index, len(messages), len(message))
+				require.True(t, sha256.Sum256(message) == digests[index], "round %d, index %d, length %d", round, index, len(message))
 			}
 			require.Zero(t, digests[len(messages)])
 		}
