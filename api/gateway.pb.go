@@ -1488,9 +1488,12 @@ type StreamEntriesRequest struct {
 	// If not 0, the stream ends with the first entry at or after this time, if there is one.
 	EndTimeUs int64 `protobuf:"varint,4,opt,name=end_time_us,json=endTimeUs,proto3" json:"end_time_us,omitempty"`
 	// Wait for new entries instead of ending with the newest one. The stream ends when the token expires.
-	Follow        bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The longest time for which a stream that follows may stay silent. Values below 1,000 mean 1,000.
+	// A gateway uses more than that only while it holds many feeds.
+	MaxProofIntervalMs uint32 `protobuf:"varint,6,opt,name=max_proof_interval_ms,json=maxProofIntervalMs,proto3" json:"max_proof_interval_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamEntriesRequest) Reset() {
@@ -1558,8 +1561,15 @@ func (x *StreamEntriesRequest) GetFollow() bool {
 	return false
 }
 
+func (x *StreamEntriesRequest) GetMaxProofIntervalMs() uint32 {
+	if x != nil {
+		return x.MaxProofIntervalMs
+	}
+	return 0
+}
+
 // A StreamEntriesResponse is either a page of entries, or a proof that there is no further entry. A
-// stream that follows repeats that proof about once a second while it has no entry to send.
+// stream that follows repeats that proof while it has no entry to send.
 type StreamEntriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.Receipt: the entries of the page except its last one, in order.
@@ -1568,9 +1578,11 @@ type StreamEntriesResponse struct {
 	// earlier entries through Receipt.PreviousHash.
 	ReceiptProof []byte `protobuf:"bytes,2,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
 	// protocol.AccountView without History. Its EntryCount is the last sequence number sent.
-	AccountView   []byte `protobuf:"bytes,3,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountView []byte `protobuf:"bytes,3,opt,name=account_view,json=accountView,proto3" json:"account_view,omitempty"`
+	// Beside such a proof: the longest time until the next message. After a page it is one second.
+	ProofIntervalMs uint32 `protobuf:"varint,4,opt,name=proof_interval_ms,json=proofIntervalMs,proto3" json:"proof_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamEntriesResponse) Reset() {
@@ -1622,6 +1634,13 @@ func (x *StreamEntriesResponse) GetAccountView() []byte {
 		return x.AccountView
 	}
 	return nil
+}
+
+func (x *StreamEntriesResponse) GetProofIntervalMs() uint32 {
+	if x != nil {
+		return x.ProofIntervalMs
+	}
+	return 0
 }
 
 type GetPeerCommitteeRequest struct {
@@ -2650,17 +2669,19 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\rhighest_nonce\x18\x05 \x01(\x04R\fhighestNonce\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
 	"entryCount\x12*\n" +
-	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\xaf\x01\n" +
+	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\xe2\x01\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
 	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
 	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12\x16\n" +
-	"\x06follow\x18\x05 \x01(\bR\x06follow\"{\n" +
+	"\x06follow\x18\x05 \x01(\bR\x06follow\x121\n" +
+	"\x15max_proof_interval_ms\x18\x06 \x01(\rR\x12maxProofIntervalMs\"\xa7\x01\n" +
 	"\x15StreamEntriesResponse\x12\x1a\n" +
 	"\breceipts\x18\x01 \x03(\fR\breceipts\x12#\n" +
 	"\rreceipt_proof\x18\x02 \x01(\fR\freceiptProof\x12!\n" +
-	"\faccount_view\x18\x03 \x01(\fR\vaccountView\"8\n" +
+	"\faccount_view\x18\x03 \x01(\fR\vaccountView\x12*\n" +
+	"\x11proof_interval_ms\x18\x04 \x01(\rR\x0fproofIntervalMs\"8\n" +
 	"\x17GetPeerCommitteeRequest\x12\x1d\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\rR\tpeerShard\"L\n" +

@@ -919,6 +919,9 @@ type StreamEntriesRequest struct {
 	EndTimeUs int64 `protobuf:"varint,4,opt,name=end_time_us,json=endTimeUs,proto3" json:"endTimeUs,omitempty"`
 	// Wait for new entries instead of ending with the newest one. The stream ends when the token expires.
 	Follow bool `protobuf:"varint,5,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The longest time for which a stream that follows may stay silent. Values below 1,000 mean 1,000.
+	// A gateway uses more than that only while it holds many feeds.
+	MaxProofIntervalMs uint32 `protobuf:"varint,6,opt,name=max_proof_interval_ms,json=maxProofIntervalMs,proto3" json:"maxProofIntervalMs,omitempty"`
 }
 
 func (x *StreamEntriesRequest) Reset() {
@@ -962,8 +965,15 @@ func (x *StreamEntriesRequest) GetFollow() bool {
 	return false
 }
 
+func (x *StreamEntriesRequest) GetMaxProofIntervalMs() uint32 {
+	if x != nil {
+		return x.MaxProofIntervalMs
+	}
+	return 0
+}
+
 // A StreamEntriesResponse is either a page of entries, or a proof that there is no further entry. A
-// stream that follows repeats that proof about once a second while it has no entry to send.
+// stream that follows repeats that proof while it has no entry to send.
 type StreamEntriesResponse struct {
 	unknownFields []byte
 	// protocol.Receipt: the entries of the page except its last one, in order.
@@ -973,6 +983,8 @@ type StreamEntriesResponse struct {
 	ReceiptProof []byte `protobuf:"bytes,2,opt,name=receipt_proof,json=receiptProof,proto3" json:"receiptProof,omitempty"`
 	// protocol.AccountView without History. Its EntryCount is the last sequence number sent.
 	AccountView []byte `protobuf:"bytes,3,opt,name=account_view,json=accountView,proto3" json:"accountView,omitempty"`
+	// Beside such a proof: the longest time until the next message. After a page it is one second.
+	ProofIntervalMs uint32 `protobuf:"varint,4,opt,name=proof_interval_ms,json=proofIntervalMs,proto3" json:"proofIntervalMs,omitempty"`
 }
 
 func (x *StreamEntriesResponse) Reset() {
@@ -1000,6 +1012,13 @@ func (x *StreamEntriesResponse) GetAccountView() []byte {
 		return x.AccountView
 	}
 	return nil
+}
+
+func (x *StreamEntriesResponse) GetProofIntervalMs() uint32 {
+	if x != nil {
+		return x.ProofIntervalMs
+	}
+	return 0
 }
 
 type GetPeerCommitteeRequest struct {
@@ -2677,6 +2696,11 @@ func (m *StreamEntriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MaxProofIntervalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxProofIntervalMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Follow {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Follow)
 		i--
@@ -2733,6 +2757,11 @@ func (m *StreamEntriesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ProofIntervalMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ProofIntervalMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.AccountView) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.AccountView)
@@ -3827,6 +3856,7 @@ func (m *StreamEntriesRequest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartTimeUs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndTimeUs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Follow)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxProofIntervalMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3840,6 +3870,7 @@ func (m *StreamEntriesResponse) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesSlice(1, m.Receipts)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.ReceiptProof)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.AccountView)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ProofIntervalMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5673,6 +5704,15 @@ func (m *StreamEntriesRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Follow = bool(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxProofIntervalMs", wireType)
+			}
+			m.MaxProofIntervalMs = 0
+			m.MaxProofIntervalMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5737,6 +5777,15 @@ func (m *StreamEntriesResponse) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccountView", wireType)
 			}
 			m.AccountView, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.AccountView, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProofIntervalMs", wireType)
+			}
+			m.ProofIntervalMs = 0
+			m.ProofIntervalMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -9,5 +9,5 @@ const (
 	MaxPageKeys        = 1 << 16 // Payment keys in one ListPaymentKeys.
 )
 
-// HeartbeatInterval is the longest time for which a working gateway leaves a stream silent.
+// HeartbeatInterval is the longest time for which a working gateway leaves a stream silent, unless a feed permits more.
 const HeartbeatInterval = time.Second

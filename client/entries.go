@@ -16,7 +16,8 @@ import (
 const (
 	// entryTimeout is the largest timeout for a stream's next message. Waiting reduces that timeout, each entry
 	// adds timeoutPerEntry, and the proof that there are no more entries restores it. A full page of 1,024
-	// entries restores it too, and a feed gets that proof each second.
+	// entries restores it too, and a feed gets that proof each second, or after the longer
+	// interval that the previous one announced.
 	entryTimeout    = 4 * time.Second
 	timeoutPerEntry = 4 * time.Millisecond
 	entryRetryDelay = 500 * time.Millisecond
@@ -33,8 +34,8 @@ var (
 type entryReader struct {
 	account     *Account
 	start, end  protocol.Timestamp // Hints for the gateway, or 0.
-	isFollowing bool
-	endsAtGap   bool // The reader ends with errEntryGap, instead of waiting for a gateway to repair its history.
+	feed        *feedState         // Nil unless the reader follows the account.
+	endsAtGap   bool               // The reader ends with errEntryGap, instead of waiting for a gateway to repair its history.
 	handleEntry func(*protocol.Receipt) (isDone bool, err error)
 
 	sequence     uint64 // Of the last handled entry.
@@ -55,7 +56,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	for failedRounds := 1; ; failedRounds++ {
 		var errs []error
 		isRefused, hasGap, initialMessageCount := true, false, r.messageCount
-		for _, source := range failover.OrderEndpoints(sources) {
+		for _, source := range r.feed.orderSources(sources) {
 			err := r.readStream(ctx, source)
 			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
 			case r.isDone:
@@ -67,6 +68,8 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			case r.endsAtGap && isHistoryIncomplete(err):
 				hasGap = true
 				continue
+			case errors.Is(err, errLongProofInterval):
+				continue
 			}
 			source.GetHealth().RecordFailure(time.Now(), err)
 			refusal, isRefusal := errors.AsType[*RefusalError](err)
@@ -77,11 +80,13 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			return errEntryGap
 		}
 		// A stream that worked may end with a refusal, because its token expired.
-		if r.messageCount > initialMessageCount {
-			failedRounds, isRefused = 0, false
-		}
 		err := errors.Join(errs...)
-		if isRefused || (!r.isFollowing && failedRounds >= maxFailedRounds) {
+		if r.messageCount > initialMessageCount || len(errs) < len(sources) {
+			failedRounds, isRefused = 0, false
+		} else if r.feed != nil && !isRefused {
+			r.feed.reportStatus(client.explainError(err))
+		}
+		if isRefused || (r.feed == nil && failedRounds >= maxFailedRounds) {
 			return r.account.client.explainError(err)
 		}
 		if !failover.Sleep(ctx, failover.AddJitter(max(entryRetryDelay, failover.FindRetryAfter(err)))) {
@@ -106,7 +111,10 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 		Token:         codec.Encode(token),
 		AfterSequence: r.sequence,
 		EndTimeUs:     int64(r.end),
-		Follow:        r.isFollowing,
+	}
+	if r.feed != nil {
+		request.Follow, request.MaxProofIntervalMs = true, uint32(maxProofInterval.Milliseconds())
+		r.feed.startStream(source)
 	}
 	if r.sequence == 0 {
 		request.StartTimeUs = int64(r.start)
@@ -117,21 +125,23 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 		}
 		watchdog.Stop() // A slow handleEntry is not the gateway's failure.
 		timeout := time.Until(deadline) + time.Duration(len(message.GetReceipts())+1)*timeoutPerEntry
-		if timeout > entryTimeout || len(message.GetReceiptProof())+len(message.GetReceipts()) == 0 {
-			timeout = entryTimeout
+		timeout = min(timeout, entryTimeout)
+		if r.feed != nil && len(message.GetReceiptProof())+len(message.GetReceipts()) == 0 {
+			timeout, err = r.handleIdleProof(ctx, source, message)
+		} else if err = r.handleMessage(ctx, source, message); err == nil {
+			r.messageCount++
 		}
-		if err := r.handleMessage(ctx, source, message); err != nil || r.isDone {
+		if err != nil || r.isDone {
 			cancel(nil)
 			return err
 		}
-		r.messageCount++
 		deadline = time.Now().Add(timeout)
 		watchdog.Reset(timeout)
 	}
 	return errEntriesEnded
 }
 
-// verifyMessage returns the entries of a message. It returns none for the proof that there are no more.
+// verifyMessage returns the entries of a message.
 func (r *entryReader) verifyMessage(
 	ctx context.Context, source *lightclient.Gateway, message *api.StreamEntriesResponse,
 ) ([]protocol.Receipt, error) {
@@ -147,8 +157,6 @@ func (r *entryReader) verifyMessage(
 	switch err := codec.Decode(message.GetAccountView(), view); {
 	case err != nil:
 		return nil, err
-	case len(message.GetReceipts()) == 0 && r.isFollowing:
-		return nil, client.verifier.VerifyEntryCount(ctx, source, view, address, r.sequence)
 	case len(message.GetReceipts()) != 1:
 		return nil, errEntriesEnded
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -33,6 +34,8 @@ type gatewayFault struct {
 	laggingView       *protocol.AccountView // Answers GetAccount.
 	submitBody        []byte                // Is the whole body of each response to Submit.
 	entryDelay        time.Duration         // Precedes each page, which then has one entry.
+	proofInterval     time.Duration         // Is announced by a feed, and follows each of its proofs.
+	feedRefusal       *api.Refusal          // Answers StreamEntries.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
 	dateOffset        time.Duration         // Is added to the Date header.
 	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
@@ -44,6 +47,7 @@ type gatewayFault struct {
 }
 
 type mockGateway struct {
+	feedCount atomic.Int64 // Of all calls to StreamEntries.
 	api.UnimplementedGatewayServiceHandler
 	shard          *mockShard
 	name           string
@@ -307,10 +311,14 @@ func (g *mockGateway) buildPage(address protocol.Address, sequence *uint64, star
 func (g *mockGateway) StreamEntries(
 	ctx context.Context, request *api.StreamEntriesRequest, stream *connect.ServerStream[api.StreamEntriesResponse],
 ) error {
+	g.feedCount.Add(1)
 	for sequence := request.GetAfterSequence(); ; {
 		token, view, err := g.authorizeToken(ctx, request.GetToken(), protocol.ScopeHistory, 0)
 		if err != nil {
 			return err
+		}
+		if refusal := g.getFault().feedRefusal; refusal != nil {
+			return refusal.BuildError()
 		}
 		if sequence < g.getFault().expiredCount {
 			return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "expired").BuildError()
@@ -324,11 +332,13 @@ func (g *mockGateway) StreamEntries(
 			}
 			page = &api.StreamEntriesResponse{Receipts: [][]byte{codec.Encode(&proof.Receipts[0])}, AccountView: codec.Encode(view)}
 		}
+		interval := max(g.getFault().proofInterval, time.Second)
+		proof := &api.StreamEntriesResponse{AccountView: codec.Encode(view), ProofIntervalMs: uint32(interval.Milliseconds())}
 		if page != nil {
 			time.Sleep(g.getFault().entryDelay)
 			err = stream.Send(page)
-		} else if err = stream.Send(&api.StreamEntriesResponse{AccountView: codec.Encode(view)}); request.GetFollow() {
-			time.Sleep(time.Second)
+		} else if err = stream.Send(proof); request.GetFollow() {
+			failover.Sleep(ctx, interval)
 		} else {
 			return err
 		}

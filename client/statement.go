@@ -103,27 +103,6 @@ func (a *Account) getClosingState(ctx context.Context, end time.Time) (*Balance,
 	}
 }
 
-// FollowEntries calls visitEntry for each verified entry after the sequence number afterSequence, in order
-// and without a gap, and waits for new ones. To resume, store the Sequence of the last handled entry.
-// It outlasts failing gateways and a stalled shard, and returns when ctx ends, visitEntry fails, every
-// gateway refuses for good, or the client halts.
-func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visitEntry func(*protocol.Receipt) error) error {
-	if afterSequence > 0 {
-		if err := a.CheckSequence(ctx, afterSequence); err != nil {
-			return err
-		}
-	}
-	reader := &entryReader{
-		account:     a,
-		sequence:    afterSequence,
-		isFollowing: true,
-		handleEntry: func(entry *protocol.Receipt) (bool, error) {
-			return false, visitEntry(entry)
-		},
-	}
-	return reader.readEntries(ctx)
-}
-
 // CheckSequence fails with ErrUnknownSequence if the account has fewer than sequence entries. The caller may have
 // seen the last of them at a gateway that is ahead, so only a header from after the call, or a stall, proves that.
 func (a *Account) CheckSequence(ctx context.Context, sequence uint64) error {

@@ -3,6 +3,7 @@ package lightclient
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/nalora/nalora/protocol"
@@ -49,7 +50,8 @@ func VerifyNewestEntry(view *protocol.AccountView, address protocol.Address, enc
 	return entry, codec.Decode(encoded, entry)
 }
 
-// VerifyEntryCount checks that address has exactly entryCount entries under a current header.
+// VerifyEntryCount checks that address has exactly entryCount entries under a current header. It returns a *StaleError
+// only if the count is right.
 func (c *Client) VerifyEntryCount(
 	ctx context.Context, source *Gateway, view *protocol.AccountView, address protocol.Address, entryCount uint64,
 ) error {
@@ -57,7 +59,10 @@ func (c *Client) VerifyEntryCount(
 		return err
 	}
 	balance, err := VerifyBalance(view, address, &Checkpoint{}, c.config.Now(), c.config.MaxHeaderAge)
-	if err == nil && balance.Account.EntryCount != entryCount {
+	if stale, isStale := errors.AsType[*StaleError](err); isStale {
+		balance = stale.Balance
+	}
+	if balance != nil && balance.Account.EntryCount != entryCount {
 		err = fmt.Errorf("%w: the account has %d entries, %d were received", ErrIncomplete, balance.Account.EntryCount, entryCount)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -105,12 +106,15 @@ func (d *Delegation) EncodeContent() []byte {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (d *Delegation) MarshalText() ([]byte, error) { return encodeBase64(d), nil }
+func (d *Delegation) MarshalText() ([]byte, error) {
+	return base64.RawURLEncoding.AppendEncode(nil, codec.Encode(d)), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Delegation) UnmarshalText(text []byte) error { return decodeBase64(text, d) }
 
-// ReadToken is a bearer credential for the data of one account. Its text form is base64url.
+// ReadToken is a bearer credential for the data of one account. Its text form is standard base64, which every
+// tool accepts for a bytes field in JSON.
 type ReadToken struct {
 	ReadGrant
 	Key        PublicKey   // The key that signs: the account's, or Delegation.Delegate.
@@ -146,7 +150,9 @@ func (t *ReadToken) EncodeContent() []byte {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (t *ReadToken) MarshalText() ([]byte, error) { return encodeBase64(t), nil }
+func (t *ReadToken) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, codec.Encode(t)), nil
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *ReadToken) UnmarshalText(text []byte) error { return decodeBase64(text, t) }
@@ -190,12 +196,10 @@ func (t *ReadToken) CheckKey(account *Account) error {
 	return nil
 }
 
-func encodeBase64(value codec.Value) []byte {
-	return base64.RawURLEncoding.AppendEncode(nil, codec.Encode(value))
-}
-
+// decodeBase64 accepts the standard and the URL alphabet, with or without padding.
 func decodeBase64(text []byte, value codec.Value) error {
-	data, err := base64.RawURLEncoding.Strict().AppendDecode(nil, text)
+	unpadded := strings.TrimRight(string(text), "=")
+	data, err := base64.RawURLEncoding.Strict().DecodeString(strings.ReplaceAll(strings.ReplaceAll(unpadded, "+", "-"), "/", "_"))
 	if err == nil {
 		err = codec.Decode(data, value)
 	}

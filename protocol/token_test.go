@@ -1,12 +1,14 @@
 package protocol_test
 
 import (
+	"encoding/base64"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
@@ -83,6 +85,9 @@ func TestReadTokenText(t *testing.T) {
 	text, err := token.MarshalText()
 	require.NoError(t, err)
 	require.NoError(t, parsed.UnmarshalText(text))
+	require.Equal(t, token, parsed)
+	require.Equal(t, base64.StdEncoding.EncodeToString(codec.Encode(token)), string(text), "grpcurl accepts only this form")
+	require.NoError(t, parsed.UnmarshalText(base64.RawURLEncoding.AppendEncode(nil, codec.Encode(token))), "the form of version 2")
 	require.Equal(t, token, parsed)
 	require.ErrorIs(t, parsed.UnmarshalText(text[1:]), protocol.ErrInvalidToken)
 }

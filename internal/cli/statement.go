@@ -83,7 +83,8 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 	}
 	defer wallet.client.Close()
 	if o.isFollowing {
-		err := statement.Follow(command.Context(), command.OutOrStdout(), o.request.Format, wallet.account, o.afterSequence)
+		err := statement.Follow(command.Context(), command.OutOrStdout(), o.request.Format, wallet.account, o.afterSequence,
+			func(condition error) { printFeedStatus(command, condition) })
 		if command.Context().Err() != nil {
 			return nil // A signal is the normal end of a feed.
 		}
@@ -135,4 +136,13 @@ func formatStatementSummary(summary *jsonview.Statement, currency protocol.Curre
 			currency.FormatAmount(*summary.OpeningBalance), currency.FormatAmount(*summary.ClosingBalance))
 	}
 	return text + "."
+}
+
+// printFeedStatus writes to the standard error, so that the standard output holds only entries.
+func printFeedStatus(command *cobra.Command, condition error) {
+	text := "The feed is current again."
+	if condition != nil {
+		text = fmt.Sprintf("warning: %s. The feed keeps trying, and loses no entry.", condition)
+	}
+	fmt.Fprintln(command.ErrOrStderr(), text)
 }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"flag"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -43,7 +44,7 @@ const (
 	carrierNetwork
 )
 
-// processNetwork is four validators and one gateway with four cores, as processes on loopback.
+// processNetwork is four validators and one gateway, as processes on loopback.
 type processNetwork struct {
 	*devnet.Network
 	supervisor *devnet.Supervisor
@@ -53,7 +54,7 @@ type processNetwork struct {
 	phoneCount atomic.Int64 // Each phone has a new address.
 }
 
-func startProcessNetwork(b *testing.B) *processNetwork {
+func startProcessNetwork(b *testing.B, gatewayCoreCount int) *processNetwork {
 	supervisor := &devnet.Supervisor{Executable: *executablePath}
 	if supervisor.Executable == "" {
 		supervisor.Executable = filepath.Join(b.TempDir(), "nalora")
@@ -74,7 +75,11 @@ func startProcessNetwork(b *testing.B) *processNetwork {
 	require.NoError(b, network.Write(network.Nodes))
 	nodes := append([]*devnet.Node{gatewayNode}, network.ListNodes(devnet.RoleValidator)[:4]...)
 	for _, node := range nodes {
-		_, err := supervisor.Start(node, devnet.StartOptions{Environment: []string{"GOMAXPROCS=4"}})
+		coreCount := 4
+		if node == gatewayNode {
+			coreCount = gatewayCoreCount
+		}
+		_, err := supervisor.Start(node, devnet.StartOptions{Environment: []string{fmt.Sprint("GOMAXPROCS=", coreCount)}})
 		require.NoError(b, err)
 	}
 	require.NoError(b, supervisor.WaitUntilReady(b.Context(), nodes))
@@ -193,7 +198,7 @@ func BenchmarkFloodIsolation(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The clients' collections would count as latency.
-			n := startProcessNetwork(b)
+			n := startProcessNetwork(b, 4)
 			firm, _ := n.connectFrom(firmNetwork, 0, true)
 			n.measureHonestClients(firm, time.Second)
 			for b.Loop() {
@@ -214,34 +219,28 @@ func BenchmarkFloodIsolation(b *testing.B) {
 	}
 }
 
-// BenchmarkIdleFeeds measures what 10,000 feeds of an idle account, on 200 connections, add to the gateway's CPU use
-// under 500 transfers/s, and the delay of another account's entries.
+// BenchmarkIdleFeeds measures the CPU use of a one-core gateway without and with 10,000 feeds of an idle account, each on its
+// own connection and with the SDK's longest interval between proofs. It then measures the delay of another account's entries.
 func BenchmarkIdleFeeds(b *testing.B) {
-	const feedCount, connectionCount = 10_000, 200
-	n := startProcessNetwork(b)
-	firm, _ := n.connectFrom(firmNetwork, 0, true)
-	measureCores := func() float64 {
-		return measureBusyCores(b, n.gateway, func() {
-			measureP99(firmRate, measuredDuration, func(ctx context.Context) bool { return n.settleTransfer(ctx, firm) })
-		})
-	}
-	baseCores := measureCores()
+	const feedCount, maxProofInterval = 10_000, 55 * time.Second
+	n := startProcessNetwork(b, 1)
+	baseCores := measureBusyCores(b, n.gateway, func() { time.Sleep(measuredDuration) })
 	var openCount atomic.Int64
-	request := &api.StreamEntriesRequest{Token: n.issueToken(4), Follow: true}
-	for index := range connectionCount {
-		reader, _ := n.connectFrom(phoneNetwork, index, true)
-		for range feedCount / connectionCount {
-			if stream, err := reader.StreamEntries(b.Context(), request); err == nil && stream.Receive() {
-				openCount.Add(1)
-				go func() {
-					_ = drainStream(stream, nil)
-					openCount.Add(-1)
-				}()
-			}
+	request := &api.StreamEntriesRequest{Token: n.issueToken(4), Follow: true, MaxProofIntervalMs: uint32(maxProofInterval.Milliseconds())}
+	for index := range feedCount {
+		reader, _ := n.connectFrom(phoneNetwork, index, false)
+		if stream, err := reader.StreamEntries(b.Context(), request); err == nil && stream.Receive() {
+			openCount.Add(1)
+			go func() {
+				_ = drainStream(stream, nil)
+				openCount.Add(-1)
+			}()
 		}
 	}
+	firm, _ := n.connectFrom(firmNetwork, 0, true)
 	for b.Loop() {
-		b.ReportMetric(measureCores()-baseCores, "feed-cores")
+		b.ReportMetric(baseCores, "before-cores")
+		b.ReportMetric(measureBusyCores(b, n.gateway, func() { time.Sleep(maxProofInterval + measuredDuration) }), "during-cores")
 		b.ReportMetric(float64(openCount.Load()), "feeds")
 		b.ReportMetric(float64(n.measureEntryDelay(b, firm, 100).Milliseconds()), "entry-max-ms")
 	}
@@ -252,7 +251,7 @@ func (n *processNetwork) measureEntryDelay(b *testing.B, gateway api.GatewayServ
 	account, err := gateway.GetAccount(b.Context(), &api.GetAccountRequest{Token: n.issueToken(2)})
 	require.NoError(b, err)
 	feed, err := gateway.StreamEntries(b.Context(),
-		&api.StreamEntriesRequest{Token: n.issueToken(2), AfterSequence: account.GetEntryCount(), Follow: true})
+		&api.StreamEntriesRequest{Token: n.issueToken(2), AfterSequence: account.GetEntryCount(), Follow: true, MaxProofIntervalMs: 55_000})
 	require.NoError(b, err)
 	for range transferCount {
 		require.True(b, n.settleTransfer(b.Context(), gateway))

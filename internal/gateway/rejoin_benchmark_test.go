@@ -92,7 +92,7 @@ func (n *processNetwork) measureRejoins(b *testing.B, restarted, observer *devne
 func BenchmarkRejoinUnderFloods(b *testing.B) {
 	for _, name := range []string{"silent_connections", "incomplete_handshakes", "new_connections"} {
 		b.Run(name, func(b *testing.B) {
-			n := startProcessNetwork(b)
+			n := startProcessNetwork(b, 4)
 			validators := n.ListNodes(devnet.RoleValidator)[:4]
 			for _, validator := range validators {
 				n.supervisor.GetProcess(validator).Stop()

@@ -30,6 +30,9 @@ var classByPath = map[string]class{
 	api.GatewayServiceWatchHeadersProcedure:  classHeaders,
 }
 
+// reflectionPathPrefix selects the only requests that wait for responses before their body ends. They stay in classIncomplete.
+const reflectionPathPrefix = "/grpc.reflection."
+
 var budgets = [classCount]struct {
 	capacityBytes int64
 	// idleUnit is the usual duration of a request, beyond which its age counts against it. It is 0 for endless streams.
@@ -38,7 +41,7 @@ var budgets = [classCount]struct {
 	classRead:       {128 << 20, 2 * time.Second},
 	classSubmit:     {256 << 20, 2 * time.Second},
 	classCredits:    {256 << 20, 2 * time.Second},
-	classEntries:    {384 << 20, 0},
+	classEntries:    {208 << 20, 0}, // About 12,500 feeds, which leave a quarter of the connections to other clients.
 	classHeaders:    {32 << 20, 0},
 	classIncomplete: {128 << 20, 100 * time.Millisecond},
 }
@@ -46,12 +49,15 @@ var budgets = [classCount]struct {
 // A request in progress is charged for its goroutine and buffers, and for the decoded forms of its body.
 const (
 	requestOverheadBytes = 16 << 10
-	bufferExpansion      = 2 // The chunks of an arriving body, and their concatenation.
-	bodyExpansion        = 5
-	responseExpansion    = 2                       // A message and its encoding.
-	maxBodyBytes         = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
+	// serialOverheadBytes applies to an incomplete HTTP/1.1 request, whose goroutine and buffers the limit on connections bounds.
+	serialOverheadBytes = 1 << 10
+	bufferExpansion     = 2 // The chunks of an arriving body, and their concatenation.
+	bodyExpansion       = 5
+	responseExpansion   = 2                       // A message and its encoding.
+	maxReflectionBytes  = 4 << 10                 // Of all messages of one reflection stream.
+	maxBodyBytes        = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
 )
 
 func newOverloadRefusal() *api.Refusal {
-	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "too many requests of this kind are in progress")
+	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "too many requests of this kind are in progress, and this address has used up its share")
 }

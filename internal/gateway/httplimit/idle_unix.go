@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 )
 
 // idleProbe detects an idle processor of the Go scheduler. The scheduler polls file descriptors when a processor has no
@@ -25,19 +26,20 @@ func newIdleProbe() (*idleProbe, error) {
 	return &idleProbe{reader: reader, writer: writer, poller: poller}, err
 }
 
-// waitForIdleProcessor must not be called concurrently. It returns at once after Close.
-func (p *idleProbe) waitForIdleProcessor() {
+// waitForIdleProcessor returns after timeout at the latest, and at once after Close. It must not be called concurrently.
+func (p *idleProbe) waitForIdleProcessor(timeout time.Duration) {
 	var buffer [1]byte
 	isSent := false
-	_ = p.poller.Read(func(descriptor uintptr) (isDone bool) {
-		if !isSent {
-			isSent = true
-			_, err := p.writer.Write(buffer[:])
-			return err != nil // Without an error the goroutine parks, although the byte is readable.
+	_ = p.reader.SetReadDeadline(time.Now().Add(timeout)) // These calls fail only after the timeout or Close.
+	_ = p.poller.Read(func(uintptr) (isDone bool) {
+		if isSent {
+			return true
 		}
-		_, _ = syscall.Read(int(descriptor), buffer[:]) // It cannot block, and the pipe holds the byte.
-		return true
+		_, err := p.writer.Write(buffer[:])
+		isSent = true
+		return err != nil // Without an error the goroutine parks, although the byte is readable.
 	})
+	_ = p.poller.Control(func(descriptor uintptr) { _, _ = syscall.Read(int(descriptor), buffer[:]) })
 }
 
 func (p *idleProbe) Close() error { return errors.Join(p.reader.Close(), p.writer.Close()) }

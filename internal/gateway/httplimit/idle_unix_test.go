@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,11 +23,11 @@ func TestProbeReturnsAfterTheRunnableGoroutinesOfItsOwnProcess(t *testing.T) {
 		for range goroutineCount {
 			go finishedCount.Add(1)
 		}
-		if probe.waitForIdleProcessor(); finishedCount.Load() == goroutineCount {
+		if probe.waitForIdleProcessor(time.Hour); finishedCount.Load() == goroutineCount {
 			completeCount++
 		}
 	}
 	require.Greater(t, completeCount, trialCount/2) // The runtime also polls every 10 ms, which can end a trial early.
 	require.NoError(t, probe.Close())
-	probe.waitForIdleProcessor()
+	probe.waitForIdleProcessor(time.Hour)
 }

@@ -47,7 +47,9 @@ func connectNumberedClient(limiter *Limiter, index int) *connectionState {
 
 // newRequest returns a request that is only passed to a handler, and never sent.
 func newRequest(ctx context.Context, connection *connectionState, path string, body io.Reader) *http.Request {
-	return httptest.NewRequestWithContext(context.WithValue(ctx, connectionKey{}, connection), http.MethodPost, path, body)
+	request := httptest.NewRequestWithContext(context.WithValue(ctx, connectionKey{}, connection), http.MethodPost, path, body)
+	request.ProtoMajor = 2
+	return request
 }
 
 func newBody(byteCount int) *strings.Reader { return strings.NewReader(strings.Repeat("x", byteCount)) }

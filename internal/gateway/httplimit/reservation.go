@@ -149,7 +149,7 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 	if sizeErr := checkBodySize(b.byteCount); sizeErr != nil {
 		return 0, sizeErr
 	}
-	if count > 0 && !b.reservation.lease.Resize(requestOverheadBytes+bufferExpansion*b.byteCount) {
+	if count > 0 && !b.reservation.lease.Resize(b.reservation.baseBytes+bufferExpansion*b.byteCount) {
 		return 0, newOverloadRefusal().BuildError()
 	}
 	return count, err

@@ -18,10 +18,10 @@ import (
 
 const waitTimeout = httpserver.WriteTimeout / 2
 
-// startServer serves HTTP/1.1 and HTTP/2 over TLS, with room for one request in the budget of scarceClass.
-func startServer(t *testing.T, scarceClass class, handle http.HandlerFunc) (*Limiter, *httptest.Server) {
+// startServer serves HTTP/1.1 and HTTP/2 over TLS, with room for one request of requestBytes in the budget of scarceClass.
+func startServer(t *testing.T, scarceClass class, requestBytes int64, handle http.HandlerFunc) (*Limiter, *httptest.Server) {
 	limiter := newLimiter(t, 0)
-	limiter.budgets[scarceClass] = fairshare.NewPool(2*requestOverheadBytes-1, time.Nanosecond)
+	limiter.budgets[scarceClass] = fairshare.NewPool(2*requestBytes-1, time.Nanosecond)
 	server := httptest.NewUnstartedServer(nil)
 	server.Config, server.Listener = limiter.NewServer(handle), limiter.NewListener(server.Listener, 4)
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
@@ -57,20 +57,20 @@ func waitForUsage(t *testing.T, budget *fairshare.Pool, expected int64) {
 }
 
 func TestRevokedIncompleteRequestGetsItsRefusal(t *testing.T) {
-	for _, isHTTP2 := range []bool{false, true} {
-		limiter, server := startServer(t, classIncomplete, respondAtOnce)
+	for isHTTP2, requestBytes := range map[bool]int64{false: serialOverheadBytes, true: requestOverheadBytes} {
+		limiter, server := startServer(t, classIncomplete, requestBytes, respondAtOnce)
 		unsent, sender := io.Pipe()
 		defer sender.Close()
 		refusal := make(chan string)
 		go func() { refusal <- postBody(t, newTransport(t, server, isHTTP2), server.URL, unsent) }()
-		waitForUsage(t, limiter.budgets[classIncomplete], requestOverheadBytes)
+		waitForUsage(t, limiter.budgets[classIncomplete], requestBytes)
 		require.Empty(t, postBody(t, newTransport(t, server, isHTTP2), server.URL, newBody(1)))
 		require.Equal(t, overloaded, <-refusal)
 	}
 }
 
 func TestResponseThatFlowControlBlocksIsChargedUntilItIsRevoked(t *testing.T) {
-	limiter, server := startServer(t, classRead, func(writer http.ResponseWriter, _ *http.Request) {
+	limiter, server := startServer(t, classRead, requestOverheadBytes, func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "body")
 	})
 	transport := newTransport(t, server, true)
@@ -86,7 +86,7 @@ func TestResponseThatFlowControlBlocksIsChargedUntilItIsRevoked(t *testing.T) {
 }
 
 func TestStalledHandshakesDoNotExcludeAClient(t *testing.T) {
-	_, server := startServer(t, classRead, respondAtOnce)
+	_, server := startServer(t, classRead, requestOverheadBytes, respondAtOnce)
 	for range 16 {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, 1)}}
 		connection, err := dialer.DialContext(t.Context(), "tcp", server.Listener.Addr().String())

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -24,17 +25,20 @@ const (
 	// feedInterval is the least time between two reads of a followed account. Heartbeats are aligned to its
 	// multiples, so that many share one iteration of the event loop and one write to a connection.
 	feedInterval = 50 * time.Millisecond
+	// A long interval between proofs is shortened by up to 1/proofJitterDivisor, which spreads the feeds that began together.
+	proofJitterDivisor = 8
 )
 
 // entryStream sends consecutive receipts of one account.
 type entryStream struct {
-	service      *Service
-	stream       *connect.ServerStream[api.StreamEntriesResponse]
-	token        *protocol.ReadToken
-	endTime      protocol.Timestamp // 0 if there is none.
-	sentSequence uint64
-	changed      <-chan struct{} // It signals new entries to a feed.
-	proofDueAt   time.Time
+	service          *Service
+	stream           *connect.ServerStream[api.StreamEntriesResponse]
+	token            *protocol.ReadToken
+	endTime          protocol.Timestamp // 0 if there is none.
+	sentSequence     uint64
+	changed          <-chan struct{} // It signals new entries to a feed.
+	proofDueAt       time.Time
+	maxProofInterval time.Duration
 }
 
 // StreamEntries implements api.GatewayServiceHandler.
@@ -50,7 +54,10 @@ func (s *Service) StreamEntries(
 	if err != nil {
 		return err
 	}
-	entries := &entryStream{service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence()}
+	entries := &entryStream{
+		service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence(),
+		maxProofInterval: time.Duration(request.GetMaxProofIntervalMs()) * time.Millisecond,
+	}
 	if request.GetFollow() {
 		var stopWatching func()
 		entries.changed, stopWatching = s.accounts.watchAccount(token.Address)
@@ -113,8 +120,9 @@ func countEarlierEntries(
 }
 
 // sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.
+// After entries, a feed postpones that proof by up to api.HeartbeatInterval.
 func (e *entryStream) sendState(ctx context.Context, state *follower.AccountState) (hasEnded bool, err error) {
-	isProofDue := !time.Now().Before(e.proofDueAt)
+	isProofDue := e.sentSequence == countEntries(state) || !time.Now().Before(e.proofDueAt)
 	for entryCount := countEntries(state); e.sentSequence < entryCount; {
 		count := int(min(pageEntries, entryCount-e.sentSequence))
 		if err := chargeMessage(ctx, pageItemCount+count/entriesPerItem); err != nil {
@@ -133,15 +141,27 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 	}
 	hasEnded = e.endTime != 0 && state.View.Tip.Header.Time >= e.endTime
 	if !hasEnded && !isProofDue {
+		if latest := time.Now().Add(api.HeartbeatInterval); latest.Before(e.proofDueAt) {
+			e.proofDueAt = latest
+		}
 		return false, nil
 	}
+	return hasEnded, e.sendProof(ctx, state)
+}
+
+// sendProof sends the proof that the account has no further entry, and schedules the next one.
+func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountState) error {
 	encoded, err := e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})
 	if err != nil {
-		return false, err
+		return err
 	}
-	now := time.Now()
-	e.proofDueAt = now.Add(api.HeartbeatInterval - now.Sub(e.service.startedAt)%feedInterval)
-	return hasEnded, e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded})
+	interval := max(api.HeartbeatInterval, min(e.service.accounts.computeProofInterval(), e.maxProofInterval))
+	dueAt := time.Now().Add(interval - rand.N(1+(interval-api.HeartbeatInterval)/proofJitterDivisor))
+	e.proofDueAt = dueAt.Add(-dueAt.Sub(e.service.startedAt) % feedInterval)
+	if err := e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded, ProofIntervalMs: uint32(interval.Milliseconds())}); err != nil {
+		return err
+	}
+	return httplimit.ChargeResponse(ctx, 0)
 }
 
 func (e *entryStream) readPage(
@@ -183,22 +203,24 @@ func (e *entryStream) proveAnchor(
 	return page, e.endTime != 0 && anchor.Receipt.Time >= e.endTime, err
 }
 
-// waitForState returns the account's state when it has new entries or a heartbeat is due. It checks the token
+// waitForState returns the account's state when the watcher signals it or a proof is due. It checks the token
 // again, so a feed ends when the token expires or a key rotation revokes it.
 func (e *entryStream) waitForState(ctx context.Context) (*follower.AccountState, error) {
-	earliestReadAt := time.Now().Add(feedInterval)
+	earliestReadAt, expiresAt := time.Now().Add(feedInterval), e.token.ExpiresAt
+	if e.token.Delegation != nil {
+		expiresAt = min(expiresAt, e.token.Delegation.ExpiresAt)
+	}
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-e.changed:
 		time.Sleep(time.Until(earliestReadAt))
-	case <-time.After(time.Until(e.proofDueAt)):
+	case <-time.After(min(time.Until(e.proofDueAt), time.Until(expiresAt.Time()))):
 	}
 	if err := chargeMessage(ctx, 1); err != nil {
 		return nil, err
 	}
-	now := protocol.NewTimestamp(time.Now())
-	if now >= e.token.ExpiresAt || (e.token.Delegation != nil && now >= e.token.Delegation.ExpiresAt) {
+	if protocol.NewTimestamp(time.Now()) >= expiresAt {
 		return nil, fmt.Errorf("%w: it has expired", protocol.ErrInvalidToken)
 	}
 	return e.service.config.Follower.ProveAccount(ctx, e.token)

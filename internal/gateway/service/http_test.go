@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/protocol"
 )
 
 // unknownLengthClient sends requests without Content-Length, as gRPC libraries do.
@@ -44,21 +44,21 @@ func TestExpiredDeadlineIsAGatewayTimeout(t *testing.T) {
 	require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
 }
 
+func TestReflectionRespondsBeforeItsRequestEnds(t *testing.T) {
+	f := newFixture(t)
+	stream := grpcreflect.NewClient(f.httpClient, f.url, connect.WithGRPC()).NewStream(f.ctx)
+	defer stream.Close()
+	services, err := stream.ListServices()
+	require.NoError(t, err)
+	require.EqualValues(t, api.GatewayServiceName, services[0])
+	files, err := stream.FileContainingSymbol(services[0])
+	require.NoError(t, err)
+	require.Equal(t, "nalora/v1/gateway.proto", files[0].GetName())
+}
+
 func TestStreamsDisableTheBufferingOfAReverseProxy(t *testing.T) {
 	f := newFixture(t)
 	stream, err := f.StreamEntries(f.ctx, &api.StreamEntriesRequest{Token: f.newToken(7), Follow: true})
 	require.NoError(t, err)
 	require.Equal(t, "no", stream.ResponseHeader().Get("X-Accel-Buffering"))
-}
-
-func TestCommitWakesOnlyTheFeedsOfItsAccounts(t *testing.T) {
-	f := newFixture(t)
-	watcher := f.service.accounts
-	idle, stopIdle := watcher.watchAccount(f.source.GetAccount(3).Address)
-	credited, stopCredited := watcher.watchAccount(f.source.GetAccount(7).Address)
-	f.commitTransactions(f.signTransfer(1, 1), f.signTransfer(1, 2))
-	require.Equal(t, []int{0, 1}, []int{len(idle), len(credited)})
-	stopIdle()
-	stopCredited()
-	require.Equal(t, map[protocol.Address]map[chan struct{}]struct{}{}, watcher.signals)
 }

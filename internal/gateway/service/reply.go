@@ -208,7 +208,9 @@ func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.S
 		case <-source.Ready():
 			err = r.sendOutcomes(ctx, source.TakeOutcomes())
 		case <-heartbeat.C:
-			err = r.sendMessage(nil, nil)
+			if err = chargeMessage(ctx, 0); err == nil {
+				err = r.sendMessage(nil, nil)
+			}
 		}
 		heartbeat.Reset(api.HeartbeatInterval)
 	}

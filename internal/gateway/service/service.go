@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -82,7 +83,7 @@ func New(config Config) *Service {
 		retryLane:     newLane(width, func() bool { return false }),
 		signatureLane: newLane(width, func() bool { return false }),
 		chains:        newChainCache(config.Chain),
-		accounts:      &accountWatcher{signals: map[protocol.Address]map[chan struct{}]struct{}{}},
+		accounts:      newAccountWatcher(config.CoreCount),
 		startedAt:     time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
@@ -101,6 +102,9 @@ func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 	mux.Handle(path, s.requireCaughtUp(disableProxyBuffering(applyContentTypeParameter(handler))))
 	s.registerSingleHandlers(mux)
 	s.registerChainHandlers(mux)
+	reflector := grpcreflect.NewStaticReflector(api.GatewayServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithCompression("gzip", nil, nil)))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithCompression("gzip", nil, nil)))
 }
 
 // applyContentTypeParameter lets the query parameter content_type replace a missing Content-Type header, for which a

@@ -3,6 +3,7 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -96,14 +97,34 @@ func (s *server) handleStatement(writer http.ResponseWriter, request *http.Reque
 	return stream.finishStream(err)
 }
 
+// feedStatus is a line of a feed that reports a change of its condition.
+type feedStatus struct {
+	Status  string `json:"feed_status"`
+	Message string `json:"message,omitempty"`
+}
+
+func newFeedStatus(condition error) feedStatus {
+	switch {
+	case condition == nil:
+		return feedStatus{Status: "current"}
+	case errors.Is(condition, client.ErrShardStalled):
+		return feedStatus{Status: "stalled", Message: condition.Error()}
+	}
+	return feedStatus{Status: "unavailable", Message: condition.Error()}
+}
+
 func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "after")
+	query, err := parseQuery(request, "after", "status")
 	if err != nil {
 		return err
 	}
 	afterSequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
 	if err != nil {
 		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
+	}
+	hasStatus, err := strconv.ParseBool(cmp.Or(query.Get("status"), "false"))
+	if err != nil {
+		return newInvalidRequestError(errors.New("status: expected true or false"))
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
 	defer cancel()
@@ -114,8 +135,12 @@ func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) e
 	}
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	stream := &streamWriter{ResponseWriter: writer}
+	var onStatus func(error)
+	if hasStatus {
+		onStatus = func(condition error) { _ = json.NewEncoder(stream).Encode(newFeedStatus(condition)) } // The next entry reports a failure.
+	}
 	if _, err = stream.Write(nil); err == nil { // Sends the status line without waiting for an entry.
-		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence)
+		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence, onStatus)
 	}
 	return stream.finishStream(err)
 }

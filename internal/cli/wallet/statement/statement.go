@@ -87,8 +87,10 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 }
 
 // Follow writes each entry after afterSequence as soon as it is verified, until ctx ends or an error occurs.
-// JSON has one entry per line.
-func Follow(ctx context.Context, output io.Writer, format Format, account *client.Account, afterSequence uint64) error {
+// JSON has one entry per line. onStatus is client.FeedCallbacks.OnStatus.
+func Follow(
+	ctx context.Context, output io.Writer, format Format, account *client.Account, afterSequence uint64, onStatus func(error),
+) error {
 	var writeEntry func(*protocol.Receipt) error
 	switch format {
 	case FormatJSON:
@@ -103,5 +105,5 @@ func Follow(ctx context.Context, output io.Writer, format Format, account *clien
 	default:
 		return fmt.Errorf("the format of a feed is %q, expected %q or %q", format, FormatCSV, FormatJSON)
 	}
-	return account.FollowEntries(ctx, afterSequence, writeEntry)
+	return account.FollowFeed(ctx, afterSequence, client.FeedCallbacks{OnEntry: writeEntry, OnStatus: onStatus})
 }

@@ -1,0 +1,100 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+// startFeed follows an account of shard 0 until the test ends.
+func startFeed(t *testing.T, n *mockNetwork) (payee *client.Account, entries chan *protocol.Receipt, conditions chan error) {
+	payee = openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
+	entries, conditions = make(chan *protocol.Receipt, 16), make(chan error, 16)
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	go func() {
+		_ = payee.FollowFeed(ctx, 0, client.FeedCallbacks{
+			OnEntry:  func(entry *protocol.Receipt) error { entries <- entry; return nil },
+			OnStatus: func(condition error) { conditions <- condition },
+		})
+	}()
+	return payee, entries, conditions
+}
+
+func setShardFault(n *mockNetwork, fault gatewayFault) {
+	for _, gateway := range n.shards[0].gateways {
+		gateway.fault.Store(&fault)
+	}
+}
+
+func countFeeds(n *mockNetwork) (count int64) {
+	for _, gateway := range n.shards[0].gateways {
+		count += gateway.feedCount.Load()
+	}
+	return count
+}
+
+func TestFeedTellsAQuietAccountFromAStallAndFromARefusal(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		_, _, conditions := startFeed(t, n)
+		time.Sleep(time.Minute)
+		require.Empty(t, conditions)
+
+		n.shards[0].isStalled.Store(true)
+		time.Sleep(time.Minute)
+		require.Len(t, conditions, 1)
+		require.ErrorIs(t, <-conditions, client.ErrShardStalled)
+		n.shards[0].isStalled.Store(false)
+		require.NoError(t, <-conditions)
+
+		setShardFault(n, gatewayFault{feedRefusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "too many feeds")})
+		time.Sleep(time.Minute)
+		require.Len(t, conditions, 1)
+		condition := <-conditions
+		require.ErrorIs(t, condition, client.ErrFeedUnavailable)
+		require.ErrorContains(t, condition, "too many feeds")
+		setShardFault(n, gatewayFault{})
+		require.NoError(t, <-conditions)
+	})
+}
+
+func TestFeedKeepsItsStreamThroughALongIntervalThatTwoGatewaysAnnounce(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		setShardFault(n, gatewayFault{proofInterval: 55 * time.Second})
+		_, _, conditions := startFeed(t, n)
+		time.Sleep(5 * time.Minute)
+		require.EqualValues(t, 2, countFeeds(n))
+		require.Empty(t, conditions)
+
+		n.shards[0].isStalled.Store(true)
+		require.ErrorIs(t, <-conditions, client.ErrShardStalled)
+		initialCount := countFeeds(n)
+		time.Sleep(5 * time.Minute)
+		require.LessOrEqual(t, countFeeds(n)-initialCount, int64(6), "a stalled feed must not poll")
+	})
+}
+
+func TestOneGatewayCannotDelayAFeedByAnnouncingALongInterval(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payee, entries, _ := startFeed(t, n)
+		time.Sleep(5 * time.Second)
+		for _, gateway := range n.shards[0].gateways {
+			if gateway.feedCount.Load() > 0 {
+				gateway.fault.Store(&gatewayFault{proofInterval: 55 * time.Second, isWithholding: true})
+			}
+		}
+		time.Sleep(5 * time.Second)
+		_, err := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1)).
+			Pay(t.Context(), client.Payment{Recipient: payee.GetAddress(), Amount: 1})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.Len(t, entries, 1)
+	})
+}
