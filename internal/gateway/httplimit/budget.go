@@ -59,5 +59,6 @@ const (
 )
 
 func newOverloadRefusal() *api.Refusal {
-	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "too many requests of this kind are in progress, and this address has used up its share")
+	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED,
+		"too many requests of this kind are in progress, and this address has used up its share")
 }

@@ -158,7 +158,8 @@ func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountStat
 	interval := max(api.HeartbeatInterval, min(e.service.accounts.computeProofInterval(), e.maxProofInterval))
 	dueAt := time.Now().Add(interval - rand.N(1+(interval-api.HeartbeatInterval)/proofJitterDivisor))
 	e.proofDueAt = dueAt.Add(-dueAt.Sub(e.service.startedAt) % feedInterval)
-	if err := e.stream.Send(&api.StreamEntriesResponse{AccountView: encoded, ProofIntervalMs: uint32(interval.Milliseconds())}); err != nil {
+	proof := &api.StreamEntriesResponse{AccountView: encoded, ProofIntervalMs: uint32(interval.Milliseconds())}
+	if err := e.stream.Send(proof); err != nil {
 		return err
 	}
 	return httplimit.ChargeResponse(ctx, 0)

@@ -61,6 +61,8 @@ func (q *Queue) RunInTurn(ctx context.Context, source Source, work func() (cost 
 }
 
 func (q *Queue) acquireSlot(ctx context.Context, source Source) (*flow, error) {
+	// A goroutine assists the garbage collector at its first allocation, which must not happen while it holds the mutex.
+	granted := make(chan struct{})
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	current, isKnown := q.flows.Get(source)
@@ -80,7 +82,6 @@ func (q *Queue) acquireSlot(ctx context.Context, source Source) (*flow, error) {
 		q.freeSlotCount--
 		return current, nil
 	}
-	granted := make(chan struct{})
 	waiter := current.waiters.PushBack(granted)
 	q.waitingFlows.Set(current)
 	q.mutex.Unlock()

@@ -137,7 +137,8 @@ func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) e
 	stream := &streamWriter{ResponseWriter: writer}
 	var onStatus func(error)
 	if hasStatus {
-		onStatus = func(condition error) { _ = json.NewEncoder(stream).Encode(newFeedStatus(condition)) } // The next entry reports a failure.
+		// The next entry reports a failed write.
+		onStatus = func(condition error) { _ = json.NewEncoder(stream).Encode(newFeedStatus(condition)) }
 	}
 	if _, err = stream.Write(nil); err == nil { // Sends the status line without waiting for an entry.
 		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence, onStatus)
