@@ -245,23 +245,30 @@ func DecodeTransactions(encoded [][]byte, reportError func(index int, err error)
 	return transactions
 }
 
-// computeBatchHashes is computeHashes for at most hashBatchSize transactions.
+// computeBatchHashes is computeHashes for at most hashBatchSize transactions. Where hasFirstKey is already set, it first
+// writes the sender's key hash.
 func computeBatchHashes(batch []Transaction) {
 	if len(batch) == 0 {
 		return
 	}
 	var messages [hashBatchSize][]byte
-	var ids, keyHashes [hashBatchSize]Hash
-	for index := range batch {
-		messages[index] = batch[index].encoded
-	}
-	digest.SumMessages(ids[:], messages[:len(batch)])
-	HashValues(keyHashes[:len(batch)], func(index int, c *codec.Codec) {
+	var hashes [hashBatchSize]Hash
+	HashValues(hashes[:len(batch)], func(index int, c *codec.Codec) {
 		c.Tag(tagAddress)
 		batch[index].Key.Code(c)
 	})
 	for index := range batch {
-		batch[index].ID = ids[index]
-		batch[index].hasFirstKey = [20]byte(keyHashes[index][:]) == batch[index].Sender.KeyHash
+		transaction, keyHash := &batch[index], [20]byte(hashes[index][:])
+		if transaction.hasFirstKey {
+			transaction.Sender.KeyHash = keyHash
+			copy(transaction.encoded[keyHashOffset:], keyHash[:])
+		} else {
+			transaction.hasFirstKey = keyHash == transaction.Sender.KeyHash
+		}
+		messages[index] = transaction.encoded
+	}
+	digest.SumMessages(hashes[:], messages[:len(batch)])
+	for index := range batch {
+		batch[index].ID = hashes[index]
 	}
 }

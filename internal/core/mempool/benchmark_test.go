@@ -12,7 +12,8 @@ import (
 
 const benchmarkBatchTransactions = 800
 
-// encodeRealisticBatch returns transfers with a fee limit and a reference. Half have a payment key, and 30% are from 20 firms.
+// encodeRealisticBatch returns transfers with a fee limit and a reference. Half have a payment key, and 20 firms send 30% and
+// receive 30%.
 func encodeRealisticBatch(random *rand.Rand) []byte {
 	batch := &Batch{}
 	for index := range benchmarkBatchTransactions {
@@ -24,6 +25,9 @@ func encodeRealisticBatch(random *rand.Rand) []byte {
 		content := protocol.TransactionContent{
 			Sender: protocol.NewAddress(0, key.PublicKey()), Amount: random.Uint64N(100_000), Nonce: random.Uint64N(1000),
 			Payload: make([]byte, 16), HasMaxFee: true, MaxFee: 1,
+		}
+		if content.Recipient.KeyHash[0] = byte(random.IntN(20)); random.Float64() >= 0.3 {
+			content.Recipient = protocol.NewAddress(0, protocol.PublicKey{1, byte(index), byte(index >> 8)})
 		}
 		if index%2 == 0 {
 			content.Nonce, content.PaymentKey, content.KeyPoint = 0, protocol.PaymentKey{1}, content.Nonce
@@ -56,7 +60,7 @@ func BenchmarkVerifyBatches(b *testing.B) {
 		payload := encodeRealisticBatch(random)
 		batch, err := decodeBatch(payload)
 		require.NoError(b, err)
-		job = append(job, &entry{payload: payload, transactions: batch.Transactions})
+		job = append(job, &entry{transactions: batch.Transactions, hints: batch.Hints})
 	}
 	for b.Loop() {
 		require.Empty(b, findInvalidSignatures(job))

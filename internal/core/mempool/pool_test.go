@@ -12,7 +12,6 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
 var (
@@ -197,10 +196,6 @@ func TestPoolMatchesModel(t *testing.T) {
 			},
 		})
 	})
-}
-
-func FuzzBatch(f *testing.F) {
-	codectest.Fuzz(f, &Batch{Salt: 1, Transactions: []*protocol.Transaction{signTransfer(1)}})
 }
 
 func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {

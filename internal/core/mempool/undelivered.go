@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // dropExecuted returns what follows the transactions of e at the start of executed. A body keeps the order of its
@@ -43,6 +44,10 @@ func (p *Pool) ServeBatch(now time.Time, requester peer.ID, id protocol.Hash) []
 		if requested.requesters = append(requested.requesters, requester); p.config.IsMajority(requested.requesters) {
 			p.penalizeSources(now, requested)
 		}
+	}
+	if requested.payload == nil {
+		batch := &Batch{Salt: requested.salt, Transactions: requested.transactions, Hints: requested.hints}
+		requested.payload = codec.Append(make([]byte, 0, requested.size), batch)
 	}
 	return requested.payload
 }

@@ -105,10 +105,9 @@ var itemBuffers = sync.Pool{New: func() any { return new([]signature.Item) }}
 func findInvalidSignatures(job []*entry) (invalidIndexes []int) {
 	items := itemBuffers.Get().(*[]signature.Item)
 	for _, checked := range job {
-		hints := checked.getHints()
 		for index, transaction := range checked.transactions {
 			item := transaction.NewBatchItem()
-			item.Hint = (*signature.Hint)(hints[signature.HintBytes*index:])
+			item.Hint = &checked.hints[index]
 			*items = append(*items, item)
 		}
 	}

@@ -1,0 +1,186 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+// A packed transaction is one byte of these flags, and then, in order:
+//   - the encoding up to the sender's shard, unless packedSameHeader is set;
+//   - the sender's key hash, unless packedFirstKey is set;
+//   - the key and its half of the hint, or with packedRepeatedKey the 16-bit index of an earlier transaction that has them;
+//   - the recipient, or with packedRepeatedRecipient such an index;
+//   - a varint length and the remainder of the encoding;
+//   - the first half of the hint.
+const (
+	packedSameHeader = 1 << iota // As the previous transaction.
+	packedFirstKey
+	packedRepeatedKey
+	packedRepeatedRecipient
+	packedFlagsEnd
+)
+
+const (
+	keyHashOffset = senderOffset + 2
+	halfHintBytes = signature.HintBytes / 2
+	// MaxPackingOverhead is the number of bytes by which a packed transaction can exceed its encoding.
+	MaxPackingOverhead = 3 + signature.HintBytes
+)
+
+// PackedTransactions is the form in which nodes send transactions ahead of a block. It omits what follows from other fields and
+// from earlier transactions. Unlike other values it has several encodings, so it is never hashed, signed or stored.
+type PackedTransactions struct {
+	Transactions []*Transaction   // At most 65,536.
+	Hints        []signature.Hint // One per transaction. Nil is encoded as zeros.
+}
+
+// CountEncodedBytes returns the sum of the lengths of the transactions' encodings.
+func (p *PackedTransactions) CountEncodedBytes() (byteCount int) {
+	for _, transaction := range p.Transactions {
+		byteCount += len(transaction.encoded)
+	}
+	return byteCount
+}
+
+// CodeWithLimit codes the number of transactions, which is at most limit, CountEncodedBytes and the packed transactions.
+// What it decodes shares no memory with the input, and has a size proportional to it.
+func (p *PackedTransactions) CodeWithLimit(c *codec.Codec, limit int) {
+	count, byteCount := c.Length(len(p.Transactions), limit), uint64(p.CountEncodedBytes())
+	c.Varint(&byteCount)
+	input := c.Buffer()
+	switch {
+	case !c.IsDecoding():
+		c.Reset(p.appendPacked(input))
+	case count > len(input)/len(Signature{}) || byteCount > uint64(len(input)+count*amountOffset):
+		c.Failf("%d bytes cannot hold %d transactions of %d bytes", len(input), count, byteCount)
+	case c.Err() == nil:
+		decoder := unpacker{input: input, output: make([]byte, byteCount)}
+		if index := decoder.unpackAll(p, count); index < count {
+			c.Failf("packed transaction %d of %d is malformed", index, count)
+		} else if len(decoder.output) > 0 {
+			c.Failf("transactions have %d bytes, expected %d", int(byteCount)-len(decoder.output), byteCount)
+		}
+		c.Alias(new([]byte), len(input)-len(decoder.input))
+	}
+}
+
+func (p *PackedTransactions) appendPacked(output []byte) []byte {
+	keyIndexes, recipientIndexes := make(map[PublicKey]int, len(p.Transactions)), make(map[Address]int, len(p.Transactions))
+	for index, transaction := range p.Transactions {
+		var hint signature.Hint
+		if p.Hints != nil {
+			hint = p.Hints[index]
+		}
+		encoded, flagsOffset := transaction.encoded, len(output)
+		output = append(output, 0)
+		appendUnless := func(isOmitted bool, flag byte, field []byte) {
+			if isOmitted {
+				output[flagsOffset] |= flag
+			} else {
+				output = append(output, field...)
+			}
+		}
+		header := encoded[:keyHashOffset]
+		appendUnless(index > 0 && bytes.HasPrefix(p.Transactions[index-1].encoded, header), packedSameHeader, header)
+		appendUnless(transaction.hasFirstKey, packedFirstKey, encoded[keyHashOffset:keyOffset])
+		earlier, isRepeated := keyIndexes[transaction.Key]
+		if appendUnless(isRepeated, packedRepeatedKey, encoded[keyOffset:recipientOffset]); isRepeated {
+			output = binary.BigEndian.AppendUint16(output, uint16(earlier))
+		} else {
+			output, keyIndexes[transaction.Key] = append(output, hint[halfHintBytes:]...), index
+		}
+		earlier, isRepeated = recipientIndexes[transaction.Recipient]
+		if appendUnless(isRepeated, packedRepeatedRecipient, encoded[recipientOffset:amountOffset]); isRepeated {
+			output = binary.BigEndian.AppendUint16(output, uint16(earlier))
+		} else {
+			recipientIndexes[transaction.Recipient] = index
+		}
+		output = append(binary.AppendUvarint(output, uint64(len(encoded)-amountOffset)), encoded[amountOffset:]...)
+		output = append(output, hint[:halfHintBytes]...)
+	}
+	return output
+}
+
+// unpacker consumes input, and fills output with the encodings.
+type unpacker struct {
+	input, output []byte
+	isMalformed   bool
+}
+
+// unpackAll sets p to count transactions. It returns count, or the index of a malformed one.
+func (u *unpacker) unpackAll(p *PackedTransactions, count int) int {
+	*p = PackedTransactions{Transactions: make([]*Transaction, count), Hints: make([]signature.Hint, count)}
+	for first := 0; first < count; first += hashBatchSize {
+		batch := make([]Transaction, min(hashBatchSize, count-first))
+		for offset := range batch {
+			if p.Transactions[first+offset] = &batch[offset]; !u.unpackTransaction(p, first+offset) {
+				return first + offset
+			}
+		}
+		computeBatchHashes(batch)
+	}
+	return count
+}
+
+// readField fills field from the input.
+func (u *unpacker) readField(field []byte) {
+	u.isMalformed = u.isMalformed || len(u.input) < len(field)
+	u.input = u.input[copy(field, u.input):]
+}
+
+// readIndex returns an index below end, or 0 if it sets isMalformed.
+func (u *unpacker) readIndex(end int) int {
+	var encoded [2]byte
+	u.readField(encoded[:])
+	if index := int(binary.BigEndian.Uint16(encoded[:])); index < end {
+		return index
+	}
+	u.isMalformed = true
+	return 0
+}
+
+// unpackTransaction sets the transaction and the hint at index, and leaves an omitted key hash to computeBatchHashes.
+func (u *unpacker) unpackTransaction(p *PackedTransactions, index int) (isWellFormed bool) {
+	if len(u.input) == 0 || len(u.output) < amountOffset {
+		return false
+	}
+	flags, encoded, hint := u.input[0], u.output, &p.Hints[index]
+	if u.input = u.input[1:]; flags >= packedFlagsEnd || (index == 0 && flags&^packedFirstKey != 0) {
+		return false
+	}
+	if flags&packedSameHeader != 0 {
+		copy(encoded[:keyHashOffset], p.Transactions[index-1].encoded)
+	} else {
+		u.readField(encoded[:keyHashOffset])
+	}
+	if flags&packedFirstKey == 0 {
+		u.readField(encoded[keyHashOffset:keyOffset])
+	}
+	if flags&packedRepeatedKey != 0 {
+		earlier := u.readIndex(index)
+		copy(encoded[keyOffset:], p.Transactions[earlier].Key[:])
+		copy(hint[halfHintBytes:], p.Hints[earlier][halfHintBytes:])
+	} else {
+		u.readField(encoded[keyOffset:recipientOffset])
+		u.readField(hint[halfHintBytes:])
+	}
+	if flags&packedRepeatedRecipient != 0 {
+		copy(encoded[recipientOffset:amountOffset], p.Transactions[u.readIndex(index)].encoded[recipientOffset:])
+	} else {
+		u.readField(encoded[recipientOffset:amountOffset])
+	}
+	remainderBytes, varintBytes := binary.Uvarint(u.input)
+	if varintBytes <= 0 || remainderBytes > uint64(len(encoded)-amountOffset) {
+		return false
+	}
+	length := amountOffset + int(remainderBytes)
+	u.input, u.output = u.input[varintBytes:], encoded[length:]
+	u.readField(encoded[amountOffset:length])
+	u.readField(hint[:halfHintBytes])
+	transaction := p.Transactions[index]
+	transaction.hasFirstKey = flags&packedFirstKey != 0
+	return !u.isMalformed && transaction.parseTransaction(encoded[:length]) && len(transaction.encoded) == length
+}
