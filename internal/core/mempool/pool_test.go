@@ -12,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 var (
@@ -150,9 +151,11 @@ func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 		BatchIDs:     []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last), f.addBatch(t, 2, 0, forged)},
 		Transactions: []*protocol.Transaction{first, last, forged},
 	}
-	require.Len(t, f.ListUnverified(body), 3)
+	items := f.ListUnverified(body)
+	require.Len(t, items, 3)
+	require.Same(t, &f.entries[body.BatchIDs[0]].hints[0], items[0].Hint)
 	f.verifyAll()
-	require.Equal(t, []protocol.Hash{forged.ID}, listIDs(f.ListUnverified(body)))
+	require.Equal(t, []signature.Item{forged.NewBatchItem()}, f.ListUnverified(body))
 }
 
 // Expiry, consumption and resubmission in any order must leave exactly the batches that the model holds.

@@ -9,11 +9,12 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// dropExecuted returns what follows the transactions of e at the start of executed. A body keeps the order of its
-// batches and omits the skipped transactions, so one pass matches it against them.
-func (e *entry) dropExecuted(executed []*protocol.Transaction) []*protocol.Transaction {
-	for _, transaction := range e.transactions {
+// dropExecuted returns what follows the transactions of e at the start of executed, and calls visit with the index in e of each.
+// A body keeps the order of its batches and omits the skipped transactions, so one pass matches it against them.
+func (e *entry) dropExecuted(executed []*protocol.Transaction, visit func(index int)) []*protocol.Transaction {
+	for index, transaction := range e.transactions {
 		if len(executed) > 0 && executed[0].ID == transaction.ID {
+			visit(index)
 			executed = executed[1:]
 		}
 	}
@@ -25,8 +26,9 @@ func (p *Pool) RecordOwnBlock(body *protocol.Body) {
 	executed := body.Transactions
 	for _, id := range body.BatchIDs {
 		if named := p.entries[id]; named != nil {
-			remaining := named.dropExecuted(executed)
-			named.isMostlySkipped, executed = 2*(len(executed)-len(remaining)) < len(named.transactions), remaining
+			executedCount := 0
+			executed = named.dropExecuted(executed, func(int) { executedCount++ })
+			named.isMostlySkipped = 2*executedCount < len(named.transactions)
 		}
 	}
 }

@@ -99,16 +99,20 @@ func (p *Pool) StartVerifiers(startedAt time.Time) {
 	}
 }
 
+func (e *entry) newBatchItem(index int) signature.Item {
+	item := e.transactions[index].NewBatchItem()
+	item.Hint = &e.hints[index]
+	return item
+}
+
 var itemBuffers = sync.Pool{New: func() any { return new([]signature.Item) }}
 
 // findInvalidSignatures reads only the immutable fields of job, so it can run off the event loop.
 func findInvalidSignatures(job []*entry) (invalidIndexes []int) {
 	items := itemBuffers.Get().(*[]signature.Item)
 	for _, checked := range job {
-		for index, transaction := range checked.transactions {
-			item := transaction.NewBatchItem()
-			item.Hint = &checked.hints[index]
-			*items = append(*items, item)
+		for index := range checked.transactions {
+			*items = append(*items, checked.newBatchItem(index))
 		}
 	}
 	invalidIndexes = signature.FindInvalid(*items)
@@ -146,15 +150,23 @@ func (p *Pool) penalizeSources(now time.Time, offending *entry) {
 	}
 }
 
-// ListUnverified returns the transactions of body that are in none of the verified batches that it names.
-func (p *Pool) ListUnverified(body *protocol.Body) []*protocol.Transaction {
+// ListUnverified returns the signature checks of the transactions of body that are in none of the verified batches that it names.
+// They have the hints of the other batches that the pool holds, so that catching up costs little more than keeping up.
+func (p *Pool) ListUnverified(body *protocol.Body) (items []signature.Item) {
 	remaining := body.Transactions
 	for _, id := range body.BatchIDs {
 		named := p.entries[id]
-		if named == nil || named.state != stateValid {
+		if named == nil {
 			break
 		}
-		remaining = named.dropExecuted(remaining)
+		remaining = named.dropExecuted(remaining, func(index int) {
+			if named.state != stateValid {
+				items = append(items, named.newBatchItem(index))
+			}
+		})
 	}
-	return remaining
+	for _, transaction := range remaining {
+		items = append(items, transaction.NewBatchItem())
+	}
+	return items
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/core/retry"
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -148,7 +148,7 @@ func TestValidatorRefusesFinalizedBlockWithInvalidSignature(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.reference.AppendTransactions(c.reference.SignTransfer(c.reference.GetAccount(1), c.reference.GetAccount(2).Address, 1))
 	c.appendBlocks(0)
-	member := c.addNode(Config{ListUnverified: func(body *protocol.Body) []*protocol.Transaction { return body.Transactions }})
+	member := c.addNode(Config{ListUnverified: mempool.New(mempool.Config{}).ListUnverified})
 	c.waitForTip(member, time.Second)
 	c.appendBlocks(1)
 	c.runFor(5 * time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // Bounds on the runs that wait for verification. A run beyond them is dropped, and pulled later.
@@ -139,7 +140,7 @@ func (s *Syncer) finishVerification(now time.Time, run *queuedRun) {
 }
 
 func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
-	var unverified []*protocol.Transaction
+	var unverified []signature.Item
 	for _, block := range blocks {
 		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() &&
 			!s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
@@ -151,9 +152,10 @@ func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*proto
 		return
 	}
 	var invalidIndexes []int
-	s.config.Executor.Go(func() { invalidIndexes = protocol.FindInvalidSignatures(unverified) }, func(now time.Time) {
+	s.config.Executor.Go(func() { invalidIndexes = signature.FindInvalid(unverified) }, func(now time.Time) {
 		if len(invalidIndexes) > 0 {
-			s.finishRun(now, fmt.Errorf("%w: finalized transaction %s", protocol.ErrInvalidSignature, unverified[invalidIndexes[0]].ID))
+			key := protocol.PublicKey(*unverified[invalidIndexes[0]].PublicKey)
+			s.finishRun(now, fmt.Errorf("%w: finalized transaction of key %s", protocol.ErrInvalidSignature, key))
 		} else {
 			s.finishRun(now, s.applyRun(now, run, blocks))
 		}
