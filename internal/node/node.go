@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -176,7 +177,7 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	defer tasks.Wait()
 	tasks.Go(func() { n.watchConfig(ctx) })
 	tasks.Go(func() { n.refreshSeeds(ctx) })
-	n.Loop.Run(ctx, component)
+	n.Loop.Run(ctx, recyclingComponent{component})
 	n.isRunning.Store(false)
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		return cause
@@ -191,4 +192,12 @@ func (n *Node) Close() (err error) {
 	}
 	n.closers = nil
 	return err
+}
+
+// recyclingComponent returns each payload to the transport after Handle.
+type recyclingComponent struct{ peer.Component }
+
+func (c recyclingComponent) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
+	defer transport.RecyclePayload(topic, payload)
+	return c.Component.Handle(now, from, topic, payload)
 }

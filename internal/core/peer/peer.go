@@ -32,6 +32,9 @@ const (
 // IsBulk reports whether messages of t may be large and must not queue ahead of votes.
 func (t Topic) IsBulk() bool { return t >= TopicFetch }
 
+// IsTransient reports whether a received payload of t is valid only until Component.Handle returns, and is then reused.
+func (t Topic) IsTransient() bool { return t == TopicBatch }
+
 // MaxPayloadBytes bounds one message.
 const MaxPayloadBytes = 32 << 20
 
@@ -61,7 +64,7 @@ type Executor interface {
 
 // Component is a state machine on the event loop.
 type Component interface {
-	// Handle processes one message from an authenticated peer. The component may retain payload. An
+	// Handle processes one message from an authenticated peer. The component may retain payload unless topic is transient. An
 	// error means that the message was invalid or not permitted, and changed nothing.
 	Handle(now time.Time, from ID, topic Topic, payload []byte) error
 	// Tick performs the work that is due and returns the time of the next. The loop also calls it

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -138,6 +139,10 @@ func (l link) Send(to peer.ID, topic peer.Topic, payload []byte) {
 
 func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 	p.handleInput(func(now time.Time) {
+		if topic.IsTransient() { // A node's transport reuses such a payload.
+			payload = bytes.Clone(payload)
+			defer clear(payload)
+		}
 		err := p.component.Handle(now, from.id, topic, payload)
 		if err == nil {
 			return
