@@ -72,6 +72,23 @@ func (t *accountTable) prefetchNonces(transactions []*protocol.Transaction) {
 	}
 }
 
+// PrefetchSenders loads what CheckTransaction reads for those of a few dozen transactions that are not nil.
+func (s *State) PrefetchSenders(transactions []*protocol.Transaction) {
+	for _, transaction := range transactions {
+		if transaction != nil {
+			s.accounts.prefetchSlot(&transaction.Sender)
+		}
+	}
+	for _, transaction := range transactions {
+		if transaction == nil {
+			continue
+		}
+		if senderIndex := s.accounts.prefetchAccount(&transaction.Sender); !transaction.PaymentKey.IsZero() {
+			s.recentKeys.prefetchKey(&recentKey{transaction.PaymentKey, senderIndex})
+		}
+	}
+}
+
 // prefetchCredits is prefetchTransactions for the entries of a slice, which its verification has just read.
 func (t *accountTable) prefetchCredits(entries []protocol.OutboxEntry, position int) {
 	if position == 0 {

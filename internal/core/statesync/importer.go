@@ -133,7 +133,8 @@ func (s *Syncer) finishVerification(now time.Time, run *queuedRun) {
 		s.finishRun(now, run.verification.err)
 		return
 	}
-	if queue := s.importer.queue; len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() {
+	queue := s.importer.queue
+	if len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() {
 		s.startVerification(queue[1])
 	}
 	s.verifySignatures(now, run, run.verification.blocks)

@@ -112,7 +112,8 @@ func (r *submission) decodeTransactions(encoded [][]byte) {
 		if transaction == nil {
 			continue
 		}
-		if err := cmp.Or(transaction.Validate(s.network, len(s.config.Genesis.Shards)), s.checkShard(transaction.Sender.Shard)); err != nil {
+		err := cmp.Or(transaction.Validate(s.network, len(s.config.Genesis.Shards)), s.checkShard(transaction.Sender.Shard))
+		if err != nil {
 			r.refuseElement(uint32(index), err)
 			r.transactions[index] = nil
 		}

@@ -35,8 +35,9 @@ type Segments struct {
 	needsSegment bool
 	// recovered holds what opening found from the last marker on, until Sync has written it again. It may exist only in
 	// the page cache, and after a failed fsync Linux marks its pages clean, so that another fsync alone would skip them.
-	recovered buffer
-	spare     []byte
+	recovered       buffer
+	spare           []byte
+	recentPeakBytes int // The size of the largest write, which decays with each later one.
 
 	isNewestMissing atomic.Bool // A read has found that the newest segment was deleted.
 }

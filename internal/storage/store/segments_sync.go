@@ -10,7 +10,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// maxSpareBytes bounds the write buffer that is kept for reuse, unless the last write filled a quarter of it.
+// maxSpareBytes bounds the write buffer that is kept for reuse, unless a recent write filled a quarter of it.
 const maxSpareBytes = 8 << 20
 
 // Sync makes every record appended before the call durable, with one fsync unless it starts a segment
@@ -105,7 +105,8 @@ func (s *Segments) writeSealed() error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if cap(s.sealed.data) <= max(maxSpareBytes, 4*len(s.sealed.data)) {
+	s.recentPeakBytes = max(len(s.sealed.data), s.recentPeakBytes-s.recentPeakBytes/8)
+	if cap(s.sealed.data) <= max(maxSpareBytes, 4*s.recentPeakBytes) {
 		s.spare = s.sealed.data[:0]
 	}
 	s.sealed = buffer{}
