@@ -4,10 +4,27 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // minHeadroomBytes is how far a large heap may always grow between two collections.
 const minHeadroomBytes = 128 << 20
+
+// An extended headroom is extendedHeadroomFactor times the scannable heap, up to maxExtendedHeadroomBytes.
+const (
+	extendedHeadroomFactor   = 4
+	maxExtendedHeadroomBytes = 384 << 20
+)
+
+var isHeadroomExtended atomic.Bool
+
+// ExtendHeapHeadroom trades memory for fewer collections while the scannable heap is large, which it is only under load.
+func ExtendHeapHeadroom() { isHeadroomExtended.Store(true) }
+
+// computeExtendedGCPercent returns the GOGC of an extended headroom, scaled by configuredPercent.
+func computeExtendedGCPercent(liveBytes, scannableBytes uint64, configuredPercent int) int {
+	return int(uint64(configuredPercent) * min(extendedHeadroomFactor*scannableBytes, maxExtendedHeadroomBytes) / max(1, liveBytes))
+}
 
 // computeGCPercent returns a GOGC of at most maxPercent under which only the scannable part of a large heap
 // earns headroom. The accounts and their tree hold no pointers, so they add nothing to the cost of a collection,
@@ -30,7 +47,11 @@ func limitHeapGrowth() {
 func adjustGCPercent(currentPercent, maxPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
-	percent := computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), maxPercent)
+	liveBytes, scannableBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	percent := computeGCPercent(liveBytes, scannableBytes, maxPercent)
+	if isHeadroomExtended.Load() {
+		percent = max(percent, computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
+	}
 	if percent != currentPercent {
 		debug.SetGCPercent(percent)
 	}

@@ -13,3 +13,10 @@ func TestOnlyALargeHeapWithoutPointersGetsLessHeadroom(t *testing.T) {
 	require.Equal(t, 100, computeGCPercent(512<<20, 512<<20, 100))
 	require.Equal(t, 10, computeGCPercent(512<<20, 10<<20, 10))
 }
+
+func TestExtendedHeadroomFollowsTheScannableHeapUpToItsLimit(t *testing.T) {
+	require.Equal(t, 40, computeExtendedGCPercent(100<<20, 10<<20, 100))
+	require.Equal(t, 300, computeExtendedGCPercent(128<<20, 96<<20, 100))
+	require.Equal(t, 37, computeExtendedGCPercent(1<<30, 1<<30, 100))
+	require.Equal(t, 30, computeExtendedGCPercent(128<<20, 96<<20, 10))
+}
