@@ -9,10 +9,12 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -26,6 +28,8 @@ var (
 // admission decides which inbound connections get a key exchange. One that has sent no ClientHello takes nothing from it.
 type admission struct {
 	unknownLimiter *rate.Limiter
+	ticketLimiter  *rate.Limiter
+	ticketQueue    *fairshare.Queue // It shares ticketLimiter between addresses.
 
 	mutex         sync.Mutex
 	knownLimiters map[peer.ID]*rate.Limiter
@@ -35,6 +39,8 @@ type admission struct {
 func newAdmission() admission {
 	return admission{
 		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, handshakeBurst),
+		ticketLimiter:  rate.NewLimiter(ticketsPerSecond, ticketBurst),
+		ticketQueue:    fairshare.NewQueue(1, ticketBurst*time.Second/ticketsPerSecond),
 		knownLimiters:  map[peer.ID]*rate.Limiter{}, addressCounts: map[netip.Prefix]int{},
 	}
 }
@@ -64,6 +70,14 @@ func (t *Transport) verifyTicket(protocols []string) (id peer.ID, isValid bool) 
 	ticket := []byte(protocols[1])
 	isWellFormed := id.UnmarshalText(ticket[:keyLength]) == nil && signed.UnmarshalText(ticket[keyLength:]) == nil
 	return id, isWellFormed && t.getRoute(id).IsKnown && id.Verify(t.encodeTicketStatement(t.self), &signed)
+}
+
+// waitForTicketCheck bounds the CPU time of forged tickets. An address that has sent few precedes those that flood.
+func (a *admission) waitForTicketCheck(ctx context.Context, address netip.Addr) error {
+	return a.ticketQueue.RunInTurn(ctx, fairshare.NewSource(address), func() time.Duration {
+		time.Sleep(a.ticketLimiter.Reserve().Delay())
+		return time.Second / ticketsPerSecond
+	})
 }
 
 func (a *admission) admitKnownPeer(id peer.ID) error {
@@ -113,10 +127,14 @@ func (a *admission) addHandshakes(host netip.Prefix, change int) (isAdded bool) 
 
 // admitHandshake is tls.Config.GetConfigForClient.
 func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	address := hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	if err := t.admission.waitForTicketCheck(hello.Context(), address); err != nil {
+		return nil, err
+	}
 	if id, isValid := t.verifyTicket(hello.SupportedProtos); isValid {
 		return nil, t.admission.admitKnownPeer(id)
 	}
-	return nil, t.admission.admitUnknownPeer(hello.Context(), hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
+	return nil, t.admission.admitUnknownPeer(hello.Context(), address)
 }
 
 // acceptConnections never waits for a handshake, so that silent connections cannot keep a peer in the kernel's backlog.

@@ -1,12 +1,16 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +71,30 @@ func TestUnfinishedHandshakesUseUpOnlyTheAllowanceOfTheirSource(t *testing.T) {
 		require.False(t, isKeyExchangeStarted(t, sendClientHello(t, acceptor, ticket)))
 	}
 	require.NoError(t, member.dialPeer(channelKey{acceptor.self, classControl}, acceptor.GetAddress()))
+}
+
+func TestForgedTicketsTakeABoundedRateAndDelayNoOtherAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const addressCount, duration = 1000, 10 * time.Second
+		limits := newAdmission()
+		ctx, cancel := context.WithCancel(t.Context())
+		var checkCount atomic.Int64
+		for index := range 4 * addressCount {
+			address := netip.AddrFrom4([4]byte{10, 0, byte(index % addressCount / 250), byte(index % 250)})
+			go func() {
+				for ctx.Err() == nil && limits.waitForTicketCheck(ctx, address) == nil {
+					checkCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(duration)
+		require.InDelta(t, ticketBurst+ticketsPerSecond*duration.Seconds(), checkCount.Load(), 2)
+		startedAt := time.Now()
+		require.NoError(t, limits.waitForTicketCheck(ctx, netip.MustParseAddr("192.0.2.1")))
+		require.LessOrEqual(t, time.Since(startedAt), 3*time.Second/ticketsPerSecond)
+		cancel()
+		time.Sleep(time.Second)
+	})
 }
 
 func TestKnownPeersHaveSeparateHandshakeAllowances(t *testing.T) {

@@ -17,7 +17,10 @@ const (
 	// A key exchange costs up to 1 ms of a core.
 	knownHandshakesPerSecond   = 4 // Per node key.
 	unknownHandshakesPerSecond = 100
-	handshakeBurst             = 16
+	// A ticket's signature check costs up to 0.1 ms.
+	ticketsPerSecond = 500
+	ticketBurst      = 64
+	handshakeBurst   = 16
 
 	// A frame on a link that an unknown peer opened costs one more frame per unknownFrameUnitBytes.
 	unknownFrameUnitBytes     = 1 << 10

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
 )
@@ -69,7 +70,7 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", config.ListenAddress)
+	listener, err := (&net.ListenConfig{Control: httpserver.DeferAccept}).Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}
