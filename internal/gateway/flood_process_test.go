@@ -143,7 +143,8 @@ func (n *processNetwork) listFloods() map[string]flood {
 		"silent_connections": {17, sendText("")},
 		"incomplete_requests": {10, sendText(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: gateway\r\nContent-Type: application/proto\r\n"+
 			"Content-Length: %d\r\n\r\n", api.GatewayServiceSubmitOneProcedure, api.MaxRequestBytes))},
-		"new_connections": {2, sendText("GET /v1/shards/0/closing/9 HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n")},
+		"new_connections": {2, sendText(fmt.Sprintf("GET %s HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\n\r\n",
+			protocol.ClosingHashPath(n.Genesis.ComputeNetworkID(), 0, 9)))},
 		"balance_reads": {8, func(ctx context.Context, _ int, shared api.GatewayServiceClient) {
 			_, _ = shared.GetAccount(ctx, &api.GetAccountRequest{Token: token})
 		}},

@@ -11,12 +11,19 @@ const oldFiles = new URL("../testdata/v0.1/", import.meta.url);
 /** @type {{ Wallet: typeof Wallet }} */
 const { Wallet: OldWallet } = await import(new URL("dist/index.js", oldFiles).href);
 
+// Version 0.1 omits the network from the paths of chains. The changelog tells operators to add it in a reverse proxy.
+const directFetch = fetch;
+const { id: networkId } = /** @type {{ id: string }} */ (await (await fetch(`${pageUrl}network.json`)).json());
+const addNetwork = (/** @type {string} */ url) => url.replace("/v1/shards/", `/v1/networks/${networkId}/shards/`);
+globalThis.fetch = (input, init) => directFetch(typeof input === "string" ? addNetwork(input) : input, init);
+
 void test("the old page pays, and the new one finishes the payment that it left pending", () =>
   runInBrowser(async (page) => {
     const payee = await Wallet.open(await generateOptions(pageUrl, 1));
     await page.route(`${pageUrl}dist/*`, (route) =>
       route.fulfill({ path: fileURLToPath(new URL(route.request().url().slice(pageUrl.length), oldFiles)) }),
     );
+    await page.route("**/v1/shards/**", (route) => route.continue({ url: addNetwork(route.request().url()) }));
     await openFundedPage(page, pageUrl);
     await sendPayment(page, payee.address, "100");
     await waitForText(page, "result", "Payment settled");

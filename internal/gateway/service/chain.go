@@ -14,11 +14,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	immutableCacheControl = "public, max-age=31536000, immutable"
-	// A path without a network names another body once its host serves another network.
-	unqualifiedCacheControl = "public, max-age=60"
-)
+const immutableCacheControl = "public, max-age=31536000, immutable"
 
 // errEpochNotClosed is answered with status 404 and a refusal.
 var errEpochNotClosed = errors.New("the epoch has not closed")
@@ -28,31 +24,22 @@ type openEpochError string
 
 func (e openEpochError) Error() string { return string(e) }
 
-// registerChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath. Wallets of protocol version 1 omit the
-// network from both, and request the closing hash before the boundary.
+// registerChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath.
 func (s *Service) registerChainHandlers(mux *http.ServeMux) {
-	const chain, closing = "/shards/{shard}/chain/{mode}/{first}/{last}", "/shards/{shard}/closing/{epoch}"
-	mux.Handle("GET /v1/networks/{network}"+chain, s.serveCacheable("GetChain", s.getChain))
-	mux.Handle("GET /v1/networks/{network}"+closing, s.serveCacheable("GetClosingHash", s.getClosingHash))
-	mux.Handle("GET /v1"+chain, s.serveCacheable("GetChain", s.getChain))
-	mux.Handle("GET /v1"+closing, s.serveCacheable("GetClosingHash", s.getClosingHash))
+	const prefix = "GET /v1/networks/{network}/shards/{shard}"
+	mux.Handle(prefix+"/chain/{mode}/{first}/{last}", s.serveCacheable("GetChain", s.getChain))
+	mux.Handle(prefix+"/closing/{epoch}", s.serveCacheable("GetClosingHash", s.getClosingHash))
 }
-
-func hasNetwork(request *http.Request) bool { return request.PathValue("network") != "" }
 
 // serveCacheable answers with the result of getBody, which never changes for one path of one network.
 func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
 	network := s.network.String()
 	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.metrics.countRequest(name)
-		cacheControl := unqualifiedCacheControl
-		if hasNetwork(request) {
-			cacheControl = immutableCacheControl
-			if requested := request.PathValue("network"); requested != network {
-				s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK,
-					"the path names the network %.40q, this gateway serves %s", requested, network))
-				return
-			}
+		if requested := request.PathValue("network"); requested != network {
+			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK,
+				"the path names the network %.40q, this gateway serves %s", requested, network))
+			return
 		}
 		body, err := getBody(request)
 		switch statement, isOpen := errors.AsType[openEpochError](err); {
@@ -67,7 +54,7 @@ func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byt
 		case err != nil:
 			s.WriteRefusal(writer, request, s.buildRefusal(err))
 		default:
-			writer.Header().Set("Cache-Control", cacheControl)
+			writer.Header().Set("Cache-Control", immutableCacheControl)
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 			_, _ = writer.Write(body) // Fails only if the client has disconnected.
@@ -154,7 +141,7 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 		return nil, err
 	}
 	// A waking wallet must hear at once that the epoch is open, or faster witnesses would be counted instead.
-	if shard == s.config.Shard && hasNetwork(request) && epoch == s.config.Follower.GetView().Version.Committee.Document.Epoch {
+	if shard == s.config.Shard && epoch == s.config.Follower.GetView().Version.Committee.Document.Epoch {
 		return nil, openEpochError(protocol.FormatOpenEpoch(s.network, shard, epoch))
 	}
 	var change *protocol.EpochChange

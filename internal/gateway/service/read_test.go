@@ -3,7 +3,6 @@ package service
 import (
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -267,35 +266,20 @@ func TestChainAndClosingHashesAreImmutableAndErrorsAreNotCached(t *testing.T) {
 	_, _, body := f.getPath(protocol.ClosingHashPath(f.network.ID, 0, 1))
 	require.Equal(t, f.source.Results[3].Version.Hash[:], body)
 	for path, expected := range map[string]int{
-		protocol.ClosingHashPath(f.network.ID, 0, 4):                    http.StatusNotFound,
-		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 5):   http.StatusNotFound,
-		protocol.ClosingHashPath(f.network.ID, 1, 0):                    http.StatusMisdirectedRequest,
-		protocol.ChainPath(f.network.ID, 1, protocol.ChainHops, 0, 1):   http.StatusMisdirectedRequest,
-		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 2, 2):   http.StatusBadRequest,
-		protocol.ChainPath(f.network.ID, 0, "other", 0, 1):              http.StatusBadRequest,
-		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 1e9): http.StatusBadRequest,
-		"/v1/shards/0/closing/01":                                       http.StatusBadRequest,
-		"/v1/shards/65536/closing/1":                                    http.StatusBadRequest,
+		protocol.ClosingHashPath(f.network.ID, 0, 4):                           http.StatusNotFound,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 5):          http.StatusNotFound,
+		protocol.ClosingHashPath(f.network.ID, 1, 0):                           http.StatusMisdirectedRequest,
+		protocol.ChainPath(f.network.ID, 1, protocol.ChainHops, 0, 1):          http.StatusMisdirectedRequest,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 2, 2):          http.StatusBadRequest,
+		protocol.ChainPath(f.network.ID, 0, "other", 0, 1):                     http.StatusBadRequest,
+		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 1e9):        http.StatusBadRequest,
+		protocol.ClosingHashPath(protocol.NetworkID{1}, 0, 0):                  http.StatusBadRequest,
+		protocol.ChainPath(protocol.NetworkID{1}, 0, protocol.ChainHops, 0, 1): http.StatusBadRequest,
+		"/v1/networks/" + f.network.ID.String() + "/shards/0/closing/01":       http.StatusBadRequest,
+		"/v1/networks/" + f.network.ID.String() + "/shards/65536/closing/1":    http.StatusBadRequest,
 	} {
 		statusCode, cacheControl, _ := f.getPath(path)
 		require.Equal(t, []any{expected, "no-store"}, []any{statusCode, cacheControl}, path)
-	}
-}
-
-func TestOnlyPathsThatNameTheNetworkAreImmutable(t *testing.T) {
-	f := newFixture(t)
-	f.source.CloseEpoch()
-	f.deliverBlocks()
-	for path, unqualifiedPath := range map[string]string{
-		protocol.ClosingHashPath(f.network.ID, 0, 0):                  "/v1/shards/0/closing/0",
-		protocol.ChainPath(f.network.ID, 0, protocol.ChainHops, 0, 1): "/v1/shards/0/chain/hops/0/1",
-	} {
-		_, _, expectedBody := f.getPath(path)
-		statusCode, cacheControl, body := f.getPath(unqualifiedPath)
-		require.Equal(t, []any{http.StatusOK, "public, max-age=60", expectedBody}, []any{statusCode, cacheControl, body})
-
-		statusCode, cacheControl, _ = f.getPath(strings.Replace(path, f.network.ID.String(), protocol.NetworkID{1}.String(), 1))
-		require.Equal(t, []any{http.StatusBadRequest, "no-store"}, []any{statusCode, cacheControl})
 	}
 }
 
