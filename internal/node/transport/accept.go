@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -29,7 +30,8 @@ var (
 type admission struct {
 	unknownLimiter *rate.Limiter
 	ticketLimiter  *rate.Limiter
-	ticketQueue    *fairshare.Queue // It shares ticketLimiter between addresses.
+	ticketQueue    *fairshare.Queue                 // It shares ticketLimiter between addresses.
+	peerAddresses  *lru.Cache[netip.Addr, struct{}] // Of the newest links of known peers.
 
 	mutex         sync.Mutex
 	knownLimiters map[peer.ID]*rate.Limiter
@@ -37,7 +39,9 @@ type admission struct {
 }
 
 func newAdmission() admission {
+	peerAddresses, _ := lru.New[netip.Addr, struct{}](maxPeerAddresses) // It fails only for a size below 1.
 	return admission{
+		peerAddresses:  peerAddresses,
 		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, handshakeBurst),
 		ticketLimiter:  rate.NewLimiter(ticketsPerSecond, ticketBurst),
 		ticketQueue:    fairshare.NewQueue(1, ticketBurst*time.Second/ticketsPerSecond),
@@ -72,9 +76,12 @@ func (t *Transport) verifyTicket(protocols []string) (id peer.ID, isValid bool) 
 	return id, isWellFormed && t.getRoute(id).IsKnown && id.Verify(t.encodeTicketStatement(t.self), &signed)
 }
 
-// waitForTicketCheck bounds the CPU time of forged tickets. An address that has sent few precedes those that flood.
+// waitForTicketCheck bounds the CPU time of forged tickets. An address that has sent few precedes those that flood,
+// and one that has had a link of a known peer precedes new ones.
 func (a *admission) waitForTicketCheck(ctx context.Context, address netip.Addr) error {
-	return a.ticketQueue.RunInTurn(ctx, fairshare.NewSource(address), func() time.Duration {
+	source := fairshare.NewSource(address)
+	source.IsEarned = a.peerAddresses.Contains(address)
+	return a.ticketQueue.RunInTurn(ctx, source, func() time.Duration {
 		time.Sleep(a.ticketLimiter.Reserve().Delay())
 		return time.Second / ticketsPerSecond
 	})
@@ -125,9 +132,13 @@ func (a *admission) addHandshakes(host netip.Prefix, change int) (isAdded bool) 
 	return true
 }
 
+func getRemoteAddress(connection net.Conn) netip.Addr {
+	return connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+}
+
 // admitHandshake is tls.Config.GetConfigForClient.
 func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	address := hello.Conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	address := getRemoteAddress(hello.Conn)
 	if err := t.admission.waitForTicketCheck(hello.Context(), address); err != nil {
 		return nil, err
 	}

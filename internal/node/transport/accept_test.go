@@ -87,11 +87,18 @@ func TestForgedTicketsTakeABoundedRateAndDelayNoOtherAddress(t *testing.T) {
 				}
 			}()
 		}
+		requireShortWait := func(address netip.Addr) {
+			startedAt := time.Now()
+			require.NoError(t, limits.waitForTicketCheck(ctx, address))
+			require.LessOrEqual(t, time.Since(startedAt), 3*time.Second/ticketsPerSecond)
+		}
+		memberAddress := netip.MustParseAddr("192.0.2.2")
+		limits.peerAddresses.Add(memberAddress, struct{}{})
+		synctest.Wait()
+		requireShortWait(memberAddress)
 		time.Sleep(duration)
-		require.InDelta(t, ticketBurst+ticketsPerSecond*duration.Seconds(), checkCount.Load(), 2)
-		startedAt := time.Now()
-		require.NoError(t, limits.waitForTicketCheck(ctx, netip.MustParseAddr("192.0.2.1")))
-		require.LessOrEqual(t, time.Since(startedAt), 3*time.Second/ticketsPerSecond)
+		require.InDelta(t, ticketBurst+ticketsPerSecond*duration.Seconds(), checkCount.Load(), 4)
+		requireShortWait(netip.MustParseAddr("192.0.2.1"))
 		cancel()
 		time.Sleep(time.Second)
 	})

@@ -64,6 +64,9 @@ func (t *Transport) openLink(ctx context.Context, buffered *socket, secured *tls
 		_ = buffered.Close()
 		return err
 	}
+	if t.getRoute(remote.id).IsKnown {
+		t.admission.peerAddresses.Add(getRemoteAddress(buffered), struct{}{})
+	}
 	buffered.startReadBuffering()
 	now := time.Now()
 	opened := &link{
