@@ -105,6 +105,9 @@ func computeFee(parent *Version, sender *record, transaction *protocol.Transacti
 }
 
 func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
+	if sender == &emptyExtension {
+		return transaction.HasFirstKey()
+	}
 	if transaction.Kind == protocol.KindSetAccountKeys && sender.recoveryKey != (protocol.PublicKey{}) {
 		return transaction.Key == sender.recoveryKey
 	}

@@ -45,7 +45,7 @@ func (x *accountIndex) findSlot(store *recordStore, keyHash *[20]byte) (slot *ui
 	hash = x.hashKey(keyHash)
 	for position := hash; ; position++ {
 		slot = &x.slots[position&uint64(len(x.slots)-1)]
-		if *slot == 0 || (*slot>>32 == hash>>32 && store.getRecord(uint32(*slot)).keyHash == *keyHash) {
+		if *slot == 0 || (*slot>>32 == hash>>32 && store.getRecord(uint32(*slot)).hasKeyHash(keyHash)) {
 			return slot, hash
 		}
 	}

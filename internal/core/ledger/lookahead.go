@@ -11,7 +11,7 @@ import (
 // cache misses. Each stage of a pipeline prefetches one of them, one batch ahead of the next stage.
 
 // prefetchCount is the number of transactions, credits or keys in one batch.
-const prefetchCount = 16
+const prefetchCount = 8
 
 // selectBatch returns the batch of elements that is distance batches after the one at position. It can be empty.
 func selectBatch[Element any](elements []Element, position, distance int) []Element {
@@ -49,10 +49,7 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 func (t *accountTable) prefetchNonces(transactions []*protocol.Transaction) {
 	sets := make([]*nonceSet, 0, prefetchCount)
 	for _, transaction := range transactions {
-		if !transaction.PaymentKey.IsZero() {
-			continue
-		}
-		if extended := t.getExtension(t.index.guessRecord(t.index.hashKey(&transaction.Sender.KeyHash))); extended != nil {
+		if extended := t.getExtension(*t.getGuess(&transaction.Sender)); extended != nil {
 			prefetch.Value(extended)
 			sets = append(sets, &extended.unusedNonces)
 		}
@@ -116,6 +113,7 @@ func (t *accountTable) prefetchSlot(address *protocol.Address) {
 func (t *accountTable) prefetchAccount(address *protocol.Address) (index uint32) {
 	if address.Shard == t.shard {
 		index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
+		*t.getGuess(address) = index
 		prefetch.Value(t.getRecord(index))
 	}
 	return index

@@ -17,14 +17,13 @@ var (
 // blind is the secret that keeps the hash of an account's leaf from confirming a guess of its balance.
 type blind [15]byte
 
-// newLink returns the link of the account's own leaf. Its NextHash is not zero, and it is below addressHash unless
-// that has 135 leading zero bits, so the link's interval is empty.
-func (b *blind) newLink(addressHash *protocol.Hash) protocol.AccountLink {
-	link := protocol.AccountLink{AddressHash: *addressHash}
+// fillLink sets link, which must be zero, to the link of the account's own leaf. Its NextHash is not zero, and it is below
+// addressHash unless that has 135 leading zero bits, so the link's interval is empty.
+func (b *blind) fillLink(link *protocol.AccountLink, addressHash *protocol.Hash) {
 	const offset = len(link.NextHash) - len(b)
+	link.AddressHash = *addressHash
 	link.NextHash[offset-1] = 1
-	copy(link.NextHash[offset:], b[:])
-	return link
+	*(*blind)(link.NextHash[offset:]) = *b
 }
 
 // deriveBlinds replaces the blind of each record at indexes that needs one. It takes at most hashBatchSize indexes. One blind
@@ -43,7 +42,8 @@ func (s *recordStore) deriveBlinds(secret *protocol.Hash, indexes []uint32) {
 	})
 	for position, index := range selected {
 		target := s.getRecord(index)
-		target.blind, target.needsBlind = blind(hashes[position][:]), false
+		target.blind = *(*blind)(hashes[position][:])
+		target.needsBlind = false
 	}
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -26,6 +28,11 @@ type record struct {
 	// needsBlind is set from the account's first receipt in a block of version 2 until that block hashes its leaf.
 	needsBlind bool
 	blind      blind // Unused in version 1.
+}
+
+// hasKeyHash compares in two parts, because a comparison of all 20 bytes compiles to a call.
+func (r *record) hasKeyHash(keyHash *[20]byte) bool {
+	return *(*[16]byte)(r.keyHash[:]) == *(*[16]byte)(keyHash[:]) && *(*[4]byte)(r.keyHash[16:]) == *(*[4]byte)(keyHash[16:])
 }
 
 // extension holds the fields that are empty for most accounts. Only the block that allocated an
@@ -109,10 +116,18 @@ func (s *recordStore) getAddress(index uint32) protocol.Address {
 
 // hashAddresses sets each hashes[position] to the hash of the address of the record at indexes[position].
 func (s *recordStore) hashAddresses(hashes []protocol.Hash, indexes []uint32) {
-	protocol.HashMessages(hashes[:len(indexes)], func(output []byte, position int) []byte {
-		address := s.getAddress(indexes[position])
-		return address.AppendEncoding(output)
-	})
+	// Encoding an address right after building it would stall on the forwarding of its unaligned stores.
+	var addresses [hashBatchSize]protocol.Address
+	for batch := range slices.Chunk(indexes, hashBatchSize) {
+		for position, index := range batch {
+			addresses[position].Shard = s.shard
+			addresses[position].KeyHash = s.getRecord(index).keyHash
+		}
+		protocol.HashMessages(hashes[:len(batch)], func(output []byte, position int) []byte {
+			return addresses[position].AppendEncoding(output)
+		})
+		hashes = hashes[len(batch):]
+	}
 }
 
 // listLinkStarts returns the protocol.AccountLink.AddressHash of each record at indexes. It is zero for the list head.

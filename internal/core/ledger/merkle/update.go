@@ -1,6 +1,7 @@
 package merkle
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -71,26 +72,32 @@ func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
 // siblings, which is one cache line, only once.
 func (t *Tree) applyChange(level int, c *change) {
 	stored, indexes, nodes := t.levels[level], c.indexes, c.nodes
+	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= len(stored) {
+		// The last node of a level of odd length has no parent.
+		stored[indexes[last]], indexes = nodes[last], indexes[:last]
+	}
 	var children [2 * batchSize]protocol.Hash
 	var position, prefetchedCount, parentCount int
 	for position < len(indexes) {
 		for end := min(position+2*batchSize, len(indexes)); prefetchedCount < end; prefetchedCount++ {
 			prefetch.Value(&stored[indexes[prefetchedCount]])
 		}
-		pairCount := 0
-		for ; position < len(indexes) && pairCount < batchSize; position++ {
-			index := int(indexes[position])
-			stored[index] = nodes[position]
-			// The parent waits for a sibling that changes too. The last node of a level of odd length has no parent.
-			if index|1 < len(stored) && (position+1 == len(indexes) || int(indexes[position+1]) != index|1) {
-				children[2*pairCount] = stored[index&^1]
-				children[2*pairCount+1] = stored[index|1]
-				indexes[parentCount+pairCount] = uint32(index / 2)
-				pairCount++
+		firstParent := parentCount
+		for ; position < len(indexes) && parentCount < firstParent+batchSize; position++ {
+			index, nextIndex := indexes[position], uint32(math.MaxUint32)
+			if position+1 < len(indexes) {
+				nextIndex = indexes[position+1]
 			}
+			stored[index] = nodes[position]
+			indexes[parentCount] = index / 2
+			// This adds 1 unless the next node is a sibling. A branch would be mispredicted about every third time.
+			parentCount += int(-uint64((index^nextIndex)/2) >> 63)
 		}
-		digest.SumPairs(nodes[parentCount:][:pairCount], children[:])
-		parentCount += pairCount
+		for offset, parentIndex := range indexes[firstParent:parentCount] {
+			children[2*offset] = stored[2*int(parentIndex)]
+			children[2*offset+1] = stored[2*int(parentIndex)+1]
+		}
+		digest.SumPairs(nodes[firstParent:parentCount], children[:])
 	}
 	*c = change{indexes[:parentCount], nodes[:parentCount]}
 }
