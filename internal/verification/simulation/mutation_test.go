@@ -97,7 +97,9 @@ var mutations = []mutation{
 	},
 	{
 		"recent keys lost in a rollback", TagExactlyOnce, "internal/core/ledger/recent_keys.go",
-		"r.insertKeys(segment.keys)\n\t}\n\tr.deleteKeys(change.added)", "_ = segment\n}\nr.deleteKeys(change.added)",
+		"r.queue = change.parent", "lostCount := min(change.forgottenCount, len(change.parent))\n" +
+			"r.visitKeys(change.parent[:lostCount], 0, r.deleteKey)\n" +
+			"r.firstSequence, r.queue = r.firstSequence+uint32(lostCount*r.segmentLength), change.parent[lostCount:]",
 	},
 	{
 		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/restore.go",
