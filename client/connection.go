@@ -40,9 +40,8 @@ type httpRequest struct {
 	method, path string
 	contentType  string // Empty sends no header.
 	body         []byte
-	// reportStage, if not nil, selects HTTP/1.1. Where the platform shows them, it gets handshakeHedgeDelay when the TLS handshake
-	// starts, and resultHedgeDelay when the connection is ready.
-	reportStage func(hedgeDelay time.Duration)
+	// reportStage, if not nil, selects HTTP/1.1. It gets each later stage that the platform shows.
+	reportStage func(stage)
 }
 
 // httpResponse is the response to an httpRequest. Its receiver closes body.

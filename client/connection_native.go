@@ -46,8 +46,8 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
 	if request.reportStage != nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			TLSHandshakeStart: func() { request.reportStage(handshakeHedgeDelay) },
-			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(resultHedgeDelay) },
+			TLSHandshakeStart: func() { request.reportStage(stageHandshaking) },
+			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(stageWaiting) },
 		})
 	}
 	converted, err := http.NewRequestWithContext(ctx, request.method, n.gateway.URL+request.path, bytes.NewReader(request.body))

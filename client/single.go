@@ -6,17 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
-	// An attempt is hedged when it stays in one stage for that stage's delay plus hedgeRoundTrips round trips of the link.
+	// An attempt is hedged when it stays in one stage for that stage's hedgeDelays plus hedgeRoundTrips round trips of the link.
 	// From the third hedge on, these times double up to maxHedgeDelay.
-	handshakeHedgeDelay = 300 * time.Millisecond
-	resultHedgeDelay    = time.Second
-	hedgeRoundTrips     = 2
+	hedgeRoundTrips = 2
 	// maxHedgeDelay exceeds the time for which a gateway holds a request, so a long stall leaves one attempt open.
 	maxHedgeDelay = 30 * time.Second
 	// singleAttemptTimeout only frees dead connections. Until then a slow attempt stays open, and can still win.
@@ -25,10 +24,26 @@ const (
 	immediateRetryCount = 2
 	minRetryDelay       = 50 * time.Millisecond
 	maxRetryDelay       = 500 * time.Millisecond
-	maxDoublings        = 10
+	// An overloaded gateway pays for each connection that it refuses, so those delays start higher and keep doubling.
+	minOverloadDelay = 500 * time.Millisecond
+	maxOverloadDelay = 16 * time.Second
+	maxDoublings     = 10
 	// reuseWindow is the time after a response in which its connection is probably still open.
 	reuseWindow = 15 * time.Second
 )
+
+// stage is how far a request has come. A browser shows only the first.
+type stage uint8
+
+const (
+	stageConnecting stage = iota
+	stageHandshaking
+	stageWaiting
+)
+
+var hedgeDelays = [...]time.Duration{
+	stageConnecting: connectHedgeDelay, stageHandshaking: 450 * time.Millisecond, stageWaiting: time.Second,
+}
 
 // singleTransfer pursues a transfer that shares no request with others. It usually needs one request, to a gateway of the sender's
 // shard. After a cross-shard debit, further attempts ask the destination's gateways. One goroutine owns it.
@@ -38,13 +53,14 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
-	gateways     []*connection // Of the shard that is asked, in the order of their use. The index selects a bit of transfer.refusedBy.
-	nextIndex    int
-	attempts     []*singleAttempt // The open ones, oldest first.
-	newest       *singleAttempt
-	retryAt      time.Time // If not zero, newest has failed and is replaced then.
-	hedgeCount   int
-	failureCount int
+	gateways      []*connection // Of the shard that is asked, in the order of their use. The index selects a bit of transfer.refusedBy.
+	nextIndex     int
+	attempts      []*singleAttempt // The open ones, oldest first.
+	newest        *singleAttempt
+	retryAt       time.Time // If not zero, newest has failed and is replaced then.
+	hedgeCount    int
+	failureCount  int
+	overloadCount int
 }
 
 // startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
@@ -100,7 +116,8 @@ func (s *singleTransfer) awaitResult() Result {
 
 // selectShard orders the gateways of shard randomly, except that an open connection comes first and failing gateways last.
 func (s *singleTransfer) selectShard(shard protocol.ShardID) {
-	s.gateways, s.nextIndex, s.hedgeCount, s.failureCount = failover.OrderEndpoints(s.client.connections[shard]), 0, 0, 0
+	s.gateways = failover.OrderEndpoints(s.client.connections[shard])
+	s.nextIndex, s.hedgeCount, s.failureCount, s.overloadCount = 0, 0, 0, 0
 	newestAt := time.Now().Add(-reuseWindow).UnixNano()
 	for index, gateway := range s.gateways {
 		if respondedAt := gateway.respondedAt.Load(); respondedAt > newestAt && gateway.GetHealth().GetRetryTime().IsZero() {
@@ -118,15 +135,15 @@ func (s *singleTransfer) findNextStart() time.Time {
 }
 
 // scheduleHedge measures the link by the fastest gateway, so that a slow one cannot postpone its own hedge.
-func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, stageDelay time.Duration) {
+func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, reached stage) {
 	var roundTripTime time.Duration
 	for _, gateway := range s.gateways {
 		if measured := gateway.getRoundTripTime(); measured > 0 && (roundTripTime == 0 || measured < roundTripTime) {
 			roundTripTime = measured
 		}
 	}
-	delay := (stageDelay + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
-	attempt.hedgeAt = now.Add(min(delay, maxHedgeDelay))
+	delay := (hedgeDelays[reached] + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
+	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
 }
 
 // findAvailableBits returns the gateways that are neither failing nor late with an open attempt.
@@ -149,7 +166,7 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 	s.nextIndex = (index + 1) % len(s.gateways)
 	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], bit: 1 << index, debit: s.debit}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
-	s.scheduleHedge(now, attempt, connectHedgeDelay)
+	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(attempt.runAttempt)
 }
 
@@ -160,7 +177,7 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 		return s.handleFailure(now, attempt, event.err)
 	case event.receipt == nil:
 		if s.isCurrent(attempt) {
-			s.scheduleHedge(now, attempt, event.stageDelay)
+			s.scheduleHedge(now, attempt, event.stage)
 		}
 	case event.isCredit:
 		s.recordWinner(now, attempt)
@@ -175,7 +192,7 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 		}
 		s.newest, s.retryAt = attempt, time.Time{}
 		s.hedgeCount = 0
-		s.scheduleHedge(now, attempt, resultHedgeDelay)
+		s.scheduleHedge(now, attempt, stageWaiting)
 		s.selectShard(event.receipt.Counterparty.Shard)
 		s.recordDebit(result)
 	}
@@ -214,14 +231,16 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 			delay = s.recordFailure(now, attempt, cause)
 		}
 		if action == retryLater {
-			delay = max(failover.FindRetryAfter(refusal), refusalRetryDelay)
+			delay = max(delay, failover.FindRetryAfter(refusal), refusalRetryDelay)
 		}
 	default:
 		s.isExposed = true
 		delay = s.recordFailure(now, attempt, cause)
 	}
-	if attempt == s.newest { // Any other has been replaced by a hedge.
-		s.retryAt = now.Add(failover.AddJitter(delay))
+	if nextAt := now.Add(failover.AddJitter(delay)); attempt == s.newest {
+		s.retryAt = nextAt
+	} else if nextAt.After(s.newest.hedgeAt) { // A hedge has replaced attempt, and the delay postpones the next one.
+		s.newest.hedgeAt = nextAt
 	}
 	return Result{}, false
 }
@@ -230,6 +249,14 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, cause error) time.Duration {
 	attempt.gateway.streamErr.Store(&cause)
 	attempt.gateway.GetHealth().RecordFailure(now, cause)
+	// A saturated gateway closes a connection before its TLS handshake.
+	refusal, isRefusal := errors.AsType[*RefusalError](cause)
+	if attempt.stage == stageHandshaking || isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
+		if s.overloadCount++; s.overloadCount == 1 { // Another gateway may have capacity.
+			return 0
+		}
+		return max(failover.FindRetryAfter(cause), min(minOverloadDelay<<min(s.overloadCount-2, maxDoublings), maxOverloadDelay))
+	}
 	if s.failureCount++; s.failureCount <= immediateRetryCount {
 		return 0
 	}
