@@ -6,3 +6,5 @@ import "syscall"
 
 // DeferAccept does nothing, because only Linux has TCP_DEFER_ACCEPT.
 func DeferAccept(string, string, syscall.RawConn) error { return nil }
+
+func delayFirstAck(syscall.Conn) error { return nil }

@@ -1,0 +1,41 @@
+//go:build !js
+
+package client
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// finishedHoldTime is far below a round trip, and far above the time from a TLS handshake to its first request.
+const finishedHoldTime = 5 * time.Millisecond
+
+// coalescingConn sends the last flight of a TLS 1.3 handshake in one packet with the first request.
+type coalescingConn struct {
+	net.Conn
+	mutex      sync.Mutex
+	writeCount int
+	held       []byte
+}
+
+func (c *coalescingConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch c.writeCount++; {
+	case c.writeCount == 2:
+		c.held = slices.Clone(data)
+		// Any other handshake waits for a reply to this flight. A failed write also fails the next read.
+		time.AfterFunc(finishedHoldTime, func() { _, _ = c.Write(nil) })
+		return len(data), nil
+	case c.held != nil:
+		joined := slices.Concat(c.held, data)
+		c.held = nil
+		byteCount, err := c.Conn.Write(joined)
+		return max(0, byteCount-(len(joined)-len(data))), err
+	case len(data) == 0:
+		return 0, nil
+	}
+	return c.Conn.Write(data)
+}
