@@ -185,8 +185,12 @@ func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
 		f.advanceTime(batchInterval / 4)
 		require.Empty(t, f.messages)
 	}
-	require.Equal(t, f.now.Add(batchInterval/4), f.Tick(f.now))
-	f.advanceTime(batchInterval / 4)
+	require.Len(t, f.unverified, 3, "the signatures share one check")
+	require.Equal(t, f.now.Add(batchInterval/4-verificationLead), f.Tick(f.now))
+	f.advanceTime(batchInterval/4 - verificationLead)
+	require.Empty(t, f.messages)
+	require.Equal(t, f.now.Add(verificationLead), f.Tick(f.now))
+	f.advanceTime(verificationLead)
 	require.Len(t, f.received, 2)
 	require.Len(t, f.received[1].Transactions, 3)
 }
@@ -200,7 +204,7 @@ func TestSlowBlocksSpaceSmallBatches(t *testing.T) {
 	f.commitBlock(1)
 	f.submit(newContent(1, 2).Sign(signingKey))
 	f.advanceTime(0)
-	f.submit(newContent(1, 3).Sign(signingKey))
+	f.submitVerified(1, 3, 1)
 	f.advanceTime(0)
 	require.Equal(t, f.now.Add(commitInterval/batchesPerBlock), f.Tick(f.now))
 }

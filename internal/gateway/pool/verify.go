@@ -13,6 +13,27 @@ import (
 // a check, and do not wait for all of a large one.
 const verifierJobEntries = 256
 
+// Fewer than minPromptEntries wait for their check until verificationLead before the next batch, which they could not
+// precede anyway. A signature costs several times as much alone as in a group.
+const (
+	minPromptEntries = 64
+	verificationLead = 2 * time.Millisecond
+)
+
+// findVerificationTime returns when to check the unverified entries. The zero time means at once.
+func (p *Pool) findVerificationTime() time.Time {
+	entryCount := 0
+	for _, request := range p.unverified {
+		if entryCount += len(request); entryCount >= minPromptEntries {
+			return time.Time{}
+		}
+	}
+	if entryCount == 0 {
+		return time.Time{}
+	}
+	return p.nextBatchAt.Add(-verificationLead)
+}
+
 func (p *Pool) startVerifiers(now time.Time) {
 	for p.activeVerifiers < p.config.VerifierCount && len(p.unverified) > 0 {
 		job := p.takeVerifierJob()
