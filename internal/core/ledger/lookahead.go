@@ -35,8 +35,8 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 		e.accounts.prefetchSlot(&transaction.Recipient)
 	}
 	for _, transaction := range selectBatch(transactions, position, 1) {
-		senderIndex := e.accounts.prefetchAccount(&transaction.Sender)
-		e.accounts.prefetchAccount(&transaction.Recipient)
+		senderIndex := e.accounts.prepareLookup(&transaction.Sender)
+		e.accounts.prepareLookup(&transaction.Recipient)
 		if !transaction.PaymentKey.IsZero() {
 			e.recentKeys.prefetchKey(&recentKey{transaction.PaymentKey, senderIndex})
 		}
@@ -99,7 +99,7 @@ func (t *accountTable) prefetchCredits(entries []protocol.OutboxEntry, position 
 	}
 	batch = selectBatch(entries, position, 1)
 	for index := range batch {
-		t.prefetchAccount(&batch[index].Recipient)
+		t.prepareLookup(&batch[index].Recipient)
 	}
 }
 
@@ -113,9 +113,15 @@ func (t *accountTable) prefetchSlot(address *protocol.Address) {
 func (t *accountTable) prefetchAccount(address *protocol.Address) (index uint32) {
 	if address.Shard == t.shard {
 		index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
-		*t.getGuess(address) = index
 		prefetch.Value(t.getRecord(index))
 	}
+	return index
+}
+
+// prepareLookup is prefetchAccount for the executing block, which has exclusive access and so can cache the guess.
+func (t *accountTable) prepareLookup(address *protocol.Address) uint32 {
+	index := t.prefetchAccount(address)
+	*t.getGuess(address) = index
 	return index
 }
 

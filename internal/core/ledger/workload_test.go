@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -37,7 +38,7 @@ type workloadOptions struct {
 type workload struct {
 	workloadOptions
 	network           *ledgertest.Network
-	source            *ledgertest.Chain    // Shard 1.
+	source            *ledger.State        // Shard 1.
 	keys              []protocol.PublicKey // Execution verifies no signature, so they need no private halves.
 	nonces, keyCounts [2][]uint64
 	random            *rand.Rand
@@ -72,12 +73,17 @@ func (w *workload) makeBody(t require.TestingT) *protocol.Body {
 	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare)}
 	if creditCount := int(w.crossShardShare * float64(w.blockSize)); creditCount > 0 {
 		if w.source == nil {
-			w.source = w.network.NewChain(t, 1)
+			w.source = w.network.NewState(t, 1)
+			w.source.OmitReceipts()
 		}
-		result := w.source.AppendTransactions(w.makeTransfers(1, creditCount, 1)...)
+		blockTime := w.source.Head().Header.Time.Add(time.Millisecond)
+		result, err := w.source.Execute(blockTime, &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1)})
+		require.NoError(t, err)
+		w.source.Commit()
 		channel := result.Version.BuildChannelTable().ProveChannel(0)
 		body.Slices = []protocol.Slice{{
-			Source: *w.source.CertifyTip(), Channel: channel, Entries: result.Outbox[0],
+			Source:  *w.network.CertifyHeader(&result.Version.Header, &result.Version.Committee.Document),
+			Channel: channel, Entries: result.Outbox[0],
 			FirstIndex: channel.Channel.Outbox.Size - uint64(len(result.Outbox[0])),
 		}}
 	}
