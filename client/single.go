@@ -32,17 +32,19 @@ const (
 	reuseWindow = 15 * time.Second
 )
 
-// stage is how far a request has come. A browser shows only the first.
+// stage is how far a request has come. A browser does not show the second and third.
 type stage uint8
 
 const (
 	stageConnecting stage = iota
 	stageHandshaking
 	stageWaiting
+	stageDebited // The response will also bring the credit.
 )
 
 var hedgeDelays = [...]time.Duration{
 	stageConnecting: connectHedgeDelay, stageHandshaking: 450 * time.Millisecond, stageWaiting: time.Second,
+	stageDebited: 1500 * time.Millisecond,
 }
 
 // singleTransfer pursues a transfer that shares no request with others. It usually needs one request, to a gateway of the sender's
@@ -192,7 +194,7 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 		}
 		s.newest, s.retryAt = attempt, time.Time{}
 		s.hedgeCount = 0
-		s.scheduleHedge(now, attempt, stageWaiting)
+		s.scheduleHedge(now, attempt, stageDebited)
 		s.selectShard(event.receipt.Counterparty.Shard)
 		s.recordDebit(result)
 	}

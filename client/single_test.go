@@ -142,7 +142,7 @@ func TestPhoneAsksTheDestinationIfTheRelayFails(t *testing.T) {
 				result, cost := wallet.settlePayment(1)
 				require.Equal(t, result.ID, result.Credit.TransactionID)
 				require.GreaterOrEqual(t, cost.requestCount, int64(2))
-				require.Less(t, cost.duration, 2500*time.Millisecond)
+				require.Less(t, cost.duration, 3000*time.Millisecond)
 			})
 		})
 	}

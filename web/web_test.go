@@ -130,6 +130,10 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		// Under a fast clock, witnesses must confirm that an epoch is open, so it must outlast several round trips.
 		runScript(t, "clock.js", startDevnet(t, program, "--epoch-duration=20s"))
 	})
+	t.Run("slow link", func(t *testing.T) {
+		slowURL := startDevnet(t, program, "--epoch-duration=1h")
+		runScript(t, "slow_link.js", slowURL, delayGateways(t, slowURL))
+	})
 	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL, signTwice(t, pageURL)) })
 	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
 }

@@ -24,7 +24,7 @@ void test("every payment settles over a slow link, without a preflight", () =>
     for (const shard of [0, 1, 0, 1]) {
       const payee = await Wallet.open(await generateOptions(pageUrl, shard));
       await sendPayment(page, payee.address, "5");
-      await waitForText(page, "result", `Payment settled (5 to ${payee.address})`);
+      await waitForText(page, "result", `Payment settled (5 minor units to ${payee.address})`);
     }
     assert.deepEqual([methods.includes("POST"), methods.includes("OPTIONS")], [true, false]);
   }));
