@@ -37,10 +37,10 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 	}
 	for index := range h.Rows {
 		source, destination := h.GetRoute(index)
-		scheduled := h.Rows[index].OffsetMicros
+		scheduled, maxSilence := h.Rows[index].OffsetMicros, maxRouteSilence+computeLinkDelay(h, index)
 		window := history.Interval{
 			BeginMicros: scheduled - recoveryTime.Microseconds(),
-			EndMicros:   scheduled + maxRouteSilence.Microseconds(),
+			EndMicros:   scheduled + maxSilence.Microseconds(),
 		}
 		if !h.IsValid(index) || h.Outcomes[index].Result == record.ResultRefused ||
 			slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
@@ -50,7 +50,7 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 		position, _ := slices.BinarySearch(times, scheduled)
 		if verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
 			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
-				index, source, destination, maxRouteSilence, formatMicros(scheduled))
+				index, source, destination, maxSilence, formatMicros(scheduled))
 		}
 	}
 }

@@ -33,11 +33,25 @@ func checkLiveness(h *history.History, verdict *Verdict) {
 	}
 	queues := buildQueues(h)
 	for wait := range listWaits(h) {
-		wait.bound += queues[wait.shard].computeDelay(wait.BeginMicros)
+		wait.bound += queues[wait.shard].computeDelay(wait.BeginMicros) + computeLinkDelay(h, wait.rowIndex)
 		if verdict.fails(wait.ComputeLength() <= wait.bound.Microseconds()) {
 			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d was online; the bound is %s",
 				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard, wait.bound)
 		}
+	}
+}
+
+// computeLinkDelay returns the time that the client of the row at index can spend on its own link, which no promise covers. A phone
+// needs three round trips, for TCP, TLS and its request. Losses have no bound, so such a phone only needs a result by the run's end.
+func computeLinkDelay(h *history.History, index int) time.Duration {
+	const phoneRoundTrips = 3
+	switch settings := &h.Scenario.Load; {
+	case !h.Rows[index].IsPhone:
+		return 0
+	case settings.PhoneLoss > 0:
+		return time.Duration(h.EndMicros) * time.Microsecond
+	default:
+		return phoneRoundTrips * settings.PhoneRoundTrip.Duration
 	}
 }
 

@@ -38,6 +38,12 @@ func TestLivenessBoundsTheWaitOfEachTransfer(t *testing.T) {
 	newDelay := func(delay time.Duration, validators ...int) benchmark.Fault {
 		return benchmark.Fault{Type: benchmark.FaultDelay, Delay: benchmark.Duration{Duration: delay}, Validators: validators}
 	}
+	delayPhone := func(wait time.Duration, isPhone bool) func(*history.History) {
+		return func(h *history.History) {
+			delayDebit(wait)(h)
+			h.Scenario.Load.PhoneRoundTrip.Duration, h.Rows[ideal.RowSameShard].IsPhone = 300*time.Millisecond, isPhone
+		}
+	}
 	const late = 3100 * time.Millisecond
 	for name, test := range map[string]struct {
 		edit   func(h *history.History)
@@ -45,6 +51,9 @@ func TestLivenessBoundsTheWaitOfEachTransfer(t *testing.T) {
 	}{
 		"debit within the bound":  {delayDebit(3 * time.Second), true},
 		"late debit":              {delayDebit(late), false},
+		"phone on a slow link":    {delayPhone(3900*time.Millisecond, true), true},
+		"late phone":              {delayPhone(4*time.Second, true), false},
+		"firm beside slow phones": {delayPhone(late, false), false},
 		"Byzantine minority":      {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Validators: []int{2}}), false},
 		"no honest quorum":        {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Validators: []int{0}}), true},
 		"Byzantine gateway":       {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Gateways: []int{0}}), false},

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"net"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,19 +26,20 @@ type keyName struct{ sender, nonce uint32 }
 type phoneGroup struct {
 	network *client.Network
 	link    latency.Dialer
-	// slots bounds the open phones, so that a backlog cannot exhaust the file descriptors of the process.
-	slots         *semaphore.Weighted
-	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
-	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
+	// These bound the open phones and their connections, so that a backlog cannot exhaust the memory or the file descriptors.
+	slots, connectionSlots *semaphore.Weighted
+	isRepeated             map[keyName]bool      // Several rows have the key, so no phone may generate it.
+	generatedKeys          []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
 }
 
 func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
-	const connectionsPerPhone = 8 // The attempts and hedges of a phone that waits for a minute.
+	connectionLimit := int64(httpserver.ComputeConnectionLimit(maxPhoneConnections))
 	group := &phoneGroup{
-		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
-		slots:         semaphore.NewWeighted(int64(max(1, httpserver.ComputeConnectionLimit(maxPhoneConnections)/connectionsPerPhone))),
-		isRepeated:    map[keyName]bool{},
-		generatedKeys: make([]protocol.PaymentKey, len(rows)),
+		network:         environment.selectGateways(environment.Scenario.ListLoadGateways),
+		slots:           semaphore.NewWeighted(connectionLimit),
+		connectionSlots: semaphore.NewWeighted(connectionLimit),
+		isRepeated:      map[keyName]bool{},
+		generatedKeys:   make([]protocol.PaymentKey, len(rows)),
 	}
 	settings := &environment.Scenario.Load
 	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
@@ -48,6 +51,32 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 		}
 	}
 	return group
+}
+
+// limitConnections makes dial wait for one of connectionSlots, which the connection holds until it is closed.
+func (p *phoneGroup) limitConnections(dial dialFunc) dialFunc {
+	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+		if err := p.connectionSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		releaseSlot := sync.OnceFunc(func() { p.connectionSlots.Release(1) })
+		connection, err := dial(ctx, gateway, address)
+		if err != nil {
+			releaseSlot()
+			return nil, err
+		}
+		return &limitedConnection{connection, releaseSlot}, nil
+	}
+}
+
+type limitedConnection struct {
+	net.Conn
+	releaseSlot func()
+}
+
+func (c *limitedConnection) Close() error {
+	defer c.releaseSlot()
+	return c.Conn.Close()
 }
 
 // runPhone sends the row at index through a new client, and closes that client after the last result or when ctx ends.
@@ -109,7 +138,7 @@ func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
 	}
 	return client.New(g.phones.network, client.Options{
 		Checkpoints: store,
-		DialGateway: g.newDialer(homeShard, g.phones.link),
+		DialGateway: g.phones.limitConnections(g.newDialer(homeShard, g.phones.link)),
 		TLSConfig:   g.authority.NewClientConfig(),
 	})
 }
