@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -38,6 +39,7 @@ type terminal struct {
 	t           testing.TB
 	directory   string
 	environment []string
+	program     string // Unless empty, the path of another build of nalora.
 }
 
 func newTerminal(t testing.TB) *terminal { return &terminal{t: t, directory: t.TempDir()} }
@@ -55,7 +57,7 @@ func (s *terminal) buildCommand(arguments ...string) *exec.Cmd {
 	require.NoError(s.t, err)
 	ctx, cancel := context.WithTimeout(s.t.Context(), 5*waitTimeout)
 	s.t.Cleanup(cancel)
-	command := exec.CommandContext(ctx, executable, arguments...)
+	command := exec.CommandContext(ctx, cmp.Or(s.program, executable), arguments...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Dir = s.directory
 	command.Env = append(append(os.Environ(), programVariable+"=1"), s.environment...)
