@@ -79,6 +79,8 @@ func (h *testChain) GetWaitingSince(now time.Time) time.Time {
 	return peer.PickEarliest(h.servedAt, h.undeliveredAt)
 }
 
+func (h *testChain) HasOverdueNotice() bool { return h.node.cluster.hasOverdueNotice }
+
 func (h *testChain) GetBacklogTime(time.Time) time.Time {
 	if h.node.cluster.blockCost == 0 {
 		return time.Time{}

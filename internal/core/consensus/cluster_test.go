@@ -37,6 +37,7 @@ type testCluster struct {
 	getDelay         func(from, to *testNode, message *Message) time.Duration
 	hasWork          bool
 	hasSilentWitness bool
+	hasOverdueNotice bool
 	syncDelay        time.Duration
 	// blockCost is the time that a block with work takes to process. Unless it is zero, the gateways have a permanent backlog.
 	blockCost time.Duration

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // saturatedBlockCost keeps a member busy under a leader that proposes every testBlockInterval.
@@ -78,4 +81,34 @@ func TestRoundTripOfAFullBlockCountsAsBusyTime(t *testing.T) {
 	assert.Equal(t, 60*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
 	block.FillShare = 0.1
 	assert.Equal(t, 15*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
+}
+
+func TestLeaderThatOmitsANoticeIsReplacedAlsoAtFullSpeed(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.blockCost, c.hasOverdueNotice = saturatedBlockCost, true
+	require.True(t, c.RunUntil(time.Second, func() bool { return c.getLeader() == c.nodes[1] }))
+	c.RunFor(BaseGracePeriod + minTermTimeout)
+	assert.Same(t, c.nodes[1], c.getLeader(), "the members must first pass the notice to the next leader")
+}
+
+func TestLeadersThatHoldBackTheBlockTimeCannotProlongTheEpoch(t *testing.T) {
+	c := startLedCluster(t, equalStakes)
+	frozenTime := protocol.NewTimestamp(c.getTime()) &^ 1
+	for _, leader := range c.nodes[:faultyCount] {
+		leader.buildPayload = func() []byte { return codec.Encode(&frozenTime) }
+		leader.modifyMessage = func(message *Message) { message.Sender.IsComplaining = false }
+	}
+	c.epochDuration = c.Now() + time.Second
+	assert.True(t, c.RunUntil(4*time.Second, func() bool { return c.nodes[24].getStatus().Epoch == 1 }))
+}
+
+func TestIdleLeaderWhoseClockIsBehindByTheAllowedDriftStays(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	term := c.nodes[6].getTerm()
+	c.hasWork = false
+	c.nodes[0].buildPayload = func() []byte {
+		return codec.Encode(new(protocol.NewTimestamp(c.getTime().Add(-protocol.MaxClockDrift))))
+	}
+	c.RunFor(10 * time.Second)
+	assert.Equal(t, term, c.nodes[6].getTerm())
 }

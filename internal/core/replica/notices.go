@@ -14,7 +14,7 @@ import (
 
 const (
 	noticeResendInterval = 300 * time.Millisecond
-	// overdueNoticeResends is the number of times that a member passes a notice to the leader before it counts as a backlog.
+	// overdueNoticeResends is the number of times that a member passes a notice to the leader before it complains.
 	overdueNoticeResends = 4
 )
 
@@ -40,7 +40,6 @@ type pooledNotice struct {
 	noticeKey
 	notice      protocol.Notice
 	resendCount int
-	overdueAt   time.Time
 }
 
 // noticePool holds verified notices until they take effect, and sends this validator's own to the members. Each passes them
@@ -106,12 +105,9 @@ func (p *noticePool) listPending() (pending []protocol.Notice) {
 	return pending[:min(len(pending), protocol.MaxBlockNotices)]
 }
 
-// getOverdueTime returns since when a notice has been overdue, or zero.
-func (p *noticePool) getOverdueTime() (earliest time.Time) {
-	for index := range p.entries {
-		earliest = peer.PickEarliest(earliest, p.entries[index].overdueAt)
-	}
-	return earliest
+// HasOverdueNotice implements consensus.Application.
+func (a *application) HasOverdueNotice() bool {
+	return slices.ContainsFunc(a.notices.entries, func(entry pooledNotice) bool { return entry.resendCount >= overdueNoticeResends })
 }
 
 // tick resends the notices, and returns when it next must.
@@ -124,9 +120,7 @@ func (p *noticePool) tick(now time.Time, leader peer.ID) time.Time {
 		p.listPending()
 		for index := range p.entries {
 			entry := &p.entries[index]
-			if entry.resendCount++; entry.resendCount == overdueNoticeResends {
-				entry.overdueAt = now
-			}
+			entry.resendCount++
 			payload := codec.Encode(&noticeMessage{Notice: entry.notice})
 			if entry.sender == p.self {
 				p.broadcastNotice(payload)
