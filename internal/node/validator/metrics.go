@@ -38,7 +38,7 @@ var statusMetrics = []statusMetric{
 		return s.VoteWriteSeconds
 	}),
 	{
-		prometheus.NewDesc("nalora_validator_nullified_views_total", "Views that ended without a block.", nil, nil),
+		prometheus.NewDesc("nalora_validator_nullified_views_total", "Terms that a nullification has ended.", nil, nil),
 		prometheus.CounterValue,
 		func(s *replica.Status) float64 { return float64(s.NullifiedViewCount) },
 	},

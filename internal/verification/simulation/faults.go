@@ -33,6 +33,7 @@ var faults = []fault{
 	}},
 	{"disk_loss", true, (*shard).injectDiskLoss},
 	{"disk_loss", true, (*shard).injectDiskLoss}, // Listed twice, so that it is drawn twice as often.
+	{"log_loss_in_hidden_term", true, func(s *shard, _ time.Duration) { s.injectHiddenTerm() }},
 	{"bit_rot", true, func(s *shard, _ time.Duration) { s.injectBitRot() }},
 	{"full_disk", false, (*shard).injectFullDisk},
 	{"slow_disk", false, (*shard).injectSlowDisk},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
@@ -53,5 +54,41 @@ func (s *shard) removeLeader() {
 		return current != term || s.Now() >= deadline
 	}, func() {
 		leader.dropsProposals, leader.impairmentCount, leader.healthySince = false, leader.impairmentCount-1, s.Now()
+	})
+}
+
+// injectHiddenTerm lets one validator alone complete a nullification with its own vote, sign in the next term, and return without
+// its vote log. Nobody hears it meanwhile, and enough members are cut off that the rest need its vote.
+func (s *shard) injectHiddenTerm() {
+	victim, committee := s.drawValidator(), s.getCommittee()
+	if !victim.mayLoseDisk || !s.isMember(victim) {
+		return
+	}
+	var cutOff []*host
+	for _, h := range slices.Backward(s.validators) {
+		isHeard := func(index int) bool {
+			member := s.hostsByID[committee.Directory.NodeKeys[index]][0]
+			return member != victim && !slices.Contains(cutOff, member)
+		}
+		if h != victim && hasQuorum(&committee.Document, isHeard) {
+			cutOff = append(cutOff, h)
+		}
+	}
+	duration, isHidden := s.limitDuration(3*time.Second), true
+	s.impairHosts(duration, append(slices.Clone(cutOff), victim)...)
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if (from == victim && isHidden) || slices.Contains(cutOff, from) || slices.Contains(cutOff, to) {
+			return dropMessage
+		}
+		return 0
+	})
+	epoch, deadline := committee.Document.Epoch, s.Now()+duration
+	getSignedTerm := func() uint64 { return consensus.GetTerm(max(1, victim.signedViews[epoch])) }
+	term := getSignedTerm()
+	s.runWhen(leaderPollInterval, func() bool { return getSignedTerm() > term || s.Now() >= deadline }, func() {
+		if isHidden = false; s.Now() < deadline {
+			victim.restartProcess(time.Millisecond)
+			victim.loseDisk(diskEmptyLog)
+		}
 	})
 }

@@ -10,6 +10,9 @@ const (
 	accountCount   = 4
 	initialBalance = 1_000_000
 	maxBatchSize   = 3
+	// One seed in burstRunInterval has bursts of transfers to one other shard, which are large enough for the relay to broadcast them.
+	burstRunInterval = 4
+	minBurstSize     = 160
 )
 
 type account struct {
@@ -37,6 +40,9 @@ func (s *shard) getExpiry() protocol.Timestamp {
 
 func (s *shard) startLoad() {
 	s.startPayers()
+	if s.plan.seed%burstRunInterval == 2 && len(s.shards) > 1 {
+		s.repeatAtRandom(s.plan.faultPeriod/2, s.submitBurst)
+	}
 	s.repeatAtRandom(s.plan.meanBatchGap, func() {
 		var transactions []*protocol.Transaction
 		for range 1 + s.random.IntN(maxBatchSize) {
@@ -46,11 +52,18 @@ func (s *shard) startLoad() {
 	})
 }
 
-// drawTransaction returns a transfer, an overdraft, a retry or a reused nonce.
-func (s *shard) drawTransaction() *protocol.Transaction {
-	sender := s.accounts[s.random.IntN(accountCount)]
-	destination := drawElement(s.random, s.shards...)
-	content := protocol.TransactionContent{
+func (s *shard) submitBurst() {
+	s.countEvent("burst")
+	sender, destination := s.accounts[s.random.IntN(accountCount)], s.shards[(int(s.id)+1)%len(s.shards)]
+	transactions := make([]*protocol.Transaction, minBurstSize+s.random.IntN(minBurstSize))
+	for index := range transactions {
+		transactions[index] = s.signTransfer(sender, s.drawTransfer(sender, destination))
+	}
+	s.submitBatch(transactions...)
+}
+
+func (s *shard) drawTransfer(sender *account, destination *shard) protocol.TransactionContent {
+	return protocol.TransactionContent{
 		Network:    s.networkID,
 		Sender:     sender.address,
 		Key:        sender.key.PublicKey(),
@@ -59,6 +72,12 @@ func (s *shard) drawTransaction() *protocol.Transaction {
 		Nonce:      sender.lastNonce + 1,
 		ValidUntil: s.getExpiry(),
 	}
+}
+
+// drawTransaction returns a transfer, an overdraft, a retry or a reused nonce.
+func (s *shard) drawTransaction() *protocol.Transaction {
+	sender := s.accounts[s.random.IntN(accountCount)]
+	content := s.drawTransfer(sender, drawElement(s.random, s.shards...))
 	switch kind := s.random.IntN(16); {
 	case kind == 0 && len(s.sent) > 0:
 		return drawElement(s.random, s.sent...)
@@ -71,6 +90,10 @@ func (s *shard) drawTransaction() *protocol.Transaction {
 	case kind == 4:
 		content.Recipient.KeyHash[0] = uint8(s.random.IntN(256)) // The credit creates the account.
 	}
+	return s.signTransfer(sender, content)
+}
+
+func (s *shard) signTransfer(sender *account, content protocol.TransactionContent) *protocol.Transaction {
 	sender.lastNonce = content.Nonce
 	transaction := content.Sign(sender.key)
 	s.sent = append(s.sent, transaction)
