@@ -254,7 +254,11 @@ func (s *shard) injectHiddenVotes(duration time.Duration) {
 func (p *process) injectNotarizationFault() {
 	s, sender := p.host.shard, p.host
 	victims := slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return !h.mayLoseDisk || h == sender })
-	if !s.allowsCrash() || len(victims) == 0 || s.random.IntN(40) > 0 {
+	if !s.allowsCrash() || len(victims) == 0 || s.random.IntN(20) > 0 {
+		return
+	}
+	if s.random.IntN(2) == 0 {
+		s.injectHiddenView(sender, drawElement(s.random, victims...))
 		return
 	}
 	s.countEvent("fault log_loss_after_hidden_finalize")

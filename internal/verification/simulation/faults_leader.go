@@ -92,3 +92,23 @@ func (s *shard) injectHiddenTerm() {
 		}
 	})
 }
+
+// injectHiddenView delays the messages of leader, which is about to publish a notarization, for all members but victim. Victim
+// votes in the next view and returns from a backup, so that its probe finds the earlier view, and the term goes on.
+func (s *shard) injectHiddenView(leader, victim *host) {
+	const restartDelay, messageDelay = 90 * time.Millisecond, 180 * time.Millisecond
+	s.countEvent("fault restore_in_hidden_view")
+	duration, firstProcess := s.limitDuration(messageDelay), victim.process
+	victim.disk.backup = cloneDisk(victim.disk.memory, false)
+	s.impairHosts(duration+messageDelay, leader, victim)
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from == leader && (to != victim || victim.process != firstProcess) {
+			return messageDelay
+		}
+		return 0
+	})
+	s.RunAfter(s.limitDuration(restartDelay), func() {
+		victim.restartProcess(time.Millisecond)
+		victim.loseDisk(diskRestored)
+	})
+}
