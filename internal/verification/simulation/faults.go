@@ -39,6 +39,7 @@ var faults = []fault{
 	{"slow_disk", false, (*shard).injectSlowDisk},
 	{"pause", false, (*shard).injectPause},
 	{"leader_removal", false, func(s *shard, _ time.Duration) { s.removeLeader() }},
+	{"hidden_nullification", false, func(s *shard, _ time.Duration) { s.injectHiddenNullification() }},
 	{"partition", false, func(s *shard, duration time.Duration) { s.injectPartition(duration, true) }},
 	{"drop_inbound", false, func(s *shard, duration time.Duration) { s.injectPartition(duration, false) }},
 	{"broken_links", false, (*shard).injectBrokenLinks},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/protocol"
 )
 
 const (
@@ -96,9 +97,10 @@ func (s *shard) injectHiddenTerm() {
 // injectHiddenView delays the messages of leader, which is about to publish a notarization, for all members but victim. Victim
 // votes in the next view and returns from a backup, so that its probe finds the earlier view, and the term goes on.
 func (s *shard) injectHiddenView(leader, victim *host) {
-	const restartDelay, messageDelay = 90 * time.Millisecond, 180 * time.Millisecond
+	const restartDelay, messageDelay = 150 * time.Millisecond, 240 * time.Millisecond
 	s.countEvent("fault restore_in_hidden_view")
 	duration, firstProcess := s.limitDuration(messageDelay), victim.process
+	s.RunAfter(0, func() { s.submitBatch(s.drawTransaction()) }) // So that the leader proposes the next view.
 	victim.disk.backup = cloneDisk(victim.disk.memory, false)
 	s.impairHosts(duration+messageDelay, leader, victim)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
@@ -111,4 +113,26 @@ func (s *shard) injectHiddenView(leader, victim *host) {
 		victim.restartProcess(time.Millisecond)
 		victim.loseDisk(diskRestored)
 	})
+}
+
+// injectHiddenNullification delays the leader until the members give it up, and loses their nullify votes. Together those could
+// form a nullification, while the leader returns and continues its term.
+func (s *shard) injectHiddenNullification() {
+	leader, _ := s.findLeader()
+	duration := s.limitDuration(3 * maxInjectedDelay)
+	s.dropsNullifyUntil = s.Now() + duration
+	s.impairHosts(duration, s.validators...)
+	s.network.addRule(duration/2, func(from, _ *host) time.Duration {
+		if from == leader {
+			return min(maxInjectedDelay, duration/2)
+		}
+		return 0
+	})
+}
+
+// isDropped reports whether a fault of this file loses a message that the host sends.
+func (h *host) isDropped(message *consensus.Message) bool {
+	isNullify := func(signed consensus.SignedVote) bool { return signed.Vote.Kind == protocol.VoteNullify }
+	return (h.dropsProposals && message.Proposal != nil) ||
+		(h.shard.Now() < h.shard.dropsNullifyUntil && slices.ContainsFunc(message.Votes, isNullify))
 }

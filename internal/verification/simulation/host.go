@@ -22,7 +22,6 @@ const (
 	dataDirectory   = "/data"
 	signerDirectory = "/signer"
 	segmentBytes    = 16 << 10
-	mirrorBytes     = 128 << 10
 )
 
 // host is one machine. It outlives its processes.
@@ -195,7 +194,8 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
 			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
 			Limits: chain.Limits{
-				SegmentBytes: segmentBytes, MirrorBytes: mirrorBytes, CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
+				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
+				CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
 				SnapshotAnswerBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
 		},

@@ -40,7 +40,7 @@ func (s *shard) getExpiry() protocol.Timestamp {
 
 func (s *shard) startLoad() {
 	s.startPayers()
-	if s.plan.seed%burstRunInterval == 2 && len(s.shards) > 1 {
+	if s.plan.hasBursts() {
 		s.repeatAtRandom(s.plan.faultPeriod/2, s.submitBurst)
 	}
 	s.repeatAtRandom(s.plan.meanBatchGap, func() {
@@ -50,6 +50,16 @@ func (s *shard) startLoad() {
 		}
 		s.submitBatch(transactions...)
 	})
+}
+
+func (p *plan) hasBursts() bool { return p.seed%burstRunInterval == 2 && len(p.shards) > 1 }
+
+// getMirrorBytes returns a size that holds several of the run's largest blocks, as the mirror does in production.
+func (p *plan) getMirrorBytes() uint64 {
+	if p.hasBursts() {
+		return 2 << 20
+	}
+	return 128 << 10
 }
 
 func (s *shard) submitBurst() {

@@ -116,7 +116,7 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	if p.isDead {
 		return
 	}
-	if topic == peer.TopicConsensus && p.observeMessage(payload).Proposal != nil && p.host.dropsProposals {
+	if topic == peer.TopicConsensus && p.host.isDropped(p.observeMessage(payload)) {
 		return
 	}
 	p.network.Send(to, topic, payload)

@@ -55,12 +55,13 @@ type shard struct {
 	gateways []*host
 	sent     []*protocol.Transaction
 
-	history    []*ledger.Result      // Finalized blocks; height 1 is at index 0.
-	committees []*protocol.Committee // By epoch.
-	votes      voteHistory
-	progress   progressState
-	wallet     wallet
-	turnover   turnoverState
+	history           []*ledger.Result      // Finalized blocks; height 1 is at index 0.
+	committees        []*protocol.Committee // By epoch.
+	votes             voteHistory
+	progress          progressState
+	wallet            wallet
+	turnover          turnoverState
+	dropsNullifyUntil time.Duration // Every message with a nullify vote is lost until then.
 	payerState
 }
 
