@@ -20,7 +20,7 @@ A test that waited for a leader's turn now ends terms until that leader has one 
 | Test | Change | Limit |
 | --- | --- | --- |
 | `TestEightFaultyLeadersInARowFitTheLivenessBound` | No demoted variant; adds fast empty blocks, and requires that the honest leader stays | Same |
-| `TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue` | Now `TestFinalizationsWithoutTheDueWorkDoNotPostponeTheDeadline` | 700 ms instead of 1.5 s |
+| `TestDemotedHonestLeaderGetsItsTurnWhenWorkIsOverdue` | Now `TestOnlyFullBlocksWithoutTheDueWorkPostponeTheDeadlineAndOnlyOnce` | 700 ms instead of 1.5 s |
 | `TestLeaderCannotKeepOtherMembersOutOfTheView` | Now `TestFaultyMemberCannotKeepOthersOutOfATerm`, with a withheld nullification | Same |
 | `TestFalseFenceDisablesNeitherDemotionNorTheCollector`, `TestSkippedViewsCostLinearMessages`, `TestLaggingLeaderIsSkippedWithoutDemotion`, `TestDeadLeaderIsSkippedForAFencedOne`, `TestPoolIsBusyOnceMostGatewaysWait` | Renamed or set up for terms | Same |
 | `TestFaultyLeaderIsSkippedOrDemoted` | Now `TestFaultyLeaderIsReplaced` | 8 s instead of 16 s |

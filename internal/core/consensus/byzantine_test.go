@@ -86,7 +86,7 @@ func TestEightFaultyLeadersInARowFitTheLivenessBound(t *testing.T) {
 			}
 			gap, _ := c.measureWorkGap(7 * time.Second)
 			assert.Less(t, gap, livenessBound-gatewayAllowance)
-			assert.Same(t, c.nodes[faultyCount], c.getLeader())
+			assert.Equal(t, faultyCount, c.getLeader().index)
 		})
 	}
 }
@@ -106,14 +106,16 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 	}
 }
 
-// The faulty leaders finalize quickly, and their blocks are empty.
-func TestFinalizationsWithoutTheDueWorkPostponeTheDeadlineOnlyOnce(t *testing.T) {
-	c := startTestCluster(t, stallStakes)
-	c.establishLeader(c.nodes[1])
-	c.nodes[1].isCensoring, c.nodes[2].isCensoring = true, true
-	gap, _ := c.measureWorkGap(5 * time.Second)
-	spareTime := c.nodes[0].engine.timing.getSpareTime(len(c.nodes[0].engine.epoch.leaderIndexes))
-	assert.Less(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout+2*testBlockInterval)
+// The faulty leaders finalize quickly, and their blocks are empty or full of other work.
+func TestOnlyFullBlocksWithoutTheDueWorkPostponeTheDeadlineAndOnlyOnce(t *testing.T) {
+	for fillShare, spareTime := range map[float64]time.Duration{0: 0, 1: BaseGracePeriod} {
+		c := startTestCluster(t, stallStakes)
+		c.establishLeader(c.nodes[1])
+		c.nodes[1].isCensoring, c.nodes[2].isCensoring, c.fillShare = true, true, fillShare
+		gap, _ := c.measureWorkGap(5 * time.Second)
+		assert.Greater(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout)
+		assert.Less(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout+2*testBlockInterval)
+	}
 }
 
 func TestLateProposalDoesNotPostponeTheTimeout(t *testing.T) {
@@ -286,5 +288,5 @@ func TestIgnoredLeaderIsSkippedAtOnce(t *testing.T) {
 		require.Error(t, node.engine.Handle(c.getTime(), c.nodes[0].id, peer.TopicConsensus, []byte("malformed")))
 	}
 	assert.Less(t, c.requireBlocks(4, 2*time.Second), minTermTimeout)
-	assert.Same(t, c.nodes[1], c.getLeader())
+	assert.Equal(t, 1, c.getLeader().index)
 }

@@ -161,6 +161,7 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
 	execution := Execution{Header: header, Workload: Workload{VerificationTime: c.blockCost}}
+	execution.FillShare = c.fillShare
 	if holdsWork(header) {
 		execution.ExecutedShare = 1
 	}

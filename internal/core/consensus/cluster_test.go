@@ -41,6 +41,7 @@ type testCluster struct {
 	syncDelay        time.Duration
 	// blockCost is the time that a block with work takes to process. Unless it is zero, the gateways have a permanent backlog.
 	blockCost time.Duration
+	fillShare float64 // Of every block.
 	// postponeExecution returns the error, if any, by which node postpones a proposal.
 	postponeExecution func(node *testNode, payload []byte) error
 

@@ -77,13 +77,13 @@ func startClusterWithoutNullification(t *testing.T, nodeIndex int) *testCluster 
 func TestVoterRequestsTheCertificatesOfAProposal(t *testing.T) {
 	c := startClusterWithoutNullification(t, 6)
 	assert.Less(t, c.requireBlocks(5, 2*time.Second), minTermTimeout)
-	assert.Same(t, c.nodes[2], c.getLeader())
+	assert.Equal(t, 2, c.getLeader().index)
 }
 
 func TestLeaderRequestsTheCertificatesOfItsParent(t *testing.T) {
 	c := startClusterWithoutNullification(t, 2)
 	assert.Less(t, c.requireBlocks(5, 2*time.Second), minTermTimeout)
-	assert.Same(t, c.nodes[2], c.getLeader())
+	assert.Equal(t, 2, c.getLeader().index)
 }
 
 func TestBlocksAreFetchedFromAnOnlineMember(t *testing.T) {

@@ -229,7 +229,7 @@ func TestLaggingLeaderIsSkippedWithoutATimeout(t *testing.T) {
 	c.RunFor(time.Second)
 	c.nodes[0].buildPayload = func() []byte { return nil }
 	assert.Less(t, c.requireBlocks(20, 5*time.Second), minTermTimeout)
-	assert.Same(t, c.nodes[2], c.getLeader())
+	assert.Equal(t, 2, c.getLeader().index)
 }
 
 func TestDeadLeaderIsSkippedForAFencedOne(t *testing.T) {

@@ -26,11 +26,11 @@ func TestLeaderAtHalfSpeedIsReplacedOnlyBesideABacklog(t *testing.T) {
 	c := startLedCluster(t, stallStakes)
 	c.nodes[0].proposalDelay = testBlockInterval
 	c.RunFor(5 * time.Second)
-	require.Same(t, c.nodes[0], c.getLeader())
+	require.Equal(t, 0, c.getLeader().index)
 	c.blockCost = saturatedBlockCost
 	require.True(t, c.RunUntil(paceWindow, func() bool { return c.getLeader() == c.nodes[1] }))
 	c.RunFor(5 * time.Second)
-	assert.Same(t, c.nodes[1], c.getLeader())
+	assert.Equal(t, 1, c.getLeader().index)
 }
 
 func TestLeaderThatSlowsDownDuringItsTermIsReplaced(t *testing.T) {
@@ -52,7 +52,7 @@ func TestEightSlowLeadersInARowAreReplacedWithinTheLivenessBound(t *testing.T) {
 	c.blockCost = saturatedBlockCost
 	require.True(t, c.RunUntil(livenessBound, func() bool { return c.getLeader() == c.nodes[faultyCount] }))
 	_, blockCount := c.measureWorkGap(3 * time.Second)
-	assert.Same(t, c.nodes[faultyCount], c.getLeader())
+	assert.Equal(t, faultyCount, c.getLeader().index)
 	assert.Greater(t, blockCount, 50)
 }
 
@@ -88,7 +88,7 @@ func TestLeaderThatOmitsANoticeIsReplacedAlsoAtFullSpeed(t *testing.T) {
 	c.blockCost, c.hasOverdueNotice = saturatedBlockCost, true
 	require.True(t, c.RunUntil(time.Second, func() bool { return c.getLeader() == c.nodes[1] }))
 	c.RunFor(BaseGracePeriod + minTermTimeout)
-	assert.Same(t, c.nodes[1], c.getLeader(), "the members must first pass the notice to the next leader")
+	assert.Equal(t, 1, c.getLeader().index, "the members must first pass the notice to the next leader")
 }
 
 func TestLeadersThatHoldBackTheBlockTimeCannotProlongTheEpoch(t *testing.T) {

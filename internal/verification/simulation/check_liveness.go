@@ -105,6 +105,20 @@ func (s *shard) canCertify(since time.Duration) bool {
 		s.isOnline(s.committees[max(0, len(s.committees)-2)], since))
 }
 
+// recordLastStall runs when committee leaves office. A restart between two checks shows only in healthySince, and canCertify
+// no longer reads that of its members.
+func (s *shard) recordLastStall(committee *protocol.Committee) {
+	onlineSince := s.Now()
+	for _, id := range committee.Directory.NodeKeys {
+		if since := s.hostsByID[id][0].healthySince; since < onlineSince && s.isOnline(committee, since) {
+			onlineSince = since
+		}
+	}
+	if s.isOnline(committee, onlineSince) {
+		s.progress.stalledAt = max(s.progress.stalledAt, onlineSince)
+	}
+}
+
 // isOnline applies the promise's exceptions: validators that have lost their disks count only beside a third of the
 // stake that has not.
 func (s *shard) isOnline(committee *protocol.Committee, since time.Duration) bool {

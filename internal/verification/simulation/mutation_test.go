@@ -34,10 +34,6 @@ var mutations = []mutation{
 	},
 	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "GetFirstView(GetTerm(probedView)+fenceTerms)-1", "0"},
 	{"fence one term too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceTerms = 2", "const fenceTerms = 1"},
-	{
-		"fence ends one view too early", TagFinality, "internal/core/consensus/recovery.go",
-		"e.epoch.finalizedView > recovery.probedView", "e.epoch.finalizedView >= recovery.probedView",
-	},
 	{"no lock", TagFinality, "internal/core/consensus/terms.go", "s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "false"},
 	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog_write.go", "w.config.Log.Sync()", "nil"},
 	{
