@@ -10,9 +10,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxPendingPayments bounds the signed payments of one Account that have no receipt. It covers one second at 65,536 per
-// second, and is small enough that the point of a payment stays within protocol.MaxRecentKeys while it waits.
-const maxPendingPayments = 1 << 16
+// maxPendingPayments bounds the signed payments of one Account that have no debit yet. It sustains 60,000 per second
+// at a latency of 0.5 s. More would only lengthen the validators' queue, in which other senders wait behind a burst.
+const maxPendingPayments = 1 << 15
 
 // ErrReadOnly means that an Account with a delegation was asked to sign for the account.
 var ErrReadOnly = errors.New("a delegate can only read")
