@@ -69,4 +69,4 @@ while the shard settled everything else in 130 ms.
 | **The smaller of the last two** | Never above the old allowance. `TestLivenessBoundsEachWaitByTheWorkAheadOfIt` has a case against each of the others. |
 
 `stall-small` passes the new check. `overload` does not: with 120,000 per second offered to four validators that settled 57,000 on a busy machine, 23,605 of 960,672 transfers were
-late (one run). Of those scheduled in the first second, the busiest firms' waited up to 11.9 s and other senders' at most 1.8 s, so later transfers overtake those of a busy account. The check was kept as it is.
+late (one run). Of those scheduled in the first second, the busiest firms' waited up to 11.9 s and other senders' at most 1.8 s, so later transfers overtake those of a busy account. The check was kept as it is, and [the order was changed](backlog-order.md).

@@ -1,0 +1,41 @@
+# The order of a backlog
+
+## The problem
+
+`overload.toml` failed `LIVENESS`: the busiest firms waited up to 11.9 s for transfers of the first second, and other senders 1.8 s ([the check](liveness-checks.md#the-work-ahead-of-each-wait)).
+The suspicion was that the check is unfair to a fair queue. It is not: two mechanisms gave a firm far less than any fair share of the time.
+
+- The gateway took eight transactions from each sender in turn. With 40,000 wallets waiting, one turn takes seconds, and a firm that sends a tenth of the traffic gets eight per turn.
+- The SDK let 8,192 transfers of a sender into one queue, and each later one joined its end. So a firm got 8,192 per pass through the whole backlog. The same limit held one firm to
+  8,192 divided by the latency.
+
+## Options
+
+| Order | Verdict |
+| --- | --- |
+| Round robin by sender | Flows of one transfer each can take every turn, so a busy sender's wait has no bound. |
+| Arrival | Passes the check, but a wallet waits for a whole payout. Not built. |
+| A virtual clock that spaces each sender's transfers by a fixed time | The constant must match the capacity: above it this is arrival order, and six firms together are above it. Not built. |
+| **Three of four by age, the fourth by round robin** | No constant depends on the hardware. Both bounds are tested as properties, and the SDK and the pool share the code. |
+
+`overload.toml` for 8 s with four validators on one busy machine, one run each:
+
+| | Settled per second | p99, slowest | `LIVENESS` |
+| --- | --- | --- | --- |
+| Before | 77,422 | 17.3 s, 19.0 s | 8,335 violations |
+| After | 72,661 | 12.8 s, 13.1 s | Held |
+
+The check is unchanged. The SDK now draws from its queue only when a gateway has room, so a refused transfer is repeated before the backlog, and `SENDER_LIMIT` shrinks
+a gateway's window as `OVERLOADED` does. That replaces the limit per sender.
+
+## One large firm
+
+`large-firm.toml` with two shards of 25 one-core validators on separate machines, 60,000 per second for 15 s, one run each:
+
+| | Same-shard p50 and p99 |
+| --- | --- |
+| 8,192 in flight per sender | 1,815 and 3,467 ms, growing |
+| Without that limit | 199 and 1,212 ms; 106 and 361 ms on a later build |
+
+The cost is that a burst can now fill the gateways' windows, 24,576 transactions each, and other senders wait behind what the validators already hold. An `Account` signs
+only 32,768 payments ahead, so a payout adds at most that many. A limit per sender within the gateway's window would bind every client, but also a firm that uses one gateway. It was not built.
