@@ -37,3 +37,21 @@ func TestSenderWindowNeverVoidsANonceInFlight(t *testing.T) {
 		require.Empty(t, windows.windows)
 	})
 }
+
+func TestBurstUsesAllRoomWithoutDelayingAnotherSender(t *testing.T) {
+	const burstCount = 100_000
+	submissions := &submissionQueue{windows: map[protocol.Address]*senderWindow{}}
+	pushTransfer := func(sender byte, nonce uint64) *transfer {
+		content := protocol.TransactionContent{Sender: protocol.Address{KeyHash: [20]byte{sender}}, Nonce: nonce}
+		pending := &transfer{Submission: Submission{Transaction: &protocol.Transaction{TransactionContent: content}}}
+		submissions.pushTransfer(pending)
+		return pending
+	}
+	for nonce := range uint64(burstCount) {
+		pushTransfer(1, 1+nonce)
+	}
+	require.Len(t, submissions.fillReady(nil, maxRouteWindow), maxRouteWindow)
+	late := pushTransfer(2, 1)
+	require.True(t, slices.Contains(submissions.fillReady(nil, 8), late))
+	require.Len(t, submissions.drainTransfers(nil), burstCount+1-maxRouteWindow-8)
+}
