@@ -14,11 +14,6 @@ func (c GatewayServiceClient) Submit(ctx context.Context, request *SubmitRequest
 	return openStream[SubmitResponse](ctx, c, "Submit", request)
 }
 
-// SubmitOne calls nalora.v1.GatewayService.SubmitOne.
-func (c GatewayServiceClient) SubmitOne(ctx context.Context, request *SubmitOneRequest) (*SubmitOneResponse, error) {
-	return callUnary[SubmitOneResponse](ctx, c, "SubmitOne", request)
-}
-
 // WatchCredits calls nalora.v1.GatewayService.WatchCredits.
 func (c GatewayServiceClient) WatchCredits(ctx context.Context, request *WatchCreditsRequest) (*ServerStream[WatchCreditsResponse], error) {
 	return openStream[WatchCreditsResponse](ctx, c, "WatchCredits", request)

@@ -74,11 +74,3 @@ func (c limitedCodec) countFields(data []byte) int {
 	}
 	return countProtoFields(data, c.maxFields)
 }
-
-// MarshalMessage returns the protobuf encoding of message.
-func MarshalMessage(message proto.Message) ([]byte, error) { return proto.Marshal(message) }
-
-// UnmarshalMessage decodes data into message, unless it has more than maxFields top-level fields.
-func UnmarshalMessage(data []byte, message proto.Message, maxFields int) error {
-	return limitedCodec{name: "proto", maxFields: maxFields}.Unmarshal(data, message)
-}

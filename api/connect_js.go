@@ -28,17 +28,6 @@ type (
 	unmarshaler interface{ UnmarshalVT([]byte) error }
 )
 
-// MarshalMessage returns the protobuf encoding of message.
-func MarshalMessage(message marshaler) ([]byte, error) { return message.MarshalVT() }
-
-// UnmarshalMessage decodes data into message, unless it has more than maxFields top-level fields.
-func UnmarshalMessage(data []byte, message unmarshaler, maxFields int) error {
-	if countProtoFields(data, maxFields) > maxFields {
-		return fmt.Errorf("%w: the limit is %d", ErrTooManyFields, maxFields)
-	}
-	return message.UnmarshalVT(data)
-}
-
 // wireError is the JSON error of a Connect response.
 type wireError struct {
 	Code    string `json:"code"`
@@ -95,8 +84,11 @@ func (c GatewayServiceClient) readMessage(source io.Reader) ([]byte, error) {
 
 // decodeMessage requires that *Message is a generated message.
 func decodeMessage[Message any](data []byte, maxFields int) (*Message, error) {
+	if countProtoFields(data, maxFields) > maxFields {
+		return nil, fmt.Errorf("%w: the limit is %d", ErrTooManyFields, maxFields)
+	}
 	message := new(Message)
-	return message, UnmarshalMessage(data, any(message).(unmarshaler), maxFields)
+	return message, any(message).(unmarshaler).UnmarshalVT(data)
 }
 
 func callUnary[Response any](ctx context.Context, c GatewayServiceClient, method string, request marshaler) (*Response, error) {
@@ -121,7 +113,9 @@ type ServerStream[Message any] struct {
 	message *Message
 }
 
-func openStream[Message any](ctx context.Context, c GatewayServiceClient, method string, request marshaler) (*ServerStream[Message], error) {
+func openStream[Message any](
+	ctx context.Context, c GatewayServiceClient, method string, request marshaler,
+) (*ServerStream[Message], error) {
 	data, err := request.MarshalVT()
 	if err != nil {
 		return nil, err

@@ -57,7 +57,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 		var errs []error
 		isRefused, hasGap, initialMessageCount := true, false, r.messageCount
 		for _, source := range r.feed.orderSources(sources) {
-			err := r.readStream(ctx, source)
+			err := r.readStream(ctx, source, entryTimeout<<min(failedRounds-1, maxFailedRounds))
 			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
 			case r.isDone:
 				return r.result
@@ -95,8 +95,9 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	}
 }
 
-// readStream returns nil only if the reader is done.
-func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gateway) error {
+// readStream returns nil only if the reader is done. firstTimeout bounds the wait for the first message. It doubles after
+// each round in which all gateways failed, because a connection can take longer than entryTimeout on a slow link.
+func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gateway, firstTimeout time.Duration) error {
 	token, err := r.account.IssueToken(ctx, protocol.ScopeHistory)
 	if err != nil {
 		r.isDone, r.result = true, err
@@ -104,8 +105,8 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 	}
 	streamCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	deadline := time.Now().Add(entryTimeout)
-	watchdog := time.AfterFunc(entryTimeout, func() { cancel(errNoProgress) })
+	deadline := time.Now().Add(firstTimeout)
+	watchdog := time.AfterFunc(firstTimeout, func() { cancel(errNoProgress) })
 	defer watchdog.Stop()
 	request := &api.StreamEntriesRequest{
 		Token:         codec.Encode(token),

@@ -47,6 +47,9 @@ func (c *Client) hasLanes(shard protocol.ShardID) bool {
 
 // admitToLane queues pending for a batch.
 func (c *Client) admitToLane(pending *transfer) error {
+	if !canBatch {
+		return ErrClosed // Nothing else makes startSingle fail.
+	}
 	transaction := pending.Transaction
 	source, err := c.openLanes(transaction.Sender.Shard, transaction.Sender.Shard)
 	if err == nil && isCrossShard(transaction) {

@@ -69,7 +69,7 @@ type singleTransfer struct {
 func (c *Client) startSingle(pending *transfer) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ctx.Err() != nil || c.shards[pending.Transaction.Sender.Shard] != nil || len(c.singles) >= maxSingleTransfers {
+	if c.ctx.Err() != nil || canBatch && (c.shards[pending.Transaction.Sender.Shard] != nil || len(c.singles) > 0) {
 		return false
 	}
 	c.singles = append(c.singles, pending)
@@ -87,7 +87,7 @@ func (c *Client) removeSingle(finished *transfer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.singles = slices.DeleteFunc(c.singles, func(other *transfer) bool { return other == finished })
-	if lanes := c.shards[finished.Transaction.Sender.Shard]; lanes != nil {
+	if lanes := c.shards[finished.Transaction.Sender.Shard]; canBatch && lanes != nil {
 		lanes.submissions.releaseTransfers([]*transfer{finished})
 	}
 }

@@ -44,3 +44,15 @@ func TestStatementFailsUnlessPeriodEnds(t *testing.T) {
 		require.Equal(t, []uint64{1}, amounts)
 	})
 }
+
+func TestStatementArrivesOverALinkSlowerThanTheEntryTimeout(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		wallet.link.Delay = 2500 * time.Millisecond
+		account := openAccount(wallet.openClient(), n.GetAccount(0, 1))
+		statement, err := account.ReadStatement(t.Context(), client.Period{}, func(*protocol.Receipt) error { return nil })
+		require.NoError(t, err)
+		require.EqualValues(t, 1, statement.EntryCount)
+	})
+}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"io"
-	"math"
 	"strings"
 	"syscall/js"
 	"time"
@@ -20,8 +19,8 @@ type (
 )
 
 const (
-	// maxSingleTransfers gives each transfer its own request, because a page has few.
-	maxSingleTransfers = math.MaxInt32
+	// canBatch gives each transfer its own request, because a page has few. The linker then drops the lanes.
+	canBatch = false
 	// connectHedgeDelay covers a whole request, because fetch shows no stages.
 	connectHedgeDelay = 1500 * time.Millisecond
 )
