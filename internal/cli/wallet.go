@@ -146,6 +146,7 @@ func newWalletCommand() *cobra.Command {
 	flags := &walletFlags{}
 	command := newCommandGroup("wallet", "Create a wallet, send payments and read verified balances",
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
+		newWalletBackupCommand(flags), newWalletRestoreCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
 		newWalletTokenCommand(flags), newWalletDelegateCommand(flags), newWalletHashKeyCommand(flags))
