@@ -45,3 +45,5 @@ never an option: it merges two equal payments. Each pending payment has its own 
 only entries whose lock is free. Waiting for the lock instead would hand a payment to another tab whenever its own tab reloads.
 
 [Stored intents](wallet-intents.md) later replaced the locks.
+
+[A later change](wallet-module.md) kept the one client, and cut the module to 1.07 MB.

@@ -70,10 +70,8 @@ func (g historyGateway) servePage(t *testing.T) (pageURL string) {
 	for index := range 3 {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
-			writer.Header().Set("Access-Control-Allow-Headers", "*")
-			if request.Method != http.MethodOptions {
-				mux.ServeHTTP(writer, request)
-			}
+			request.Header.Set("Content-Type", request.URL.Query().Get("content_type")) // It answers no CORS preflight.
+			mux.ServeHTTP(writer, request)
 		}))
 		t.Cleanup(server.Close)
 		gateways = append(gateways, client.Gateway{URL: server.URL, Operator: fmt.Sprint(index)})
@@ -98,12 +96,12 @@ func TestExternalPageWakesAfterEighteenMonths(t *testing.T) {
 		return report.Verdict
 	}
 	honestURL := historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
-	require.Contains(t, readVerdict(honestURL), "Verified to have no account yet at epoch 548")
-	require.Contains(t, readVerdict(honestURL+"?strict"), "Verified to have no account yet at epoch 548")
+	require.Contains(t, readVerdict(honestURL), "has no account yet at epoch 548")
+	require.Contains(t, readVerdict(honestURL+"?strict"), "has no account yet at epoch 548")
 	lyingURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) {
 		view.Header.Certificate.Signatures[0][0]++
 	}}.servePage(t)
-	require.Regexp(t, "^Not verified: .*invalid signature", readVerdict(lyingURL))
+	require.Regexp(t, "(?s)^Not verified. The network gives no valid answer.*invalid signature", readVerdict(lyingURL))
 }
 
 func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
@@ -123,19 +121,24 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "nalora")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	pageURL := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
-	t.Run("page", func(t *testing.T) { runScript(t, "page.js", pageURL) })
-	t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", pageURL) })
-	t.Run("clock", func(t *testing.T) {
+	t.Run("input", func(t *testing.T) { runScript(t, "input.js") })
+	t.Run("currency", func(t *testing.T) {
+		t.Parallel()
+		network := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
+		t.Run("page", func(t *testing.T) { runScript(t, "page.js", network.pageURL) })
+		t.Run("backup", func(t *testing.T) { runScript(t, "backup.js", network.pageURL, program, network.Network) })
+		t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", network.pageURL) })
+		t.Run("package", func(t *testing.T) { runScript(t, "package.js", network.pageURL, signTwice(t, network.pageURL)) })
+	})
+	t.Run("faults", func(t *testing.T) {
+		t.Parallel()
+		t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program).pageURL) })
 		// Under a fast clock, witnesses must confirm that an epoch is open, so it must outlast several round trips.
-		runScript(t, "clock.js", startDevnet(t, program, "--epoch-duration=20s"))
+		t.Run("clock", func(t *testing.T) { runScript(t, "clock.js", startDevnet(t, program, "--epoch-duration=20s").pageURL) })
+		network := startDevnet(t, program, "--epoch-duration=24h")
+		t.Run("links", func(t *testing.T) { runScript(t, "links.js", network.pageURL) })
+		t.Run("stall", func(t *testing.T) { runScript(t, "stall.js", network.pageURL, string(network.Nodes)) })
 	})
-	t.Run("slow link", func(t *testing.T) {
-		slowURL := startDevnet(t, program, "--epoch-duration=1h")
-		runScript(t, "slow_link.js", slowURL, delayGateways(t, slowURL))
-	})
-	t.Run("package", func(t *testing.T) { runScript(t, "package.js", pageURL, signTwice(t, pageURL)) })
-	t.Run("upgrade", func(t *testing.T) { runScript(t, "upgrade.js", startDevnet(t, program)) })
 }
 
 // signTwice returns, as JSON, a new address and two signings of one payment from it under one nonce.
@@ -161,8 +164,13 @@ func signTwice(t *testing.T, pageURL string) string {
 	return string(encoded)
 }
 
-// startDevnet returns the URL of its wallet page.
-func startDevnet(t *testing.T, program string, flags ...string) string {
+type runningDevnet struct {
+	Faucet, Network string
+	Nodes           json.RawMessage
+	pageURL         string
+}
+
+func startDevnet(t *testing.T, program string, flags ...string) (started runningDevnet) {
 	devnet := exec.CommandContext(t.Context(), program,
 		append([]string{"devnet", "--json", "--shards=2", "--validators=1", "--epoch-duration=2s", "--fee=10"}, flags...)...)
 	devnet.Stderr = os.Stderr
@@ -171,7 +179,7 @@ func startDevnet(t *testing.T, program string, flags ...string) string {
 	require.NoError(t, err)
 	require.NoError(t, devnet.Start())
 	t.Cleanup(func() { _ = devnet.Wait() })
-	var started struct{ Faucet string }
 	require.NoError(t, json.NewDecoder(stdout).Decode(&started))
-	return strings.TrimSuffix(started.Faucet, "/faucet") + web.WalletPath
+	started.pageURL = strings.TrimSuffix(started.Faucet, "/faucet") + web.WalletPath
+	return started
 }

@@ -1,4 +1,4 @@
-import type { Balance, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
+import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
 export * from "./types.js";
 /** Returns the Signer of a Web Crypto Ed25519 key pair, whose private key need not be extractable. */
 export declare function createSigner(keys: CryptoKeyPair): Promise<Signer>;
@@ -13,6 +13,12 @@ export declare class Wallet {
     getBalance(): Promise<Balance>;
     /** Proves the fee and the currency. It contacts a gateway once per epoch. */
     getTariff(): Promise<Tariff>;
+    /** Is Tariff.formatAmount for a stored currency, so it also works offline. */
+    formatAmount(minorUnits: bigint, currency?: Currency): string;
+    /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
+    listEntries(firstSequence: number, lastSequence: number): Promise<Entry[]>;
+    /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
+    hashKey(key: string): string | undefined;
     /** Returns a random key for a payment that has no name of its own. Store it before paying. */
     generateKey(): Promise<string>;
     /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */

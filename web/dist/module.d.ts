@@ -1,14 +1,15 @@
-import "./wasm_exec.js";
+import "go:wasm_exec";
 /** What the module needs from JavaScript. No function throws; each rejects instead. */
 export interface Host {
     sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
     loadItem(key: string): Promise<string | null>;
     saveItem(key: string, value: string): Promise<void>;
 }
-export type MethodName = "getBalance" | "getTariff" | "generateKey" | "validatePayment" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "close";
-export type WalletHandle = {
+export type MethodName = "getBalance" | "listEntries" | "getTariff" | "generateKey" | "validatePayment" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "close";
+export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {
     address: string;
-} & Record<MethodName, (request: string, notify: () => void) => Promise<string>>;
+    hashKey(key: string): string | undefined;
+}
 export interface Module {
     openWallet(config: string, host: Host): Promise<WalletHandle>;
     formatAmount(minorUnits: string, currencyCode: string, decimals: number): string;

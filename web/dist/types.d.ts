@@ -22,7 +22,7 @@ export interface Signer {
     /** Returns the 64-byte signature of message. */
     sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }
-/** Keeps checkpoints across restarts. `localStorage` is one. */
+/** Keeps checkpoints, and the fee and key count of the last payment, across restarts. `localStorage` is one. */
 export interface CheckpointStorage {
     getItem(key: string): string | null | Promise<string | null>;
     setItem(key: string, value: string): void | Promise<void>;
@@ -50,8 +50,34 @@ export interface Balance {
     epoch: number;
     height: number;
     time: Date;
+    /** The number of entries in the account's history, and so the sequence number of the newest one. */
+    entryCount: number;
     /** Present if the gateways say that the local clock is wrong, which can make a current balance look stale. */
     clockWarning?: string;
+    /** Present with clockWarning. It is positive if the local clock is ahead. */
+    clockOffsetMs?: number;
+}
+/** One verified entry in the history of the account. Amounts are minor units. */
+export interface Entry {
+    /** Counts from 1, without a gap. */
+    sequence: number;
+    /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others. */
+    kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit";
+    time: Date;
+    /** The transaction. */
+    id: string;
+    /** The address of the payee or the payer. It is the account's own for an operation such as a key rotation. */
+    counterparty: string;
+    amount: bigint;
+    fee: bigint;
+    /** What the entry added to the balance. It is negative for a payment and for a fee. */
+    balanceChange: bigint;
+    /** Chosen by the payer, so treat it as untrusted text. Bytes that are not UTF-8 read as U+FFFD. */
+    reference: string;
+    /** Why the payment was rejected. */
+    reason?: string;
+    /** `hashKey` of the key that this account used. */
+    keyHash?: string;
 }
 /** How people read amounts. One major unit is 10 ** decimals minor units. */
 export interface Currency {
@@ -109,6 +135,8 @@ export interface PaymentResult {
     readonly fee: bigint;
     /** Why it was rejected, or why the result is not final. */
     reason?: string;
+    /** The unverified code with which a gateway refused the payment, such as "fee_above_limit". */
+    refusalCode?: string;
 }
 export interface KeyResult extends PaymentResult {
     key: string;
@@ -117,7 +145,7 @@ export interface KeyResult extends PaymentResult {
  * - invalid_input: an option or a payment is invalid, and nothing was sent.
  * - unconfirmed: too few witnesses agreed on a new epoch.
  * - conflict: the shard has two certified histories. The storage holds the evidence, under a key that ends in "/evidence".
- * - unavailable: no gateway gave a valid answer.
+ * - unavailable: no gateway gave a valid answer, or the module failed to load. Repeat the call.
  */
 export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "unavailable";
 export declare class NaloraError extends Error {

@@ -1,5 +1,5 @@
 import { type Host, type MethodName, type Module, type WalletHandle, loadModule } from "./module.js";
-import type { Balance, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
+import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
 import { NaloraError } from "./types.js";
 
 export * from "./types.js";
@@ -59,7 +59,7 @@ export class Wallet {
     const keepAlive = setInterval(() => {}, keepAliveIntervalMs);
     const notify = () => queueMicrotask(() => callback?.()); // An exception must not unwind the module.
     try {
-      return JSON.parse(await this.#handle[name](JSON.stringify(request), notify).catch(convertError));
+      return await this.#handle[name](JSON.stringify(request), notify).catch(convertError);
     } finally {
       clearInterval(keepAlive);
     }
@@ -74,13 +74,28 @@ export class Wallet {
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
   async getTariff(): Promise<Tariff> {
     const tariff = await this.#callMethod("getTariff");
-    const formatAmount = (minorUnits: bigint) => {
-      if (BigInt.asUintN(64, minorUnits) !== minorUnits) {
-        throw new NaloraError("invalid_input", `minorUnits is ${minorUnits}, expected 0 to 2 ** 64 - 1`);
-      }
-      return this.#module.formatAmount(String(minorUnits), tariff.currency?.code ?? "", tariff.currency?.decimals ?? 0);
-    };
-    return { ...tariff, fee: BigInt(tariff.fee), formatAmount };
+    return { ...tariff, fee: BigInt(tariff.fee), formatAmount: (minorUnits) => this.formatAmount(minorUnits, tariff.currency) };
+  }
+
+  /** Is Tariff.formatAmount for a stored currency, so it also works offline. */
+  formatAmount(minorUnits: bigint, currency?: Currency): string {
+    if (BigInt.asUintN(64, minorUnits) !== minorUnits) {
+      throw new NaloraError("invalid_input", `minorUnits is ${minorUnits}, expected 0 to 2 ** 64 - 1`);
+    }
+    return this.#module.formatAmount(String(minorUnits), currency?.code ?? "", currency?.decimals ?? 0);
+  }
+
+  /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
+  async listEntries(firstSequence: number, lastSequence: number): Promise<Entry[]> {
+    const entries: Entry[] = await this.#callMethod("listEntries", { firstSequence, lastSequence });
+    return entries.map(({ time, amount, fee, balanceChange, ...entry }) => (
+      { ...entry, time: new Date(time), amount: BigInt(amount), fee: BigInt(fee), balanceChange: BigInt(balanceChange) }
+    ));
+  }
+
+  /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
+  hashKey(key: string): string | undefined {
+    return this.#handle.hashKey(key);
   }
 
   /** Returns a random key for a payment that has no name of its own. Store it before paying. */

@@ -1,6 +1,11 @@
-// Loads the WebAssembly module of web/wasm. Values cross the boundary as JSON text.
+// Loads the WebAssembly module of web/wasm. A request crosses the boundary as JSON text, and a response as plain values.
 
-import "./wasm_exec.js";
+import "go:wasm_exec";
+import { XzReadableStream } from "xz-decompress";
+import { NaloraError } from "./types.js";
+
+/** The relative URL of the module, whose name holds the hash of its content. build.js defines it. */
+declare const MODULE_PATH: string;
 
 /** What the module needs from JavaScript. No function throws; each rejects instead. */
 export interface Host {
@@ -11,6 +16,7 @@ export interface Host {
 
 export type MethodName =
   | "getBalance"
+  | "listEntries"
   | "getTariff"
   | "generateKey"
   | "validatePayment"
@@ -21,7 +27,10 @@ export type MethodName =
   | "submitPayment"
   | "close";
 
-export type WalletHandle = { address: string } & Record<MethodName, (request: string, notify: () => void) => Promise<string>>;
+export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {
+  address: string;
+  hashKey(key: string): string | undefined;
+}
 
 export interface Module {
   openWallet(config: string, host: Host): Promise<WalletHandle>;
@@ -37,23 +46,40 @@ declare const Go: new () => {
 };
 
 const callbackName = "naloraModuleStarted";
+const stallTimeoutMs = 30_000;
 
-async function readCompressedModule(): Promise<Blob> {
-  const url = new URL("./nalora.wasm.gzip", import.meta.url);
+/** Returns the compressed module. A download that delivers nothing for stallTimeoutMs fails. */
+async function openCompressedModule(): Promise<ReadableStream<Uint8Array>> {
+  const url = new URL(MODULE_PATH, import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises"; // A variable, so that bundlers for browsers leave it alone.
     const { readFile } = await import(/* @vite-ignore */ /* webpackIgnore: true */ specifier);
-    return new Blob([await readFile(url)]);
+    return new Blob([await readFile(url)]).stream();
   }
-  const response = await fetch(url);
-  if (!response.ok) {
+  const controller = new AbortController();
+  let timer = 0;
+  const stopTimer = () => clearTimeout(timer);
+  const restartTimer = () => {
+    stopTimer();
+    timer = setTimeout(() => controller.abort(new Error(`GET ${url}: no data for ${stallTimeoutMs} ms`)), stallTimeoutMs);
+  };
+  restartTimer();
+  const response = await fetch(url, { signal: controller.signal });
+  if (!response.ok || response.body === null) {
     throw new Error(`GET ${url}: status ${response.status}`);
   }
-  return response.blob();
+  return response.body.pipeThrough(new TransformStream({
+    transform(chunk, output) {
+      restartTimer();
+      output.enqueue(chunk);
+    },
+    flush: stopTimer,
+  }));
 }
 
 async function startModule(): Promise<Module> {
-  const stream = (await readCompressedModule()).stream().pipeThrough(new DecompressionStream("gzip"));
+  // Decompression and compilation overlap with the download.
+  const source = new Response(new XzReadableStream(await openCompressedModule()), { headers: { "Content-Type": "application/wasm" } });
   const go = new Go();
   // The client follows epochs in the background. Its timers must not keep a Node.js process from exiting.
   const scheduleTimeout = go.importObject.gojs["runtime.scheduleTimeoutEvent"];
@@ -61,7 +87,7 @@ async function startModule(): Promise<Module> {
     scheduleTimeout(stackPointer);
     go._scheduledTimeouts.forEach((timer) => timer.unref?.());
   };
-  const { instance } = await WebAssembly.instantiate(await new Response(stream).arrayBuffer(), go.importObject);
+  const { instance } = await WebAssembly.instantiateStreaming(source, go.importObject);
   return new Promise((resolve, reject) => {
     Object.assign(globalThis, { [callbackName]: resolve });
     go.argv = ["nalora", callbackName];
@@ -75,7 +101,7 @@ let started: Promise<Module> | undefined;
 export function loadModule(): Promise<Module> {
   started ??= startModule().catch((error) => {
     started = undefined;
-    throw error;
+    throw new NaloraError("unavailable", `load the WebAssembly module: ${error}`);
   });
   return started;
 }

@@ -1,24 +1,28 @@
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { existsSync } from "node:fs";
+import { fileURLToPath } from "node:url";
 import { createSigner } from "@nalora/light-client";
 import { chromium } from "playwright-core";
 
 /** @typedef {import("playwright-core").Page} Page */
 
+/** Matches the requests that submit a payment. */
+export const submitRequests = "**/v1/transfer";
+export const phoneViewport = { width: 390, height: 844 };
+
 /**
- * Calls runTest with a page of a new headless Chromium. An uncaught exception in any of its tabs fails the test.
+ * Calls runTest with a phone-sized page of a new headless Chromium. An uncaught exception in any of its tabs fails the test.
  * @param {(page: Page) => Promise<void>} runTest
+ * @param {import("playwright-core").BrowserContextOptions} options Service workers are off, because they hide requests from routes.
  */
-export async function runInBrowser(runTest) {
+export async function runInBrowser(runTest, options = {}) {
   const executablePath = process.env["CHROMIUM"] ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"] });
   try {
-    const context = await browser.newContext({ viewport: { width: 640, height: 760 } });
+    const context = await browser.newContext({ viewport: phoneViewport, locale: "en-US", serviceWorkers: "block", ...options });
     const exception = new Promise((_, reject) => context.on("weberror", (failure) => reject(failure.error())));
-    const page = await context.newPage();
-    await Promise.race([runTest(page), exception]);
-    if (process.env["SCREENSHOT"]) {
-      await page.screenshot({ path: process.env["SCREENSHOT"] });
-    }
+    await Promise.race([runTest(await context.newPage()), exception]);
   } finally {
     await browser.close();
   }
@@ -37,18 +41,59 @@ export async function fillPayment(page, recipient, amount) {
   await page.fill("#amount", amount);
 }
 
-/** @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
-export async function sendPayment(page, recipient, amount) {
+/** @type {(page: Page) => Promise<string>} */
+export async function readAddress(page) {
+  return (await page.textContent("#address:not(:empty)")) ?? "";
+}
+
+/** Fills the form and opens the review. @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
+export async function reviewPayment(page, recipient, amount) {
   await fillPayment(page, recipient, amount);
   await page.click("#send");
 }
 
+/** @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
+export async function sendPayment(page, recipient, amount) {
+  await reviewPayment(page, recipient, amount);
+  await page.click("#confirm");
+}
+
+/** Waits until the activity list has exactly these rows, the newest first. @type {(page: Page, expected: RegExp[]) => Promise<void>} */
+export async function waitForRows(page, expected) {
+  for (const [index, pattern] of expected.entries()) {
+    await waitForText(page, `payments li:nth-child(${index + 1})`, new RegExp(pattern, "s"));
+  }
+  assert.equal(await page.locator("#payments li").count(), expected.length);
+}
+
+/** The row of the faucet's payment. */
+export const fundingRow = /From nal1.*Received.*faucet/;
+
 /** @type {(page: Page, pageUrl: string) => Promise<void>} */
 export async function openFundedPage(page, pageUrl) {
   await page.goto(pageUrl);
-  await waitForText(page, "proof", /^(Verified to have no account yet|Stale: by this device.s clock)/);
+  await page.click("#create");
+  await fundPage(page);
+}
+
+/** @type {(page: Page) => Promise<void>} */
+async function fundPage(page) {
+  await page.locator("#send:enabled").waitFor();
   await page.click("#fund");
   await waitForText(page, "balance", /^(1,000,000|10,000\.00)/);
+}
+
+/** Opens and funds the page of a released version, until page.unrouteAll. @type {(page: Page, pageUrl: string, version: string) => Promise<void>} */
+export async function openReleasedPage(page, pageUrl, version) {
+  const directory = fileURLToPath(new URL(`../testdata/${version}/`, import.meta.url));
+  const { origin, pathname } = new URL(pageUrl);
+  const findFile = (/** @type {URL} */ url) => directory + (url.pathname.slice(pathname.length) || "index.html");
+  await page.context().grantPermissions(["local-network-access"]); // Chromium takes a document from a route for a public one.
+  const isReleasedFile = (/** @type {URL} */ url) => url.origin === origin && url.pathname.startsWith(pathname) && existsSync(findFile(url));
+  await page.route(isReleasedFile, (route) => route.fulfill({ path: findFile(new URL(route.request().url())) }));
+  await page.goto(pageUrl);
+  await waitForText(page, "proof", /^Verified/);
+  await fundPage(page);
 }
 
 /** Returns another tab of the browser of page, once it can pay. @type {(page: Page, pageUrl: string) => Promise<Page>} */

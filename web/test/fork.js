@@ -22,7 +22,7 @@ let requestCount = 0;
 globalThis.fetch = async (url, request) => {
   if (++requestCount === 1) {
     await new Promise((resolve) => (releaseFirstRequest = () => resolve(null)));
-    return originalFetch(new URL(new URL(String(url)).pathname, secondUrl), request);
+    return originalFetch(Object.assign(new URL(String(url)), { port: new URL(secondUrl).port }), request);
   }
   releaseFirstRequest();
   return originalFetch(url, request);

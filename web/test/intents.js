@@ -2,21 +2,36 @@
 
 import assert from "node:assert/strict";
 import { describe } from "node:test";
-import { fileURLToPath } from "node:url";
-import { fillPayment, openTab, sendPayment, waitForText } from "./browser.js";
+import { fillPayment, fundingRow, openReleasedPage, openTab, reviewPayment, sendPayment, submitRequests, waitForRows, waitForText } from "./browser.js";
 import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 /** @typedef {import("playwright-core").BrowserContext} BrowserContext */
 
-const submitRequests = "**/Submit";
 const hourMs = 3_600_000;
 
-/** Sends a payment whose submissions never reach a gateway. @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
-async function sendBlockedPayment(page, recipient, amount) {
-  const blocked = new Promise((resolve) => page.route(submitRequests, (route) => route.abort().then(resolve, () => {})));
-  await sendPayment(page, recipient, amount);
-  await blocked;
+/**
+ * Sends a payment whose submissions fail inside the document. The first deliveredCount of them reach a gateway before they fail. A route
+ * cannot do this, because Chromium sends the requests that it has intercepted when their document unloads.
+ * @type {(page: Page, recipient: string, amount: string, options?: { send?: typeof sendPayment, deliveredCount?: number }) => Promise<void>}
+ */
+async function sendBlockedPayment(page, recipient, amount, { send = sendPayment, deliveredCount = 0 } = {}) {
+  const submissions = await page.evaluateHandle((deliveredCount) => {
+    const [originalFetch, submissions] = [fetch, { startedCount: 0, failedCount: 0 }];
+    window.fetch = async (url, request) => {
+      if (!String(url).endsWith("/v1/transfer")) {
+        return originalFetch(url, request);
+      }
+      if (submissions.startedCount++ < deliveredCount) {
+        await originalFetch(url, request);
+      }
+      submissions.failedCount++;
+      throw new TypeError("blocked by the test");
+    };
+    return submissions;
+  }, deliveredCount);
+  await send(page, recipient, amount);
+  await page.waitForFunction(({ failedCount }) => failedCount > 0, submissions);
 }
 
 /** Returns a tab with the storage of the wallet page and none of its scripts. @type {(context: BrowserContext) => Promise<Page>} */
@@ -33,9 +48,13 @@ async function openScriptlessTab(context) {
 async function callOtherWallet(context, method, payment) {
   const tab = await openScriptlessTab(context);
   return tab.evaluate(async ({ pageUrl, method, payment }) => {
-    const [{ Wallet, createSigner }, { loadKeys }] = await Promise.all(["index", "page_store"].map((name) => import(`${pageUrl}dist/${name}.js`)));
+    const { Wallet, createSigner } = await import(`${pageUrl}dist/index.js`);
+    const opening = indexedDB.open("nalora-wallet");
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const reading = opening.result.transaction("keys").objectStore("keys").get("wallet");
+    await new Promise((resolve) => (reading.onsuccess = resolve));
     const network = await (await fetch(location.href)).json();
-    const wallet = await Wallet.open({ network, signer: await createSigner(await loadKeys()) });
+    const wallet = await Wallet.open({ network, signer: await createSigner(reading.result) });
     return { result: await wallet[method](payment), networkId: network.id, address: wallet.address };
   }, { pageUrl, method, payment });
 }
@@ -54,37 +73,31 @@ async function expireIntents(context) {
   }, hourMs);
 }
 
-/** Waits until the list of payments has exactly these rows, the newest first. @type {(page: Page, expected: RegExp[]) => Promise<void>} */
-async function waitForRows(page, expected) {
-  for (const [index, pattern] of expected.entries()) {
-    await waitForText(page, `payments li:nth-child(${index + 1})`, pattern);
-  }
-  assert.equal(await page.locator("#payments li").count(), expected.length);
-}
-
 void describe("payment intents", { concurrency: 3 }, () => {
   testWithLatency("a new payment never shows the result of the previous one", async (page, payee) => {
     await sendPayment(page, payee.address, "1");
-    await waitForText(page, "result", /^Payment settled \(1\.00 EUR.*The fee of 0\.10 EUR was charged/);
+    await waitForText(page, "result", /^Paid: 1\.00 EUR.*The fee of 0\.10 EUR was charged/);
     await page.route(isGatewayUrl, () => {}); // No request is answered.
     await fillPayment(page, payee.address, "2");
     assert.equal(await page.textContent("#result"), "");
     await page.click("#send");
+    await page.click("#confirm");
     assert.match((await page.textContent("#result")) ?? "", /^Sending/);
-    await waitForRows(page, [/^Sending \(2\.00 EUR/, /^Payment settled \(1\.00 EUR/]);
+    await waitForRows(page, [/−2\.00 EUR\s+Sending/, /−1\.00 EUR\s+Paid/, fundingRow]);
   });
 
-  testWithLatency("a tab that closes in the task of the click on Send loses no payment", async (page, payee) => {
+  testWithLatency("a tab that closes in the task of the click on Pay loses no payment", async (page, payee) => {
     const opened = page.context().waitForEvent("page");
     await page.evaluate(() => void open(location.href, "_blank", "noopener")); // A script can close a tab without history.
     const tab = await opened;
     await page.goto("about:blank");
-    await fillPayment(tab, payee.address, "25");
+    await reviewPayment(tab, payee.address, "25");
+    await tab.locator("#review[open]").waitFor();
     await tab.route(isGatewayUrl, () => {});
-    await tab.evaluate(() => document.forms[0].addEventListener("submit", () => close()));
-    await Promise.all([tab.waitForEvent("close"), tab.click("#send").catch(() => {})]);
+    await tab.evaluate(() => document.getElementById("confirm")?.addEventListener("click", () => close()));
+    await Promise.all([tab.waitForEvent("close"), tab.click("#confirm").catch(() => {})]);
     await page.goto(pageUrl);
-    await waitForRows(page, [/^Payment settled \(25\.00 EUR/]);
+    await waitForRows(page, [/−25\.00 EUR\s+Paid/, fundingRow]);
     await waitForText(page, "balance", "9,974.90 EUR");
   });
 
@@ -98,7 +111,7 @@ void describe("payment intents", { concurrency: 3 }, () => {
     await sendPayment(page, payee.address, "25");
     await waitForText(page, "result", /^Not sent.*quota/);
     assert.equal(await page.inputValue("#amount"), "25");
-    await waitForRows(page, []);
+    await waitForRows(page, [fundingRow]);
   });
 
   testWithLatency("an open tab shows and finishes the pending payment of a closed tab", async (page, payee) => {
@@ -106,10 +119,10 @@ void describe("payment intents", { concurrency: 3 }, () => {
     await page.route(submitRequests, (route) => route.abort());
     await sendBlockedPayment(tab, payee.address, "25");
     await tab.close();
-    await waitForText(page, "pending", `Already being paid: 25.00 EUR to ${payee.address}`);
-    await waitForRows(page, [/^Sending \(25\.00 EUR/]);
+    await waitForText(page, "pending", `Already being paid: 25.00 EUR to ${payee.address.slice(0, 10)}`);
+    await waitForRows(page, [/−25\.00 EUR\s+Sending/, fundingRow]);
     await page.unrouteAll({ behavior: "ignoreErrors" });
-    await waitForRows(page, [/^Payment settled \(25\.00 EUR/]);
+    await waitForRows(page, [/−25\.00 EUR\s+Paid/, fundingRow]);
     assert.equal(await page.textContent("#pending"), "");
     await waitForText(page, "balance", "9,974.90 EUR");
   });
@@ -117,35 +130,30 @@ void describe("payment intents", { concurrency: 3 }, () => {
   testWithLatency("resumed payments each keep their own result, and a rejection names its fee", async (page, payee) => {
     await sendBlockedPayment(page, payee.address, "9000");
     await sendPayment(page, payee.address, "2");
-    await waitForRows(page, [/^Sending \(2\.00 EUR/, /^Sending \(9,000\.00 EUR/]);
-    await sendPayment(page, payee.address, "1000");
-    await waitForText(page, "result", /^Not sent.*exceeds the balance of 10,000\.00 EUR, less 9,002\.20 EUR/);
+    await waitForRows(page, [/−2\.00 EUR\s+Sending/, /−9,000\.00 EUR\s+Sending/, fundingRow]);
+    await reviewPayment(page, payee.address, "1000");
+    await waitForText(page, "result", /^Not sent.*other payments need 9,002\.20 EUR.*at most 997\.70 EUR/);
     await page.goto("about:blank");
-    await page.unrouteAll({ behavior: "ignoreErrors" });
     assert.equal((await callOtherWallet(page.context(), "pay", { recipient: payee.address, amount: 500_000n })).result.status, "settled");
     for (let loadCount = 0; loadCount < 2; loadCount++) {
       await page.goto(pageUrl);
-      await waitForRows(page, [
-        /^Payment settled \(2\.00 EUR/,
-        /^Payment rejected \(9,000\.00 EUR.*insufficient funds\. The amount was not paid\. The fee of 0\.10 EUR was charged/,
-      ]);
+      // The ledger executes the two resumed payments in either order.
+      await waitForRows(page, [/2\.00 EUR.*Paid|Rejected/, /2\.00 EUR.*Paid|Rejected/, /−5,000\.00 EUR.*Sent/, fundingRow]);
+      await waitForText(page, "payments", /−2\.00 EUR\s+Paid/);
+      await waitForText(page, "payments", /9,000\.00 EUR\s+Rejected[^−]*did not cover it\. The amount was not paid\. The fee of 0\.10 EUR was charged/);
       await waitForText(page, "balance", "4,997.70 EUR");
     }
   });
 
   testWithLatency("an expired payment costs nothing, and one that executed in time is settled", async (page, payee) => {
-    const executed = new Promise((resolve) => page.route(submitRequests, (route) => route.fetch().then(resolve, () => {}), { times: 1 }));
-    await page.context().route(submitRequests, (route) => route.abort());
-    await sendPayment(page, payee.address, "1");
-    await executed;
+    await sendBlockedPayment(page, payee.address, "1", { deliveredCount: 1 });
     await waitForText(page, "balance", "9,998.90 EUR");
     await sendPayment(page, payee.address, "2");
-    await waitForRows(page, [/^Sending \(2\.00 EUR/, /^Sending \(1\.00 EUR/]);
+    await waitForRows(page, [/−2\.00 EUR\s+Sending/, /−1\.00 EUR\s+On its way.*has left your account/, fundingRow]);
     await page.goto("about:blank");
-    await page.context().unroute(submitRequests);
     await expireIntents(page.context());
     await page.goto(pageUrl);
-    await waitForRows(page, [/^Payment expired \(2\.00 EUR.*The amount was not paid\. No fee was charged/, /^Payment settled \(1\.00 EUR/]);
+    await waitForRows(page, [/−1\.00 EUR\s+Paid/, fundingRow, /2\.00 EUR\s+Expired.*The amount was not paid\. No fee was charged/]);
     await waitForText(page, "balance", "9,998.90 EUR");
   });
 
@@ -161,12 +169,15 @@ void describe("payment intents", { concurrency: 3 }, () => {
     const longest = "<b>".padEnd(64, "r");
     await page.fill("#reference", longest);
     await page.click("#send");
-    await waitForText(page, "result", `Payment settled (1.00 EUR to ${payee.address}, reference “${longest}”)`);
+    assert.equal(await page.locator("#review[open] #review-reference").textContent(), longest);
+    await page.click("#confirm");
+    await waitForText(page, "result", "Paid: 1.00 EUR");
+    assert.equal((await payee.listEntries(1, 1))[0].reference, longest);
     await waitForText(page, "balance", "9,998.90 EUR");
   });
 
   testWithLatency("payments that the page of version 0.2 left pending are resumed, and a cancellation names its fee", async (page, payee) => {
-    await sendBlockedPayment(page, payee.address, "25");
+    await sendBlockedPayment(page, payee.address, "25", { send: reviewPayment }); // That version pays without a review.
     await page.goto("about:blank");
     await page.unrouteAll({ behavior: "ignoreErrors" });
     const expired = await callOtherWallet(page.context(), "signPayment", { recipient: payee.address, amount: 700n, validUntil: new Date(Date.now() - 60_000) });
@@ -175,11 +186,9 @@ void describe("payment intents", { concurrency: 3 }, () => {
       localStorage.setItem(`nalora/${networkId}/pending/v1/${address}/${result.id}`, JSON.stringify({ ...result, description: "7.00 EUR" }));
     }, expired);
     await page.goto(pageUrl);
-    await waitForText(page, "payments", `Payment settled (25.00 EUR to ${payee.address})`);
-    await waitForText(page, "payments", "Payment cancelled (7.00 EUR). The amount was not paid. The fee of 0.10 EUR was charged");
+    await waitForText(page, "payments", new RegExp(`25\\.00 EUR to ${payee.address}\\s+Paid`));
+    await waitForText(page, "payments", /7\.00 EUR\s+Cancelled[^−]*The amount was not paid\. The fee of 0\.10 EUR was charged/);
     await waitForText(page, "balance", "9,974.80 EUR");
     assert.deepEqual(await page.evaluate(() => Object.keys(localStorage).filter((name) => name.includes("/pending/"))), []);
-  }, (page) => page.route(`${pageUrl}dist/page*`, (route) =>
-    route.fulfill({ path: fileURLToPath(new URL(`../testdata/v0.2/${route.request().url().slice(pageUrl.length)}`, import.meta.url)) }),
-  ));
+  }, (page) => openReleasedPage(page, pageUrl, "v0.2"));
 });

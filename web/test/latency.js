@@ -11,13 +11,12 @@ const latencyMs = 400;
 export const pageUrl = process.argv[2];
 export const isGatewayUrl = (/** @type {URL} */ url) => url.origin !== new URL(pageUrl).origin;
 
-/** @type {(name: string, runTest: (page: Page, payee: Wallet) => Promise<void>, setUp?: (page: Page) => Promise<unknown>) => void} */
-export function testWithLatency(name, runTest, setUp) {
+/** @type {(name: string, runTest: (page: Page, payee: Wallet) => Promise<void>, openPage?: typeof openFundedPage) => void} */
+export function testWithLatency(name, runTest, openPage = openFundedPage) {
   void test(name, () =>
     runInBrowser(async (page) => {
       await page.context().route(isGatewayUrl, (route) => sleep(latencyMs).then(() => route.continue()).catch(() => {}));
-      await setUp?.(page);
-      await openFundedPage(page, pageUrl);
+      await openPage(page, pageUrl);
       await runTest(page, await Wallet.open(await generateOptions(pageUrl, 1)));
     }),
   );

@@ -67,11 +67,48 @@ void test("equal payments without a key are separate, even if signed in one mill
   assert.equal((await devices[0].getBalance()).amount, initialBalance - 4n * (1n + fee));
 });
 
+void test("the history names the other party, the reference and the time", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  const result = await wallet.pay({ recipient, amount: 25n, reference: "für Miete" });
+  const { entryCount, time: balanceTime } = await wallet.getBalance();
+  const [credit, { time, ...debit }] = await wallet.listEntries(1, entryCount);
+  assert.deepEqual([credit.kind, credit.balanceChange], ["credit", initialBalance]);
+  assert.deepEqual(debit, {
+    sequence: 2, kind: "debit", id: result.id, counterparty: recipient, amount: 25n, fee, balanceChange: -25n - fee, reference: "für Miete", keyHash: wallet.hashKey(result.key),
+  });
+  assert.ok(credit.time < time && time <= balanceTime);
+  for (const [firstSequence, lastSequence] of [[0, 1], [2, 1], [1, 1001], [1.5, 2], [1, 3], [4, 4]]) {
+    await assert.rejects(wallet.listEntries(firstSequence, lastSequence), { code: "invalid_input" });
+  }
+});
+
+void test("a restarted wallet pays under a generated key without a read", async (context) => {
+  const items = new Map();
+  /** @type {import("@nalora/light-client").CheckpointStorage} */
+  const storage = { getItem: (key) => items.get(key) ?? null, setItem: (key, value) => void items.set(key, value) };
+  const options = { ...(await generateOptions(pageUrl, 0)), storage };
+  const [wallet, recipient] = [await Wallet.open(options), (await Wallet.open(await generateOptions(pageUrl, 0))).address];
+  await requestFunds(pageUrl, wallet.address, initialBalance);
+  await wallet.pay({ recipient, amount: 1n });
+  await wallet.close();
+  const restarted = await Wallet.open(options);
+  const paths = new Set();
+  const originalFetch = fetch;
+  context.mock.method(globalThis, "fetch", (/** @type {string} */ url, /** @type {RequestInit} */ request) => {
+    if (request?.method === "POST" && !String(url).includes("/GetStatus")) { // The wallets of other tests follow epochs with GetStatus.
+      paths.add(new URL(String(url)).pathname);
+    }
+    return originalFetch(url, request);
+  });
+  assert.equal((await restarted.pay({ key: await restarted.generateKey(), recipient, amount: 1n })).status, "settled");
+  assert.deepEqual([...paths], ["/v1/transfer"]); // A slow machine adds a hedge.
+});
+
 void test("a fee above the limit is not charged, and the key stays usable", async () => {
   const { devices: [wallet], recipient } = await openDevices();
   const payment = { key: await wallet.generateKey(), recipient, amount: 1n };
   const refused = await wallet.pay({ ...payment, maxFee: fee - 1n });
-  assert.deepEqual([refused.status, refused.isFinal], ["refused", false]);
+  assert.deepEqual([refused.status, refused.isFinal, refused.refusalCode], ["refused", false, "fee_above_limit"]);
   assert.equal((await wallet.pay({ ...payment, maxFee: fee })).status, "settled");
   assert.equal((await wallet.getBalance()).amount, initialBalance - 1n - fee);
 });

@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { mock, test } from "node:test";
-import { fileURLToPath } from "node:url";
 import { Wallet } from "@nalora/light-client";
-import { generateOptions, openFundedPage, requestFunds, runInBrowser, sendPayment, waitForText } from "./browser.js";
+import { generateOptions, openReleasedPage, requestFunds, reviewPayment, runInBrowser, waitForText } from "./browser.js";
 
 const pageUrl = process.argv[2];
 const oldFiles = new URL("../testdata/v0.1/", import.meta.url);
@@ -17,26 +16,26 @@ const { id: networkId } = /** @type {{ id: string }} */ (await (await fetch(`${p
 const addNetwork = (/** @type {string} */ url) => url.replace("/v1/shards/", `/v1/networks/${networkId}/shards/`);
 globalThis.fetch = (input, init) => directFetch(typeof input === "string" ? addNetwork(input) : input, init);
 
-void test("the old page pays, and the new one finishes the payment that it left pending", () =>
+void test("the old page pays, and the new one finds its shard and finishes the payment that it left pending", () =>
   runInBrowser(async (page) => {
-    const payee = await Wallet.open(await generateOptions(pageUrl, 1));
-    await page.route(`${pageUrl}dist/*`, (route) =>
-      route.fulfill({ path: fileURLToPath(new URL(route.request().url().slice(pageUrl.length), oldFiles)) }),
-    );
+    const payee = await Wallet.open(await generateOptions(pageUrl, 0));
     await page.route("**/v1/shards/**", (route) => route.continue({ url: addNetwork(route.request().url()) }));
-    await openFundedPage(page, pageUrl);
-    await sendPayment(page, payee.address, "100");
+    await openReleasedPage(page, `${pageUrl}?shard=1`, "v0.1");
+    await reviewPayment(page, payee.address, "100"); // This version pays without a review.
     await waitForText(page, "result", "Payment settled");
     const sent = new Promise((resolve) => page.route("**/SubmitOne", (route) => route.abort().then(resolve, () => {})));
-    await sendPayment(page, payee.address, "2500");
+    await reviewPayment(page, payee.address, "2500");
     await sent;
     await page.goto("about:blank");
 
     await page.unrouteAll({ behavior: "ignoreErrors" });
     await page.goto(pageUrl);
-    await waitForText(page, "payments", "Payment settled");
+    await waitForText(page, "payments", /earlier version.*Paid/s);
     await waitForText(page, "balance", "997,380 minor units");
     assert.deepEqual(await page.evaluate(() => Object.keys(localStorage).filter((name) => name.includes("/pending/"))), []);
+    await page.click("#backup-tab");
+    await page.locator("#backup-impossible").waitFor();
+    assert.equal(await page.isVisible("#replace"), false, "a key without a backup must not be replaced while it holds money");
   }));
 
 void test("payments and checkpoints that the old package stored reach the results that it promised", async () => {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"syscall/js"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -18,7 +19,7 @@ import (
 // other wallets with the same storage do not overwrite it.
 const evidenceSuffix = "/evidence"
 
-// host is a Host of web/src/module.ts. It implements lightclient.Store and client.Signer.
+// host is a Host of web/src/module.ts. It implements lightclient.Store, client.SigningStore and client.Signer.
 type host struct {
 	functions js.Value
 	publicKey protocol.PublicKey
@@ -55,6 +56,22 @@ func (h host) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 	}
 	_, err := h.callFunction("saveItem", key, base64.StdEncoding.EncodeToString(codec.Encode(checkpoint)))
 	return err
+}
+
+func buildSigningKey(network protocol.NetworkID, address protocol.Address) string {
+	return fmt.Sprintf("nalora/%s/signing/%s", network, address)
+}
+
+func (h host) LoadSigningState(network protocol.NetworkID, address protocol.Address) *client.SigningState {
+	stored, err := h.callFunction("loadItem", buildSigningKey(network, address))
+	if state := new(client.SigningState); err == nil && !stored.IsNull() && decodeBase64(stored.String(), state) == nil {
+		return state
+	}
+	return nil
+}
+
+func (h host) SaveSigningState(network protocol.NetworkID, address protocol.Address, state client.SigningState) {
+	_, _ = h.callFunction("saveItem", buildSigningKey(network, address), base64.StdEncoding.EncodeToString(codec.Encode(&state)))
 }
 
 func (h host) PublicKey() protocol.PublicKey { return h.publicKey }

@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -31,6 +31,8 @@ func main() {
 			return map[string]any{
 				"address":         opened.account.GetAddress().String(),
 				"getBalance":      exportMethod(opened.getBalance),
+				"hashKey":         js.FuncOf(opened.hashKey),
+				"listEntries":     exportMethod(opened.listEntries),
 				"getTariff":       exportMethod(opened.getTariff),
 				"generateKey":     exportMethod(opened.generateKey),
 				"validatePayment": exportMethod(opened.validatePayment),
@@ -50,21 +52,17 @@ func main() {
 	select {}
 }
 
-// exportMethod returns a JavaScript function from a request to a response, both in JSON. Its second parameter is a callback.
+// exportMethod returns a JavaScript function from a request in JSON to a response that js.ValueOf accepts. Its second
+// parameter is a callback.
 func exportMethod[Request any](method func(ctx context.Context, request Request, notify func()) (any, error)) js.Func {
 	return exportFunction(func(arguments []js.Value) (any, error) {
 		var request Request
-		if err := json.Unmarshal([]byte(arguments[0].String()), &request); err != nil {
+		if err := jsbridge.DecodeJSON(arguments[0].String(), &request); err != nil {
 			return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
 		}
 		ctx, cancel := context.WithTimeoutCause(context.Background(), callTimeout, errTimeout)
 		defer cancel()
-		response, err := method(ctx, request, func() { arguments[1].Invoke() })
-		if err != nil {
-			return nil, err
-		}
-		encoded, err := json.Marshal(response)
-		return string(encoded), err
+		return method(ctx, request, func() { arguments[1].Invoke() })
 	})
 }
 

@@ -4,13 +4,13 @@ package main
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // paymentRequest is Payment of web/src/types.ts.
@@ -28,34 +28,30 @@ const statusExpired client.Status = "expired"
 
 // signedPayment is SignedPayment of web/src/types.ts. One that version 1 signed has a nonce instead of a key.
 type signedPayment struct {
-	ID          protocol.Hash `json:"id"`
-	Transaction []byte        `json:"transaction"`
-	Key         string        `json:"key"`
+	Transaction string `json:"transaction"`
+	Key         string `json:"key"`
 }
 
-// paymentResult is PaymentResult of web/src/types.ts, or with Key a KeyResult.
-type paymentResult struct {
-	Key     string        `json:"key,omitempty"`
-	ID      string        `json:"id"`
-	Status  client.Status `json:"status"`
-	Fee     uint64        `json:"fee,string"`
-	IsFinal bool          `json:"isFinal"`
-	Reason  string        `json:"reason,omitempty"`
-}
-
-func convertResult(result client.Result) paymentResult {
-	converted := paymentResult{Key: result.Key, Status: result.Status, IsFinal: result.Status.IsFinal()}
+// convertResult returns a PaymentResult of web/src/types.ts, which is a KeyResult if result has a key.
+func convertResult(result client.Result) map[string]any {
+	converted := map[string]any{"id": "", "status": string(result.Status), "isFinal": result.Status.IsFinal(), "fee": "0"}
+	if result.Key != "" {
+		converted["key"] = result.Key
+	}
 	if result.ID != (protocol.Hash{}) {
-		converted.ID = result.ID.String()
+		converted["id"] = result.ID.String()
 	}
 	// Any other receipt is that of another payment, which used the key or nonce.
 	if receipt := result.Receipt; receipt != nil && (receipt.TransactionID == result.ID || receipt.Kind == protocol.ReceiptCancelled) {
-		converted.Fee = receipt.Fee
+		converted["fee"] = fmt.Sprint(receipt.Fee)
 	}
 	if result.Status == client.StatusRejected {
-		converted.Reason = result.Receipt.Reason.String()
+		converted["reason"] = result.Receipt.Reason.String()
 	} else if result.Err != nil {
-		converted.Reason = result.Err.Error()
+		converted["reason"] = result.Err.Error()
+	}
+	if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
+		converted["refusalCode"] = refusal.GetCodeName()
 	}
 	return converted
 }
@@ -123,7 +119,7 @@ func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited 
 	if result.Status == client.StatusRefused && !validUntil.IsZero() && w.hasPassed(ctx, protocol.NewTimestamp(validUntil)) {
 		// This reads a state at or above the block that hasPassed verified, so no signing can execute after it.
 		if areUsed, err := w.account.ListUsedKeys(ctx, []string{payment.Key}); err == nil && !areUsed[0] {
-			return paymentResult{Key: payment.Key, Status: statusExpired}, nil
+			return convertResult(client.Result{Key: payment.Key, Status: statusExpired}), nil
 		}
 	}
 	return convertResult(result), nil
@@ -160,12 +156,14 @@ func (w *wallet) signPayment(ctx context.Context, request paymentRequest, _ func
 	if err != nil {
 		return nil, err
 	}
-	return signedPayment{ID: transaction.ID, Transaction: transaction.Bytes(), Key: payment.Key}, nil
+	return map[string]any{
+		"id": transaction.ID.String(), "transaction": base64.StdEncoding.EncodeToString(transaction.Bytes()), "key": payment.Key,
+	}, nil
 }
 
 func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notifyDebited func()) (any, error) {
 	transaction := &protocol.Transaction{}
-	if err := codec.Decode(payment.Transaction, transaction); err != nil {
+	if err := decodeBase64(payment.Transaction, transaction); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
 	submission := client.Submission{Transaction: transaction, OnDebited: func(client.Result) { notifyDebited() }}

@@ -5,12 +5,12 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"syscall/js"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -32,6 +32,8 @@ type walletConfig struct {
 type wallet struct {
 	client  *client.Client
 	account *client.Account
+	// entryCount is the highest that getBalance has returned. The module has one thread, so it needs no lock.
+	entryCount uint64
 }
 
 func openWallet(configJSON string, hostFunctions js.Value) (_ *wallet, err error) {
@@ -41,7 +43,7 @@ func openWallet(configJSON string, hostFunctions js.Value) (_ *wallet, err error
 		}
 	}()
 	var config walletConfig
-	if err := json.Unmarshal([]byte(configJSON), &config); err != nil {
+	if err := jsbridge.DecodeJSON(configJSON, &config); err != nil {
 		return nil, err
 	}
 	network, err := client.NewNetwork(&config.Network.Genesis, config.Network.Gateways)
@@ -82,12 +84,14 @@ func (w *wallet) getBalance(ctx context.Context, _ struct{}, _ func()) (any, err
 	if err != nil {
 		return nil, err
 	}
+	w.entryCount = max(w.entryCount, balance.Account.EntryCount)
 	response := map[string]any{
 		"amount": fmt.Sprint(balance.Account.Balance), "exists": balance.Exists, "isStale": isStale,
 		"epoch": balance.Header.Epoch, "height": balance.Header.Height, "time": balance.Header.Time.Time().UnixMilli(),
+		"entryCount": balance.Account.EntryCount,
 	}
-	if clockErr := w.client.CheckClock(); clockErr != nil {
-		response["clockWarning"] = clockErr.Error()
+	if clockErr, isClockWrong := errors.AsType[*client.ClockError](w.client.CheckClock()); isClockWrong {
+		response["clockWarning"], response["clockOffsetMs"] = clockErr.Error(), clockErr.Offset.Milliseconds()
 	}
 	return response, nil
 }
@@ -96,7 +100,7 @@ func (w *wallet) getTariff(ctx context.Context, _ struct{}, _ func()) (any, erro
 	tariff, err := w.client.GetTariff(ctx, w.account.GetAddress().Shard)
 	response := map[string]any{"fee": fmt.Sprint(tariff.Fee)}
 	if !tariff.Currency.IsZero() {
-		response["currency"] = tariff.Currency
+		response["currency"] = map[string]any{"code": tariff.Currency.Code, "decimals": tariff.Currency.Decimals}
 	}
 	return response, err
 }

@@ -1,2 +1,2 @@
-// Package jsbridge passes promises and byte arrays between Go and its JavaScript host. It is empty on other systems.
+// Package jsbridge passes promises, byte arrays and JSON between Go and its JavaScript host. It is empty on other systems.
 package jsbridge

@@ -1,16 +1,17 @@
 // Pays the stored intents. The ledger executes a key once, so every open tab pays every pending intent, without a lock.
 
-import type { PaymentResult, Wallet } from "./index.js";
-import type { Intent, IntentStore } from "./page_store.js";
-import { formatError } from "./page_text.js";
+import type { PaymentResult, Wallet } from "../src/index.js";
+import type { Intent, IntentStore } from "./intents.js";
 
 const retryDelayMs = 2000;
 
 /** What this tab knows about an intent without an outcome. */
 export interface Progress {
   isDebited: boolean;
-  /** Why the newest attempt had no final result. */
-  failure?: string;
+  /** An attempt has ended without a final result. */
+  hasFailed?: boolean;
+  /** That of the newest attempt. */
+  refusalCode?: string;
 }
 
 export class Payer {
@@ -50,16 +51,17 @@ export class Payer {
     };
     while (this.intents.some(({ name, outcome }) => name === intent.name && outcome === undefined)) {
       try {
-        const { status, isFinal, id, fee, reason } = await this.#attemptPayment(intent, recordDebit);
+        const { status, isFinal, id, fee, reason, refusalCode } = await this.#attemptPayment(intent, recordDebit);
         // No tab signs the key with a later validUntil, so an expiry is final here.
         if (isFinal || status === "expired") {
           await this.#store.finishIntent(intent, { status, id, fee: String(fee), reason });
           return await this.syncIntents();
         }
-        progress.failure = reason;
+        progress.refusalCode = refusalCode;
       } catch (error) {
-        progress.failure = formatError(error);
+        console.warn(error);
       }
+      progress.hasFailed = true;
       this.#onChange();
       await new Promise((resolve) => setTimeout(resolve, retryDelayMs));
     }

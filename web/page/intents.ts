@@ -1,7 +1,10 @@
-// The storage of the wallet page: its key, and the payment intents that all tabs share.
+// The storage of the payment intents that all tabs share.
 
-import type { SignedPayment, Status } from "./index.js";
+import type { SignedPayment, Status } from "../src/index.js";
+import { awaitRequest, openDatabase, runTransaction } from "./database.js";
 
+/** The block time for which an intent can execute. */
+export const paymentValidityMs = 10 * 60_000;
 /** The number of finished intents that are kept. Pending ones are never deleted. */
 const maxFinishedCount = 50;
 
@@ -35,21 +38,6 @@ export type Intent = IntentContent & {
   outcome?: Outcome;
 };
 
-function awaitRequest<T>(request: IDBRequest<T>): Promise<T> {
-  return new Promise((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-}
-
-/** Returns this browser's key, which scripts can use but not read. */
-export async function loadKeys(): Promise<CryptoKeyPair> {
-  const generated = (await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"])) as CryptoKeyPair;
-  const opening = indexedDB.open("nalora-wallet", 1);
-  opening.onupgradeneeded = () => opening.result.createObjectStore("keys").add(generated, "wallet");
-  return awaitRequest((await awaitRequest(opening)).transaction("keys").objectStore("keys").get("wallet"));
-}
-
 /**
  * An intent is first queued in localStorage, whose synchronous write survives a tab that closes at once. It is then moved
  * to IndexedDB, whose strict commit survives a crash of the browser. Only intents in IndexedDB are listed, and so paid.
@@ -68,9 +56,8 @@ export class IntentStore {
   }
 
   static async open(networkId: string, address: string): Promise<IntentStore> {
-    const opening = indexedDB.open(`nalora/${networkId}/intents/v1/${address}`, 1);
-    opening.onupgradeneeded = () => opening.result.createObjectStore("intents", { keyPath: "sequence", autoIncrement: true });
-    return new IntentStore(await awaitRequest(opening), networkId, address);
+    const database = await openDatabase(`nalora/${networkId}/intents/v1/${address}`, "intents", { keyPath: "sequence", autoIncrement: true });
+    return new IntentStore(database, networkId, address);
   }
 
   /** Calls listener after another tab has queued or finished an intent. */
@@ -87,7 +74,7 @@ export class IntentStore {
   async listIntents(): Promise<Intent[]> {
     const queuedNames = Object.keys(localStorage).filter((name) => this.#isQueued(name));
     const queued: IntentContent[] = queuedNames.map((name) => JSON.parse(localStorage.getItem(name) ?? "null")).filter(Boolean);
-    const intents = await this.#runTransaction(async (table) => {
+    const intents = await runTransaction(this.#database, async (table) => {
       const stored: Intent[] = await awaitRequest(table.getAll());
       for (const content of queued) {
         const name = "terms" in content ? content.terms.key : content.id;
@@ -104,21 +91,11 @@ export class IntentStore {
 
   /** Every tab that finishes intent verifies the same outcome, so the order of their writes does not matter. */
   async finishIntent(intent: Intent, outcome: Outcome): Promise<void> {
-    await this.#runTransaction((table) => awaitRequest(table.put({ ...intent, outcome })));
+    await runTransaction(this.#database, (table) => awaitRequest(table.put({ ...intent, outcome })));
     this.#channel.postMessage(null);
   }
 
   #isQueued(name: string): boolean {
     return name.startsWith(this.#queuePrefix) || name.startsWith(this.#signedPaymentPrefix);
-  }
-
-  /** Resolves with the result of operation once the transaction is on disk. */
-  async #runTransaction<T>(operation: (table: IDBObjectStore) => Promise<T>): Promise<T> {
-    const transaction = this.#database.transaction("intents", "readwrite", { durability: "strict" });
-    const committed = new Promise((resolve, reject) => {
-      transaction.oncomplete = resolve;
-      transaction.onabort = () => reject(transaction.error);
-    });
-    return (await Promise.all([operation(transaction.objectStore("intents")), committed]))[0];
   }
 }

@@ -1,0 +1,143 @@
+// What the wallet page has verified about its account. Send decides from this state, so it needs no request.
+
+import type { Balance, Currency, Entry, Tariff, Wallet } from "../src/index.js";
+import type { Payer } from "./payer.js";
+import type { AmountFormatter } from "./text.js";
+
+const pageEntryCount = 20;
+
+/** The last verified state, which the page shows until it has verified a new one. No payment is decided from it. */
+export interface Snapshot {
+  balanceText: string;
+  time: Date;
+  currency?: Currency;
+  /** Consecutive, the newest first. */
+  entries: Entry[];
+}
+
+/** JSON has neither dates nor big integers. */
+const fieldDecoders: Record<string, (text: string) => unknown> = { time: (text) => new Date(text), amount: BigInt, fee: BigInt, balanceChange: BigInt };
+
+export function loadSnapshot(storageKey: string): Snapshot | undefined {
+  try {
+    return JSON.parse(localStorage.getItem(storageKey) ?? "", (name, value) => fieldDecoders[name]?.(value) ?? value);
+  } catch {
+    return undefined;
+  }
+}
+
+export class AccountState {
+  /** The newest verified balance, and the tariff that the page shows with it. verifiedAt is a performance.now(). */
+  verified?: { balance: Balance; tariff: Tariff; verifiedAt: number };
+  snapshot?: Snapshot;
+  /** Why the newest refresh failed. */
+  error?: unknown;
+  /** Consecutive, the newest first. */
+  entries: Entry[];
+  hasHistoryFailed = false;
+  readonly #wallet: Wallet;
+  readonly #payer: Payer;
+  readonly #snapshotKey: string;
+  #isReadingHistory = false;
+  /** The names of the intents whose debit or outcome the verified balance includes. */
+  #includedNames = new Set<string>();
+  /** The highest observed difference between a block time and performance.now(). */
+  #blockTimeOffsetMs = -Infinity;
+
+  constructor(wallet: Wallet, payer: Payer, snapshotKey: string) {
+    this.#wallet = wallet;
+    this.#payer = payer;
+    this.#snapshotKey = snapshotKey;
+    this.snapshot = loadSnapshot(snapshotKey);
+    this.entries = this.snapshot?.entries ?? [];
+  }
+
+  readonly formatAmount: AmountFormatter = (minorUnits) => {
+    const text = this.#wallet.formatAmount(minorUnits, (this.verified?.tariff ?? this.snapshot)?.currency);
+    return text.replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
+  };
+
+  /** Calls must not overlap, because an older balance would replace a newer one. */
+  async refreshBalance(): Promise<void> {
+    const included = this.#payer.intents.filter((intent) => intent.outcome !== undefined || this.#payer.getProgress(intent).isDebited);
+    const startedAt = performance.now();
+    try {
+      // The first call shares the balance's round trip. The second makes a request only after a change of the epoch.
+      const [balance] = await Promise.all([this.#wallet.getBalance(), this.#wallet.getTariff().catch(() => {})]);
+      this.#blockTimeOffsetMs = Math.max(this.#blockTimeOffsetMs, balance.time.getTime() - performance.now());
+      const tariff = await this.#wallet.getTariff();
+      if (this.verified === undefined) {
+        performance.measure("balance", { start: startedAt });
+      }
+      this.verified = { balance, tariff, verifiedAt: performance.now() };
+      this.#includedNames = new Set(included.map((intent) => intent.name));
+      this.error = undefined;
+      this.#saveSnapshot();
+    } catch (error) {
+      this.error = error;
+    }
+  }
+
+  /** Reads the entries that the verified balance includes and the page lacks, at most the newest pageEntryCount. */
+  async readNewEntries(): Promise<void> {
+    const [knownSequence, lastSequence] = [this.entries[0]?.sequence ?? 0, this.verified?.balance.entryCount ?? 0];
+    const firstSequence = Math.max(knownSequence, lastSequence - pageEntryCount) + 1;
+    await this.#readEntries(firstSequence, lastSequence, (newer) => (firstSequence === knownSequence + 1 ? [...newer, ...this.entries] : newer));
+  }
+
+  async readOlderEntries(): Promise<void> {
+    const lastSequence = this.countOlderEntries();
+    await this.#readEntries(Math.max(1, lastSequence - pageEntryCount + 1), lastSequence, (older) => [...this.entries, ...older]);
+  }
+
+  countOlderEntries(): number {
+    return (this.entries.at(-1)?.sequence ?? 1) - 1;
+  }
+
+  async #readEntries(firstSequence: number, lastSequence: number, merge: (read: Entry[]) => Entry[]): Promise<void> {
+    if (this.#isReadingHistory || firstSequence > lastSequence) {
+      return;
+    }
+    this.#isReadingHistory = true;
+    try {
+      this.entries = merge((await this.#wallet.listEntries(firstSequence, lastSequence)).reverse());
+      this.hasHistoryFailed = false;
+      this.#saveSnapshot();
+    } catch (error) {
+      console.warn(error);
+      this.hasHistoryFailed = true;
+    }
+    this.#isReadingHistory = false;
+  }
+
+  #saveSnapshot(): void {
+    if (this.verified === undefined) {
+      return;
+    }
+    const { balance, tariff } = this.verified;
+    this.snapshot = { balanceText: this.formatAmount(balance.amount), time: balance.time, currency: tariff.currency, entries: this.entries.slice(0, pageEntryCount) };
+    try {
+      localStorage.setItem(this.#snapshotKey, JSON.stringify(this.snapshot, (_, value) => (typeof value === "bigint" ? String(value) : value)));
+    } catch (error) {
+      console.warn(error); // The snapshot is only a cache.
+    }
+  }
+
+  /** Returns a lower bound of the shard's time in milliseconds, whatever the local clock shows. It requires a verified balance. */
+  estimateBlockTime(): number {
+    return Math.floor(this.#blockTimeOffsetMs + performance.now());
+  }
+
+  /** Returns the minor units that stored intents can still subtract from the verified balance. */
+  sumReservedAmounts(): bigint {
+    let reserved = 0n;
+    for (const intent of this.#payer.intents.filter(({ name }) => !this.#includedNames.has(name))) {
+      if (intent.outcome !== undefined && intent.outcome.status !== "settled") {
+        reserved += BigInt(intent.outcome.fee);
+      } else if ("terms" in intent) {
+        reserved += BigInt(intent.terms.amount) + BigInt(intent.terms.maxFee);
+      }
+    }
+    return reserved;
+  }
+}

@@ -1,0 +1,226 @@
+// The payment form: it turns the input into a review, and the confirmed review into a stored intent.
+
+import type { Tariff, Wallet } from "../src/index.js";
+import type { AccountState } from "./account.js";
+import { findElement, findInput, handleSubmit, selectElement, showMessage, showText } from "./dom.js";
+import { InputError, formatInput, normalizeAddress, parseAmount, parseLink, parseReference } from "./input.js";
+import { type IntentStore, paymentValidityMs } from "./intents.js";
+import type { Payer } from "./payer.js";
+import { type Message, describeIntent, describeIntentState, formatError, formatTime, shortenAddress } from "./text.js";
+
+/** The second tap of a double tap must not confirm a payment that nobody has read. */
+const confirmDelayMs = 600;
+
+interface Review {
+  key: string;
+  recipient: string;
+  amount: bigint;
+  reference: string;
+  fee: bigint;
+}
+
+export interface SendServices {
+  wallet: Wallet;
+  account: AccountState;
+  payer: Payer;
+  store: IntentStore;
+  networkId: string;
+}
+
+export class SendForm {
+  readonly #services: SendServices;
+  readonly #form = findElement<HTMLFormElement>("payment");
+  readonly #dialog = findElement<HTMLDialogElement>("review");
+  /** What stands above the form until it is edited: the name of the intent that it stored, or a message. */
+  #result: string | Message = { text: "" };
+
+  constructor(services: SendServices) {
+    this.#services = services;
+    this.#form.oninput = () => this.#setResult({ text: "" });
+    findInput("recipient").oninput = (event) => {
+      if ((event as InputEvent).data?.length !== 1 && this.applyLink(findInput("recipient").value)) {
+        event.stopPropagation();
+      }
+    };
+    handleSubmit("payment", () => this.#openReview().catch((error) => this.#reportRefusal(error)));
+    findElement("send-all").onclick = () => this.#fillWholeBalance();
+    findElement("review-cancel").onclick = () => this.#dialog.close();
+  }
+
+  /** Fills the form and returns true if text is a payment link. It needs a verified currency, and never pays. */
+  applyLink(text: string): boolean {
+    try {
+      const request = parseLink(text, this.#services.networkId);
+      if (request === undefined) {
+        return false;
+      }
+      this.#dialog.close();
+      findInput("recipient").value = request.recipient;
+      findInput("amount").value = request.amount === undefined ? "" : formatInput(request.amount, this.#getTariff().currency, navigator.language);
+      findInput("reference").value = request.reference;
+      this.#setResult({ text: "A payment link filled this form. Nothing is paid until you review and confirm it." });
+    } catch (error) {
+      this.#form.reset();
+      this.#reportRefusal(error);
+    }
+    selectElement("payment");
+    return true;
+  }
+
+  /** Starts to pay the intents that this or another tab has stored. */
+  async syncIntents(): Promise<void> {
+    try {
+      await this.#services.payer.syncIntents();
+    } catch (error) {
+      const text = `The browser's storage failed: ${formatError(error)}. Reload the page to see the pending payments before you pay again.`;
+      this.#setResult({ text, state: "failed" });
+    }
+  }
+
+  #getTariff(): Tariff {
+    const tariff = this.#services.account.verified?.tariff;
+    if (tariff === undefined) {
+      throw new InputError("The balance and the fee are not verified yet.");
+    }
+    return tariff;
+  }
+
+  #readAmount(): bigint {
+    return parseAmount(findInput("amount").value, this.#getTariff().currency, navigator.language);
+  }
+
+  /** Returns the highest amount that the balance covers beside the fee and the pending payments. It refuses a higher amount. */
+  #checkBalance(amount: bigint): bigint {
+    const { verified, formatAmount } = this.#services.account;
+    const [{ fee }, balance, reserved] = [this.#getTariff(), verified?.balance.amount ?? 0n, this.#services.account.sumReservedAmounts()];
+    const maxAmount = balance - reserved - fee;
+    if (amount > maxAmount) {
+      const funds = `Your balance is ${formatAmount(balance)}${reserved === 0n ? "" : `, of which other payments need ${formatAmount(reserved)}`}`;
+      const limit = maxAmount > 0n ? `you can send at most ${formatAmount(maxAmount)}` : "nothing is left to send";
+      throw new InputError(`${funds}. After the fee of ${formatAmount(fee)}, ${limit}.`, "amount");
+    }
+    return maxAmount;
+  }
+
+  #fillWholeBalance(): void {
+    try {
+      findInput("amount").value = formatInput(this.#checkBalance(1n), this.#getTariff().currency, navigator.language);
+      this.#setResult({ text: "" });
+    } catch (error) {
+      this.#reportRefusal(error);
+    }
+  }
+
+  async #readRecipient(): Promise<string> {
+    const { wallet } = this.#services;
+    const recipient = normalizeAddress(findInput("recipient").value);
+    await wallet.validatePayment({ recipient, amount: 1n }).catch(() => {
+      throw new InputError("The recipient is not an address of this network. Check it for a missing or mistyped character.", "recipient");
+    });
+    if (recipient === wallet.address) {
+      throw new InputError("The recipient is your own address.", "recipient");
+    }
+    return recipient;
+  }
+
+  /** No step makes a request, so the review opens at once on any link. */
+  async #openReview(): Promise<void> {
+    const { wallet, account: { formatAmount, verified } } = this.#services;
+    const [recipient, amount, reference] = [await this.#readRecipient(), this.#readAmount(), parseReference(findInput("reference").value)];
+    this.#checkBalance(amount);
+    const review = { key: await wallet.generateKey(), recipient, amount, reference, fee: this.#getTariff().fee };
+    showText("review-recipient", recipient);
+    showText("review-amount", formatAmount(amount));
+    showText("review-reference", reference || "None");
+    showText("review-fee", formatAmount(review.fee));
+    showText("review-total", formatAmount(amount + review.fee));
+    const isStalled = verified?.balance.isStale && verified.balance.clockOffsetMs === undefined;
+    const delayWarning = isStalled || !navigator.onLine ? "Payments are delayed now. If this one expires before it is confirmed, it costs nothing." : "";
+    showText("review-warning", `${this.#warnOfRepeat(review)} ${delayWarning}`.trim(), "pending");
+    const button = findElement<HTMLButtonElement>("confirm");
+    button.textContent = `Pay ${formatAmount(amount + review.fee)}`;
+    button.disabled = true;
+    setTimeout(() => (button.disabled = false), confirmDelayMs);
+    button.onclick = () => this.#confirmReview(review);
+    this.#dialog.showModal();
+  }
+
+  /** Two equal payments are legitimate, so the payer is only told. */
+  #warnOfRepeat({ recipient, amount, reference }: Review): string {
+    const { payer, account } = this.#services;
+    const isEqual = (other: { amount: string | bigint; reference: string }, payee: string) =>
+      payee === recipient && BigInt(other.amount) === amount && other.reference === reference;
+    if (payer.intents.some((intent) => intent.outcome === undefined && "terms" in intent && isEqual(intent.terms, intent.terms.recipient))) {
+      return "The same payment is already being sent. This would be a second one.";
+    }
+    const paid = account.entries.find((entry) => entry.kind === "debit" && isEqual(entry, entry.counterparty));
+    return paid === undefined ? "" : `You made the same payment on ${formatTime(paid.time)}. This would be a second one.`;
+  }
+
+  /** Every step is synchronous, so the intent is queued before the tab can close. */
+  #confirmReview({ key, recipient, amount, reference, fee }: Review): void {
+    const { account, store } = this.#services;
+    if (!this.#dialog.open) {
+      return;
+    }
+    this.#dialog.close();
+    try {
+      if (this.#getTariff().fee !== fee) {
+        throw new InputError(`The fee has changed to ${account.formatAmount(this.#getTariff().fee)}. Review the payment again.`);
+      }
+      this.#checkBalance(amount);
+      const terms = { key, recipient, amount: String(amount), reference, maxFee: String(fee), validUntil: account.estimateBlockTime() + paymentValidityMs };
+      store.queueIntent(terms, `${account.formatAmount(amount)} to ${shortenAddress(recipient)}`);
+    } catch (error) {
+      return this.#reportRefusal(error instanceof InputError ? error : new Error(`The browser could not store the payment: ${formatError(error)}`));
+    }
+    this.#form.reset();
+    this.#setResult(key);
+    findElement("result").scrollIntoView({ block: "nearest" });
+    void this.syncIntents();
+  }
+
+  #reportRefusal(error: unknown): void {
+    this.#setResult({ text: `Not sent, and nothing was charged. ${formatError(error)}`, state: "failed" });
+    if (error instanceof InputError && error.inputId !== undefined) {
+      findInput(error.inputId).ariaInvalid = "true";
+    }
+    findElement("result").scrollIntoView({ block: "nearest" });
+  }
+
+  #setResult(result: string | Message): void {
+    this.#result = result;
+    this.#form.querySelectorAll("input").forEach((input) => (input.ariaInvalid = null));
+    this.render();
+  }
+
+  render(): void {
+    const { account: { verified, formatAmount }, payer } = this.#services;
+    const formIntent = payer.intents.find(({ name }) => name === this.#result);
+    if (typeof this.#result !== "string") {
+      showMessage(findElement("result"), this.#result);
+    } else if (formIntent === undefined) {
+      showText("result", "Sending…", "pending");
+    } else {
+      const { label, text, state } = describeIntentState(formIntent, payer.getProgress(formIntent), formatAmount);
+      showText("result", `${label}: ${describeIntent(formIntent)}. ${text}`, state);
+    }
+    const pending = payer.intents.filter((intent) => intent.outcome === undefined && intent !== formIntent).map(describeIntent);
+    showText("pending", pending.length === 0 ? "" : `Already being paid: ${pending.join("; ")}. This form makes another payment.`, "pending");
+    if (verified !== undefined) {
+      findElement<HTMLFieldSetElement>("controls").disabled = false;
+      showText("unit", verified.tariff.currency?.code ?? "minor units");
+      showText("cost", this.#describeCost(verified.tariff.fee));
+    }
+  }
+
+  #describeCost(fee: bigint): string {
+    const { formatAmount } = this.#services.account;
+    try {
+      const amount = this.#readAmount();
+      return `${formatAmount(amount)} plus a fee of ${formatAmount(fee)}: ${formatAmount(amount + fee)}`;
+    } catch {
+      return `Fee: ${formatAmount(fee)}`; // The review reports an invalid amount.
+    }
+  }
+}
