@@ -8,7 +8,7 @@
 //
 // Nothing here is trusted: execution verifies every slice again, and only the certified cursor
 // deduplicates. A carrier replaces a silent member. Every leader also has a standby subscription with
-// another member, which delivers only overdue entries. So a member or a carrier that withholds entries
-// delays them by renewalInterval, if one leader and its standby member are honest. While the channel still advances,
-// the delay is less than leaseDuration plus renewalInterval.
+// another member, and with its own unless it is a carrier, which delivers only overdue entries. So a member or a
+// carrier that withholds entries delays them by renewalInterval, if one leader and one of its two members are
+// honest. While the channel still advances, the delay is less than leaseDuration plus renewalInterval.
 package relay

@@ -14,6 +14,9 @@ import (
 // probeFanout is the number of members asked at once. Light members can be most of a committee, and all dead.
 const probeFanout = 4
 
+// standbyCancellation ends a quiet standby stream, because its IndexLimit admits no entry.
+var standbyCancellation = Subscription{IsStandby: true, IsQuiet: true}
+
 // importer is the destination's side of one channel.
 type importer struct {
 	inbox
@@ -68,6 +71,9 @@ func (m *importer) updateSubscriptions(now time.Time, isLeader, isCarrier bool, 
 	case m.movedAt.IsZero():
 		m.moveToMember(now, m.getMember(0, head))
 	case (isCarrier && !wasSubscribed) || now.Sub(m.movedAt) >= carrierTerm: // So no pair of faulty members serves for long.
+		if m.isQuiet && !wasSubscribed {
+			m.sendSubscription(m.member, standbyCancellation)
+		}
 		m.moveToMember(now, m.getMember(1, head))
 	}
 	if now.Before(m.carriesUntil) {
@@ -89,7 +95,7 @@ func (m *importer) updateStandby(now time.Time, head *ledger.Version) {
 	m.isQuiet = now.Sub(m.advancedAt) >= renewalInterval && !m.probe.IsStarted() && m.lastEnd.Index == getCursor(head, m.source).Index
 	switch {
 	case wasQuiet && !m.isQuiet && !m.probe.IsStarted(): // A probe replaces the stream by itself.
-		m.sendSubscription(m.getMember(1, head), Subscription{IsStandby: true, IsQuiet: true}) // Its IndexLimit admits no entry.
+		m.sendStandby(now, head, standbyCancellation)
 	case (m.isQuiet && !wasQuiet) || now.Sub(m.standbyAt) >= renewalInterval:
 		m.renewStandby(now, head)
 	}
@@ -133,7 +139,23 @@ func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
 		return
 	}
 	request := Subscription{IsStandby: true, IsQuiet: m.isQuiet, Position: m.getEnd(), IndexLimit: cursor.Index + segmentEntries}
-	m.sendSubscription(m.getMember(1, head), request)
+	m.sendStandby(now, head, request)
+}
+
+// listStandbyMembers returns those of the two connected members that serve no other stream of this leader. The only honest leader
+// would otherwise depend on a single member of the source.
+func (m *importer) listStandbyMembers(now time.Time, head *ledger.Version) []peer.ID {
+	members := slices.Compact([]peer.ID{m.getMember(1, head), m.getMember(0, head)})
+	if now.Before(m.carriesUntil) {
+		return members[:1]
+	}
+	return members
+}
+
+func (m *importer) sendStandby(now time.Time, head *ledger.Version, request Subscription) {
+	for _, member := range m.listStandbyMembers(now, head) {
+		m.sendSubscription(member, request)
+	}
 }
 
 func (m *importer) sendSubscription(to peer.ID, request Subscription) {
@@ -156,7 +178,7 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Deliver
 		m.recordGrowth(now, previousEnd)
 	}
 	if received.StreamID != m.sent.StreamID {
-		if previousEnd.isBefore(m.getEnd()) && from == m.getMember(1, head) {
+		if previousEnd.isBefore(m.getEnd()) && slices.Contains(m.listStandbyMembers(now, head), from) {
 			m.offersUntil = now.Add(leaseDuration)
 			if now.Before(m.carriesUntil) {
 				m.moveToMember(now, from) // It has delivered what member had not.

@@ -212,16 +212,16 @@ func TestFormerCarrierRelaysUntilItsSuccessorsStart(t *testing.T) {
 func TestStalledShardGetsOneSegmentPerStandbySubscription(t *testing.T) {
 	h := newHarness(t)
 	h.leaderCount, h.isDestinationStalled = 3, true
-	standbyEntryCounts := map[peer.ID]int{}
+	standbyEntryCounts := map[[2]peer.ID]int{}
 	h.filterDecoded(func(sent *peertest.Message, decoded *Message) bool {
 		if received := decoded.Delivery; received != nil && received.StreamID == 0 {
-			standbyEntryCounts[sent.To] += len(received.Slice.Entries)
+			standbyEntryCounts[[2]peer.ID{sent.From, sent.To}] += len(received.Slice.Entries)
 		}
 		return !decoded.IsBroadcast // A leader that has the entries needs no standby delivery.
 	})
 	h.sendTransfers(2 * segmentEntries)
 	h.runFor(5 * time.Second)
-	require.Len(t, standbyEntryCounts, 1)
+	require.Len(t, standbyEntryCounts, 2, "the leader that is no carrier has two standby members")
 	for _, entryCount := range standbyEntryCounts {
 		require.Equal(t, segmentEntries, entryCount)
 	}

@@ -194,3 +194,23 @@ func TestSenderOfAnInvalidSliceIsIgnored(t *testing.T) {
 	require.ErrorIs(t, h.getRelay(members[3]).Handle(h.now, members[0], offer), protocol.ErrInvalidProof)
 	require.NoError(t, h.getRelay(members[3]).Handle(h.now, members[0], offer), "it is not verified again")
 }
+
+func TestOnlyHonestLeaderRelaysAlthoughOneOfItsSourceMembersWithholds(t *testing.T) {
+	for offset := range 2 {
+		h := newHarness(t)
+		h.leaderCount = 3
+		h.runFor(2 * time.Second)
+		var faulty []peer.ID
+		for _, id := range h.listMembers(destinationShard)[:h.leaderCount] {
+			if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.carriesUntil) {
+				faulty = append(faulty, id)
+			} else {
+				faulty = append(faulty, channel.getMember(offset, h.chains[destinationShard].State.Head()))
+			}
+		}
+		h.filterMessage = func(sent *peertest.Message) bool { return !slices.Contains(faulty, sent.From) }
+		h.sendTransfers(5)
+		h.runFor(renewalInterval + 3*stepDuration)
+		require.Equal(t, 5, h.getCreditedAmount(), "offset %d", offset)
+	}
+}
