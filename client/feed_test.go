@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
@@ -63,6 +66,25 @@ func TestFeedTellsAQuietAccountFromAStallAndFromARefusal(t *testing.T) {
 		setShardFault(n, gatewayFault{})
 		require.NoError(t, <-conditions)
 	})
+}
+
+func TestProxyFeedReportsAStallOnlyOnRequest(t *testing.T) {
+	for query, expected := range map[string]string{
+		"": `^$`, "?status=true": `^{"feed_status":"stalled","message":".+"}\n{"feed_status":"current"}\n$`,
+	} {
+		runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+			account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))
+			handler := proxy.NewHandler(proxy.Config{Account: account, Token: "token", Timeout: time.Minute})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			n.shards[0].isStalled.Store(true)
+			time.AfterFunc(30*time.Second, func() { n.shards[0].isStalled.Store(false) })
+			request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/feed"+query, nil), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer token")
+			require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(response, request) }, "the feed runs until ctx ends")
+			require.Regexp(t, expected, response.Body.String())
+		})
+	}
 }
 
 func TestFeedKeepsItsStreamThroughALongIntervalThatTwoGatewaysAnnounce(t *testing.T) {

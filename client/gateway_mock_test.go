@@ -338,7 +338,9 @@ func (g *mockGateway) StreamEntries(
 			time.Sleep(g.getFault().entryDelay)
 			err = stream.Send(page)
 		} else if err = stream.Send(proof); request.GetFollow() {
-			failover.Sleep(ctx, interval)
+			if !failover.Sleep(ctx, interval) {
+				return ctx.Err()
+			}
 		} else {
 			return err
 		}

@@ -41,7 +41,8 @@ func (l *lane) runWork(ctx context.Context, work func() error) (err error) {
 	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).SelectSource(), func() time.Duration {
 		startedAt := time.Now()
 		err = work()
-		return time.Since(startedAt)
+		// A longer turn has mostly waited for the CPU, and would keep its source behind every busy one for seconds.
+		return min(time.Since(startedAt), laneBurst)
 	}) != nil {
 		return errLaneBusy
 	}
