@@ -1,5 +1,7 @@
 # Sharing a gateway's HTTP server between sources
 
+[Admission](admission.md) has since replaced the pacer and the fixed rate, and [idle feeds](idle-feeds.md) have their own entry.
+
 ## Problem
 
 About 40 requests without bodies stopped all submissions, and 12 addresses with header streams kept feeds out. Both had two causes:
