@@ -22,6 +22,9 @@ const (
 	listLifetime = time.Second
 	// listedBatchesPerGateway holds more than a second of small batches, so that a leader cannot fall behind by taking only those.
 	listedBatchesPerGateway = 64
+	// maxFetchedCost bounds the batches of one gateway that are requested at a time. It exceeds the gateway's share of a block, and
+	// keeps a flood that bypasses the leader from arriving there all at once.
+	maxFetchedCost = 2 * MaxBatchCost
 )
 
 var tagWaitingList = codec.Tag{Domain: "BW", Version: 1}
@@ -30,6 +33,11 @@ var tagWaitingList = codec.Tag{Domain: "BW", Version: 1}
 type BatchReference struct {
 	Gateway peer.ID
 	ID      protocol.Hash
+	Cost    uint64
+}
+
+func newReference(queue *source, queued *entry) BatchReference {
+	return BatchReference{Gateway: queue.id, ID: queued.id, Cost: uint64(queued.getCost())}
 }
 
 // WaitingList is a payload of peer.TopicNotice. It replaces the previous list of its sender.
@@ -43,6 +51,7 @@ func (l *WaitingList) Code(c *codec.Codec) {
 	codec.List(c, &l.Batches, MaxGatewayBatches, func(batch *BatchReference, c *codec.Codec) {
 		batch.Gateway.Code(c)
 		batch.ID.Code(c)
+		c.Varint(&batch.Cost)
 	})
 }
 
@@ -82,7 +91,7 @@ func (p *Pool) BuildWaitingList(now, waitingSince time.Time) (list WaitingList) 
 		entries := p.listProposable(now, queue)
 		for _, queued := range entries[:min(len(entries), listedBatchesPerGateway, MaxGatewayBatches/len(gateways))] {
 			if queued.state == stateValid {
-				list.Batches = append(list.Batches, BatchReference{Gateway: queue.id, ID: queued.id})
+				list.Batches = append(list.Batches, newReference(queue, queued))
 			}
 		}
 	}
@@ -174,9 +183,14 @@ func (p *Pool) queueEndorsed(now time.Time, queue *source, endorsed *entry) {
 	queue.insertEntry(queue.countEndorsed(), endorsed)
 }
 
-// ListMissingEndorsed returns the endorsed batches that the pool lacks. Their Members should be asked for them.
-func (p *Pool) ListMissingEndorsed() []*Listing {
-	return slices.DeleteFunc(slices.Clone(p.listing.unqueued), func(listed *Listing) bool {
-		return p.entries[listed.ID] != nil || p.isConsumed(listed.ID)
-	})
+// ListMissingEndorsed returns each gateway's first endorsed batches that the pool lacks. Their Members should be asked for them.
+func (p *Pool) ListMissingEndorsed() (missing []*Listing) {
+	costs := map[peer.ID]uint64{}
+	for _, listed := range p.listing.unqueued {
+		if p.entries[listed.ID] == nil && !p.isConsumed(listed.ID) && costs[listed.Gateway] < maxFetchedCost {
+			missing = append(missing, listed)
+			costs[listed.Gateway] += listed.Cost
+		}
+	}
+	return missing
 }

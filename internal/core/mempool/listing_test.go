@@ -20,7 +20,7 @@ var listedAt = startTime.Add(ListingDelay)
 // buildList lists batches of gateway 1.
 func buildList(ids ...protocol.Hash) (list WaitingList) {
 	for _, id := range ids {
-		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: id})
+		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: id, Cost: minBatchCost})
 	}
 	return list
 }
@@ -103,7 +103,8 @@ func TestTrickleDoesNotPostponeTheDueBlock(t *testing.T) {
 	f, later := newFixture(), startTime.Add(2*ListingDelay)
 	const batchSize = 64
 	ids := f.addBatches(t, 1, listedBatchesPerGateway, batchSize)
-	f.applyLists(listedAt, 5, buildList(ids...))
+	f.verifyAll()
+	f.applyLists(listedAt, 5, f.BuildWaitingList(listedAt, startTime))
 	f.Consume(later, ids[:1])
 	require.Equal(t, startTime, f.GetConfirmedWaitingSince(), "a trickle")
 	f.Consume(later, ids[1:1+MaxBatchCost/batchSize])
@@ -114,7 +115,8 @@ func TestShareOfTheSmallestBlockIsATrickleBesideALargePartOfAnotherGateway(t *te
 	f, later := newFixture(), startTime.Add(2*ListingDelay)
 	const batchSize = 64
 	ids, favoredIDs := f.addBatches(t, 1, listedBatchesPerGateway, batchSize), f.addBatches(t, 2, 5, MaxBatchCost)
-	f.applyLists(listedAt, 5, buildList(ids...))
+	f.verifyAll()
+	f.applyLists(listedAt, 5, f.BuildWaitingList(listedAt, startTime))
 	f.Consume(later, slices.Concat(ids[:MaxBatchCost/2/batchSize], favoredIDs))
 	require.Equal(t, startTime, f.GetConfirmedWaitingSince())
 }
@@ -125,6 +127,19 @@ func TestRepeatedEntriesOfAListCountOnce(t *testing.T) {
 	require.Empty(t, f.ListMissingEndorsed())
 	f.applyLists(listedAt, 1, WaitingList{})
 	require.Empty(t, f.listing.listings)
+}
+
+func TestFloodThatBypassesTheLeaderIsFetchedInParts(t *testing.T) {
+	f := newFixture()
+	var list WaitingList
+	for index := range byte(listedBatchesPerGateway) {
+		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: protocol.Hash{index}, Cost: MaxBatchCost})
+	}
+	list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{2}, ID: protocol.Hash{255}, Cost: minBatchCost})
+	f.applyLists(time.Unix(1e9, 0), 3, list)
+	missing := f.ListMissingEndorsed()
+	require.Len(t, missing, maxFetchedCost/MaxBatchCost+1)
+	require.Equal(t, peer.ID{2}, missing[len(missing)-1].Gateway)
 }
 
 func FuzzWaitingList(f *testing.F) { codectest.Fuzz(f, new(buildList(protocol.Hash{1}))) }

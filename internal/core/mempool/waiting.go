@@ -23,7 +23,7 @@ func (p *Pool) GetWaitingSince(now time.Time) (earliest time.Time) {
 func (p *Pool) GetConfirmedWaitingSince() (earliest time.Time) {
 	for _, queue := range p.sources {
 		for _, queued := range queue.entries[:queue.countEndorsed()] {
-			if listed := p.listing.listings[BatchReference{queue.id, queued.id}]; listed != nil && !listed.confirmedAt.IsZero() {
+			if listed := p.listing.listings[newReference(queue, queued)]; listed != nil && !listed.confirmedAt.IsZero() {
 				earliest = peer.PickEarliest(earliest, peer.PickLatest(listed.confirmedAt.Add(-ListingDelay), queue.servedAt))
 				break
 			}
