@@ -57,8 +57,15 @@ One case remains. A faulty leader that takes a gateway's share of the smallest b
 
 ### Slow leaders
 
-A member complains if it was busy for under 2/3 of the time beside a backlog. The design had one half, but a leader at half speed leaves the members about half busy, so that threshold would not remove it. A full block also counts
+A member complains if it was busy for under 55% of the time beside a backlog. A leader at half speed leaves the members at most half busy. A full block also counts
 for one round trip, since no leader could have saved that. The time of the backlog carries over to the next term, so slow leaders in a row cost one term timeout each, and not a second each.
+
+The first version had a threshold of 2/3, and judged a leader from the start of its term. On separate machines the complaints then sustained themselves. A first view has a small block and three rounds between all members, so
+every new leader looked slow beside the backlog that the change had caused. `withhold_certificates` at 50,000/s ended 25 terms in 9 s, and a transfer waited for 4.5 s. Judging from the first finalization, with a threshold of 55% and
+a faulty gateway's third of skipped work counted as useful, left 6 term changes and 2.3 s.
+
+A gateway that floods all members but the leader made the leader fetch 49,000 transactions at once, and the shard fell to 34,067/s with unanswered transfers. Fetching 4,096 at a time gave 47,425/s. Ignoring a gateway whose endorsed batches
+execute nothing was rejected: a faulty leader could copy an honest gateway's transactions into its own block first, and so have that gateway ignored.
 
 ### Spare time
 

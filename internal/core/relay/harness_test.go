@@ -131,6 +131,9 @@ func (h *harness) runFor(duration time.Duration) {
 
 // sendTransfers debits count transfers of one unit. Execution does not check their signatures.
 func (h *harness) sendTransfers(count int) {
+	for ; count > protocol.MaxBlockTransfers; count -= protocol.MaxBlockTransfers {
+		h.sendTransfers(protocol.MaxBlockTransfers)
+	}
 	source := h.chains[sourceShard]
 	sender := source.GetAccount(1)
 	account, _ := source.State.GetAccount(sender.Address)

@@ -40,10 +40,9 @@ type importer struct {
 	advancedAt time.Time
 	isQuiet    bool
 
-	wait              channelWait
-	isFirstCarrier    bool
-	heavyUntil        time.Time
-	broadcastEndIndex uint64 // The end of the entries that have arrived in a broadcast.
+	wait           channelWait
+	isFirstCarrier bool
+	heavyUntil     time.Time
 }
 
 func (m *importer) listMembers() []peer.ID {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// windowEntries bounds the buffered entries of one channel beyond the committed cursor.
-	windowEntries = 1 << 15
+	windowEntries = 1 << 16
 	// segmentEntries is the size of the largest delivered slice, and the size up to which small ones merge.
 	segmentEntries = 2048
 	maxSegments    = 64

@@ -16,8 +16,8 @@ import (
 const (
 	// heavySliceEntries is the size of a delivery that makes its channel heavy for leaseDuration.
 	heavySliceEntries = 128
-	// broadcastCreditLimit bounds what a carrier broadcasts beyond its head: the current block's credits and the next one's.
-	broadcastCreditLimit = 2 * MaxCreditLimit
+	// broadcastCreditLimit bounds what a carrier broadcasts beyond its head, which lags while it uploads.
+	broadcastCreditLimit = windowEntries
 )
 
 // isHeavy reports whether the entries of the channel are broadcast.
@@ -30,20 +30,25 @@ func (m *importer) recordGrowth(now time.Time, previousEnd Position) {
 	}
 }
 
-// isLate reports whether the oldest entry has waited so long that the first carrier, or its broadcast, may have failed.
+// isLate reports whether the oldest entry has waited so long that the first carrier may have failed, or be too slow.
 func (m *importer) isLate(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
 }
 
-// sendOffers sends the proposer the light and the late channels, each entry once per head. It broadcasts each entry of a heavy
-// channel once, if this validator is its first carrier or the channel is late.
+// isStarved reports whether blocks have stopped serving the channel, so that the proposer may have missed a broadcast.
+func (m *importer) isStarved(now time.Time) bool {
+	return m.isLate(now) && now.Sub(m.wait.servedAt) >= renewalInterval
+}
+
+// sendOffers sends the proposer the light and the starved channels, each entry once per head. It broadcasts the entries of a heavy
+// channel that no broadcast has had, if this validator is its first carrier or the channel is late.
 func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
 	if r.offeredTo != proposer || r.offeredOn != head {
 		r.offeredTo, r.offeredOn = proposer, head
 		clear(r.offered)
 	}
 	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *importer) bool {
-		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isLate(now))
+		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isStarved(now))
 	})})
 	if !slices.ContainsFunc(r.importers, func(channel *importer) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}

@@ -76,15 +76,16 @@ func TestRefusesAlteredEntries(t *testing.T) {
 
 func TestBuffersOneWindowOfABacklog(t *testing.T) {
 	const backlog = 2 * windowEntries
+	const windowDuration = windowEntries / segmentEntries * stepDuration * 15 / 8 // The harness delivers one segment per step.
 	h := newHarness(t)
 	h.isDestinationStalled = true
 	h.sendTransfers(backlog / 2)
 	h.sendTransfers(backlog / 2)
-	h.runFor(1500 * time.Millisecond)
+	h.runFor(windowDuration)
 	carrier := h.getRelay(h.listMembers(destinationShard)[0]).importers[sourceShard]
 	require.EqualValues(t, windowEntries, carrier.frontier.Size)
 	h.isDestinationStalled = false
-	h.runFor(1500 * time.Millisecond)
+	h.runFor(windowDuration)
 	require.Equal(t, backlog, h.getCreditedAmount())
 	for _, result := range h.chains[destinationShard].Results[1:] {
 		require.Less(t, len(result.Receipts), MaxCreditLimit+segmentEntries)

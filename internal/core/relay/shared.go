@@ -36,7 +36,7 @@ func (r *Relay) OmitBroadcastEntries(collected []protocol.Slice) (omitted []Entr
 	for index := range collected {
 		slice := &collected[index]
 		source := slice.Source.Header.Shard
-		if endIndex := min(r.importers[source].broadcastEndIndex, getEnd(slice).Index); endIndex > slice.FirstIndex {
+		if endIndex := min(r.broadcast[source].cursor.Index, getEnd(slice).Index); endIndex > slice.FirstIndex {
 			omitted = append(omitted, EntryRange{Source: source, FirstIndex: slice.FirstIndex, EndIndex: endIndex})
 			*slice = trimSlice(*slice, endIndex)
 		}
