@@ -48,7 +48,7 @@ library is faster, so the tail of a hot account's receipt chain uses it.
 - Moving `PreviousHash` to the end of a receipt would leave one serial block per receipt of a hot account instead of
   three. The serial receipts take about 60 ns per transfer in all, so the format stayed.
 
-## What is left
+## What was left after those steps
 
 In the last profile the two assembly kernels take 22%, encoding through `codec` about 18%, and cache misses in the tree
 and the records about 15%. A hand-written receipt encoder might save 0.2 us, at the price of a second definition of
@@ -63,6 +63,8 @@ in five alternating runs, with decoding:
 | Load a batch of tree nodes ahead of copying them | 1,645 | 1,749 | Dropped: the copy loop already overlaps its misses. |
 | A fixed-length copy for hashes and keys in `codec` | 1,643 | 1,701 | Dropped: within the noise. |
 | A flag in the record instead of a lookup in the extension array | 1,572 | 1,623 | Kept: it was also the fastest in an earlier series, but the gain is near the noise. |
+
+[The cost of a block](block-cost.md) continues from here, with realistic traffic and empty caches, and does write that encoder.
 
 ## Slice certificates
 
