@@ -81,7 +81,7 @@ func TestProxyFeedReportsAStallOnlyOnRequest(t *testing.T) {
 			time.AfterFunc(30*time.Second, func() { n.shards[0].isStalled.Store(false) })
 			request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/feed"+query, nil), httptest.NewRecorder()
 			request.Header.Set("Authorization", "Bearer token")
-			require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(response, request) }, "the feed runs until ctx ends")
+			require.PanicsWithValue(t, http.ErrAbortHandler, func() { handler.ServeHTTP(response, request) })
 			require.Regexp(t, expected, response.Body.String())
 		})
 	}

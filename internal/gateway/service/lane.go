@@ -14,6 +14,9 @@ const (
 	laneTimeout = 3 * time.Second
 	// laneBurst is the work for which a source that has been quiet precedes the busy ones.
 	laneBurst = 10 * time.Millisecond
+	// maxTurnCharge is far below laneBurst, because a turn that was descheduled would otherwise keep its source behind every
+	// busy one for seconds.
+	maxTurnCharge = time.Millisecond
 	// congestedVerifyDelay is the queueing delay of signature checks at which reads are shed.
 	congestedVerifyDelay = 250 * time.Millisecond
 )
@@ -41,8 +44,7 @@ func (l *lane) runWork(ctx context.Context, work func() error) (err error) {
 	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).SelectSource(), func() time.Duration {
 		startedAt := time.Now()
 		err = work()
-		// A longer turn has mostly waited for the CPU, and would keep its source behind every busy one for seconds.
-		return min(time.Since(startedAt), laneBurst)
+		return min(time.Since(startedAt), maxTurnCharge)
 	}) != nil {
 		return errLaneBusy
 	}
