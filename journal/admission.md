@@ -41,7 +41,7 @@ accept and close at the flood's own rate.
   We guessed that a goroutine assisted the collector while it held the queue's mutex, and moved that allocation. Neither helped (499 and 482 ms). A goroutine per held stream is the cost.
 - **Floods of real work now fill all cores**, where the pacer left 30% free. Under busy feeds the collector then marks for half of the time, and p99 is worse than with the pacer, which had about 90 ms.
 - One cursor for all of a client's resources skipped most of its sources, because a phone advances it by a fixed stride.
-- A lane charged the wall time of a turn. On a busy host over 1% of the carrier's reads then timed out in one run, probably behind sources that had been charged for a descheduled turn. The charge is now capped.
+- A lane charged the wall time of a turn. On a busy host over 1% of the carrier's reads then timed out in one run, probably behind sources that had been charged for a descheduled turn. With a cap of 10 ms per turn the carrier's p99 was 1,596 ms, and with 1 ms it was 65 ms, in one run each.
 
 ## Overload
 
