@@ -141,3 +141,11 @@ func TestMemberInAnEarlierEpochIsToldToCatchUp(t *testing.T) {
 	node.start(false)
 	assert.True(t, c.RunUntil(2*periodicInterval, func() bool { return len(node.catchUpSources) > 0 }))
 }
+
+func TestClosingCertificateDoesNotWaitForAnOfflineMember(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.epochDuration = 2 * time.Second
+	c.killNodes(c.nodes[1])
+	assert.Less(t, c.requireBlocks(50, 3*time.Second), testBlockInterval+minTermTimeout/4)
+	assert.NotNil(t, c.findClosingHeader())
+}
