@@ -4,7 +4,7 @@
 
 Most of the union's transfers come from phones, which connect for one payment. The benchmarks used one batching client per region, which hides the cost of connections.
 The targets are 0.6 ms of gateway CPU time for a same-shard transfer over TLS, and 0.8 ms for a cross-shard one. This entry is the baseline: **8 to 11 ms and 11 to 13 ms**.
-The steps that have been taken are at the end.
+The steps that have been taken follow it. They reach 0.75 to 1.13 ms and 0.95 to 1.27 ms, so both targets are still missed.
 
 ## The benchmark's phone
 
@@ -131,3 +131,60 @@ Only `Client.Prepare` now connects to all gateways. The scenario of the method a
 | Its p99, ms | 489, 481, 480 | 538, 533, 532 |
 
 A cross-shard transfer waits about 50 ms longer, probably because the handshake with the destination no longer overlaps the debit. Step 2 removes that connection.
+
+## Step 2: one request to the final result
+
+On 16 one-core gateways, faa490a could not serve one shard's share of the peak. `phones-shard.toml` at 1,560/s for 10 s, in alternating runs, with all the steps below:
+
+| Build | Settled per second | Phones' p99 | Gateways' ms per transfer | Load hosts' ms per transfer | Gateway machines' load |
+| --- | --- | --- | --- | --- | --- |
+| faa490a | 1,180; 1,178; 1,192 | Many unanswered | 4.7, 4.5, 4.6 | 6.8, 6.7, 6.7 | 75 to 77% |
+| Now | 1,524; 1,527; 1,528 | 270, 282, 260 ms | 2.1, 2.1, 2.0 | 2.9, 2.9, 2.7 | 40 to 42% |
+
+The request itself (HTTP/1.1, no reads, the relayed credit) was built as one change, so its parts were not measured apart. With it alone, 3,120/s settled with a p99 of 930 ms.
+
+- **A plain request, not Connect.** Connect's content type costs a browser a preflight, which is a fourth round trip. The response is a sequence of messages, so the debit arrives before the credit.
+- **A path beside the lanes.** A lane gives each transfer one owner, which rules out two open attempts. Making batches race would have touched every lane rule, so a lone transfer has its own loop, and both share the rules
+  for refusals. Batches are still cancelled and sent again. Their timeouts grow while no gateway sends even a heartbeat, which carries them over round trips of 3 s.
+- **The relay asks for separate proofs.** One multi-proof for a batch would show each phone the others' receipts. At the fleet's rate a gateway has two credits per second for each destination, so batches are mostly of one anyway.
+- **The relay checks few certificates.** One check costs about as much as the rest of a relayed credit. The phone checks each one, so a sample is enough to leave a forging gateway.
+- **A relayed header never starts a catch-up.** Witnesses exclude the operator of the header's source. For a relayed header the source is ambiguous, so the phone asks the destination instead. That happens around epoch changes:
+  `turnover-small.toml` with phones had a cross-shard p99 of 1.6 s.
+- **A refusal brings the fee, but not the key count.** The design wanted both. A proved count is unsafe as a new point: a gateway can execute the first signing, wait until the ledger forgets its key, and then
+  call it stale with a true count that includes that key. The second signing would pay again. So a stale point still takes the verified download of the keys. It needs a second device on the account.
+  An account proof in a refusal would also show the balance to anyone who replays a transaction.
+
+## Step 3: packets, threads and messages
+
+A gateway machine at 3,120/s on 16 gateways spent 56% of its core in the gateway, and 26% in its network tunnel. In the process, TLS handshakes were 38%: X25519 7%, ML-KEM 5%, the P-256 signature 4%,
+and the rest in hashing, allocation, stack growth and system calls. Following the chain was about 17%, and the transfer's handler 6%. Without any phone the same rate kept the machines 26% busy.
+
+Each row adds one change to step 2, in one run of 10 s at 3,120/s. Runs of one build differ by about 3 points of load.
+
+| Change | Machines' mean load | Gateways' ms per transfer | Phones' p50 and p99, ms | Packets per connection |
+| --- | --- | --- | --- | --- |
+| None | 81% | 1.98 | 330, 930 | 14 |
+| Socket options, full TLS records, and the client's Finished in the request's packet | 73% | 1.84 | 265, 836 | 12 |
+| Batches every 50 ms instead of 20 ms | 75% | 1.82 | 317, 811 | |
+| No spare Go processors on one core | 78% | 1.79 | 254, 792 | |
+| Signatures verified together when the batch is due | 78% | 1.84 | 265, 876 | |
+| All four | 68% | 1.77 | 262, 629 | 12 |
+
+The delayed acknowledgement of the ClientHello saves one packet, and the joined Finished another. Only the Go SDK joins it, so a browser's connection may cost one more.
+The first tier's three machines were at 94 to 100% in all but the last row. The longer batch interval also cut the validators' CPU time from 65 to 51 µs per transfer. It adds up to 30 ms at each tier of a busy shard.
+
+Closing with a reset and delaying the client's acknowledgements changed nothing in the benchmark, because its delayed connection hides the socket. We dropped both, since a browser does neither.
+
+**Post-quantum key exchange stays.** ML-KEM is 5% of the process and no packet on these links. Dropping it would not reach 0.6 ms, and the one-core machines hold the peak with it.
+What separates 0.75 ms from the target is `crypto/tls` and `net/http`: a phone costs 0.57 ms more than a batching client's transfer. A server loop without `net/http` would gain about 0.1 ms,
+and would need its own copy of the admission rules. We did not build it.
+
+## Hedges under overload
+
+The first version hedged a TLS handshake after 300 ms, and retried a closed connection within 50 to 500 ms. At 3,120/s on 8 gateways, which is beyond their capacity, it settled 1,106/s, and 1,542/s with most of step 3.
+A refused connection costs about half the packets of a served one, so retries displaced the work. With a hedge after 450 ms and a backoff from 0.5 to 16 s after a closed handshake, the same run settles 2,313/s.
+The hedge cannot be much later: with a quarter of the gateways paused, 5% of the phones need a third attempt, which must finish within 1.5 s.
+
+## A limit of the benchmark
+
+The load process allowed one phone per eight file descriptors, or 1,988 phones. On a loaded machine `phones-small.toml` reached that limit and fell 8 s behind its schedule. It now limits connections instead.
