@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/internal/core/statesync"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -31,7 +34,11 @@ type blockFetchTest struct {
 }
 
 func newBlockFetchTest(t *testing.T, reference *ledgertest.Chain) *blockFetchTest {
-	f := &blockFetchTest{node: chaintest.NewNode(t, reference, chain.Config{}), now: time.Unix(1e9, 0)}
+	return openBlockFetchTest(t, chaintest.NewNode(t, reference, chain.Config{}))
+}
+
+func openBlockFetchTest(t *testing.T, node *chaintest.Node) *blockFetchTest {
+	f, reference := &blockFetchTest{node: node, now: time.Unix(1e9, 0)}, node.Reference
 	key := protocol.NewPrivateKey([32]byte{9})
 	r := &Replica{chain: f.node.Chain, self: key.PublicKey()}
 	r.config = Config{Random: rand.New(rand.NewPCG(1, 0)), Network: f.mailbox.NewNetwork(r.self)}
@@ -127,4 +134,30 @@ func TestFetchContinuesBelowAFullListOfOrphans(t *testing.T) {
 	var request FetchMessage
 	require.NoError(t, codec.Decode(f.mailbox.TakeAll()[0].Payload, &request))
 	require.Equal(t, reference.Results[maxOrphans].Version.Hash, request.Hash)
+}
+
+// Damage has destroyed the first of two stored unfinalized blocks, and a third has been fetched.
+func TestFetchContinuesBelowAStoredBlockThatLacksItsParent(t *testing.T) {
+	reference := newReference(t)
+	for range 3 {
+		reference.AppendBlock(protocol.Body{})
+	}
+	node, results := chaintest.NewNode(t, reference, chain.Config{}), reference.Results
+	require.NoError(t, errors.Join(node.Import(results[1].Block), node.Sync(), node.Import(results[2].Block), node.Sync()))
+	disk := node.Disk.Crash(0, 0)
+	for _, path := range storetest.ListFiles(t, disk, "/") {
+		if offset := bytes.Index(storetest.ReadFile(t, disk, path), codec.Encode(results[1].Block)); offset >= 0 {
+			storetest.FlipBit(t, disk, path, offset)
+		}
+	}
+	f := openBlockFetchTest(t, node.OpenDisk(disk))
+	require.True(t, f.chain.HasPendingBlock(results[2].Version.Hash))
+	f.orphans = []orphan{{results[3].Version.Hash, results[3].Block}}
+	f.importOrphans()
+	f.requireBlock(f.now, results[3].Version.Hash, f.members[0])
+	requests := f.mailbox.TakeAll()
+	require.Len(t, requests, 1)
+	var request FetchMessage
+	require.NoError(t, codec.Decode(requests[0].Payload, &request))
+	require.Equal(t, results[1].Version.Hash, request.Hash)
 }

@@ -20,10 +20,7 @@ func countBlockSize(block *protocol.Block) int {
 func (a *application) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) {
 	f, committed := &a.fetcher, a.chain.State().Committed()
 	for hash != committed.Hash {
-		block := a.chain.GetPendingBlock(hash)
-		if block == nil {
-			block = f.findOrphan(hash)
-		}
+		block := f.findHeldBlock(hash)
 		if block == nil {
 			f.requestUrgently(now, hash, holders)
 			return
