@@ -43,3 +43,5 @@ when its polls happened to reach that validator. A validator whose log is ahead 
 ## Limit
 
 If every gateway is more than 16 blocks behind just after a rewrite, the blocks between are lost, and the shard does not continue.
+
+Format version 3 replaces this design with [a mirror of the block log](one-write-per-block.md).
