@@ -105,7 +105,7 @@ func (a *attempt) recordProgress(resultCount int) {
 	l.timeoutCount = 0
 	l.progressAt = now
 	a.route.inFlightCount -= resultCount
-	a.route.recordProgress(now, resultCount)
+	a.route.recordProgress(now, a.startedAt, resultCount)
 }
 
 // errShardSilent gives a gateway no backoff, so that a probe is waiting when its shard resumes.

@@ -12,6 +12,10 @@ const (
 	maxRouteWindow = 1 << 16
 	// windowGrowthDivisor makes the window grow by one for this many results.
 	windowGrowthDivisor = 8
+	// A result that takes longer than maxQueueingDelay shrinks the window instead, down to minDelayedWindow. Otherwise
+	// the pools of many gateways hold more than attemptTimeout of work, and moved transfers add to the overload.
+	maxQueueingDelay = attemptTimeout / 4
+	minDelayedWindow = 1 << 13
 )
 
 // route is one lane's view of one gateway. The lane's mutex guards it.
@@ -39,10 +43,15 @@ func (r *route) computeCapacity(now time.Time) int {
 	return probeSize
 }
 
-func (r *route) recordProgress(now time.Time, resultCount int) {
+// recordProgress counts resultCount results of an attempt that began at startedAt.
+func (r *route) recordProgress(now, startedAt time.Time, resultCount int) {
 	r.health.RecordSuccess()
 	r.progressAt = now
-	r.window = min(maxRouteWindow, r.window+(resultCount+windowGrowthDivisor-1)/windowGrowthDivisor)
+	if now.Sub(startedAt) > maxQueueingDelay && r.window >= minDelayedWindow {
+		r.window = max(minDelayedWindow, r.window-resultCount/2)
+	} else {
+		r.window = min(maxRouteWindow, r.window+(resultCount+windowGrowthDivisor-1)/windowGrowthDivisor)
+	}
 }
 
 func (r *route) recordOverload() { r.window = max(minRouteWindow, min(r.window, r.inFlightCount)) }

@@ -37,5 +37,17 @@ a gateway's window as `OVERLOADED` does. That replaces the limit per sender.
 | 8,192 in flight per sender | 1,815 and 3,467 ms, growing |
 | Without that limit | 199 and 1,212 ms; 106 and 361 ms on a later build |
 
+The credits did not keep up in those runs: 38,000 to 45,000 transfers per second settled, with the destination's gateways almost idle. The first guess was the limit of 8,192 credits per block, but blocks
+held about 5,500. The destination's carriers committed 213 to 456 ms late, and one of them uploads the whole channel to 24 members, about 100 MB/s, which is the likely limit. With three shards of 16
+validators, so two channels, the firm sent 59,336 and 59,350 per second with a cross-shard p99 of 301 and 300 ms, and received 59,382 with 317 ms.
+
 The cost is that a burst can now fill the gateways' windows, 24,576 transactions each, and other senders wait behind what the validators already hold. An `Account` signs
 only 32,768 payments ahead, so a payout adds at most that many. A limit per sender within the gateway's window would bind every client, but also a firm that uses one gateway. It was not built.
+
+## Sustained overload
+
+With 25 one-core validators on separate machines, 140,000 per second offered for 60 s settled 75,179 on average, and about 39,000 in the worst 2 s. Without payment keys it was as uneven,
+so the load's stale points, whose lookups took a sixth of a gateway's time in a similar run, are not the cause. The gateways' machines were 41 to 54% idle. The cause is not established.
+
+With six gateways the pools held more than 6 s of work, the SDK moved unanswered transfers to other gateways, and the rate fell from 113,000 to about 60,000 per second. A result that takes more
+than 1.5 s now shrinks the SDK's window.

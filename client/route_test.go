@@ -1,0 +1,23 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt(t *testing.T) {
+	now, selected := time.Unix(1000, 0), &route{window: maxRouteWindow}
+	finishWindows := func(count int, latency time.Duration) {
+		for range count {
+			selected.recordProgress(now, now.Add(-latency), selected.window)
+		}
+	}
+	finishWindows(1, 2*maxQueueingDelay)
+	require.Equal(t, maxRouteWindow/2, selected.computeCapacity(now))
+	finishWindows(10, 2*maxQueueingDelay)
+	require.Equal(t, minDelayedWindow, selected.computeCapacity(now))
+	finishWindows(20, maxQueueingDelay)
+	require.Equal(t, maxRouteWindow, selected.computeCapacity(now))
+}
