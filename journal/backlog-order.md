@@ -50,4 +50,6 @@ With 25 one-core validators on separate machines, 140,000 per second offered for
 so the load's stale points, whose lookups took a sixth of a gateway's time in a similar run, are not the cause. The gateways' machines were 41 to 54% idle. The cause is not established.
 
 With six gateways the pools held more than 6 s of work, the SDK moved unanswered transfers to other gateways, and the rate fell from 113,000 to about 60,000 per second. A result that takes more
-than 1.5 s now shrinks the SDK's window.
+than 1.5 s now shrinks the SDK's window. That run then settled 89,518 per second instead of 81,229, and ended without an attempt timeout (one run each, and the later build has other changes too).
+With three gateways and 120,000 per second offered for 60 s, it settled 86,339 on average and 59,000 in the worst 2 s. That is 68%, and the target is 85%.
+On one machine, `overload.toml` at 450,000 per second for 8 s settled 203,794 per second and held every check.

@@ -39,5 +39,8 @@ At 148,000 per second the event loop spends 2.9 µs per transfer on execution, 0
 machine is a quarter idle then, and 30% of it is the kernel, mostly the network and new pages of the page cache. More gateways divide the pool's share but not execution, so the
 next steps are to execute by partition and to recycle a block's receipts and decoded transactions, which are a third of the allocation.
 
+On one shared 32-core machine, four validators of four cores settled 209,115 per second through four-core gateways and used 1.3 cores each. Seven of one core settled 203,794 of `overload.toml`,
+which has no payment keys. So more cores for the validators gain little until the gateways are faster.
+
 A source served all downloads from 24 MiB/s, which is how fast a chain grows at 120,000 per second. A gateway that restarted under that load could not have gained on the tip.
 That was found by reading, and each block now adds its size to the budget.
