@@ -38,6 +38,14 @@ The four changes of the last row were not run apart. In one validator's profiles
 heap sampling had been 1% of the process. The spacing probably did little there: a later run had 18 blocks a second, and a third of that interval is
 below the minimum, which was 20 ms. At 25,000/s the last two builds had p50 / p99 of 120 / 190 and 115 / 184 ms, in one run each.
 
+At 60186da, with the final balances read and every promise held, one run each:
+
+| Offered | Least time between batches | p50 / p99, ms | Validator process, µs per transfer | Median machine idle |
+| --- | --- | --- | --- | --- |
+| 25,000/s | 20 ms | 92 / 177 | 11.2 | 53% |
+| 25,000/s | 50 ms | 134 / 221 | 9.4 | 62% |
+| 60,000/s | 50 ms | 242 / 459 | 7.4 | 30% |
+
 ## Each change alone
 
 | µs per signature, 30% from firms | IFMA, 256 | IFMA, 2,048 | AVX2, 256 | AVX2, 2,048 |
