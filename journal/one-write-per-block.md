@@ -87,3 +87,8 @@ The steeper rule costs nothing measurable there, but its gain is within the nois
 `TestDataLossTrials` passed 100 of 100 trials with links, and 100 of 100 with copies. In an earlier series one trial could not start, because another program held its port, and the other 99 passed.
 Under 1.5 million transfers of large payouts, a signer directory on its own file system of 150 MiB peaked at 49 MiB. Half of the simulator's hosts refuse links, and it checks at every restart that the mirror holds the
 block of the last notarize vote. Its seeds 1 to 600 pass, and it finds each of five seeded bugs in the mirror and the concurrent fsyncs by seed 300.
+
+## A full disk during a start
+
+The first version deleted the previous generation when the disk was full, so that the new one would fit. The simulator then found a signer directory without a voted block, in 2 of 33,000 seeds
+(5002851 and 5154719): a restart, a full disk and another restart left neither generation complete. The previous generation now stays. The documented 150 MiB hold both.

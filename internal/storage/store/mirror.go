@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -88,8 +87,8 @@ func (m *Mirror) scanFile(file mirrorFile, visitRecord func([]byte)) (err error)
 // while the source appends to a linked segment. After an error it can be called again.
 func (m *Mirror) Update() error {
 	err := m.addFiles()
-	if err == nil || errors.Is(err, syscall.ENOSPC) {
-		err = errors.Join(err, m.removeFiles(&m.earlierFiles, func(mirrorFile) bool { return true }))
+	if err == nil {
+		err = m.removeFiles(&m.earlierFiles, func(mirrorFile) bool { return true })
 	}
 	if err != nil {
 		return fmt.Errorf("write to %s: %w", m.directory, err)

@@ -132,7 +132,7 @@ func TestLinkedMirrorAddsNoWrite(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, openMirroredLog(t, disk.Crash(0, 0)).foundIDs)
 }
 
-func TestMirrorOnAFullDiskFreesThePreviousGeneration(t *testing.T) {
+func TestMirrorOnAFullDiskKeepsThePreviousGeneration(t *testing.T) {
 	disk := storetest.NewDisk()
 	log := openMirroredLog(t, separateFS{disk, t, mirrorRetainedBytes})
 	for id := range uint64(20) {
@@ -140,9 +140,12 @@ func TestMirrorOnAFullDiskFreesThePreviousGeneration(t *testing.T) {
 	}
 	require.NoError(t, log.Update())
 	log = openMirroredLog(t, separateFS{disk, t, mirrorRetainedBytes})
-	require.ErrorIs(t, log.Update(), syscall.ENOSPC)
-	require.NoError(t, log.Update())
-	require.Equal(t, log.foundIDs, openMirroredLog(t, disk.Crash(0, 0)).foundIDs)
+	for range 2 {
+		require.ErrorIs(t, log.Update(), syscall.ENOSPC)
+	}
+	restarted := openMirroredLog(t, disk.Crash(0, 0))
+	require.Subset(t, restarted.foundIDs, log.foundIDs)
+	require.NoError(t, restarted.Update())
 }
 
 func TestMirrorSkipsASegmentThatTheSourceHasLost(t *testing.T) {
