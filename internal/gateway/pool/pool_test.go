@@ -195,6 +195,15 @@ func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
 	require.Len(t, f.received[1].Transactions, 3)
 }
 
+func TestBusyGatewaySendsBatchesMoreOften(t *testing.T) {
+	f := newFixture(t)
+	f.submitVerified(1, 1, busyBatchTransactions)
+	f.advanceTime(0)
+	f.submitVerified(2, 1, 1)
+	f.advanceTime(0)
+	require.Equal(t, f.now.Add(busyBatchInterval), f.Tick(f.now))
+}
+
 func TestSlowBlocksSpaceSmallBatches(t *testing.T) {
 	const commitInterval = 180 * time.Millisecond
 	f := newFixture(t)
