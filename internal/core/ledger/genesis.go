@@ -82,7 +82,5 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 		}
 	}
 	linkRecords(&store, addressHashes, sorted)
-	leaves := store.newLeaves()
-	store.hashRange(leaves, 0)
-	return newAccountTable(store, sorted, leaves), nil
+	return newAccountTable(store, 1, func() []orderEntry { return sorted }, func() []protocol.Hash { return store.hashAllLeaves(1) }), nil
 }

@@ -1,30 +1,40 @@
 package ledger
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
-// keySet maps the hashes of recent keys to their sequence numbers, by linear probing. Unlike a Go map, it stores no key, and
+// fullLoad is the unit of keySet.maxLoad: the load of a set without an empty slot.
+const fullLoad = 1024
+
+// keySet maps the hashes of keys to 32-bit values, by linear probing. Unlike a Go map, it stores no key, and
 // lets a caller prefetch. Deletion leaves no tombstone, so its size depends only on the most keys it has held.
 type keySet struct {
 	// The number of slots is a power of two. Searching for a new key reads one cache line.
 	slots    []keySlot
-	keyCount int
+	keyCount int32
+	maxLoad  int32 // The slots double above it.
 }
 
-// keySlot is a key's hash, which is not 0, and its sequence number. The zero value is an empty slot.
-type keySlot struct{ hash, sequence uint32 }
+// keySlot is a key's hash, which is not 0, and its value. The zero value is an empty slot.
+type keySlot struct{ hash, value uint32 }
 
-func newKeySet() keySet { return keySet{slots: make([]keySlot, 64)} }
+// newKeySet returns an empty set with room for keyCount keys.
+func newKeySet(keyCount, maxLoad int) keySet {
+	return keySet{slots: make([]keySlot, 1<<bits.Len(uint(keyCount*fullLoad/maxLoad))), maxLoad: int32(maxLoad)}
+}
 
 func (s *keySet) getMask() uint32 { return uint32(len(s.slots) - 1) }
 
-// containsSlot reports whether isMatch holds for the sequence number of a slot with hash.
-func (s *keySet) containsSlot(hash uint32, isMatch func(sequence uint32) bool) bool {
+// findValue returns the value of a slot with hash for which isMatch holds, or 0.
+func (s *keySet) findValue(hash uint32, isMatch func(value uint32) bool) (value uint32, isFound bool) {
 	for position := hash & s.getMask(); s.slots[position].hash != 0; position = (position + 1) & s.getMask() {
-		if slot := s.slots[position]; slot.hash == hash && isMatch(slot.sequence) {
-			return true
+		if slot := s.slots[position]; slot.hash == hash && isMatch(slot.value) {
+			return slot.value, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // findPosition returns the first position with expected from the one at which the search for hash starts.
@@ -36,9 +46,9 @@ func (s *keySet) findPosition(hash uint32, expected keySlot) uint32 {
 	return position
 }
 
-// insertSlot adds a slot that s does not contain. The slots double when they are 5/8 full.
+// insertSlot adds a slot that s does not contain.
 func (s *keySet) insertSlot(slot keySlot) {
-	if s.keyCount++; 8*s.keyCount > 5*len(s.slots) {
+	if s.keyCount++; fullLoad*int(s.keyCount) > int(s.maxLoad)*len(s.slots) {
 		previous := slices.DeleteFunc(s.slots, func(slot keySlot) bool { return slot.hash == 0 })
 		s.slots = make([]keySlot, 2*len(s.slots))
 		for _, moved := range previous {

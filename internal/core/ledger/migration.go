@@ -30,7 +30,7 @@ func (t *accountTable) prepareMigration() {
 	if t.isBlinded || t.migration != nil {
 		return
 	}
-	secret, indexes, leaves := t.computeFirstSecret(), listIndexes(0, t.size), t.newLeaves()
+	secret, indexes, leaves := t.computeFirstSecret(), listIndexes(0, t.size), make([]protocol.Hash, t.size)
 	for _, index := range indexes {
 		t.getRecord(index).needsBlind = true
 	}

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/tidwall/btree"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -33,12 +35,57 @@ func (e orderEntry) isBefore(other orderEntry) bool {
 	return e.getPrefix() < other.getPrefix() || (e.getPrefix() == other.getPrefix() && e.index < other.index)
 }
 
+// sortPrefixes returns an entry for each of prefixes, in the order of orderEntry.isBefore. Hashes are evenly distributed,
+// so a counting sort by their first bits leaves only short runs to the comparison sort.
+func sortPrefixes(prefixes []uint64, coreCount int) []orderEntry {
+	shift := 64 - bits.Len(uint(len(prefixes)/16))
+	ends := make([]uint32, 1<<(64-shift)+1) // Until the entries are placed, ends[run] is the start of run.
+	for _, prefix := range prefixes {
+		ends[prefix>>shift+1]++
+	}
+	for run := 1; run < len(ends); run++ {
+		ends[run] += ends[run-1]
+	}
+	entries := make([]orderEntry, len(prefixes))
+	for index, prefix := range prefixes {
+		entries[ends[prefix>>shift]] = orderEntry{prefixHigh: uint32(prefix >> 32), prefixLow: uint32(prefix), index: uint32(index)}
+		ends[prefix>>shift]++
+	}
+	bounds := append([]uint32{0}, ends...)
+	parallel.RunRanges(coreCount, len(ends), 1024, func(begin, end int) {
+		for run := begin; run < end; run++ {
+			slices.SortStableFunc(entries[bounds[run]:bounds[run+1]], func(first, second orderEntry) int {
+				return cmp.Compare(first.getPrefix(), second.getPrefix())
+			})
+		}
+	})
+	return entries
+}
+
+// sortRecords returns the result of sortPrefixes for all records.
+func (s *recordStore) sortRecords(coreCount int) []orderEntry {
+	prefixes := make([]uint64, s.size)
+	parallel.RunRanges(coreCount, s.size, spanSize, func(begin, end int) {
+		var hashes [hashBatchSize]protocol.Hash
+		for batch := range slices.Chunk(listIndexes(begin, end-begin), hashBatchSize) {
+			s.hashAddresses(hashes[:], batch)
+			for position, index := range batch {
+				prefixes[index] = binary.BigEndian.Uint64(hashes[position][:])
+			}
+		}
+	})
+	prefixes[listHeadIndex] = 0
+	return sortPrefixes(prefixes, coreCount)
+}
+
 // sortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
 func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
-	entries := make([]orderEntry, len(addressHashes))
+	prefixes := make([]uint64, len(addressHashes))
 	for index := range addressHashes {
-		entries[index] = newOrderEntry(&addressHashes[index], uint32(index))
+		prefixes[index] = binary.BigEndian.Uint64(addressHashes[index][:])
 	}
+	entries := sortPrefixes(prefixes, 1)
+	// This takes linear time unless two hashes share a prefix.
 	slices.SortFunc(entries, func(first, second orderEntry) int {
 		if order := cmp.Compare(first.getPrefix(), second.getPrefix()); order != 0 {
 			return order

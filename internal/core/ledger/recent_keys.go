@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -79,26 +80,27 @@ type recentKeys struct {
 	// The keys of queue and then of added have consecutive sequence numbers from firstSequence on, modulo 2^32.
 	firstSequence uint32
 	hasher        keyHasher
-	set           keySet
+	set           keySet // Its values are the sequence numbers.
 	// counts holds the number of keys by account index. Missing elements are 0.
-	counts []uint32
+	counts paged.Array[uint32]
 }
 
 func newRecentKeys(genesis *protocol.Genesis, queue keyQueue) *recentKeys {
 	capacity := int(cmp.Or(genesis.RecentKeys, protocol.MaxRecentKeys))
 	segmentLength := (capacity + maxKeySegments - 1) / maxKeySegments
 	r := &recentKeys{
-		segmentLength: segmentLength, segmentCount: capacity / segmentLength, queue: queue, hasher: newKeyHasher(), set: newKeySet(),
+		segmentLength: segmentLength, segmentCount: capacity / segmentLength, queue: queue, hasher: newKeyHasher(),
+		set: newKeySet(len(queue)*segmentLength, 5*fullLoad/8),
 	}
 	r.visitKeys(queue, 0, r.insertKey)
 	return r
 }
 
 func (r *recentKeys) countKeys(accountIndex uint32) uint64 {
-	if int(accountIndex) >= len(r.counts) {
+	if int(accountIndex) >= r.counts.Len() {
 		return 0
 	}
-	return uint64(r.counts[accountIndex])
+	return uint64(*r.counts.GetElement(accountIndex))
 }
 
 func (r *recentKeys) hashKey(recent *recentKey) uint32 {
@@ -106,33 +108,34 @@ func (r *recentKeys) hashKey(recent *recentKey) uint32 {
 }
 
 func (r *recentKeys) containsKey(recent *recentKey) bool {
-	return r.set.containsSlot(r.hashKey(recent), func(sequence uint32) bool {
-		offset, queuedCount := int(sequence-r.firstSequence), r.set.keyCount-len(r.added)
+	_, isFound := r.set.findValue(r.hashKey(recent), func(sequence uint32) bool {
+		offset, queuedCount := int(sequence-r.firstSequence), int(r.set.keyCount)-len(r.added)
 		if offset >= queuedCount {
 			return r.added[offset-queuedCount] == *recent
 		}
 		return r.queue[offset/r.segmentLength].keys[offset%r.segmentLength] == *recent
 	})
+	return isFound
 }
 
 // prefetchKey prefetches what the other methods read for recent.
 func (r *recentKeys) prefetchKey(recent *recentKey) {
 	prefetch.Value(&r.set.slots[r.hashKey(recent)&r.set.getMask()])
-	if int(recent.accountIndex) < len(r.counts) {
-		prefetch.Value(&r.counts[recent.accountIndex])
+	if int(recent.accountIndex) < r.counts.Len() {
+		prefetch.Value(r.counts.GetElement(recent.accountIndex))
 	}
 }
 
 func (r *recentKeys) insertKey(recent *recentKey, sequence uint32) {
-	if missingCount := int(recent.accountIndex) + 1 - len(r.counts); missingCount > 0 {
-		r.counts = append(r.counts, make([]uint32, missingCount)...)
+	if int(recent.accountIndex) >= r.counts.Len() {
+		r.counts.Resize(int(recent.accountIndex) + 1)
 	}
-	r.counts[recent.accountIndex]++
+	*r.counts.GetElement(recent.accountIndex)++
 	r.set.insertSlot(keySlot{r.hashKey(recent), sequence})
 }
 
 func (r *recentKeys) deleteKey(recent *recentKey, sequence uint32) {
-	r.counts[recent.accountIndex]--
+	*r.counts.GetElement(recent.accountIndex)--
 	r.set.deleteSlot(keySlot{r.hashKey(recent), sequence})
 }
 

@@ -34,7 +34,7 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 	}
 	r.store.isBlinded = !r.manifest.version.isVersion1()
 	r.store.growStore(r.manifest.version.countRecords())
-	r.leaves, r.hasChunk = r.store.newLeaves(), make([]bool, len(r.manifest.chunks)+len(r.manifest.keyQueue))
+	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, len(r.manifest.chunks)+len(r.manifest.keyQueue))
 	return r, nil
 }
 
@@ -108,7 +108,7 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	accounts := newAccountTable(r.store, sortAddresses(r.store.listLinkStarts(listIndexes(0, r.store.size))), r.leaves)
+	accounts := newAccountTable(r.store, 1, func() []orderEntry { return r.store.sortRecords(1) }, func() []protocol.Hash { return r.leaves })
 	return &State{
 		genesis: r.genesis, accounts: accounts, recentKeys: newRecentKeys(r.genesis, r.manifest.keyQueue),
 		committed: new(r.manifest.version), committedKeys: r.manifest.keyQueue,

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/digest"
 )
@@ -11,19 +12,18 @@ import (
 // Tree holds every node of a dense Merkle tree. Methods other than Update are safe for concurrent use.
 type Tree struct {
 	// levels[level][index] is the root of the perfect subtree over the leaves [index<<level, (index+1)<<level).
-	levels [][]protocol.Hash
+	levels []paged.Array[protocol.Hash]
 	// changedNodes is the buffer of Update.
 	changedNodes []protocol.Hash
 }
 
-// NewTree builds the tree over leaves, and takes ownership of that slice. The tree can grow to the capacity
-// of leaves without a copy.
+// NewTree builds the tree over leaves, and takes ownership of that slice.
 func NewTree(leaves []protocol.Hash) *Tree {
-	levels := append(make([][]protocol.Hash, 0, 1+bits.Len(uint(len(leaves)))), leaves)
+	levels := append(make([]paged.Array[protocol.Hash], 0, 1+bits.Len(uint(len(leaves)))), paged.NewArray(leaves))
 	for children := leaves; len(children) > 1; {
-		parents := make([]protocol.Hash, len(children)/2, cap(children)/2)
+		parents := make([]protocol.Hash, len(children)/2)
 		digest.SumPairs(parents, children)
-		levels = append(levels, parents)
+		levels = append(levels, paged.NewArray(parents))
 		children = parents
 	}
 	return &Tree{levels: levels}
@@ -43,10 +43,12 @@ func ComputeTreeInPlace(leaves []protocol.Hash) protocol.Tree {
 }
 
 // Size returns the number of leaves.
-func (t *Tree) Size() uint64 { return uint64(len(t.levels[0])) }
+func (t *Tree) Size() uint64 { return uint64(t.levels[0].Len()) }
 
 // ReadNode is a protocol.NodeReader. Level 0 holds the leaves.
-func (t *Tree) ReadNode(level uint8, index uint64) protocol.Hash { return t.levels[level][index] }
+func (t *Tree) ReadNode(level uint8, index uint64) protocol.Hash {
+	return *t.levels[level].GetElement(uint32(index))
+}
 
 // ComputeTree returns the commitment to the leaves.
 func (t *Tree) ComputeTree() protocol.Tree {

@@ -71,16 +71,16 @@ func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
 // applyChange stores the nodes of c in level, and replaces c by the change of the next level. It reads and writes each pair of
 // siblings, which is one cache line, only once.
 func (t *Tree) applyChange(level int, c *change) {
-	stored, indexes, nodes := t.levels[level], c.indexes, c.nodes
-	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= len(stored) {
+	stored, indexes, nodes := &t.levels[level], c.indexes, c.nodes
+	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= stored.Len() {
 		// The last node of a level of odd length has no parent.
-		stored[indexes[last]], indexes = nodes[last], indexes[:last]
+		*stored.GetElement(indexes[last]), indexes = nodes[last], indexes[:last]
 	}
 	var children [2 * batchSize]protocol.Hash
 	var position, prefetchedCount, parentCount int
 	for position < len(indexes) {
 		for end := min(position+2*batchSize, len(indexes)); prefetchedCount < end; prefetchedCount++ {
-			prefetch.Value(&stored[indexes[prefetchedCount]])
+			prefetch.Value(stored.GetElement(indexes[prefetchedCount]))
 		}
 		firstParent := parentCount
 		for ; position < len(indexes) && parentCount < firstParent+batchSize; position++ {
@@ -88,14 +88,15 @@ func (t *Tree) applyChange(level int, c *change) {
 			if position+1 < len(indexes) {
 				nextIndex = indexes[position+1]
 			}
-			stored[index] = nodes[position]
+			*stored.GetElement(index) = nodes[position]
 			indexes[parentCount] = index / 2
 			// This adds 1 unless the next node is a sibling. A branch would be mispredicted about every third time.
 			parentCount += int(-uint64((index^nextIndex)/2) >> 63)
 		}
 		for offset, parentIndex := range indexes[firstParent:parentCount] {
-			children[2*offset] = stored[2*int(parentIndex)]
-			children[2*offset+1] = stored[2*int(parentIndex)+1]
+			pair := stored.GetPair(parentIndex)
+			children[2*offset] = pair[0]
+			children[2*offset+1] = pair[1]
 		}
 		digest.SumPairs(nodes[firstParent:parentCount], children[:])
 	}
@@ -105,7 +106,7 @@ func (t *Tree) applyChange(level int, c *change) {
 func (t *Tree) resizeLevels(size int) {
 	t.levels = resizeSlice(t.levels, max(1, bits.Len(uint(size))))
 	for level := range t.levels {
-		t.levels[level] = resizeSlice(t.levels[level], size>>level)
+		t.levels[level].Resize(size >> level)
 	}
 }
 

@@ -30,3 +30,10 @@ func RunIndexes(coreCount, taskCount int, runTask func(index int)) {
 	runTasks()
 	unfinished.Wait()
 }
+
+// RunRanges is RunIndexes for the consecutive ranges of at most rangeLength that cover the indexes below length.
+func RunRanges(coreCount, length, rangeLength int, runTask func(begin, end int)) {
+	RunIndexes(coreCount, (length+rangeLength-1)/rangeLength, func(index int) {
+		runTask(index*rangeLength, min(length, (index+1)*rangeLength))
+	})
+}
