@@ -233,7 +233,7 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 			delay = s.recordFailure(now, attempt, cause)
 		}
 		if action == retryLater {
-			delay = max(delay, failover.FindRetryAfter(refusal), refusalRetryDelay)
+			delay = max(delay, s.findRequestedDelay(now, refusal), refusalRetryDelay)
 		}
 	default:
 		s.isExposed = true
@@ -257,11 +257,21 @@ func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, ca
 		if s.overloadCount++; s.overloadCount == 1 { // Another gateway may have capacity.
 			return 0
 		}
-		return max(failover.FindRetryAfter(cause), min(minOverloadDelay<<min(s.overloadCount-2, maxDoublings), maxOverloadDelay))
+		return max(s.findRequestedDelay(now, cause), min(minOverloadDelay<<min(s.overloadCount-2, maxDoublings), maxOverloadDelay))
 	}
 	if s.failureCount++; s.failureCount <= immediateRetryCount {
 		return 0
 	}
 	doubled := minRetryDelay << min(s.failureCount-immediateRetryCount-1, maxDoublings)
-	return max(failover.FindRetryAfter(cause), min(doubled, maxRetryDelay))
+	return max(s.findRequestedDelay(now, cause), min(doubled, maxRetryDelay))
+}
+
+// findRequestedDelay returns the delay that cause requests, but at most the time until any gateway's backoff ends. A gateway
+// can therefore delay only the requests to itself.
+func (s *singleTransfer) findRequestedDelay(now time.Time, cause error) time.Duration {
+	delay := failover.FindRetryAfter(cause)
+	for _, gateway := range s.gateways {
+		delay = min(delay, max(0, gateway.GetHealth().GetRetryTime().Sub(now)))
+	}
+	return delay
 }
