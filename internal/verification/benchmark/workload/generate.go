@@ -84,10 +84,10 @@ func (p *population) listArrivals(ratePerSecond float64, duration time.Duration)
 	}
 }
 
+// generateRows yields rows without nonces, which assignKeys adds.
 func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		network, load, random := &s.Network, &s.Load, newPopulation(s, streamRows)
-		nonces := make([]uint32, network.Accounts)
 		newAccountRandom, newAccountCounts := newPopulation(s, streamNewAccounts), make([]int, network.Shards)
 		maxAmount := min(maxGeneratedAmount, max(1, network.WalletBalance/balanceToAmountRatio))
 		for offset := range random.listArrivals(load.Rate, s.Duration.Duration) {
@@ -108,14 +108,7 @@ func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
 				newAccountCounts[shard]++
 			}
-			nonces[sender]++
-			if !yield(Row{
-				OffsetMicros: offset,
-				Sender:       sender,
-				Recipient:    recipient,
-				Amount:       1 + random.Uint64N(maxAmount),
-				Nonce:        nonces[sender],
-			}) {
+			if !yield(Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount)}) {
 				return
 			}
 		}

@@ -12,11 +12,10 @@ import (
 // then confirm the point unless a quarter of those keys are pending, and it is stale only if three quarters overtake the row.
 const pointLagDivisor = 4
 
-// keyAssigner gives a share of the rows payment keys. Their points are predicted, so that rows can be signed before
+// keyAssigner gives a share of the rows payment keys, and the others nonces. Their points are predicted, so that rows can be signed before
 // the run: a point counts the sender's keys that have been scheduled for long enough to have executed.
 type keyAssigner struct {
 	scenario *benchmark.Scenario
-	random   *population
 	senders  []senderCounts // By account index.
 	// newestSenders holds, by shard, the senders of the newest keys, which no point counts yet.
 	newestSenders [][]uint32
@@ -33,22 +32,17 @@ type identity struct {
 	isKeyed         bool
 }
 
-func assignKeys(s *benchmark.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
+func assignKeys(s *benchmark.Scenario, rows iter.Seq[Row], isShardSelected []bool) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
+		random := newPopulation(s, streamKeys)
 		assigner := keyAssigner{
-			scenario: s, random: newPopulation(s, streamKeys),
-			senders: make([]senderCounts, s.Network.Accounts), newestSenders: make([][]uint32, s.Network.Shards),
+			scenario: s, senders: make([]senderCounts, s.Network.Accounts), newestSenders: make([][]uint32, s.Network.Shards),
 		}
 		for row := range rows {
-			sender := &assigner.senders[row.Sender]
-			assigned := sender.previous
-			if !row.IsRepeat() {
-				assigned = assigner.drawIdentity(&row)
+			isKeyed := !row.IsRepeat() && random.Float64() < s.Load.KeyedShare
+			if isShardSelected[s.Network.GetShard(row.Sender)] {
+				assigner.assignIdentity(&row, isKeyed)
 			}
-			if row.Kind != KindBadSignature {
-				sender.previous = assigned
-			}
-			row.Nonce, row.KeyPoint, row.IsKeyed = assigned.nonce, assigned.keyPoint, assigned.isKeyed
 			if !yield(row) {
 				return
 			}
@@ -56,9 +50,21 @@ func assignKeys(s *benchmark.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
 	}
 }
 
-func (a *keyAssigner) drawIdentity(row *Row) identity {
+func (a *keyAssigner) assignIdentity(row *Row, isKeyed bool) {
+	sender := &a.senders[row.Sender]
+	assigned := sender.previous
+	if !row.IsRepeat() {
+		assigned = a.createIdentity(row, isKeyed)
+	}
+	if row.Kind != KindBadSignature {
+		sender.previous = assigned
+	}
+	row.Nonce, row.KeyPoint, row.IsKeyed = assigned.nonce, assigned.keyPoint, assigned.isKeyed
+}
+
+func (a *keyAssigner) createIdentity(row *Row, isKeyed bool) identity {
 	sender, network := &a.senders[row.Sender], &a.scenario.Network
-	if a.random.Float64() >= a.scenario.Load.KeyedShare {
+	if !isKeyed {
 		sender.nonceCount++
 		return identity{nonce: sender.nonceCount}
 	}

@@ -18,15 +18,18 @@ type Partition struct {
 // of rows, from as few shards as possible, so that its batches are large and it verifies few certificates.
 func (s *Schedule) NewPartition(processCount int) *Partition {
 	network := &s.scenario.Network
-	accountCount := CountAccounts(network, s.ListRows())
-	partition := &Partition{schedule: s, owners: make([]uint16, accountCount), isNamed: make([]bool, accountCount)}
-	rowCounts := make([]uint32, accountCount)
+	rowCounts, isNamed := make([]uint32, network.Accounts), make([]bool, network.Accounts)
 	var totalCount, cumulativeCount uint64
-	for row := range s.ListRows() {
+	for row := range s.listRowsForShards(make([]bool, network.Shards)) {
+		for int(row.Recipient) >= len(isNamed) { // It is a new account.
+			rowCounts, isNamed = append(rowCounts, 0), append(isNamed, false)
+		}
 		rowCounts[row.Sender]++
 		totalCount++
-		partition.isNamed[row.Sender], partition.isNamed[row.Recipient] = true, true
+		isNamed[row.Sender], isNamed[row.Recipient] = true, true
 	}
+	accountCount := len(isNamed)
+	partition := &Partition{schedule: s, owners: make([]uint16, accountCount), isNamed: isNamed}
 	for shard := range network.Shards {
 		for account := shard; account < accountCount; account += network.Shards {
 			midpoint := cumulativeCount + uint64(rowCounts[account])/2
@@ -42,9 +45,15 @@ func (p *Partition) GetOwner(account uint32) int { return int(p.owners[account])
 
 // BuildShare returns the work of the load process with the given index.
 func (p *Partition) BuildShare(processIndex int) *Share {
-	share := &Share{}
-	for row := range p.schedule.ListRows() {
-		if p.GetOwner(row.Sender) == processIndex {
+	share, network := &Share{}, &p.schedule.scenario.Network
+	isOwnShard := make([]bool, network.Shards)
+	for account, owner := range p.owners {
+		if int(owner) == processIndex {
+			isOwnShard[network.GetShard(uint32(account))] = true
+		}
+	}
+	for row := range p.schedule.listRowsForShards(isOwnShard) {
+		if isOwnShard[network.GetShard(row.Sender)] && p.GetOwner(row.Sender) == processIndex {
 			share.Rows = append(share.Rows, row)
 		}
 	}

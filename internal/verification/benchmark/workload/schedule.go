@@ -85,12 +85,18 @@ func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
 
 // ListRows yields the submissions in order of time. Generated rows are not kept in memory.
 func (s *Schedule) ListRows() iter.Seq[Row] {
+	return s.listRowsForShards(slices.Repeat([]bool{true}, s.scenario.Network.Shards))
+}
+
+// listRowsForShards yields every row, but its nonce and key are valid only if isSelected is true for its sender's shard.
+// Assigning them costs a cache miss per row, which is most of the time of a pass over a large schedule.
+func (s *Schedule) listRowsForShards(isSelected []bool) iter.Seq[Row] {
 	rows := slices.Values(s.trace)
 	if s.scenario.Load.Trace == "" {
 		rows = generateRows(s.scenario)
 	}
-	if s.scenario.Load.KeyedShare > 0 {
-		rows = assignKeys(s.scenario, rows)
+	if s.scenario.Load.Trace == "" || s.scenario.Load.KeyedShare > 0 {
+		rows = assignKeys(s.scenario, rows, isSelected)
 	}
 	if s.scenario.Load.PhoneShare > 0 {
 		rows = assignPhones(s.scenario, rows)

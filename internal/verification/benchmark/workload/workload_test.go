@@ -76,6 +76,8 @@ func TestSharesAreBalancedAndComplete(t *testing.T) {
 	for index := range processCount {
 		share := partition.BuildShare(index)
 		assert.InEpsilon(t, len(whole.Rows)/processCount, len(share.Rows), 0.25)
+		hasOtherOwner := func(row workload.Row) bool { return partition.GetOwner(row.Sender) != index }
+		assert.Equal(t, slices.DeleteFunc(slices.Collect(schedule.ListRows()), hasOtherOwner), share.Rows)
 		rowCount += len(share.Rows)
 		readCount += len(share.Reads)
 		accounts = append(accounts, share.Accounts...)
