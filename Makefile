@@ -7,7 +7,7 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web test test-external test-tools race mutations fuzz lint format cross-compile release check-install check-upgrade clean
+.PHONY: build docs web test test-external test-tools race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -73,6 +73,12 @@ cross-compile:
 
 release:
 	scripts/build-release $(RELEASE_PLATFORMS)
+
+# Fails if the committed wallet or protobuf code differs from what its sources generate.
+check-generated: web
+	api/generate.sh
+	git diff --exit-code --stat -- api web/dist
+	test -z "$$(git ls-files --others --exclude-standard -- api web/dist)"
 
 check-install:
 	scripts/check-install
