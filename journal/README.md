@@ -1,0 +1,101 @@
+# Journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes the code of its time, and a later one may
+replace it. The [documentation](../README.md#documentation) describes the present.
+
+## Agreement
+
+- [Four choices that came before the first measurement](foundations.md)
+- [Consensus: routing, leaders and timeouts](consensus.md)
+- [One leader per term](terms.md)
+- [Tests after the change from rotation to terms](terms-tests.md)
+- [Three seconds with faulty leaders and gateways](byzantine-liveness.md)
+- [The flood after a long stall, and the block limit](block-limit.md)
+- [Block time that has run ahead](block-time.md)
+- [Proposals without headers, and batches sent ahead](headerless-proposals.md)
+- [Dissemination: batches ahead of proposals, or full blocks](dissemination.md)
+- [A gateway that reaches no leader](undelivered-batches.md)
+- [Validators that trail the quorum](trailing-validators.md)
+- [Staking rules that the design left open](staking.md)
+- [Relay: subscriptions by the destination's leaders](relay.md)
+- [Directory: contacts push, everyone pulls, and each shard keeps its own history](directory.md)
+
+## Recovery
+
+- [The recovery model: sequential losses, and terms](recovery-model.md)
+- [Review of the recovery code](recovery-review.md)
+- [The recovery drill](recovery-drill.md)
+- [The restart ceremony](restart-ceremony.md)
+- [Stored notarizations, and forks that a ceremony has resolved](stored-notarizations.md)
+- [A second process with a validator's keys](duplicate-process.md)
+- [Witnesses of a cold start, and forks](witnesses.md)
+- [Blocks in the vote log](voted-blocks.md)
+- [Repair by record](repair.md)
+- [Storing evolving consensus keys](signer-keys.md)
+- [State sync](state-sync.md)
+- [Sync, relay and block fetching: one state per source, one retry component](sync-sources.md)
+- [Health from reported votes, and one list of conditions](health.md)
+
+## Speed and storage
+
+- [The baseline](baseline.md)
+- [Capacity of one shard, and block pacing](capacity.md)
+- [Execution speed](execution.md)
+- [The cost of a block](block-cost.md)
+- [A validator's intake: hints, packed batches and fewer messages](intake.md)
+- [Signature verification with AVX-512 IFMA, and with AVX2](signature-verification.md)
+- [Fixed costs: pacing by write latency](fixed-costs.md)
+- [Threads on one core: two spare processors, and timer slack](event-loop.md)
+- [One write per block](one-write-per-block.md)
+- [What version 2 costs per transfer](version-2-cost.md)
+- [Chain storage: flat files instead of Pebble](chain-storage.md)
+- [Memory of a large state, and the cost of a checkpoint](state-memory.md)
+- [Peer links: no heartbeats, instances in place of deduplication](peer-links.md)
+- [What broke on separate machines](fleet.md)
+
+## Gateways and phones
+
+- [The cost of a phone's transfer](phones.md)
+- [Admission by the gateway's own saturation](admission.md)
+- [Idle feeds](idle-feeds.md)
+- [A gateway's cost per transfer](gateway-cost.md)
+- [Gateway index: sorted runs over a receipt log](gateway-index.md)
+- [Gateway overload: keep the backlog where it can be fair](gateway-overload.md)
+- [What a gateway may say without history or disk space](gateway-absence.md)
+- [The order of a backlog](backlog-order.md)
+- [Sharing a gateway's HTTP server between sources](http-fair-share.md)
+- [Handshakes, inbound queues and the directory: an allowance per source](peer-admission.md)
+- [The cost of a wake-up](wake-up.md)
+
+## Wallets and payments
+
+- [Light client: hops, witnesses and retired committees](light-client.md)
+- [Witnesses prove what they know](witness-rule.md)
+- [Balances that proofs do not disclose](privacy.md)
+- [SDK: batching, failover and stalls](sdk-retries.md)
+- [Payment keys](payment-keys.md)
+- [The recent payment keys of a shard](recent-keys.md)
+- [An account's key history](key-history.md)
+- [A key has one spelling on every route](proxy-keys.md)
+- [Paying a file at most once](payouts.md)
+- [Reading payout files, and writing statements](payout-files.md)
+- [Payouts under payment keys](payout-keys.md)
+- [A batch commits to its rows](payout-batches.md)
+- [One reading of a payout file](payout-readings.md)
+- [One settlement in the browser](browser-sdk.md)
+- [The wallet page stores an intent, not a signed payment](wallet-intents.md)
+- [A wallet's module without a second client](wallet-module.md)
+- [Backups, amounts and history in the wallet page](wallet-page.md)
+
+## Checks
+
+- [The simulator](simulator.md)
+- [Generating 548 epochs of history](history.md)
+- [What the benchmark observes, and how it checks it](history-check.md)
+- [Liveness checks that follow transfers](liveness-checks.md)
+- [The independent promise check](promise-check.md)
+- [Checking what a payer and a payee are promised](payment-check.md)
+- [Review of what a node accepts from its peers](node-review.md)
+- [Review of the clients and the gateway API](client-review.md)
+- [Review: can one party spend another's share?](share-review.md)
+- [Running many local networks without collisions or orphans](devnet.md)
