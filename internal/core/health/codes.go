@@ -7,7 +7,7 @@ var (
 	CodeStalled = defineCode("stalled", SeverityStall, "the shard certifies no block, although a quorum reports that it can vote",
 		"Check the links between the members, and their logs.")
 	CodeBlockTimeAhead = defineCode("block_time_ahead", SeverityWarning, "the shard's block time is ahead of this node's clock",
-		"Synchronize all clocks with UTC. The shard keeps certifying, and its block time waits for them.")
+		"Synchronize all clocks with UTC. The block time waits for them, which does not stop the shard.")
 )
 
 // Conditions after the loss or rollback of a shard's disks.
