@@ -37,10 +37,11 @@ func (n *connection) Do(request *http.Request) (*http.Response, error) {
 func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, error), request *http.Request) (*http.Response, error) {
 	sentAt := time.Now()
 	response, err := roundTrip(request)
-	if err == nil {
-		n.recordResponse(request.Method, response.Header.Get("Date"), sentAt)
+	if err != nil {
+		return nil, unreachableError{err}
 	}
-	return response, err
+	n.recordResponse(request.Method, response.Header.Get("Date"), sentAt)
+	return response, nil
 }
 
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {

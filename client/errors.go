@@ -17,6 +17,11 @@ var (
 	ErrUnknownSequence = errors.New("unknown sequence number")
 )
 
+// unreachableError is the failure of a request to which the gateway sent no response.
+type unreachableError struct{ error }
+
+func (e unreachableError) Unwrap() error { return e.error }
+
 // maxMessageBytes bounds the text of an untrusted gateway in an error.
 const maxMessageBytes = 300
 

@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -341,5 +344,60 @@ func TestPaymentSettlesWhileBlockTimeIsADayAhead(t *testing.T) {
 		})
 		requirePayment(t, running, n.newPayment("running host", 1), client.StatusSettled)
 		requirePayment(t, n.openHost(), n.newPayment("new host", 1), client.StatusSettled)
+	})
+}
+
+// newOutageClient returns a client whose connections are refused while isDown is set.
+func (n *mockNetwork) newOutageClient(isDown *atomic.Bool) *client.Client {
+	dialGateway := func(ctx context.Context, target client.Gateway, address string) (net.Conn, error) {
+		if isDown.Load() {
+			return nil, errors.New("connection refused")
+		}
+		return n.dialGateway(ctx, target, address)
+	}
+	connected, err := client.New(n.config, client.Options{DialGateway: dialGateway})
+	require.NoError(n.t, err)
+	n.t.Cleanup(connected.Close)
+	return connected
+}
+
+func TestPaymentWaitsForAGatewayBeforeItsFirstSigning(t *testing.T) {
+	for name, payment := range map[string]client.Payment{
+		"fee":       {Nonce: 1},
+		"key count": {MaxFee: new(uint64(1000))},
+		"key index": {MaxFee: new(uint64(1000)), Key: "invoice"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+				var isDown atomic.Bool
+				isDown.Store(true)
+				connected := n.newOutageClient(&isDown)
+				account := openAccount(connected, n.GetAccount(0, 1))
+				payment.Recipient, payment.Amount = n.GetAccount(1, 2).Address, 10
+
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				_, err := account.Pay(ctx, payment)
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.ErrorContains(t, err, "connection refused")
+
+				time.AfterFunc(time.Minute, func() { isDown.Store(false) })
+				startedAt := time.Now()
+				requirePayment(t, account, payment, client.StatusSettled)
+				require.Less(t, time.Since(startedAt), time.Minute+3*time.Second)
+				require.EqualValues(t, 10, n.readReceivedAmount(1))
+			})
+		})
+	}
+}
+
+func TestCloseEndsAPaymentThatWaitsForAGateway(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		var isDown atomic.Bool
+		isDown.Store(true)
+		connected := n.newOutageClient(&isDown)
+		time.AfterFunc(5*time.Second, connected.Close)
+		result := requirePayment(t, openAccount(connected, n.GetAccount(0, 1)), n.newPayment("invoice", 0), client.StatusRefused)
+		require.ErrorIs(t, result.Err, client.ErrClosed)
 	})
 }

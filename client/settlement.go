@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -121,7 +122,7 @@ func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, er
 	if !s.account.client.hasTariff(s.content.Sender.Shard) {
 		s.stored = s.account.loadSigningState()
 	}
-	err := s.prepareContent(ctx)
+	err := s.retryWhileUnreachable(func() error { return s.prepareContent(ctx) })
 	result := Result{Key: s.payment.Key, Nonce: s.payment.Nonce, Status: StatusRefused}
 	if err != nil {
 		return result, err
@@ -140,7 +141,11 @@ func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, er
 
 // submitSigning hands s to the client's goroutines, unless it returns an error.
 func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
-	transaction, err := s.signContent(ctx)
+	var transaction *protocol.Transaction
+	err := s.retryWhileUnreachable(func() (err error) {
+		transaction, err = s.signContent(ctx)
+		return err
+	})
 	if err == nil {
 		err = s.account.client.Submit(ctx, Submission{
 			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult,
@@ -151,6 +156,23 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 		return protocol.Hash{}, err
 	}
 	return transaction.ID, nil
+}
+
+// retryWhileUnreachable repeats step, whose reads precede a signing, while it fails with a gateway that sent no response.
+// A payment thus outlasts an outage of all gateways before its signing as it does afterwards, until callerContext ends.
+func (s *settlement) retryWhileUnreachable(step func() error) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := step()
+		if _, isUnreachable := errors.AsType[unreachableError](err); !isUnreachable {
+			return err
+		}
+		if !failover.Sleep(s.callerContext, failover.AddJitter(delay)) {
+			return errors.Join(err, context.Cause(s.callerContext))
+		}
+		if s.account.client.ctx.Err() != nil {
+			return errors.Join(err, ErrClosed)
+		}
+	}
 }
 
 func (s *settlement) releaseSlot() {
@@ -255,7 +277,7 @@ func (s *settlement) signAgain(latest Result, prepare func(context.Context) erro
 	isStarted := client.startWorker(func() {
 		var err error
 		if prepare != nil {
-			err = prepare(client.ctx)
+			err = s.retryWhileUnreachable(func() error { return prepare(client.ctx) })
 		}
 		if s.endsIfStale = false; err == nil {
 			_, err = s.submitSigning(client.ctx)

@@ -67,7 +67,7 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 	fetched, err := jsbridge.Await(ctx, js.Global().Call("fetch", n.gateway.URL+request.path, options))
 	if err != nil {
 		cancel()
-		return nil, err
+		return nil, unreachableError{err}
 	}
 	getHeader := func(name string) string {
 		if value := fetched.Get("headers").Call("get", name); !value.IsNull() {
