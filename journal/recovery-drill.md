@@ -11,7 +11,7 @@ Twelve workers paid with keys, about 50 to 70 payments a second in all, within e
 A check then fetched the verified statements of both payers and both payees into empty state directories. It required every `settled` or `debited` payment exactly once on both sides.
 At the end, `nalora audit` read every node's data, in 6 pairs per network. `nalora status` was logged about every 2 s, and the `/status` of shard 0's nodes twice a second.
 
-There were two runs, on 90 and on 150 machines. The first used a build from before e6184d6, and the second 7f07aea.
+The first two runs were on 90 and on 150 machines. The first used a build from before e6184d6, and the second 7f07aea. [The third](#the-third-run) used 7cbb405.
 
 ## Results of the second run
 
@@ -32,7 +32,7 @@ The disaster hit shard 0 under load. Afterwards all machines of that shard lost 
 Of these 146,677 payments none was lost and none was paid twice. All 72 audits passed, and no proxy held evidence of a fork. A validator was `recovered` 0.5 to 1.4 s after its start with a sufficient order.
 The first run had the same result for its 9 networks, after the correction of its unsynced copies below. There the second bit was still damaged when the power failed, and was repaired within 12 s of the start.
 
-## What failed
+## What failed in the first two runs
 
 | Finding | Fix |
 | --- | --- |
@@ -58,7 +58,45 @@ We first suspected the client's retries. The proxy had halted on two headers of 
 | The admin lifecycle test | It no longer checked a condition's message, or that `/status` is the role's. Restored. |
 | Online stake, and the two tests of gateways during a stall | As strict. The added waits precede the fault. |
 
+## The third run
+
+This run followed one leader per term and the hard links from `signer/blocks/` into `data/`. Its operator was again a model that had written none of the code.
+
+Five networks of the shape above, A to E, shared 12 machines. Each one-core validator machine ran one validator of every network. Each shard's gateways had a machine, the proxies another, and the duplicate process the last.
+`nalora genesis` generated the nodes' keys. Each network had six workers, and two of three payments crossed shards.
+There were three power losses. The first hit shard 0's validators and gateways, whose processes were stopped at one instant before it. The other two hit every machine at once, including shard 1 and the proxies.
+
+| When | Network | Disaster | What the operator saw and did |
+| --- | --- | --- | --- |
+| Before any power loss | A | A flipped bit in a different block on each validator, in a file with two links | Nothing. All four had repaired it after about 10 s. |
+| | D | A rolling restart under new host names and paths, each after `--can-pause` | Each validator was `recovered` after about 1 s. |
+| | E | A second process with a validator's keys, on another machine | `duplicate_process` in `nalora status`. Killed the first, and the second was `recovered` 1.5 s later. Then stopped the second, and started the first with `--restored`. |
+| First power loss | A | None besides | Started the nodes: `recovered` after 2.5 s. |
+| | B | All validators from copies 2 s old, no `--restored`, empty gateways | `blocks_missing` at height 553, also with the flag. With one validator's disk 598 and `vote_logs_lost`. Ceremony. |
+| | C | All validators lose `data/` | Started them: `recovered` after 1.9 s. |
+| | D | `--restored` on 3 of 4 intact disks | `vote_logs_lost`. Ceremony. |
+| | E | All vote logs gone | `vote_logs_lost`. Ceremony. |
+| Afterwards | All | 3 of 4 system clocks a day ahead for 5 s | `block_time_ahead`, and epoch 0 closed early. The block time stayed ahead for the rest of the run. |
+| Second power loss | A | A flipped bit in a different old block on each validator | Nothing. It was repaired 12 to 20 s after the start. |
+| | B, C | None besides, and all validators lose `data/` | Started them. |
+| | D | `--restored` on 3 of 4, and an order with 1 of the 2 required approvals | All four held that order for 8 s, and the height did not change. `restart_pending` named the missing approval. Ceremony. |
+| | E | All vote logs gone, and only 2 of 4 validators start with the order | The height did not change for 8 s. The shard resumed with the third validator. |
+| Third power loss | A | As B in the first, but shard 1 had lost power too | `blocks_missing` at height 3,417. With one validator's disk 3,463. Ceremony. |
+| | B | The same with the gateways' own disks | They supplied blocks up to 3,299, and `blocks_missing` remained. With one validator's disk 3,302. Ceremony. |
+| | C | Every `data/` from a copy 3 s old, with the current `signer/` | Started them: `recovered` after 2.5 s. |
+| | D | A flipped bit in a different one of the newest blocks on each validator, in a file with two links | Started them. Three reported a repair. The fourth, whose bit was 391 bytes before the end of its log, reported none and passed the audit. |
+| | E | None besides | Started them. |
+
+The statements held each of the 48,480 payments exactly once on both sides, and no other debit or credit. Of those payments 32,311 crossed shards. All 60 audits passed, one for each node, and no node or proxy held evidence of a fork.
+Each of the 7 ceremonies needed one order. Payments never paused for 1.2 s during the first three disasters or the wrong clocks.
+After the later power losses a validator needed up to 6.6 s to be `recovered`, while five of them started on one core.
+
+| Finding | Fix |
+| --- | --- |
+| `Pay` returned an error at once if no gateway was reachable before it had read the fee, the key count or the payment keys, although a signed payment waits. Restarted proxies answered 12 requests with `unavailable` for that reason. It had also failed 1 of 40 ceremony trials. | A payment repeats those reads until its context ends, if a gateway sent no response. Making every read wait was rejected: a balance or `nalora status` should report a wrong URL at once. |
+| The next step of `block_time_ahead` said "The shard keeps certifying", also beside `vote_logs_lost`. | It now says that the block time does not stop the shard. |
+
 ## Not covered
 
-Committees had 4 members with equal stakes, chains had under 4,000 blocks, and no network delay was injected. Only the clock trial crossed an epoch boundary. The guide's procedure for a fork and `--stalled-shard` were not tried.
-A script ran the guide's commands, without systemd. `nalora status` says `certifying` for the first 4 s of a stall, beside a voting stake of 0%.
+Committees had 4 members with equal stakes, chains had under 5,000 blocks, and no network delay was injected. Only the clock trials crossed an epoch boundary, and the rolling restart kept its addresses. The guide's procedure for a fork and `--stalled-shard` were not tried.
+A script ran the guide's commands, without systemd. `nalora status` says `certifying` for the first 4 to 5 s of a stall or after a gateway's start, beside a voting stake of 0%.
