@@ -63,6 +63,7 @@ linters:
             - github.com/nalora/nalora/internal/config/genesis
             - github.com/nalora/nalora/internal/sdk/jsbridge
             - github.com/nalora/nalora/internal/sdk/keyindex
+            - github.com/nalora/nalora/internal/sdk/walletfile
           deny:
             - {pkg: github.com/nalora/nalora/internal, desc: client libraries do not depend on node code}
             - {pkg: github.com/cockroachdb/pebble, desc: client libraries do not depend on node code}

@@ -121,7 +121,7 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if err := o.checkOutputPath(path); err != nil {
 		return err
 	}
-	wallet, err := o.wallet.openWallet()
+	wallet, err := o.wallet.openWallet(command)
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	if err != nil || !address.IP.IsLoopback() {
 		return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, because the proxy has no TLS", o.listenAddress)
 	}
-	wallet, err := o.wallet.openWallet()
+	wallet, err := o.wallet.openWallet(command)
 	if err != nil {
 		return err
 	}

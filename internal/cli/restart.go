@@ -8,14 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
-	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
@@ -115,18 +113,15 @@ func newApproveRestartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "approve-restart FILE", Short: "Add one union key's signature to a restart order, offline", Args: cobra.ExactArgs(1),
 	}
-	keyPath := command.Flags().String("key", "", "the union key `file`")
-	requireFlags(command, "key")
+	addApproval := addApprovalFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		order, err := loadRestartOrder(arguments[0])
 		if err != nil {
 			return err
 		}
-		key, err := keys.ReadFile(vfs.Default, *keyPath)
-		if err != nil {
+		if err := addApproval(&order.Approvals, &order.Content); err != nil {
 			return err
 		}
-		order.Approve(key)
 		return saveRestartOrder(command, arguments[0], order)
 	}
 	return command

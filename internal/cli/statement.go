@@ -77,7 +77,7 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 		return err
 	}
 	o.request.Format = cmp.Or(o.request.Format, o.getDefaultFormat(command))
-	wallet, err := o.wallet.openWallet()
+	wallet, err := o.wallet.openWallet(command)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func newWalletHashKeyCommand(flags *walletFlags) *cobra.Command {
 	}
 	payerText := command.Flags().String("address", "", "the payer's `address` (default: the wallet's)")
 	command.RunE = func(command *cobra.Command, keys []string) error {
-		payer, err := flags.resolveAddress(*payerText)
+		payer, err := flags.resolveAddress(command, *payerText)
 		if err != nil {
 			return err
 		}
@@ -34,7 +34,7 @@ func newWalletHashKeyCommand(flags *walletFlags) *cobra.Command {
 }
 
 // resolveAddress parses text, or without one returns the address that the flags select: the delegation's, or else the wallet's.
-func (f *walletFlags) resolveAddress(text string) (protocol.Address, error) {
+func (f *walletFlags) resolveAddress(command *cobra.Command, text string) (protocol.Address, error) {
 	switch {
 	case text != "":
 		return protocol.ParseAddress(text)
@@ -43,6 +43,6 @@ func (f *walletFlags) resolveAddress(text string) (protocol.Address, error) {
 		err := delegation.UnmarshalText([]byte(f.delegation))
 		return delegation.Address, err
 	}
-	key, err := f.loadWalletKey()
+	key, err := f.loadWalletKey(command)
 	return key.Address, err
 }

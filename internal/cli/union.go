@@ -28,7 +28,7 @@ type resolutionFile struct {
 func newUnionCommand() *cobra.Command {
 	return newCommandGroup("union", "Propose, approve offline and submit the union's resolutions",
 		newUnionKeyCommand(), newUnionProposeCommand(), newUnionShowCommand(), newUnionApproveCommand(), newUnionSubmitCommand(),
-		newApproveRestartCommand())
+		newApproveRestartCommand(), newUnionPublicKeyCommand())
 }
 
 func loadResolution(path string) (*protocol.Resolution, error) {
@@ -145,19 +145,16 @@ func newUnionApproveCommand() *cobra.Command {
 		Short: "Add one union key's signature to a resolution, offline",
 		Args:  cobra.ExactArgs(1),
 	}
-	keyPath := command.Flags().String("key", "", "the union key `file`")
-	requireFlags(command, "key")
+	addApproval := addApprovalFlags(command)
 	loadWithCurrency := addResolutionLoader(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		resolution, currency, err := loadWithCurrency(arguments[0])
 		if err != nil {
 			return err
 		}
-		key, err := keys.ReadFile(vfs.Default, *keyPath)
-		if err != nil {
+		if err := addApproval(&resolution.Approvals, &resolution.ResolutionContent); err != nil {
 			return err
 		}
-		resolution.Approve(key)
 		return saveResolution(command, arguments[0], resolution, currency)
 	}
 	return command

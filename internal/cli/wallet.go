@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/walletfile"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -24,12 +25,16 @@ const defaultWalletTimeout = 30 * time.Second
 // walletFlags are the flags of every command that uses a wallet file and a network.
 type walletFlags struct {
 	networkFlags
+	agentFlags
+	passphraseFlags
 	walletPath, stateDirectory string
 	delegation                 string
 }
 
 func (f *walletFlags) addFlags(command *cobra.Command) {
 	f.networkFlags.addFlags(command)
+	f.addAgentFlag(command)
+	f.addPassphraseFlag(command)
 	flags := command.PersistentFlags()
 	flags.StringVar(&f.walletPath, "wallet", cmp.Or(os.Getenv("NALORA_WALLET"), "wallet.key"),
 		"`file` with the address and its key ($NALORA_WALLET)")
@@ -45,9 +50,10 @@ func (f *walletFlags) getStateDirectory(walletPath string, address protocol.Addr
 	return cmp.Or(f.stateDirectory, filepath.Join(filepath.Dir(walletPath), address.String()+".state"))
 }
 
-func (f *walletFlags) loadWalletKey() (client.WalletKey, error) {
-	key, err := client.LoadWalletFile(f.walletPath)
-	if errors.Is(err, fs.ErrNotExist) {
+func (f *walletFlags) loadWalletKey(command *cobra.Command) (walletfile.Wallet, error) {
+	key, err := f.loadWalletFile(command, f.walletPath)
+	pathErr, isPathErr := errors.AsType[*fs.PathError](err)
+	if isPathErr && pathErr.Path == f.walletPath && errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w; pass --wallet, or run 'nalora wallet new'", err)
 	}
 	return key, err
@@ -58,24 +64,25 @@ type openedWallet struct {
 	client         *client.Client
 	account        *client.Account
 	publicKey      protocol.PublicKey // Of the wallet file.
+	signer         client.Signer
 	stateDirectory string
 }
 
 // openWallet performs no network I/O. The caller closes the client.
-func (f *walletFlags) openWallet() (*openedWallet, error) {
+func (f *walletFlags) openWallet(command *cobra.Command) (*openedWallet, error) {
 	network, err := f.loadNetwork()
 	if err != nil {
 		return nil, err
 	}
-	key, err := f.loadWalletKey()
+	key, err := f.loadWalletKey(command)
 	if err != nil {
 		return nil, err
 	}
-	wallet := &openedWallet{publicKey: key.Key.PublicKey(), stateDirectory: f.getStateDirectory(f.walletPath, key.Address)}
-	config := client.AccountConfig{
-		Address: key.Address,
-		Signer:  client.NewKeySigner(key.Key),
+	wallet := &openedWallet{publicKey: key.PublicKey, stateDirectory: f.getStateDirectory(f.walletPath, key.Address)}
+	if wallet.signer, err = f.openSigner(command.Context(), key.PublicKey, key.Key); err != nil {
+		return nil, err
 	}
+	config := client.AccountConfig{Address: key.Address, Signer: wallet.signer}
 	if f.delegation != "" {
 		config.Delegation = &protocol.Delegation{}
 		if err := config.Delegation.UnmarshalText([]byte(f.delegation)); err != nil {
@@ -130,7 +137,7 @@ type walletRun struct {
 func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(context.Context, walletRun) error) *cobra.Command {
 	startTimeout := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		wallet, err := f.openWallet()
+		wallet, err := f.openWallet(command)
 		if err != nil {
 			return err
 		}
@@ -146,7 +153,7 @@ func newWalletCommand() *cobra.Command {
 	flags := &walletFlags{}
 	command := newCommandGroup("wallet", "Create a wallet, send payments and read verified balances",
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
-		newWalletBackupCommand(flags), newWalletRestoreCommand(flags),
+		newWalletBackupCommand(flags), newWalletRestoreCommand(flags), newWalletEncryptCommand(flags), newWalletAgentCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
 		newWalletTokenCommand(flags), newWalletDelegateCommand(flags), newWalletHashKeyCommand(flags))

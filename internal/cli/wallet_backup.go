@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,9 +12,9 @@ import (
 	"github.com/blinklabs-io/go-bip39"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/term"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/walletfile"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -31,7 +30,7 @@ func newWalletBackupCommand(flags *walletFlags) *cobra.Command {
 		Use: "backup", Short: "Print the 24 secret words that restore the wallet", Args: cobra.NoArgs,
 		Long: "'nalora wallet restore' and the wallet page read them. Anyone who has them can pay from the account.",
 		RunE: func(command *cobra.Command, _ []string) error {
-			wallet, err := flags.loadWalletKey()
+			wallet, err := flags.loadSecretWallet(command)
 			if err != nil {
 				return err
 			}
@@ -53,43 +52,39 @@ func newWalletRestoreCommand(flags *walletFlags) *cobra.Command {
 	}
 	address := command.Flags().String("address", "", "the account's `address`, which is needed offline, before its first credit, "+
 		"and after rotate-key")
-	startTimeout := addTimeoutFlag(command)
+	startTimeout, createFile := addTimeoutFlag(command), flags.addEncryptFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		phrase, err := readPhrase(command)
 		if err != nil {
 			return fmt.Errorf("read the recovery words: %w", err)
 		}
-		var wallet client.WalletKey
-		if wallet.Key, err = parsePhrase(phrase); err != nil {
+		key, err := parsePhrase(phrase)
+		if err != nil {
 			return err
 		}
 		ctx, cancel := startTimeout()
 		defer cancel()
-		if wallet.Address, err = flags.locateAccount(ctx, wallet.Key, *address); err != nil {
+		account, err := flags.locateAccount(ctx, key, *address)
+		if err != nil {
 			return err
 		}
-		if err := client.CreateWalletFile(flags.walletPath, wallet); err != nil {
-			return err
-		}
-		return printWalletKey(command, wallet)
+		return createFile(walletfile.New(account, key))
 	}
 	return command
 }
 
 // readPhrase reads a terminal without echo, until it has enough words or an empty line.
 func readPhrase(command *cobra.Command) (phrase string, err error) {
-	file, isFile := command.InOrStdin().(*os.File)
-	if !isFile || !term.IsTerminal(int(file.Fd())) {
+	if !isInputTerminal() {
 		data, err := io.ReadAll(io.LimitReader(command.InOrStdin(), maxPhraseBytes))
 		return string(data), err
 	}
 	for wordCount := 0; wordCount < phraseWordCount; wordCount = len(splitPhrase(phrase)) {
-		command.PrintErrf("Recovery words %d to %d (not shown): ", wordCount+1, phraseWordCount)
-		line, err := term.ReadPassword(int(file.Fd()))
-		if command.PrintErrln(); err != nil || len(line) == 0 {
+		line, err := promptSecret(command, fmt.Sprintf("Recovery words %d to %d", wordCount+1, phraseWordCount))
+		if err != nil || line == "" {
 			return phrase, err
 		}
-		phrase += " " + string(line)
+		phrase += " " + line
 	}
 	return phrase, nil
 }

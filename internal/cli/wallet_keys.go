@@ -6,15 +6,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/walletfile"
 	"github.com/nalora/nalora/protocol"
 )
 
-func printWalletKey(command *cobra.Command, wallet client.WalletKey) error {
+func printWalletKey(command *cobra.Command, wallet walletfile.Wallet) error {
 	return printResult(command, map[string]any{
 		"address":    wallet.Address,
 		"shard":      wallet.Address.Shard,
-		"public_key": wallet.Key.PublicKey(),
+		"public_key": wallet.PublicKey,
 	}, "%s", wallet.Address)
 }
 
@@ -24,9 +24,17 @@ func newWalletNewCommand(flags *walletFlags) *cobra.Command {
 	address := command.Flags().String("address", "",
 		"make a further key for this existing `address`, for rotate-key or as its recovery key")
 	command.MarkFlagsMutuallyExclusive("shard", "address")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		wallet := client.WalletKey{Key: protocol.GeneratePrivateKey()}
-		wallet.Address = protocol.NewAddress(protocol.ShardID(*shard), wallet.Key.PublicKey())
+	createFile := flags.addEncryptFlag(command)
+	sshKeyPath := command.Flags().String("ssh-key", "", "use the key that an SSH agent holds, and whose public half is in this .pub `file`")
+	command.MarkFlagsMutuallyExclusive("ssh-key", "encrypt")
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		var wallet walletfile.Wallet
+		if *sshKeyPath == "" {
+			wallet = walletfile.New(protocol.Address{}, protocol.GeneratePrivateKey())
+		} else if wallet.PublicKey, err = readSSHPublicKey(*sshKeyPath); err != nil {
+			return err
+		}
+		wallet.Address = protocol.NewAddress(protocol.ShardID(*shard), wallet.PublicKey)
 		if *address != "" {
 			if wallet.Address, err = protocol.ParseAddress(*address); err != nil {
 				return err
@@ -38,10 +46,7 @@ func newWalletNewCommand(flags *walletFlags) *cobra.Command {
 				return err
 			}
 		}
-		if err := client.CreateWalletFile(flags.walletPath, wallet); err != nil {
-			return err
-		}
-		return printWalletKey(command, wallet)
+		return createFile(wallet)
 	}
 	return command
 }
@@ -50,7 +55,7 @@ func newWalletAddressCommand(flags *walletFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "address", Short: "Print the wallet's address, and with --json its public key", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			wallet, err := flags.loadWalletKey()
+			wallet, err := flags.loadWalletKey(command)
 			if err != nil {
 				return err
 			}
@@ -67,7 +72,10 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 	}
 	recoveryKey := command.Flags().String("recovery-key", "", "public `key` that alone can rotate keys from now on, or \"none\"")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
-		next, err := client.LoadWalletFile(run.arguments[0])
+		next, err := flags.loadWalletFile(run.command, run.arguments[0])
+		if err == nil {
+			_, err = flags.openSigner(ctx, next.PublicKey, next.Key) // A key that no agent holds would lock the account.
+		}
 		if err != nil {
 			return err
 		}
@@ -79,7 +87,7 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		keys := protocol.AccountKeys{Key: next.Key.PublicKey(), RecoveryKey: current.Account.RecoveryKey}
+		keys := protocol.AccountKeys{Key: next.PublicKey, RecoveryKey: current.Account.RecoveryKey}
 		if keys.RecoveryKey != (protocol.PublicKey{}) && keys.RecoveryKey != run.publicKey {
 			return fmt.Errorf("only the account's recovery key %s can rotate its keys; pass that key's file as --wallet", keys.RecoveryKey)
 		}

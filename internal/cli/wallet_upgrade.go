@@ -45,7 +45,7 @@ func newWalletUpgradeCommand(flags *walletFlags) *cobra.Command {
 			"An unexecuted key of the proxy costs one fee. So does an unexecuted payout row, unless it was sent over 10 minutes ago.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			wallet, err := flags.openWallet()
+			wallet, err := flags.openWallet(command)
 			if err != nil {
 				return err
 			}
