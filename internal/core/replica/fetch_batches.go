@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -13,16 +14,21 @@ type batchFetch struct {
 	leader peer.ID // The leader whose proposal names the batch, or zero if it is only endorsed.
 }
 
-// requireBatches requests the batches from leader when due, and returns the time of the next attempt.
+// requireBatches requests the batches from leader when due, and returns the time of the next attempt. It awaits at most
+// the cost of one full batch at a time, so that the responses of a removed leader do not delay the next one's term.
 func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.Hash) (retryAt time.Time) {
 	var dueIDs []protocol.Hash
-	for _, id := range ids {
+	awaitedCost := 0
+	for index, id := range ids {
 		state := f.batches[id]
 		if state == nil || state.leader != leader {
 			state = &batchFetch{missingItem: newMissingItem(now.Add(fetchDelay)), leader: leader}
 			f.batches[id] = state
 		}
 		state.requiredAt = now
+		if awaitedCost += mempool.GetBatchCost(id); awaitedCost > mempool.MaxBatchCost && index > 0 {
+			continue
+		}
 		if len(f.batchSources.SelectSources(now, &state.Request, leader, nil)) > 0 {
 			dueIDs = append(dueIDs, id)
 		}

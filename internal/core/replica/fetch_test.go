@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func newTestFetcher() (fetcher, *peertest.Mailbox, time.Time) {
@@ -42,4 +44,24 @@ func TestLimitsRepliesPerPeer(t *testing.T) {
 	f.sendReply(now, peer.ID{2}, reply)
 	f.sendReply(now.Add(time.Second), peer.ID{1}, reply)
 	require.Len(t, mailbox.TakeAll(), 2)
+}
+
+func TestAwaitsTheCostOfOneFullBatchFromALeader(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	content := protocol.TransactionContent{Kind: protocol.KindResolution, Payload: make([]byte, protocol.MaxPayloadBytes)}
+	transactions := slices.Repeat([]*protocol.Transaction{content.Sign(protocol.NewPrivateKey([32]byte{1}))},
+		2*mempool.MaxBatchBytes/5/protocol.MaxPayloadBytes)
+	var ids []protocol.Hash
+	for salt := range uint64(5) {
+		ids = append(ids, (&mempool.Batch{Salt: salt, Transactions: transactions}).ComputeID())
+	}
+	f.requireBatches(now, peer.ID{1}, ids)
+	for missingIDs := ids; len(missingIDs) > 0; {
+		f.requireBatches(now.Add(fetchDelay), peer.ID{1}, missingIDs)
+		requests, request := mailbox.TakeAll(), new(FetchMessage)
+		require.Len(t, requests, 1)
+		require.NoError(t, codec.Decode(requests[0].Payload, request))
+		require.Equal(t, missingIDs[:min(2, len(missingIDs))], request.BatchIDs)
+		missingIDs = missingIDs[len(request.BatchIDs):]
+	}
 }

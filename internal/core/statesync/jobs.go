@@ -16,7 +16,7 @@ const (
 	maxPeerJobs    = 3
 	maxRunningJobs = 2
 	// servedBytesPerSecond bounds the share of the core, the disk and the link that all requesters take together.
-	// The growth of the chain is added to it, so a requester gains on the tip at any load. Half of the burst admits a snapshot.
+	// computeServedRate adapts it to the load. Half of the burst admits a snapshot.
 	servedBytesPerSecond = 24 << 20
 	servedBurstBytes     = 64 << 20
 	// creditBytes estimates the encoding of one outbox entry.
@@ -33,6 +33,9 @@ type jobQueue struct {
 	budget *rate.Limiter
 	// usages holds, for each recent requester, a limiter whose missing tokens are its usage.
 	usages map[peer.ID]*rate.Limiter
+	// grownBytes is the approximate size of the blocks committed since adaptedAt.
+	grownBytes int
+	adaptedAt  time.Time
 }
 
 // job is a request that waits or runs.
@@ -65,16 +68,32 @@ func (q *jobQueue) chargeBytes(now time.Time, requester peer.ID, byteCount int) 
 	q.budget.ReserveN(now, byteCount)
 }
 
-// extendBudget adds the approximate size of the new blocks in results to the budget, up to servedBurstBytes.
-func (q *jobQueue) extendBudget(now time.Time, results []*ledger.Result) {
-	byteCount := 0
+func (q *jobQueue) recordGrowth(results []*ledger.Result) {
 	for _, result := range results {
-		byteCount += ledger.CountCredits(&result.Block.Body) * creditBytes
+		q.grownBytes += ledger.CountCredits(&result.Block.Body) * creditBytes
 		for _, transaction := range result.Block.Body.Transactions {
-			byteCount += len(transaction.Bytes())
+			q.grownBytes += len(transaction.Bytes())
 		}
 	}
-	q.budget.ReserveN(now, -byteCount)
+}
+
+// computeServedRate returns the budget's bytes per second while the chain grows by growthRate.
+//
+// A requester gains on the tip at any load, from one node that does not vote or from three that do. A node that votes serves
+// only with what its transfers leave of its core, because faulty members can send requests to the whole quorum at once.
+func computeServedRate(growthRate float64, isVoting bool) rate.Limit {
+	if isVoting {
+		return rate.Limit(max(servedBytesPerSecond-2*growthRate, growthRate/2))
+	}
+	return rate.Limit(servedBytesPerSecond + growthRate)
+}
+
+// adaptBudget sets the budget's rate from the chain's growth, once per statusInterval.
+func (q *jobQueue) adaptBudget(now time.Time, isVoting bool) {
+	if elapsed := now.Sub(q.adaptedAt); elapsed >= statusInterval {
+		q.budget.SetLimitAt(now, computeServedRate(float64(q.grownBytes)/elapsed.Seconds(), isVoting))
+		q.grownBytes, q.adaptedAt = 0, now
+	}
 }
 
 // selectJob returns the waiting job that is next, or nil if there is none or maxRunningJobs are running.
@@ -110,11 +129,12 @@ func (s *Syncer) enqueueJob(now time.Time, added *job) {
 // startJobs returns when the budget admits the next job, or zero if none waits for it.
 func (s *Syncer) startJobs(now time.Time) time.Time {
 	q := &s.server.jobQueue
+	q.adaptBudget(now, !s.follower.isEnabled)
 	for started := q.selectJob(now); started != nil; started = q.selectJob(now) {
 		// A requester leaves as much of the budget as it has used, so that one with less usage does not wait at all.
 		reserve := min(q.getUsage(now, started.requester), servedBurstBytes/2)
 		if deficit := reserve - q.budget.TokensAt(now); deficit > 0 {
-			return now.Add(time.Duration((deficit + jobOverheadBytes) / servedBytesPerSecond * float64(time.Second)))
+			return now.Add(time.Duration((deficit + jobOverheadBytes) / float64(q.budget.Limit()) * float64(time.Second)))
 		}
 		started.isRunning = true
 		started.run(now, func(now time.Time, response []byte, err error) {

@@ -139,11 +139,23 @@ func TestFloodsShareOneBudgetAndDoNotSlowAJoiner(t *testing.T) {
 	})
 }
 
-func TestNewBlocksExtendTheBudgetByTheirSize(t *testing.T) {
+func TestBudgetFollowsTheGrowthOfTheChain(t *testing.T) {
 	c := newCluster(t, 1, 1)
-	source := c.sources[0]
-	source.server.chargeBytes(c.now, peer.ID{9}, servedBurstBytes)
-	c.appendBlocks(10)
-	transactionBytes := len(c.reference.Results[1].Block.Body.Transactions[0].Bytes())
-	require.InEpsilon(t, 10*3*transactionBytes, source.server.budget.TokensAt(c.now), 0.05)
+	queue := &c.sources[0].server.jobQueue
+	for index, isVoting := range []bool{false, true} {
+		queue.adaptedAt = c.now
+		c.appendBlocks(10)
+		grownBytes := 10 * 3 * len(c.reference.Results[1].Block.Body.Transactions[0].Bytes())
+		queue.adaptBudget(queue.adaptedAt.Add(time.Second), isVoting)
+		expectedChange := []int{grownBytes, -2 * grownBytes}[index]
+		require.InEpsilon(t, expectedChange, float64(queue.budget.Limit())-servedBytesPerSecond, 0.05)
+	}
+	queue.adaptBudget(queue.adaptedAt.Add(time.Second), true)
+	require.EqualValues(t, servedBytesPerSecond, queue.budget.Limit(), "a stalled shard serves at the full rate")
+}
+
+func TestThreeVotingSourcesOutpaceTheChain(t *testing.T) {
+	for growthRate := 1.0; growthRate < 1<<30; growthRate *= 2 {
+		require.GreaterOrEqual(t, 3*float64(computeServedRate(growthRate, true)), 1.5*growthRate)
+	}
 }
