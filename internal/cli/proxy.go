@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -17,8 +19,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/client/sshagent"
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/httpserver"
+	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -26,6 +30,7 @@ import (
 const (
 	defaultProxyListen   = "127.0.0.1:7410"
 	minProxyTokenBytes   = 16
+	maxProxyTokenBytes   = 16 << 10
 	maxProxyConnections  = 8192
 	proxyShutdownTimeout = 5 * time.Second
 )
@@ -34,21 +39,30 @@ type proxyOptions struct {
 	wallet                   walletFlags
 	listenAddress, tokenPath string
 	timeout                  time.Duration
+	readTokenPaths           []string
+	requestLogPath           string
+	certificate              httpserver.CertificateFiles
 }
 
 func newProxyCommand() *cobra.Command {
 	options := &proxyOptions{}
 	command := &cobra.Command{
 		Use:   "proxy",
-		Short: "Serve a wallet's verified payments and balances as plain JSON on loopback",
-		Long: `Serve a wallet's verified payments and balances as plain JSON on loopback.
+		Short: "Serve a wallet's verified payments and balances as plain JSON",
+		Long: `Serve a wallet's verified payments and balances as plain JSON.
 
 Every request carries "Authorization: Bearer TOKEN". Whoever has the token can spend from the wallet.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runProxy(command) },
 	}
 	options.wallet.addFlags(command)
-	command.Flags().StringVar(&options.listenAddress, "listen", defaultProxyListen, "the loopback `address` to listen on")
+	command.Flags().StringVar(&options.listenAddress, "listen", defaultProxyListen, "the `address` to listen on; loopback without TLS")
+	command.Flags().StringVar(&options.certificate.CertificatePath, "tls-certificate", "", "serve HTTPS with the chain in this PEM `file`")
+	command.Flags().StringVar(&options.certificate.KeyPath, "tls-key", "", "the PEM `file` with the certificate's key")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	command.Flags().StringArrayVar(&options.readTokenPaths, "read-token-file", nil,
+		"a `file` with a bearer token that can only read, created if absent; repeatable")
+	command.Flags().StringVar(&options.requestLogPath, "request-log", "", "append one JSON line per request to this `file`")
 	command.Flags().StringVar(&options.tokenPath, "token-file", "",
 		"the `file` with the bearer token, created if absent (default: proxy.token in the state directory)")
 	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
@@ -57,8 +71,8 @@ Every request carries "Authorization: Bearer TOKEN". Whoever has the token can s
 
 func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	address, err := net.ResolveTCPAddr("tcp", o.listenAddress)
-	if err != nil || !address.IP.IsLoopback() {
-		return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, because the proxy has no TLS", o.listenAddress)
+	if err != nil || (!address.IP.IsLoopback() && o.certificate.CertificatePath == "") {
+		return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, or any with --tls-certificate", o.listenAddress)
 	}
 	wallet, err := o.wallet.openWallet(command)
 	if err != nil {
@@ -73,18 +87,38 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	if config.Token, err = loadOrCreateToken(tokenPath); err != nil {
 		return err
 	}
+	for _, path := range o.readTokenPaths {
+		token, err := loadOrCreateToken(path)
+		if err != nil {
+			return err
+		}
+		if token == config.Token {
+			return fmt.Errorf("--read-token-file %s has the token of --token-file, which can spend", path)
+		}
+		config.ReadTokens = append(config.ReadTokens, token)
+	}
+	if signer, isAgent := wallet.signer.(*sshagent.Signer); isAgent {
+		config.CheckKey = signer.CheckKey
+	}
+	if o.requestLogPath != "" {
+		file, err := os.OpenFile(o.requestLogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return fmt.Errorf("--request-log: %w", err)
+		}
+		defer file.Close()
+		config.RequestLog = slog.New(slog.NewJSONHandler(file, nil))
+	}
 	if o.wallet.delegation == "" {
 		if _, err := importProxyKeys(command, wallet); err != nil {
 			return err
 		}
 		go func() { _ = wallet.account.SyncKeys(command.Context()) }() // After a failure, a payment tries again and reports it.
 	}
-	listener, err := net.ListenTCP("tcp", address)
+	listener, url, err := o.openListener(command, address)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	url := "http://" + listener.Addr().String()
 	result := map[string]any{"url": url, "address": wallet.account.GetAddress(), "token_file": tokenPath}
 	err = printResult(command, result, "Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance",
 		wallet.account.GetAddress(), url, tokenPath)
@@ -92,6 +126,32 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))
+}
+
+// openListener loads renewed certificates until the command ends.
+func (o *proxyOptions) openListener(command *cobra.Command, address *net.TCPAddr) (listener net.Listener, url string, err error) {
+	if listener, err = net.ListenTCP("tcp", address); err != nil {
+		return nil, "", err
+	}
+	if o.certificate.CertificatePath == "" {
+		return listener, "http://" + listener.Addr().String(), nil
+	}
+	if err := o.certificate.Load(); err != nil {
+		return nil, "", errors.Join(fmt.Errorf("--tls-certificate and --tls-key: %w", err), listener.Close())
+	}
+	go node.RepeatUntilDone(command.Context(), httpserver.CertificateReloadInterval, func() {
+		if err := o.certificate.Load(); err != nil {
+			command.PrintErrln("Keeping the previous TLS certificate:", err)
+		}
+	})
+	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return o.certificate.GetCurrent(), nil }}
+	return tlsListener{listener, config}, "https://" + listener.Addr().String(), nil
+}
+
+// tlsListener is a TCP listener whose connections serveUntilDone secures with config.
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
 }
 
 // loadOrCreateToken lets a group read the file, so that a service under another user can share it.
@@ -103,8 +163,8 @@ func loadOrCreateToken(path string) (string, error) {
 	if err != nil && !errors.Is(err, fs.ErrExist) { // Another proxy may have just created it.
 		return "", fmt.Errorf("token file: %w", err)
 	}
-	content, err := os.ReadFile(path)
-	token := strings.TrimSpace(string(content))
+	content, err := readTextFile(path, maxProxyTokenBytes)
+	token := strings.TrimSpace(content)
 	if err == nil && len(token) < minProxyTokenBytes {
 		err = fmt.Errorf("the token in %s has %d bytes, expected at least %d", path, len(token), minProxyTokenBytes)
 	}
@@ -117,7 +177,11 @@ func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Han
 	server := httpserver.New(handler)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(httpserver.NewListener(listener, maxConnections)) }()
+	var limited net.Listener = httpserver.NewListener(listener, maxConnections)
+	if secured, isTLS := listener.(tlsListener); isTLS {
+		limited = tls.NewListener(limited, secured.config)
+	}
+	go func() { failure <- server.Serve(limited) }()
 	select {
 	case err := <-failure:
 		return err

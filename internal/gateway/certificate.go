@@ -9,11 +9,12 @@ import (
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/node"
 )
 
 const (
-	certificateReloadInterval = 5 * time.Second
+	certificateReloadInterval = httpserver.CertificateReloadInterval
 	// A certificate expires soon within maxExpiryWarning, or within a quarter of its validity if that is shorter.
 	// ACME clients renew when a third remains.
 	maxExpiryWarning = 14 * 24 * time.Hour
@@ -21,36 +22,23 @@ const (
 
 // certificateStore holds the API's TLS certificate. It is safe for concurrent use.
 type certificateStore struct {
-	settings *config.Gateway
-	current  atomic.Pointer[tls.Certificate]
-	loadErr  atomic.Pointer[error]
+	*httpserver.CertificateFiles
+	loadErr atomic.Pointer[error]
 }
 
 // loadCertificateStore returns nil if settings has no certificate.
 func loadCertificateStore(settings *config.Gateway) (store *certificateStore, err error) {
 	if settings.TLSCertificate != "" {
-		store = &certificateStore{settings: settings}
+		files := &httpserver.CertificateFiles{CertificatePath: settings.TLSCertificate, KeyPath: settings.TLSKey}
+		store = &certificateStore{CertificateFiles: files}
 		err = store.loadFiles()
 	}
 	return store, err
 }
 
-// loadFiles keeps the previous certificate if the files are invalid, or would replace a valid one by one that is not.
 func (s *certificateStore) loadFiles() error {
-	certificate, err := tls.LoadX509KeyPair(s.settings.TLSCertificate, s.settings.TLSKey)
-	if previous, now := s.current.Load(), time.Now(); err == nil && previous != nil && checkValidity(previous, now) == nil {
-		err = checkValidity(&certificate, now)
-	}
-	if err != nil {
+	if err := s.Load(); err != nil {
 		return fmt.Errorf(`keys "gateway.tls_certificate" and "gateway.tls_key": %w`, err)
-	}
-	s.current.Store(&certificate)
-	return nil
-}
-
-func checkValidity(certificate *tls.Certificate, now time.Time) error {
-	if leaf := certificate.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-		return fmt.Errorf("the certificate is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -61,13 +49,13 @@ func (s *certificateStore) watchFiles(ctx context.Context) {
 }
 
 func (s *certificateStore) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	return s.current.Load(), nil
+	return s.GetCurrent(), nil
 }
 
 func (s *certificateStore) listConditions(now time.Time) (conditions []health.Condition) {
-	certificate := s.current.Load()
+	certificate := s.GetCurrent()
 	leaf := certificate.Leaf
-	if err := checkValidity(certificate, now); err != nil {
+	if err := httpserver.CheckValidity(certificate, now); err != nil {
 		conditions = append(conditions, health.CodeCertificateInvalid.NewCondition("%v", err))
 	} else if leaf.NotAfter.Sub(now) < min(maxExpiryWarning, leaf.NotAfter.Sub(leaf.NotBefore)/4) {
 		conditions = append(conditions, health.CodeCertificateExpiring.NewCondition("at %s", leaf.NotAfter.Format(time.RFC3339)))

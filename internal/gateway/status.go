@@ -88,7 +88,7 @@ func registerGauges(process *node.Node, data *storage, source *follower.Follower
 	})
 	if certificates != nil {
 		addGauge("certificate_expiry_timestamp_seconds", "When the served TLS certificate expires.", func() float64 {
-			return float64(certificates.current.Load().Leaf.NotAfter.Unix())
+			return float64(certificates.GetCurrent().Leaf.NotAfter.Unix())
 		})
 	}
 	addGauge("indexed_height", "The height up to which all receipts are indexed.", func() float64 {

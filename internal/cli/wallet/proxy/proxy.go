@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"path"
+	"slices"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
@@ -30,8 +33,12 @@ const (
 type Config struct {
 	Client  *client.Client
 	Account *client.Account
-	Token   string        // The bearer token that every request must carry.
+	Token   string        // The bearer token that permits every request.
 	Timeout time.Duration // Of a request other than a stream.
+
+	ReadTokens []string                    // Bearer tokens that permit no POST request.
+	RequestLog *slog.Logger                // Optional.
+	CheckKey   func(context.Context) error // Optional. It fails while the signing key is unavailable.
 }
 
 // requestError is an error with its HTTP status and its stable code.
@@ -53,13 +60,15 @@ type jsonHandler func(context.Context, *http.Request) (status int, body any, err
 
 type server struct {
 	Config
-	slots chan struct{}
+	slots     chan struct{}
+	durations *prometheus.HistogramVec
 }
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
 	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
 	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", handleHealth)
 	for pattern, handle := range map[string]endpointHandler{
 		"POST /v1/payments":              s.wrapJSONHandler(s.handlePayment),
 		"POST /v1/transactions":          s.wrapJSONHandler(s.handleTransaction),
@@ -72,6 +81,8 @@ func NewHandler(config Config) http.Handler {
 		"GET /v1/balance":                s.wrapJSONHandler(s.handleBalance),
 		"GET /v1/statement":              s.handleStatement,
 		"GET /v1/feed":                   s.handleFeed,
+		"GET /readyz":                    s.wrapJSONHandler(s.handleReadiness),
+		"GET /metrics":                   s.registerMetrics(),
 		"/":                              handleUnknownEndpoint,
 	} {
 		routes.Handle(pattern, s.wrapEndpoint(handle))
@@ -89,8 +100,10 @@ func NewHandler(config Config) http.Handler {
 func (s *server) wrapEndpoint(handle endpointHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		if err := s.admitRequest(writer, request, handle); err != nil {
-			writeError(writer, err)
+		response := &statusRecorder{ResponseWriter: writer, status: http.StatusOK}
+		defer s.recordRequest(request, response, time.Now())
+		if err := s.admitRequest(response, request, handle); err != nil {
+			writeError(response, err)
 		}
 	}
 }
@@ -105,13 +118,20 @@ func handleUnknownEndpoint(_ http.ResponseWriter, request *http.Request) error {
 
 // admitRequest requires the token even on loopback, which other users and web pages can reach.
 func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request, handle endpointHandler) error {
-	if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+s.Token)) != 1 {
+	hasToken := func(token string) bool {
+		return subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
+	}
+	switch {
+	case hasToken(s.Token):
+	case !slices.ContainsFunc(s.ReadTokens, hasToken):
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		return &requestError{
 			status: http.StatusUnauthorized,
 			code:   "unauthorized",
 			error:  errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`),
 		}
+	case request.Method == http.MethodPost:
+		return &requestError{status: http.StatusForbidden, code: "read_only", error: errors.New("the token can only read")}
 	}
 	// An incomplete body must not hold a slot.
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
