@@ -62,9 +62,9 @@ func (c *Chain) RequestReplay(heights store.Range) {
 
 // keepReplayBase keeps the checkpoint of point if the chain has passed a multiple of replayBaseSpacing intervals since the last one.
 func (c *Chain) keepReplayBase(next *manifest, point *restartPoint) {
-	limits, previous := &c.config.Limits, &next.restart
+	limits, previous := &c.config.Limits, &c.maintenance.lastSnapshot
 	blockSpacing, byteSpacing := replayBaseSpacing*limits.CheckpointBlocks, replayBaseSpacing*max(limits.CheckpointBytes, point.bytes)
-	if c.config.OnBackfill != nil && (point.header.Height/blockSpacing > previous.header.Height/blockSpacing ||
+	if c.config.OnBackfill != nil && (point.header.Height/blockSpacing > previous.height/blockSpacing ||
 		point.replayPosition/byteSpacing > previous.replayPosition/byteSpacing) {
 		next.replayBases = append(next.replayBases, point.checkpoint)
 	}
@@ -137,7 +137,7 @@ func (c *Chain) startReplay(now time.Time) {
 		if err := c.replayBlocks(stored, owed); err != nil || r.unsavedCost < replayCheckpointCost {
 			return err
 		}
-		owed.base, err = (&checkpointJob{chain: c, id: id, snapshot: r.state.Snapshot()}).writeAll()
+		owed.base, err = (&checkpointJob{chain: c, id: id, encoder: r.state.EncodeSnapshot()}).writeAll()
 		return err
 	}, func(err error) {
 		c.releaseID(id)

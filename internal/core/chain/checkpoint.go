@@ -2,13 +2,10 @@ package chain
 
 import (
 	"errors"
-	"fmt"
-	"math"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -17,15 +14,22 @@ const (
 	checkpointSyncBytes = 1 << 20
 	// checkpointStepInterval spaces those writes, so that a checkpoint takes a small share of a busy core.
 	checkpointStepInterval = 100 * time.Millisecond
+	// incrementStepBytes is how much of an increment one step writes. Its accounts stay in memory until it is complete.
+	incrementStepBytes = 4 << 20
 )
 
-// checkpointWriter stores a ledger snapshot as records: its manifest, and then its chunks in order.
+// checkpointWriter stores the records of a ledger.CheckpointEncoder, or the manifest and chunks of a downloaded snapshot.
 type checkpointWriter struct {
 	segments *store.Segments
 }
 
-func (c *Chain) createCheckpoint(id uint64) (checkpointWriter, error) {
-	segments, err := store.OpenSegments(c.config.FS, c.files.getCheckpointPath(id), math.MaxUint64, 0, nil)
+// openCheckpointWriter continues the checkpoint id after its first byteCount bytes, in a new file. It deletes what a crash has left there.
+func (c *Chain) openCheckpointWriter(id, byteCount uint64) (checkpointWriter, error) {
+	path := c.files.getCheckpointPath(id)
+	if err := store.TruncateSegments(c.config.FS, path, byteCount); err != nil {
+		return checkpointWriter{}, err
+	}
+	segments, err := store.OpenPrefix(c.config.FS, path, byteCount)
 	return checkpointWriter{segments}, err
 }
 
@@ -36,54 +40,64 @@ func (w checkpointWriter) writeRecord(record []byte) error {
 	return w.segments.Sync()
 }
 
-// checkpointJob writes a snapshot in steps. Its methods run off the loop, one at a time.
+// checkpointJob writes a snapshot or an increment in steps. Its methods run off the loop, one at a time.
 type checkpointJob struct {
-	chain    *Chain
-	id       uint64
-	snapshot *ledger.Snapshot
+	chain   *Chain
+	id      uint64
+	begin   store.Position // The size of the checkpoint that an increment extends. It is 0 for a snapshot.
+	encoder *ledger.CheckpointEncoder
+	paged   *pagedCheckpoint // Nil for a plain checkpoint.
 
-	writer    checkpointWriter
-	nextChunk int
+	writer checkpointWriter
 	// result is set by the last step.
 	result *checkpoint
 }
 
-// writeStep durably stores the next checkpointSyncBytes. The last step, and one that fails, release the snapshot.
+// writeStep durably stores the next records. The last step, and one that fails, release the encoder.
 func (j *checkpointJob) writeStep() error {
-	err := j.writeRecords()
+	isDone, err := j.writeRecords()
 	if segments := j.writer.segments; segments != nil {
-		segments.EvictPages(segments.GetBounds())
+		if j.paged == nil {
+			segments.EvictPages(segments.GetBounds())
+		}
 		err = errors.Join(err, segments.Close()) // The next write reopens it.
 	}
 	if err != nil {
-		j.snapshot.Release()
+		j.encoder.Release()
 		// A partial checkpoint must not occupy a disk that is already full.
-		return errors.Join(err, j.chain.config.FS.RemoveAll(j.chain.files.getCheckpointPath(j.id)))
+		fileSystem, path := j.chain.config.FS, j.chain.files.getCheckpointPath(j.id)
+		if j.begin == 0 {
+			return errors.Join(err, fileSystem.RemoveAll(path))
+		}
+		return errors.Join(err, store.TruncateSegments(fileSystem, path, j.begin))
 	}
-	if j.nextChunk == j.snapshot.CountChunks() {
-		j.snapshot.Release()
-		j.result = &checkpoint{id: j.id, header: j.snapshot.Version().Header, bytes: j.writer.segments.GetEnd()}
+	if isDone {
+		j.encoder.Release()
+		j.result = &checkpoint{id: j.id, header: j.encoder.Version().Header, bytes: j.writer.segments.GetEnd()}
 	}
 	return nil
 }
 
-func (j *checkpointJob) writeRecords() (err error) {
+func (j *checkpointJob) writeRecords() (isDone bool, err error) {
 	if j.writer.segments == nil {
-		if j.writer, err = j.chain.createCheckpoint(j.id); err != nil {
-			return err
-		}
-		if err := j.writer.writeRecord(j.snapshot.EncodeManifest()); err != nil {
-			return err
+		if j.writer, err = j.chain.openCheckpointWriter(j.id, j.begin); err != nil {
+			return false, err
 		}
 	}
-	end := j.writer.segments.GetEnd() + checkpointSyncBytes
-	for ; j.nextChunk < j.snapshot.CountChunks() && j.writer.segments.GetEnd() < end; j.nextChunk++ {
-		j.snapshot.ReleaseChunksBefore(j.nextChunk)
-		if err := j.writer.writeRecord(j.snapshot.EncodeChunk(j.nextChunk)); err != nil {
-			return err
+	segments, stepBytes := j.writer.segments, uint64(checkpointSyncBytes)
+	if j.begin > 0 {
+		stepBytes = incrementStepBytes
+	}
+	for end := segments.GetEnd() + stepBytes; err == nil && !isDone && segments.GetEnd() < end; {
+		record := j.encoder.EncodeRecord(segments.GetPayloadPosition())
+		if isDone = record == nil; !isDone {
+			err = j.writer.writeRecord(record)
 		}
 	}
-	return j.writer.segments.Sync()
+	if err != nil {
+		return false, err
+	}
+	return isDone, segments.Sync()
 }
 
 // writeAll performs the remaining steps without a pause.
@@ -97,43 +111,4 @@ func (j *checkpointJob) writeAll() (checkpoint, error) {
 		}
 	}
 	return *j.result, nil
-}
-
-// LoadOldestState returns a new copy of the oldest state from which the stored blocks lead to the tip:
-// the genesis state if no block is missing, and otherwise the checkpoint. It is safe off the loop.
-func (c *Chain) LoadOldestState() (*ledger.State, error) {
-	stored := c.manifest.Load()
-	if stored.firstHeight == 1 && len(stored.gaps) == 0 {
-		return c.loadCheckpoint(checkpoint{})
-	}
-	return c.loadCheckpoint(stored.restart.checkpoint)
-}
-
-// loadCheckpoint returns the state of stored, verified against its header.
-func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {
-	if stored.id == 0 {
-		allocations, err := c.config.LoadAllocations()
-		if err != nil {
-			return nil, err
-		}
-		return ledger.NewState(c.config.Genesis, c.config.Shard, allocations)
-	}
-	var restorer *ledger.Restorer
-	chunkCount, path := 0, c.files.getCheckpointPath(stored.id)
-	_, err := store.OpenSegments(c.config.FS, path, math.MaxUint64, 0, func(_ store.Position, record []byte) (err error) {
-		if restorer == nil {
-			restorer, err = ledger.NewRestorer(c.config.Genesis, &stored.header, record)
-			return err
-		}
-		chunkCount++
-		return restorer.AddChunk(chunkCount-1, record)
-	})
-	// A checkpoint that a newer release wrote is not damaged, and must not be discarded.
-	if (err != nil && !errors.Is(err, ledger.ErrInvalidSnapshot)) || errors.Is(err, codec.ErrUnsupportedVersion) {
-		return nil, err
-	}
-	if err != nil || restorer == nil || chunkCount < restorer.CountChunks() {
-		return nil, errors.Join(fmt.Errorf("%w: the checkpoint in %s is incomplete or invalid", store.ErrDamaged, path), err)
-	}
-	return restorer.Finish()
 }

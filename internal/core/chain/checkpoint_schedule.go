@@ -1,46 +1,154 @@
 package chain
 
 import (
+	"cmp"
+	"errors"
 	"time"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
-// unfinishedCheckpoint is a checkpoint with what the manifest needs once it is written.
-type unfinishedCheckpoint struct {
-	checkpointJob
-	point    restartPoint
-	retained retentionBoundary
+// A checkpoint starts as a snapshot. A snapshot of a large state takes too long to keep the replay short, so its checkpoint
+// is indexed and then extended by increments, also while the next snapshot is being written.
+
+// largeStateFactor is the size of a large state, as a multiple of Limits.IncrementBytes.
+const largeStateFactor = 64
+
+// checkpointSchedule decides when to write a snapshot or an increment.
+type checkpointSchedule struct {
+	// snapshot and increment are being written. Either can be nil.
+	snapshot, increment *unfinishedCheckpoint
+	lastSnapshot        snapshotMark
+	// newest is the checkpoint that the next increment extends. It is not in effect if increments of the previous one have
+	// overtaken its snapshot, and its ID is then reserved.
+	newest checkpoint
+	// changes holds the modifications since newest. It and newestPaged are nil if newest is plain, and so cannot be extended.
+	changes     *ledger.ChangeSet
+	newestPaged *pagedCheckpoint
 }
 
-func (c *Chain) isCheckpointDue() bool {
-	previous := &c.manifest.Load().restart
-	blockCount := c.GetCommitted().Header.Height - previous.header.Height
-	// A checkpoint starts only once the previous one is in effect, so at most three exist at a time.
-	if c.Tip() == nil || c.savedRevision.Load() < c.maintenance.dueRevision {
-		return false
+// snapshotMark is what the next snapshot is scheduled from.
+type snapshotMark struct {
+	height, bytes  uint64
+	replayPosition store.Position
+}
+
+// unfinishedCheckpoint is a snapshot or an increment with what the manifest needs once it is written.
+type unfinishedCheckpoint struct {
+	checkpointJob
+	reservationID uint64
+	point         restartPoint
+	changes       *ledger.ChangeSet // The modifications since point.
+	retained      retentionBoundary
+	err           error // Of the last step.
+	// isObsolete is set once a downloaded state or a newer snapshot has replaced what the job continues.
+	isObsolete bool
+}
+
+// resetCheckpoints schedules from point, at which a state has just been installed.
+func (c *Chain) resetCheckpoints(point *restartPoint, snapshotBytes uint64) {
+	m := &c.maintenance
+	mark := point
+	if snapshotBytes < point.bytes { // The fallback was the last increment of the previous checkpoint, so it is near the snapshot.
+		mark = &c.saved[fallbackManifest].Load().restart
 	}
-	// The state in memory is intact, so a new checkpoint replaces whatever a restart could not read.
-	if c.damage.state.Load().maxHeight > previous.header.Height {
-		return true
+	m.lastSnapshot = snapshotMark{height: mark.header.Height, bytes: snapshotBytes, replayPosition: mark.replayPosition}
+	for _, job := range m.listJobs() {
+		job.isObsolete = true
 	}
+	c.setNewestCheckpoint(point.checkpoint, c.files.accounts, c.trackChanges(c.files.accounts))
+}
+
+func (c *Chain) setNewestCheckpoint(newest checkpoint, paged *pagedCheckpoint, changes *ledger.ChangeSet) {
+	m := &c.maintenance
+	m.changes.Release()
+	c.releaseID(m.newest.id)
+	m.newest, m.newestPaged, m.changes = newest, paged, changes
+}
+
+func (s *checkpointSchedule) listJobs() (jobs []*unfinishedCheckpoint) {
+	for _, job := range [...]*unfinishedCheckpoint{s.increment, s.snapshot} {
+		if job != nil {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+func (c *Chain) canWriteIncrements() bool {
+	committed := c.state.Committed()
+	isLarge := committed.CountAccounts()*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes
+	return c.files.accounts != nil || (isLarge && committed.SupportsIncrements())
+}
+
+func (c *Chain) trackChanges(paged *pagedCheckpoint) *ledger.ChangeSet {
+	if paged == nil {
+		return nil
+	}
+	return c.state.TrackChanges()
+}
+
+func (c *Chain) isCheckpointDamaged() bool {
 	for index := range c.saved {
 		if c.damage.isDamaged(kindCheckpoint + RecordID(c.saved[index].Load().restart.id)) {
 			return true
 		}
 	}
-	if blockCount == 0 {
+	return false
+}
+
+func (c *Chain) isSnapshotDue() bool {
+	m, restart := &c.maintenance, &c.manifest.Load().restart
+	// A snapshot starts only once the previous one is in effect, so at most three exist at a time.
+	if m.changes != nil && m.newest.id != restart.id && !c.isCheckpointDamaged() {
 		return false
 	}
-	limits := &c.config.Limits
-	logBytes := c.files.blocks.GetEnd() - previous.replayPosition
-	blockShare := float64(blockCount) / float64(limits.CheckpointBlocks)
-	byteShare := float64(logBytes) / float64(max(limits.CheckpointBytes, previous.bytes))
+	// The state in memory is intact, so a new snapshot replaces whatever a restart could not read.
+	if c.damage.state.Load().maxHeight > restart.header.Height || c.isCheckpointDamaged() {
+		return true
+	}
+	if m.changes == nil && c.canWriteIncrements() {
+		return true
+	}
+	height, limits := c.GetCommitted().Header.Height, &c.config.Limits
+	if height <= m.lastSnapshot.height {
+		return false
+	}
+	logEnd := c.files.blocks.GetEnd()
+	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.bytes-m.lastSnapshot.bytes)
+	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
+	blockShare := float64(height-m.lastSnapshot.height) / float64(blockLimit)
+	byteShare := float64(byteCount) / float64(min(2*limits.CheckpointBytes, max(limits.CheckpointBytes, m.lastSnapshot.bytes)))
 	return max(blockShare, byteShare) >= 1-c.config.CheckpointStagger/4
 }
 
-func (c *Chain) beginCheckpoint() *unfinishedCheckpoint {
+func (c *Chain) isIncrementDue() bool {
+	m, restart := &c.maintenance, &c.manifest.Load().restart
+	if m.changes == nil || c.damage.isDamaged(kindCheckpoint+RecordID(m.newest.id)) {
+		return false
+	}
+	if m.newest.id != restart.id {
+		return true
+	}
+	blockCount, limits := c.GetCommitted().Header.Height-restart.header.Height, &c.config.Limits
+	hasLogGrown := c.files.blocks.GetEnd()-restart.replayPosition >= limits.IncrementBytes
+	return !c.isCheckpointDamaged() && (blockCount >= limits.CheckpointBlocks || (hasLogGrown && blockCount > limits.CheckpointBlocks/256))
+}
+
+func (c *Chain) beginSnapshot() *unfinishedCheckpoint {
+	if !c.canWriteIncrements() {
+		return c.beginCheckpoint(checkpoint{}, nil, c.state.EncodeSnapshot())
+	}
+	return c.beginCheckpoint(checkpoint{}, c.newPagedCheckpoint(c.maintenance.nextID), c.state.EncodeIndexedSnapshot())
+}
+
+// beginCheckpoint returns a job that continues extended with the records of encoder, or starts a checkpoint if extended is zero.
+func (c *Chain) beginCheckpoint(extended checkpoint, paged *pagedCheckpoint, encoder *ledger.CheckpointEncoder) *unfinishedCheckpoint {
 	current, id := c.view.Load(), c.reserveID()
 	return &unfinishedCheckpoint{
-		checkpointJob: checkpointJob{chain: c, id: id, snapshot: c.state.Snapshot()},
+		checkpointJob: checkpointJob{chain: c, id: cmp.Or(extended.id, id), begin: extended.bytes, encoder: encoder, paged: paged},
+		reservationID: id, changes: c.trackChanges(paged),
 		point: restartPoint{
 			certificate: &current.tip.Certificate, outboxes: current.outboxes,
 			replayPosition: c.findReplayPosition(), outboxFloor: c.maintenance.reservations[id],
@@ -48,38 +156,87 @@ func (c *Chain) beginCheckpoint() *unfinishedCheckpoint {
 	}
 }
 
-// advanceCheckpoint starts the next step of the unfinished checkpoint, or the first step of one that is due.
+// advanceCheckpoint starts what is due, and the next step of each unfinished job.
 func (c *Chain) advanceCheckpoint(now time.Time) {
 	m := &c.maintenance
-	if !m.checkpoint.isIdle(now) || (m.unfinished == nil && !c.isCheckpointDue()) {
+	if !m.checkpoint.isIdle(now) {
 		return
 	}
-	if m.unfinished == nil {
-		m.unfinished = c.beginCheckpoint()
+	if c.Tip() != nil && c.savedRevision.Load() >= m.dueRevision {
+		if m.snapshot == nil && c.isSnapshotDue() {
+			m.snapshot = c.beginSnapshot()
+		} else if m.increment == nil && c.isIncrementDue() {
+			m.increment = c.beginCheckpoint(m.newest, m.newestPaged, c.state.EncodeIncrement(m.changes))
+		}
 	}
-	job := m.unfinished
+	jobs := m.listJobs()
+	if len(jobs) == 0 {
+		return
+	}
 	c.runTask(&m.checkpoint, "write a checkpoint", func() (err error) {
-		if err = job.writeStep(); job.result != nil {
-			job.retained, err = c.findRetentionBoundary(&job.result.header)
+		for _, job := range jobs {
+			if job.err = job.writeStep(); job.result != nil {
+				job.retained, job.err = c.findRetentionBoundary(&job.result.header)
+			}
+			err = errors.Join(err, job.err)
 		}
 		return err
 	}, func(err error) {
-		if err == nil && job.result == nil {
+		c.finishStep(&m.increment)
+		c.finishStep(&m.snapshot)
+		c.finishStep(&m.increment) // The snapshot can have made it obsolete.
+		// Above the limit of resident accounts the steps do not pause, because only a finished job frees memory.
+		if err == nil && c.IsWritingCheckpoint() && c.state.CountResidentAccounts() <= c.config.Limits.ResidentAccounts {
 			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
-			return
-		}
-		m.unfinished = nil
-		c.releaseID(job.id)
-		if err == nil && job.result.header.Height >= c.manifest.Load().restart.header.Height { // A snapshot can overtake it.
-			job.point.checkpoint = *job.result
-			c.updateManifest(true, func(next *manifest) {
-				c.keepReplayBase(next, &job.point)
-				next.restart = job.point
-				c.applyRetention(next, job.retained)
-			})
 		}
 	})
 }
 
+// finishStep clears *slot unless its job needs another step.
+func (c *Chain) finishStep(slot **unfinishedCheckpoint) {
+	job := *slot
+	if job == nil || (job.err == nil && job.result == nil && !job.isObsolete) {
+		return
+	}
+	*slot = nil
+	if job.err != nil || job.isObsolete {
+		job.encoder.Release()
+		job.changes.Release()
+		c.releaseID(job.reservationID)
+		return
+	}
+	m := &c.maintenance
+	job.point.checkpoint = *job.result
+	c.setNewestCheckpoint(*job.result, job.paged, job.changes)
+	isOvertaken := job.result.header.Height < c.manifest.Load().restart.header.Height
+	if job.paged != nil {
+		job.paged.SetSegments(job.writer.segments)
+		c.state.ExtendPageTable(job.paged.table, job.encoder)
+	}
+	if !isOvertaken {
+		c.releaseID(job.reservationID)
+		if c.setPagedCheckpoint(job.paged); job.paged != nil {
+			c.state.UsePageTable(job.paged.table, job.changes)
+		}
+	}
+	c.updateManifest(!isOvertaken, func(next *manifest) {
+		if job.begin == 0 {
+			c.keepReplayBase(next, &job.point)
+		}
+		if !isOvertaken {
+			next.restart = job.point
+			c.applyRetention(next, job.retained)
+		}
+	})
+	if job.begin == 0 {
+		m.lastSnapshot = snapshotMark{height: job.result.header.Height, bytes: job.result.bytes, replayPosition: job.point.replayPosition}
+		if m.increment != nil {
+			m.increment.isObsolete = true
+		}
+	}
+}
+
 // IsWritingCheckpoint reports whether later calls of Maintain must continue a checkpoint.
-func (c *Chain) IsWritingCheckpoint() bool { return c.maintenance.unfinished != nil }
+func (c *Chain) IsWritingCheckpoint() bool {
+	return c.maintenance.snapshot != nil || c.maintenance.increment != nil
+}

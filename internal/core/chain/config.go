@@ -32,7 +32,7 @@ type Config struct {
 	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
 	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
 	ShouldOmitReceipts bool
-	// CoreCount is the argument of ledger.State.SetCoreCount.
+	// CoreCount is the number of cores that load a checkpoint, and the argument of ledger.State.SetCoreCount.
 	CoreCount int
 
 	// OnReplay receives each finalized block that Open replays after the checkpoint.
@@ -43,6 +43,8 @@ type Config struct {
 	// BeforeCheckpoint runs off the loop. It must make the effects of all results delivered so far
 	// durable, because a restart will no longer replay them.
 	BeforeCheckpoint func() error
+
+	isReadOnly bool
 }
 
 // Limits trade disk writes and memory against restart time. A zero field selects its default.
@@ -50,9 +52,14 @@ type Limits struct {
 	SegmentBytes uint64 // The size of a segment file; 16 MiB.
 	// MirrorBytes is how much of the block log SyncMirror keeps; 32 MiB, which holds the largest block.
 	MirrorBytes uint64
-	// A checkpoint starts after CheckpointBlocks blocks (4,096), or after the block log has grown by
-	// CheckpointBytes (128 MiB) and by the size of the previous checkpoint.
+	// A snapshot starts after CheckpointBlocks blocks (4,096) for each CheckpointBytes (128 MiB) of the previous one. It also starts
+	// once the block log or the increments have grown by the previous one's size, clamped to 1 to 2 times CheckpointBytes.
 	CheckpointBlocks, CheckpointBytes uint64
+	// The checkpoint of a large state gets an increment after CheckpointBlocks blocks, or after 1/256 of them if the block log
+	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes.
+	IncrementBytes uint64
+	// ResidentAccounts is the most accounts that all stay in memory once read; 2^21. A larger state keeps a quarter of that number.
+	ResidentAccounts int
 	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
 	ResidentOutboxPages int
 	// SnapshotAnswerBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
@@ -68,6 +75,8 @@ func (c Config) applyDefaults() Config {
 		MirrorBytes:         cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
 		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
+		ResidentAccounts:    cmp.Or(c.Limits.ResidentAccounts, 1<<21),
+		IncrementBytes:      cmp.Or(c.Limits.IncrementBytes, 1<<20),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
 		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
 		ScrubPause:          cmp.Or(c.Limits.ScrubPause, 10*time.Second),

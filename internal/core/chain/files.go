@@ -39,6 +39,8 @@ type files struct {
 
 	heightIndex, epochIndex *store.Table
 	history, documents      *store.Table // The nodes of the accumulators.
+
+	accounts *pagedCheckpoint // The checkpoint from which the state reads its idle accounts, or nil.
 }
 
 func newFiles(fileSystem vfs.FS, chainDirectory string) *files {
@@ -121,6 +123,9 @@ func (f *files) close() (err error) {
 	}
 	for _, table := range f.listTables() {
 		err = errors.Join(err, table.Close())
+	}
+	if f.accounts != nil {
+		err = errors.Join(err, f.accounts.Close())
 	}
 	for _, log := range f.manifests {
 		if log != nil {

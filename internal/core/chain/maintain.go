@@ -29,8 +29,7 @@ type maintenance struct {
 	flush, checkpoint, save, recompute, reclaim, evict task
 	flushAt                                            time.Time
 	evictedEnd                                         store.Position // The block log below it has left the page cache.
-	// unfinished is the checkpoint that is being written, or nil.
-	unfinished  *unfinishedCheckpoint
+	checkpointSchedule
 	dueRevision uint64 // The manifest revision that must be saved.
 	nextID      uint64
 	// reservations protects, for each ID, its checkpoint directory and the outbox log from a position on.
@@ -65,6 +64,7 @@ func (c *Chain) Tick(now time.Time) time.Time {
 func (c *Chain) Maintain(now time.Time) {
 	c.startFlush(now)
 	c.startEviction(now)
+	c.evictAccounts()
 	c.advanceCheckpoint(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {

@@ -27,6 +27,9 @@ func Open(config Config) (*Chain, error) {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
 	c.lock = lock
+	if c.isVerificationRequested() {
+		_ = config.FS.Remove(c.files.getPath(verificationRequestName)) // If it stays, the next start only takes longer.
+	}
 	c.state.PrepareMigration()
 	return c, nil
 }
@@ -34,6 +37,7 @@ func Open(config Config) (*Chain, error) {
 // OpenReadOnly is Open for tools. It takes no lock and never writes, so it
 // can read the directory of a running node. The result supports only reads and Close.
 func OpenReadOnly(config Config) (*Chain, error) {
+	config.isReadOnly = true
 	c, err := load(config)
 	if err != nil {
 		return nil, fmt.Errorf("read the chain in %s: %w", config.Directory, err)
@@ -57,12 +61,13 @@ func load(config Config) (*Chain, error) {
 }
 
 func (c *Chain) recoverChain() error {
-	stored, state, err := c.loadRestartPoint()
+	stored, state, snapshotBytes, err := c.loadRestartPoint()
 	if err != nil {
 		return err
 	}
 	c.manifest.Store(stored)
 	c.installState(state, &stored.restart)
+	c.resetCheckpoints(&stored.restart, snapshotBytes)
 
 	ids, err := c.files.listCheckpoints()
 	if err != nil {
@@ -85,11 +90,11 @@ func (c *Chain) recoverChain() error {
 
 // loadRestartPoint returns the newest manifest whose checkpoint is intact, and its state. It sets c.saved to the
 // manifests on disk, so that a damaged checkpoint counts as repaired only once none of them names it.
-func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, err error) {
+func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, snapshotBytes uint64, err error) {
 	var candidates [manifestCount + 1]*manifest // Nil if unreadable.
 	for index := range uint64(manifestCount) {
 		if candidates[index], err = c.readManifest(index); err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 	}
 	if candidates[currentManifest] == nil && candidates[fallbackManifest] != nil && candidates[fallbackManifest].restart.id != 0 {
@@ -101,10 +106,10 @@ func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, err e
 		if stored = candidates[index]; stored == nil {
 			continue
 		}
-		if state, err = c.loadCheckpoint(stored.restart.checkpoint); errors.Is(err, store.ErrDamaged) {
+		if state, snapshotBytes, err = c.openState(stored.restart.checkpoint); errors.Is(err, store.ErrDamaged) {
 			_ = c.checkRead(kindCheckpoint+RecordID(stored.restart.id), err)
 		} else if err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 	}
 	if version := state.Committed(); stored.restart.id == 0 {
@@ -115,7 +120,7 @@ func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, err e
 	empty.genesisHeader = stored.genesisHeader
 	c.saved[currentManifest].Store(cmp.Or(candidates[currentManifest], stored).newSavedManifest())
 	c.saved[fallbackManifest].Store(cmp.Or(candidates[fallbackManifest], empty).newSavedManifest())
-	return stored, state, nil
+	return stored, state, snapshotBytes, nil
 }
 
 // readManifest returns nil if the manifest does not exist or is damaged.
@@ -146,6 +151,7 @@ func (c *Chain) checkOrigin(header *protocol.Header) error {
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
 	state.SetCoreCount(c.config.CoreCount)
+	state.SetReaderCount(min(maxReaderCount, readersPerCore*c.config.CoreCount))
 	if c.config.ShouldOmitReceipts {
 		state.OmitReceipts()
 	}

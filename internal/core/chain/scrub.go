@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/nalora/nalora/internal/storage/store"
@@ -157,17 +156,13 @@ func (c *Chain) scrubCheckpoint(id RecordID, position *store.Position) (byteCoun
 	if *position = 0; stored == nil {
 		return 0, nil
 	}
-	visitor := store.Visitor{VisitDamage: func(damaged store.Range) error {
-		return fmt.Errorf("%w: no valid record at position %d", store.ErrDamaged, damaged.Begin)
-	}}
 	end := begin
-	segments, err := store.ListSegments(c.config.FS, c.files.getCheckpointPath(stored.id), math.MaxUint64)
+	segments, err := c.openCheckpoint(stored)
 	if err == nil {
-		err = segments.Recover(stored.bytes, visitor)
-	}
-	if err == nil {
-		end, err = segments.Scan(begin, begin+scrubStepBytes, visitor)
-		segments.EvictPages(store.Range{End: end})
+		end, err = segments.Scan(begin, begin+scrubStepBytes, store.Visitor{VisitDamage: reportCheckpointDamage})
+		if segments.GetFirstSegmentEnd() == stored.bytes { // The state reads its idle accounts from a checkpoint with increments.
+			segments.EvictPages(store.Range{Begin: begin, End: end})
+		}
 	}
 	if err == nil && end < stored.bytes {
 		*position = end

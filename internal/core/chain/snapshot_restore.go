@@ -196,7 +196,7 @@ func (r *Restore) addManifest(part []byte) (err error) {
 	if r.restorer, err = ledger.NewRestorer(r.chain.config.Genesis, &r.tip.Header, part); err != nil {
 		return err
 	}
-	if r.writer, err = r.chain.createCheckpoint(r.id); err != nil {
+	if r.writer, err = r.chain.openCheckpointWriter(r.id, 0); err != nil {
 		return err
 	}
 	r.layout.chunkCount, r.layout.channels = uint64(r.restorer.CountChunks()), r.restorer.Version().Channels
@@ -267,7 +267,9 @@ func (r *Restore) installSnapshot(now time.Time) {
 		next.restart, next.requiredRevision, next.backfillEnd = point, next.revision, header.Height+1
 		next.gaps = append(next.gaps, Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})
 	})
+	c.setPagedCheckpoint(nil)
 	c.installState(r.state, &point)
+	c.resetCheckpoints(&point, point.bytes)
 	c.config.Logger.Info("installed a snapshot", "height", header.Height, "epoch", header.Epoch, "first_skipped_height", firstSkipped)
 	c.announceCommit(now, nil)
 }

@@ -35,3 +35,6 @@ var (
 	ErrUnsupportedVersion = errors.New("unsupported protocol version")
 	ErrInvalidSnapshot    = errors.New("invalid snapshot")
 )
+
+// ErrUnreadableState is wrapped by the panic of a State or a Snapshot that cannot read intact data from its Storage.
+var ErrUnreadableState = errors.New("cannot read the accounts from the checkpoint")

@@ -82,5 +82,7 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations) 
 		}
 	}
 	linkRecords(&store, addressHashes, sorted)
-	return newAccountTable(store, 1, func() []orderEntry { return sorted }, func() []protocol.Hash { return store.hashAllLeaves(1) }), nil
+	leaves := make([]protocol.Hash, store.size)
+	store.hashRange(leaves, 0)
+	return newAccountTable(store, leaves, 1, func() []orderEntry { return sorted }), nil
 }

@@ -4,12 +4,13 @@ import (
 	"encoding/binary"
 
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 )
 
 const indexPartitionCount = 256
 
-// accountIndex maps key hashes to record indexes. Each of its partitions doubles by itself, and at another load than the
-// others, so that no block moves more than a small share of the slots.
+// accountIndex maps the key hashes of resident accounts to record indexes. Each of its partitions doubles by itself,
+// and at another load than the others, so that no block moves more than a small share of the slots.
 type accountIndex struct {
 	hasher     keyHasher
 	partitions [indexPartitionCount]keySet
@@ -18,25 +19,30 @@ type accountIndex struct {
 // newAccountIndex indexes the accounts of store on at most coreCount cores.
 func newAccountIndex(store *recordStore, coreCount int) *accountIndex {
 	x := &accountIndex{hasher: newKeyHasher()}
-	hashes := make([]uint64, store.size)
-	parallel.RunRanges(coreCount, store.size, spanSize, func(begin, end int) {
-		for index := begin; index < end; index++ {
-			hashes[index] = x.hashKey(&store.getRecord(uint32(index)).keyHash)
+	// The slots are first grouped by partition, so that each partition is in the processor's cache while it is filled.
+	const rangeLength = 1 << 18
+	groups := make([][indexPartitionCount][]keySlot, store.size/rangeLength+1)
+	parallel.RunRanges(coreCount, store.size, rangeLength, func(begin, end int) {
+		grouped, capacity := &groups[begin/rangeLength], (end-begin)/indexPartitionCount*9/8
+		buffer := make([]keySlot, indexPartitionCount*capacity)
+		for partition := range grouped {
+			grouped[partition] = buffer[partition*capacity:][:0:capacity]
+		}
+		for index := uint32(max(begin, listHeadIndex+1)); int(index) < end; index++ {
+			hash := x.hashKey(&store.getRecord(index).keyHash)
+			_, slotHash := x.getPartition(hash)
+			grouped[hash%indexPartitionCount] = append(grouped[hash%indexPartitionCount], keySlot{slotHash, index})
 		}
 	})
-	// Each task fills few enough partitions to keep their slots in the processor's cache.
-	const partitionsPerTask = 16
-	parallel.RunRanges(coreCount, indexPartitionCount, partitionsPerTask, func(begin, end int) {
-		for partition := begin; partition < end; partition++ {
-			maxLoad := 7*fullLoad/16 + partition*fullLoad/4/indexPartitionCount
-			x.partitions[partition] = newKeySet(store.size/indexPartitionCount, maxLoad)
-		}
-		for index := listHeadIndex + 1; index < len(hashes); index++ {
-			if hash := hashes[index]; hash%indexPartitionCount-uint64(begin) < partitionsPerTask {
-				set, slotHash := x.getPartition(hash)
-				set.insertSlot(keySlot{slotHash, uint32(index)})
+	parallel.RunIndexes(coreCount, indexPartitionCount, func(partition int) {
+		set := newKeySet(store.size/indexPartitionCount, 7*fullLoad/16+partition*fullLoad/4/indexPartitionCount)
+		clear(set.slots) // A read and then a write of new memory are two page faults.
+		for index := range groups {
+			for _, slot := range groups[index][partition] {
+				set.insertSlot(slot)
 			}
 		}
+		x.partitions[partition] = set
 	})
 	return x
 }
@@ -81,4 +87,18 @@ func (x *accountIndex) insertRecord(store *recordStore, index uint32) {
 func (x *accountIndex) removeRecord(store *recordStore, index uint32) {
 	set, slotHash := x.getPartition(x.hashKey(&store.getRecord(index).keyHash))
 	set.deleteSlot(keySlot{slotHash, index})
+}
+
+// visitPage calls visitSlot with the partition and the slot of each account in the page at pageIndex.
+func (x *accountIndex) visitPage(store *recordStore, pageIndex uint32, visitSlot func(*keySet, keySlot)) {
+	var hashes [recordsPerPage]uint64
+	begin, end := max(listHeadIndex+1, pageIndex*recordsPerPage), min(uint32(store.size), (pageIndex+1)*recordsPerPage)
+	for index := begin; index < end; index++ {
+		hashes[index-begin] = x.hashKey(&store.getRecord(index).keyHash)
+		prefetch.Value(x.getFirstSlot(hashes[index-begin]))
+	}
+	for index := begin; index < end; index++ {
+		set, slotHash := x.getPartition(hashes[index-begin])
+		visitSlot(set, keySlot{slotHash, index})
+	}
 }

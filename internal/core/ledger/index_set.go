@@ -16,6 +16,13 @@ func (s indexSet) insertIndex(index uint32) bool {
 	return wasAbsent
 }
 
+func (s indexSet) containsIndex(index uint32) bool { return s[index/64]>>(index%64)&1 != 0 }
+
+// getPageMask returns the bits of the records in the page at pageIndex.
+func (s indexSet) getPageMask(pageIndex uint32) uint32 {
+	return uint32(s[pageIndex/2] >> (pageIndex % 2 * recordsPerPage))
+}
+
 // takeIndexes empties the set, and appends its indexes to output in ascending order. That is faster than sorting them.
 func (s indexSet) takeIndexes(output []uint32) []uint32 {
 	for position, word := range s {
@@ -25,4 +32,14 @@ func (s indexSet) takeIndexes(output []uint32) []uint32 {
 		}
 	}
 	return output
+}
+
+// findNextIndex returns the lowest index in the set from begin up to end, exclusive, or else end.
+func (s indexSet) findNextIndex(begin, end int) int {
+	for ; begin < end; begin = (begin | 63) + 1 {
+		if word := s[begin/64] >> (begin % 64); word != 0 {
+			return min(end, begin+bits.TrailingZeros64(word))
+		}
+	}
+	return end
 }

@@ -71,6 +71,7 @@ func (t *accountTable) prefetchNonces(transactions []*protocol.Transaction) {
 
 // PrefetchSenders loads what CheckTransaction reads for those of a few dozen transactions that are not nil.
 func (s *State) PrefetchSenders(transactions []*protocol.Transaction) {
+	s.accounts.loadSenders(transactions)
 	for _, transaction := range transactions {
 		if transaction != nil {
 			s.accounts.prefetchSlot(&transaction.Sender)

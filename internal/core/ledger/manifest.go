@@ -96,16 +96,24 @@ func (v *Version) verifyVersion(shardCount int) error {
 	return nil
 }
 
-// verifyChunks checks that the chunks partition the state tree, and sets their first indexes.
-func (m *manifest) verifyChunks() error {
-	var frontier protocol.Frontier
+// placeChunks sets the first indexes of the chunks, and returns the tree that they form.
+func (m *manifest) placeChunks() (frontier protocol.Frontier, err error) {
 	for index := range m.chunks {
 		chunk := &m.chunks[index]
 		if chunk.level > maxChunkLevel || frontier.Size%(1<<chunk.level) != 0 {
-			return fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level, frontier.Size)
+			return frontier, fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level, frontier.Size)
 		}
 		chunk.firstIndex = int(frontier.Size)
 		frontier.AppendSubtree(chunk.level, chunk.root, nil)
+	}
+	return frontier, nil
+}
+
+// verifyChunks places the chunks, and checks that they partition the state tree.
+func (m *manifest) verifyChunks() error {
+	frontier, err := m.placeChunks()
+	if err != nil {
+		return err
 	}
 	if tree := frontier.ComputeTree(); tree.Root != m.version.Header.Accounts.Root || int(tree.Size) != m.version.countRecords() {
 		return errors.New("chunk roots do not match the header's state tree")
@@ -113,35 +121,60 @@ func (m *manifest) verifyChunks() error {
 	return nil
 }
 
-// chunk is the records of one chunkDescriptor. Each is a link hash, in version 2 a blind, and except at the list
-// head an account.
+// newState returns the state that is committed at the manifest's version. The segments of keyQueue must have their keys.
+func (m *manifest) newState(genesis *protocol.Genesis, accounts *accountTable) *State {
+	return &State{
+		genesis: genesis, accounts: accounts, recentKeys: newRecentKeys(genesis, m.keyQueue),
+		committed: new(m.version), committedKeys: m.keyQueue,
+	}
+}
+
+// chunk is the records of one chunkDescriptor.
 type chunk struct {
 	store      *recordStore
 	descriptor *chunkDescriptor
 }
 
-// Code implements codec.Value. Decoding writes to the store.
+// Code implements codec.Value. It decodes a result of Snapshot.encodeAccounts into the store.
 func (k *chunk) Code(c *codec.Codec) {
 	if c.ExtensibleTag(tagChunk, k.store.isBlinded) != k.store.isBlinded {
 		c.Failf("chunk and manifest are of different versions")
 	}
-	var account protocol.Account
+	coder := recordCoder{store: k.store}
 	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
-		index := uint32(k.descriptor.firstIndex - k.store.firstLeaf + offset)
-		linkHash, recordBlind := k.store.getRecord(index).linkHash, k.store.getRecord(index).blind
-		account = k.store.copyAccount(index)
-		if linkHash.Code(c); k.store.isBlinded {
-			c.Fixed(recordBlind[:])
-		}
-		if !k.store.isListHead(index) {
-			account.Code(c)
-		}
-		if account.Address.Shard != k.store.shard {
-			c.Failf("account %d is on shard %d, expected %d", index, account.Address.Shard, k.store.shard)
-		}
-		if c.IsDecoding() {
-			k.store.writeAccount(index, &account, linkHash)
-			k.store.getRecord(index).blind = recordBlind
-		}
+		coder.codeRecord(uint32(k.descriptor.firstIndex-k.store.firstLeaf+offset), c)
+	}
+}
+
+// recordCoder codes the records of store. Its other fields spare each record their allocation.
+type recordCoder struct {
+	store    *recordStore
+	account  protocol.Account
+	linkHash protocol.Hash
+	blind    blind
+}
+
+// codeRecord codes a link hash, in version 2 a blind, and except at the list head an account. Decoding writes to the store.
+func (r *recordCoder) codeRecord(index uint32, c *codec.Codec) {
+	// Decoding must not read the record: a read and then a write of new memory are two page faults.
+	if c.IsDecoding() {
+		r.account = protocol.Account{}
+		r.account.Address.Shard = r.store.shard
+	} else {
+		stored := r.store.getRecord(index)
+		r.linkHash, r.blind, r.account = stored.linkHash, stored.blind, r.store.copyAccount(index)
+	}
+	if r.linkHash.Code(c); r.store.isBlinded {
+		c.Fixed(r.blind[:])
+	}
+	if !r.store.isListHead(index) {
+		r.account.Code(c)
+	}
+	if r.account.Address.Shard != r.store.shard {
+		c.Failf("account %d is on shard %d, expected %d", index, r.account.Address.Shard, r.store.shard)
+	}
+	if c.IsDecoding() {
+		r.store.writeAccount(index, &r.account, r.linkHash)
+		r.store.getRecord(index).blind = r.blind
 	}
 }

@@ -15,7 +15,7 @@ var tagFirstSecret = codec.Tag{Domain: "LF", Version: 1}
 type migration struct {
 	secret protocol.Hash
 	// inactiveTree is the tree of the version that accountTable.tree is not of.
-	inactiveTree *merkle.Tree
+	inactiveTree *merkle.PagedTree
 }
 
 // PrepareMigration does, ahead of time, the work that a block of version 2 needs on a Head of version 1: it hashes
@@ -37,7 +37,7 @@ func (t *accountTable) prepareMigration() {
 	blinded := t.recordStore
 	blinded.isBlinded = true
 	blinded.hashLeaves(leaves, indexes, &secret)
-	t.migration = &migration{secret: secret, inactiveTree: merkle.NewTree(leaves)}
+	t.migration = &migration{secret: secret, inactiveTree: merkle.NewPagedTree(leaves)}
 }
 
 // computeFirstSecret hashes the contents of all accounts. Their hashes would not do: proofs of version 1 disclose them.

@@ -35,6 +35,11 @@ func (e orderEntry) isBefore(other orderEntry) bool {
 	return e.getPrefix() < other.getPrefix() || (e.getPrefix() == other.getPrefix() && e.index < other.index)
 }
 
+// getSuccessor returns the lowest possible entry after e.
+func (e orderEntry) getSuccessor() orderEntry {
+	return orderEntry{e.prefixHigh, e.prefixLow, e.index + 1}
+}
+
 // sortPrefixes returns an entry for each of prefixes, in the order of orderEntry.isBefore. Hashes are evenly distributed,
 // so a counting sort by their first bits leaves only short runs to the comparison sort.
 func sortPrefixes(prefixes []uint64, coreCount int) []orderEntry {
@@ -62,20 +67,18 @@ func sortPrefixes(prefixes []uint64, coreCount int) []orderEntry {
 	return entries
 }
 
-// sortRecords returns the result of sortPrefixes for all records.
-func (s *recordStore) sortRecords(coreCount int) []orderEntry {
-	prefixes := make([]uint64, s.size)
-	parallel.RunRanges(coreCount, s.size, spanSize, func(begin, end int) {
-		var hashes [hashBatchSize]protocol.Hash
-		for batch := range slices.Chunk(listIndexes(begin, end-begin), hashBatchSize) {
-			s.hashAddresses(hashes[:], batch)
-			for position, index := range batch {
-				prefixes[index] = binary.BigEndian.Uint64(hashes[position][:])
-			}
+// computePrefixes sets prefixes to the first 64 bits of listLinkStarts for the records from firstIndex on.
+func (s *recordStore) computePrefixes(prefixes []uint64, firstIndex int) {
+	var hashes [hashBatchSize]protocol.Hash
+	for batch := range slices.Chunk(listIndexes(firstIndex, len(prefixes)), hashBatchSize) {
+		s.hashAddresses(hashes[:], batch)
+		for position, index := range batch {
+			prefixes[int(index)-firstIndex] = binary.BigEndian.Uint64(hashes[position][:])
 		}
-	})
-	prefixes[listHeadIndex] = 0
-	return sortPrefixes(prefixes, coreCount)
+	}
+	if s.isListHead(uint32(firstIndex)) {
+		prefixes[listHeadIndex] = 0
+	}
 }
 
 // sortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
@@ -114,37 +117,103 @@ func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []ord
 	}
 }
 
-// addressOrder finds the links of protocol.AccountLink. Only account creation and proofs use it.
+// addressOrder finds the links of protocol.AccountLink, and the accounts that are absent from memory.
 type addressOrder struct {
-	entries *btree.BTreeG[orderEntry]
+	runs    []frozenRun // Oldest first. They hold only committed accounts.
+	created *btree.BTreeG[orderEntry]
 }
 
-func newAddressOrder(sorted []orderEntry) addressOrder {
-	order := addressOrder{btree.NewBTreeGOptions(orderEntry.isBefore, btree.Options{NoLocks: true})}
-	for _, entry := range sorted {
-		order.entries.Load(entry)
+// frozenRun is an immutable run with the records from the previous run's endIndex up to its own.
+type frozenRun struct {
+	orderRun
+	endIndex int
+}
+
+func newEntryTree() *btree.BTreeG[orderEntry] {
+	return btree.NewBTreeGOptions(orderEntry.isBefore, btree.Options{NoLocks: true})
+}
+
+// newAddressOrder takes ownership of sorted, which holds the last records of a state with size records.
+func newAddressOrder(sorted []orderEntry, size int) addressOrder {
+	return addressOrder{[]frozenRun{{sliceRun(sorted), size}}, newEntryTree()}
+}
+
+// freezeOrder returns runs that hold exactly the first committedSize records.
+func (t *accountTable) freezeOrder(committedSize int) []frozenRun {
+	o := &t.order
+	if committedSize > o.runs[len(o.runs)-1].endIndex {
+		frozen := o.created
+		o.runs, o.created = append(o.runs, frozenRun{frozen, committedSize}), newEntryTree()
+		for offset, addressHash := range t.listLinkStarts(listIndexes(committedSize, t.size-committedSize)) {
+			entry := newOrderEntry(&addressHash, uint32(committedSize+offset))
+			frozen.Delete(entry)
+			o.created.Set(entry)
+		}
 	}
-	return order
+	return o.runs
+}
+
+// replaceRuns substitutes merged for the runs that it has been merged from.
+func (o *addressOrder) replaceRuns(merged frozenRun) {
+	runs := []frozenRun{merged}
+	for _, run := range o.runs {
+		if run.endIndex > merged.endIndex {
+			runs = append(runs, run)
+		}
+	}
+	o.runs = runs
+}
+
+// listCandidates returns the indexes of the entries with the prefix of addressHash.
+func (o *addressOrder) listCandidates(addressHash *protocol.Hash) (indexes []uint32) {
+	pivot := newOrderEntry(addressHash, 0)
+	o.visitRuns(orderRun.Ascend, pivot, func(entry orderEntry) bool {
+		if entry.getPrefix() != pivot.getPrefix() {
+			return false
+		}
+		indexes = append(indexes, entry.index)
+		return true
+	})
+	return indexes
+}
+
+// visitRuns calls a method of orderRun on each run and on created.
+func (o *addressOrder) visitRuns(method func(orderRun, orderEntry, func(orderEntry) bool), pivot orderEntry, visit func(orderEntry) bool) {
+	for _, run := range o.runs {
+		method(run.orderRun, pivot, visit)
+	}
+	method(o.created, pivot, visit)
 }
 
 // listNeighbors returns the indexes of the entries with the prefix of addressHash, and with the nearest
 // prefix on either side.
-func (o addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
-	pivot, indexes := newOrderEntry(addressHash, 0), make([]uint32, 0, 4)
-	var nearestPrefix uint64
-	collectEntry := func(entry orderEntry) bool {
-		if nearestPrefix != pivot.getPrefix() && entry.getPrefix() != nearestPrefix {
-			return false
-		}
-		nearestPrefix = entry.getPrefix()
-		indexes = append(indexes, entry.index)
-		return true
+func (o *addressOrder) listNeighbors(addressHash *protocol.Hash) []uint32 {
+	pivot := newOrderEntry(addressHash, 0)
+	below, above := nearestEntries{pivot: pivot.getPrefix()}, nearestEntries{pivot: pivot.getPrefix()}
+	o.visitRuns(orderRun.Descend, pivot, below.addEntry)
+	o.visitRuns(orderRun.Ascend, pivot, above.addEntry)
+	return slices.Concat(below.nearest, below.equal, above.equal, above.nearest)
+}
+
+// nearestEntries collects, on one side of a prefix, the indexes of the entries with that prefix and with the nearest other one.
+type nearestEntries struct {
+	pivot, distance uint64
+	equal, nearest  []uint32
+}
+
+// addEntry reports false if entry is farther from the pivot than one that was added before.
+func (n *nearestEntries) addEntry(entry orderEntry) bool {
+	switch distance := max(entry.getPrefix(), n.pivot) - min(entry.getPrefix(), n.pivot); {
+	case distance == 0:
+		n.equal = append(n.equal, entry.index)
+	case n.distance == 0 || distance < n.distance:
+		n.distance, n.nearest = distance, append(n.nearest[:0], entry.index)
+	case distance == n.distance:
+		n.nearest = append(n.nearest, entry.index)
+	default:
+		return false
 	}
-	nearestPrefix = pivot.getPrefix()
-	o.entries.Descend(pivot, collectEntry)
-	nearestPrefix = pivot.getPrefix()
-	o.entries.Ascend(pivot, collectEntry)
-	return indexes
+	return true
 }
 
 // selectLink returns the link that starts at addressHash or whose interval contains it, and its leaf index. neighbors is

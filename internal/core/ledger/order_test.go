@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -18,7 +19,12 @@ func TestSelectLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		addressHashes := append([]protocol.Hash{{}}, rapid.SliceOfDistinct(hashes, rapid.ID).Draw(t, "addresses")...)
 		sought := hashes.Draw(t, "sought")
-		neighbors := newAddressOrder(sortAddresses(addressHashes)).listNeighbors(&sought)
+		initialCount := rapid.IntRange(1, len(addressHashes)).Draw(t, "initialCount")
+		order := newAddressOrder(sortAddresses(addressHashes[:initialCount]), initialCount)
+		for index := initialCount; index < len(addressHashes); index++ {
+			order.created.Set(newOrderEntry(&addressHashes[index], uint32(index)))
+		}
+		neighbors := order.listNeighbors(&sought)
 		var neighborHashes []protocol.Hash
 		for _, neighbor := range neighbors {
 			neighborHashes = append(neighborHashes, addressHashes[neighbor])
@@ -33,4 +39,44 @@ func TestSelectLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 		require.LessOrEqual(t, link.AddressHash.String(), sought.String())
 		require.True(t, link.NextHash == protocol.Hash{} || sought.String() < link.NextHash.String())
 	})
+}
+
+type readerStorage struct{ *bytes.Reader }
+
+func (readerStorage) ReportFailure(error) {}
+
+func TestRunsOfUnevenPrefixesVisitTheSameEntriesAsATree(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	prefixes := make([]uint64, orderRecordLength+1000)
+	for index := range prefixes {
+		prefixes[index] = random.Uint64()>>random.IntN(64) ^ -uint64(index%3/2)
+	}
+	sorted, expected := sliceRun(sortPrefixes(prefixes, 2)), newEntryTree()
+	var parts [3]sliceRun
+	for _, entry := range sorted {
+		expected.Set(entry)
+		parts[entry.index%5%3] = append(parts[entry.index%5%3], entry)
+	}
+	encoder := &CheckpointEncoder{order: new(storedRun), runs: []frozenRun{{parts[0], 0}, {parts[1], 0}, {parts[2], 0}}}
+	encoder.stages = append(encoder.stages, encoder.encodeOrderEntries)
+	var encoded []byte
+	for len(encoder.stages) > 0 {
+		encoded = append(encoded, encoder.EncodeRecord(uint64(len(encoded)))...)
+	}
+	encoder.order.storage = readerStorage{bytes.NewReader(encoded)}
+	listNearest := func(run orderRun, pivot orderEntry) (entries []orderEntry) {
+		collectEntry := func(entry orderEntry) bool {
+			entries = append(entries, entry)
+			return len(entries)%3 != 0
+		}
+		run.Descend(pivot, collectEntry)
+		run.Ascend(pivot, collectEntry)
+		return entries
+	}
+	for _, entry := range append(sorted, orderEntry{}) {
+		for _, pivot := range []orderEntry{entry, entry.getSuccessor()} {
+			require.Equal(t, listNearest(expected, pivot), listNearest(sorted, pivot))
+			require.Equal(t, listNearest(expected, pivot), listNearest(encoder.order, pivot))
+		}
+	}
 }

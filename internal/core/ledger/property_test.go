@@ -28,8 +28,9 @@ type modelMachine struct {
 	pending  []*ledger.Result
 	signed   []*protocol.Transaction
 	// isFinal marks the transactions that are executed, or provably not executed, in committed blocks.
-	isFinal   map[protocol.Hash]bool
-	snapshots []*ledger.Snapshot
+	isFinal    map[protocol.Hash]bool
+	snapshots  []*ledger.Snapshot
+	checkpoint checkpointBuilder
 }
 
 func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertest.Account {
@@ -165,6 +166,14 @@ func (m *modelMachine) hasFinalResult(transaction *protocol.Transaction, result 
 	})
 }
 
+func (m *modelMachine) openCheckpoint(t *rapid.T) {
+	if m.checkpoint.beginRecords(m.state); m.checkpoint.changes != nil {
+		var err error
+		m.follower, err = m.checkpoint.openState(m.network.Genesis, false)
+		require.NoError(t, err)
+	}
+}
+
 func (m *modelMachine) checkHead(t *rapid.T) {
 	expected, header := m.models[len(m.models)-1], &m.state.Head().Header
 	require.Equal(t, expected.computeTree(), header.Accounts)
@@ -188,6 +197,14 @@ func TestStateMatchesTheNaiveModel(t *testing.T) {
 			"execute and commit": func(t *rapid.T) { m.executeBlock(t); m.commitBlock(t) },
 			"prepare migration":  func(*rapid.T) { m.state.PrepareMigration() },
 			"snapshot":           func(*rapid.T) { m.snapshots = append(m.snapshots, m.state.Snapshot()) },
+			"extend checkpoint":  func(*rapid.T) { m.checkpoint.beginRecords(m.state) },
+			"load checkpoint": func(t *rapid.T) {
+				m.checkpoint.beginRecords(m.state)
+				m.follower = m.checkpoint.loadState(t, network.Genesis, 1)
+			},
+			"replace checkpoint": func(*rapid.T) { m.checkpoint.beginSnapshot(m.state) },
+			"open checkpoint":    m.openCheckpoint,
+			"evict":              func(*rapid.T) { m.state.EvictPages(0); m.follower.EvictPages(0) },
 			"restore":            func(t *rapid.T) { m.follower = restoreSnapshot(t, network.Genesis, m.state.Snapshot()) },
 		})
 		for _, snapshot := range m.snapshots {

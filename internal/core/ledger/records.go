@@ -3,11 +3,12 @@ package ledger
 import (
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
-	recordsPerPage = 512
+	recordsPerPage = merkle.PageLeafCount
 	// listHeadIndex is the leaf that starts the sorted list of protocol.AccountLink. It is not an account.
 	listHeadIndex = 0
 )
@@ -51,11 +52,12 @@ func (e *extension) isEmpty() bool {
 	return len(e.unusedNonces.pages) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
 }
 
-type page struct {
-	// records is not an array pointer, whose nil check would load the page's first cache line on every access.
-	records    []record
-	extensions *[recordsPerPage]*extension // Nil until an account of the page has one.
-}
+type (
+	page          [recordsPerPage]record
+	extensionPage [recordsPerPage]*extension
+)
+
+func countPages(recordCount int) int { return (recordCount + recordsPerPage - 1) / recordsPerPage }
 
 // recordStore is an array of accounts in leaf order. Its pages never move, so it grows without a copy.
 type recordStore struct {
@@ -63,26 +65,35 @@ type recordStore struct {
 	// firstLeaf is the leaf index of record 0. It is 0 except in a snapshot's copy of some records.
 	firstLeaf int
 	// isBlinded selects the state tree of version 2.
-	isBlinded bool
-	size      int
-	pages     []page
+	isBlinded  bool
+	size       int
+	pages      []*page          // Nil where absent from memory.
+	extensions []*extensionPage // Nil until an account of the page has one.
 }
 
 // growStore extends the store to size records. The caller must then set every added record.
 func (s *recordStore) growStore(size int) {
 	s.size = size
+	s.allocatePages(size)
+}
+
+func (s *recordStore) allocatePages(size int) {
 	for len(s.pages)*recordsPerPage < size {
-		s.pages = append(s.pages, page{records: make([]record, recordsPerPage)})
+		s.pages, s.extensions = append(s.pages, new(page)), append(s.extensions, nil)
 	}
 }
 
 func (s *recordStore) getRecord(index uint32) *record {
-	return &s.pages[index/recordsPerPage].records[index%recordsPerPage]
+	records := s.pages[index/recordsPerPage]
+	if records == nil { // An implicit check would load the page's first cache line on every access.
+		panic("ledger: access to an absent page")
+	}
+	return &records[index%recordsPerPage]
 }
 
 func (s *recordStore) getExtension(index uint32) *extension {
-	if target := &s.pages[index/recordsPerPage]; target.records[index%recordsPerPage].hasExtension {
-		return target.extensions[index%recordsPerPage]
+	if s.getRecord(index).hasExtension {
+		return s.extensions[index/recordsPerPage][index%recordsPerPage]
 	}
 	return nil
 }
@@ -97,15 +108,15 @@ func (s *recordStore) readExtension(index uint32) *extension {
 
 // setExtension must follow every assignment of a whole record.
 func (s *recordStore) setExtension(index uint32, value *extension) {
-	target := &s.pages[index/recordsPerPage]
-	target.records[index%recordsPerPage].hasExtension = value != nil
-	if target.extensions == nil {
+	s.getRecord(index).hasExtension = value != nil
+	target := &s.extensions[index/recordsPerPage]
+	if *target == nil {
 		if value == nil {
 			return
 		}
-		target.extensions = new([recordsPerPage]*extension)
+		*target = new(extensionPage)
 	}
-	target.extensions[index%recordsPerPage] = value
+	(*target)[index%recordsPerPage] = value
 }
 
 func (s *recordStore) isListHead(index uint32) bool { return s.firstLeaf+int(index) == listHeadIndex }

@@ -21,11 +21,8 @@ type Restorer struct {
 // NewRestorer verifies a result of Snapshot.EncodeManifest against the trusted header. Errors in the
 // manifest wrap ErrInvalidSnapshot.
 func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, encodedManifest []byte) (*Restorer, error) {
-	if err := validateShard(genesis, trustedHeader.Shard); err != nil {
+	if err := validateHeader(genesis, trustedHeader); err != nil {
 		return nil, err
-	}
-	if network := genesis.ComputeNetworkID(); trustedHeader.Network != network {
-		return nil, fmt.Errorf("%w: header is for %s, expected %s", protocol.ErrWrongNetwork, trustedHeader.Network, network)
 	}
 	r := &Restorer{genesis: genesis, store: recordStore{shard: trustedHeader.Shard}}
 	r.manifest.version.Header = *trustedHeader
@@ -36,6 +33,16 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 	r.store.growStore(r.manifest.version.countRecords())
 	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, len(r.manifest.chunks)+len(r.manifest.keyQueue))
 	return r, nil
+}
+
+func validateHeader(genesis *protocol.Genesis, header *protocol.Header) error {
+	if err := validateShard(genesis, header.Shard); err != nil {
+		return err
+	}
+	if network := genesis.ComputeNetworkID(); header.Network != network {
+		return fmt.Errorf("%w: header is for %s, expected %s", protocol.ErrWrongNetwork, header.Network, network)
+	}
+	return nil
 }
 
 func (r *Restorer) loadManifest(encoded []byte) error {
@@ -108,9 +115,8 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	accounts := newAccountTable(r.store, 1, func() []orderEntry { return r.store.sortRecords(1) }, func() []protocol.Hash { return r.leaves })
-	return &State{
-		genesis: r.genesis, accounts: accounts, recentKeys: newRecentKeys(r.genesis, r.manifest.keyQueue),
-		committed: new(r.manifest.version), committedKeys: r.manifest.keyQueue,
-	}, nil
+	prefixes := make([]uint64, r.store.size)
+	r.store.computePrefixes(prefixes, 0)
+	accounts := newAccountTable(r.store, r.leaves, 1, func() []orderEntry { return sortPrefixes(prefixes, 1) })
+	return r.manifest.newState(r.genesis, accounts), nil
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// spanSize is the number of consecutive records that a snapshot copies from its State at once.
-const spanSize = 1 << maxChunkLevel
-
 // Snapshot is a committed state that stays readable while its State executes further blocks. It holds only
 // the records that those blocks have modified, and reads the others from the State, so it must be released.
 //
@@ -20,9 +17,11 @@ type Snapshot struct {
 	keyQueue  keyQueue
 	size      int
 	spanRoots []protocol.Hash // Of the full spans.
+	// selected is nil, except in the snapshot of an increment, which holds only the pages of these records and has no chunks.
+	selected indexSet
 
 	// The state's snapshotMutex guards the next group.
-	savedSet     indexSet   // The records in savedRecords.
+	savedSet     indexSet   // The records that are in savedRecords.
 	savedRecords []undoList // By span.
 	// firstSpan is the oldest span that can still be read.
 	firstSpan int
@@ -33,15 +32,20 @@ type Snapshot struct {
 
 // Snapshot returns the state at Committed. It costs about as much as executing the speculative blocks again;
 // all encoding happens in the methods of the result.
-func (s *State) Snapshot() *Snapshot {
+func (s *State) Snapshot() *Snapshot { return s.takeSnapshot(nil) }
+
+func (s *State) takeSnapshot(selected indexSet) *Snapshot {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	size := s.committed.countRecords()
 	snapshot := &Snapshot{
-		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, spanRoots: s.readCommittedSpanRoots(),
+		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, selected: selected,
 		savedRecords: make([]undoList, size/spanSize+1),
 	}
 	snapshot.savedSet.growSet(size)
+	if selected == nil {
+		snapshot.spanRoots = s.readCommittedSpanRoots()
+	}
 	for index := range s.speculative {
 		snapshot.saveRecords(&s.speculative[index].undo)
 	}
@@ -79,36 +83,11 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 // saveRecords keeps the earlier values of the records that a block is the first to modify.
 func (s *Snapshot) saveRecords(undo *undoLog) {
 	for entry := range undo.listEntries() {
-		if span := int(entry.index / spanSize); int(entry.index) < s.size && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
+		isHeld := int(entry.index) < s.size && s.getSelectedMask(entry.index/recordsPerPage) != 0
+		if span := int(entry.index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
 			*s.savedRecords[span].appendEntry() = *entry
 		}
 	}
-}
-
-// spanPool holds the stores that copySpan fills.
-var spanPool = sync.Pool{New: func() any { return new(recordStore) }}
-
-// copySpan returns the snapshot's records in span, in a store from spanPool.
-func (s *Snapshot) copySpan(span int) *recordStore {
-	copied := spanPool.Get().(*recordStore)
-	copied.shard, copied.firstLeaf, copied.isBlinded = s.version.Header.Shard, span*spanSize, !s.version.isVersion1()
-	copied.growStore(min(spanSize, s.size-copied.firstLeaf))
-
-	s.state.snapshotMutex.Lock()
-	defer s.state.snapshotMutex.Unlock()
-	if span < s.firstSpan {
-		panic("ledger: read of a released part of a snapshot")
-	}
-	live := &s.state.accounts.recordStore
-	for index := range uint32(copied.size) {
-		leafIndex := uint32(copied.firstLeaf) + index
-		*copied.getRecord(index) = *live.getRecord(leafIndex)
-		copied.setExtension(index, live.getExtension(leafIndex))
-	}
-	for saved := range s.savedRecords[span].listEntries() {
-		saved.restoreRecord(copied, saved.index%spanSize)
-	}
-	return copied
 }
 
 // Version returns the version that the snapshot holds.

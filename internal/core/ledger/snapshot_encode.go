@@ -27,15 +27,26 @@ func (s *Snapshot) EncodeChunk(index int) []byte {
 	if segmentIndex := index - len(s.listChunks()); segmentIndex >= 0 {
 		return codec.Encode(&s.keyQueue[segmentIndex])
 	}
-	descriptor := &s.listChunks()[index]
-	records := s.copySpan(descriptor.firstIndex / spanSize)
+	return s.encodeAccounts(&s.listChunks()[index], (*spanCopy).encodeRecords)
+}
+
+// encodeAccounts returns the encoding of a chunk. It calls encodeRecords for each page that the chunk overlaps.
+func (s *Snapshot) encodeAccounts(descriptor *chunkDescriptor, encodeRecords func(*spanCopy, uint32, uint32, *codec.Codec)) []byte {
+	records := s.copySpan(descriptor.firstIndex/spanSize, copyAllPages)
 	defer spanPool.Put(records)
-	return codec.Append(make([]byte, 0, typicalRecordBytes<<descriptor.level), &chunk{records, descriptor})
+	var c codec.Codec
+	c.Reset(make([]byte, 0, typicalRecordBytes<<descriptor.level))
+	c.ExtensibleTag(tagChunk, records.isBlinded)
+	begin, count := uint32(descriptor.firstIndex%spanSize), uint32(1)<<descriptor.level
+	for index := begin; index < begin+count; index += recordsPerPage {
+		encodeRecords(records, index-index%recordsPerPage, (1<<min(count, recordsPerPage)-1)<<(index%recordsPerPage), &c)
+	}
+	return c.Buffer()
 }
 
 func (s *Snapshot) listChunks() []chunkDescriptor {
 	s.describeOnce.Do(func() {
-		for span := 0; span*spanSize < s.size; span++ {
+		for span := 0; s.selected == nil && span*spanSize < s.size; span++ {
 			s.describeSpan(span)
 		}
 	})
@@ -44,10 +55,14 @@ func (s *Snapshot) listChunks() []chunkDescriptor {
 
 // describeSpan appends the chunks of span. It hashes records only if the span is not one chunk.
 func (s *Snapshot) describeSpan(span int) {
-	records := s.copySpan(span)
+	records := s.copySpan(span, copyLargePages)
+	if selectChunkLevel(&records.recordStore, 0) < maxChunkLevel {
+		spanPool.Put(records)
+		records = s.copySpan(span, copyAllPages)
+	}
 	defer spanPool.Put(records)
 	for index := 0; index < records.size; {
-		descriptor := chunkDescriptor{level: selectChunkLevel(records, index), firstIndex: records.firstLeaf + index}
+		descriptor := chunkDescriptor{level: selectChunkLevel(&records.recordStore, index), firstIndex: records.firstLeaf + index}
 		if descriptor.level == maxChunkLevel {
 			descriptor.root = s.spanRoots[span]
 		} else {

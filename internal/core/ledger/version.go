@@ -67,6 +67,12 @@ func (v *Version) countRecords() int {
 	return int(v.Header.Accounts.Size / 2)
 }
 
+// SupportsIncrements reports whether State.TrackChanges can start at v.
+func (v *Version) SupportsIncrements() bool { return !v.isVersion1() }
+
+// CountAccounts returns the number of accounts.
+func (v *Version) CountAccounts() uint64 { return uint64(v.countRecords() - 1) }
+
 // GetTariff returns the tariff of the next block.
 func (v *Version) GetTariff() protocol.Tariff {
 	return protocol.Tariff{Fee: v.Registry.Parameters.Fee, Currency: v.Registry.Currency}

@@ -178,6 +178,7 @@ func (p *process) assembleComponent() {
 }
 
 func (p *process) openReplica() (*replica.Replica, error) {
+	defer p.restartIfStateIsUnreadable()
 	h, s := p.host, p.host.shard
 	fileSystem, logger := p.mountDisk(), newLogger(p)
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
@@ -195,7 +196,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
 			Limits: chain.Limits{
 				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
-				CheckpointBlocks: s.plan.checkpointBlocks, ResidentOutboxPages: 1,
+				CheckpointBlocks: s.plan.checkpointBlocks, IncrementBytes: s.plan.getIncrementBytes(), ResidentOutboxPages: 1,
 				SnapshotAnswerBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
 		},

@@ -98,8 +98,8 @@ var mutations = []mutation{
 			"r.firstSequence, r.queue = r.firstSequence+uint32(lostCount*r.segmentLength), change.parent[lostCount:]",
 	},
 	{
-		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/restore.go",
-		"newRecentKeys(r.genesis, r.manifest.keyQueue)", "newRecentKeys(r.genesis, nil)",
+		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/manifest.go",
+		"newRecentKeys(genesis, m.keyQueue)", "newRecentKeys(genesis, nil)",
 	},
 	{
 		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",

@@ -82,6 +82,14 @@ func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Durat
 	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), random.Float64()))
 }
 
+// getIncrementBytes makes the few accounts of every fifth seed a large state, whose checkpoints get increments.
+func (p *plan) getIncrementBytes() uint64 {
+	if p.seed%5 == 2 {
+		return 1
+	}
+	return 0
+}
+
 func drawPlan(seed uint64) *plan {
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := &plan{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/verification/byzantine"
@@ -50,7 +51,20 @@ func (p *process) runOnLoop(callback func(now time.Time)) {
 	case p.host.isPaused:
 		p.backlog = append(p.backlog, callback)
 	default:
+		defer p.restartIfStateIsUnreadable()
 		callback(p.host.getTime())
+	}
+}
+
+// restartIfStateIsUnreadable must be deferred. It does what a service manager does after a node has stopped at a damaged checkpoint.
+func (p *process) restartIfStateIsUnreadable() {
+	failure := recover()
+	if err, _ := failure.(error); errors.Is(err, ledger.ErrUnreadableState) {
+		if p.host.shard.logEvent("%s: %v", p.host, err); !p.isDead {
+			p.host.restartProcess(checkInterval)
+		}
+	} else if failure != nil {
+		panic(failure)
 	}
 }
 

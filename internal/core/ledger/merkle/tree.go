@@ -9,12 +9,10 @@ import (
 	"github.com/nalora/nalora/protocol/digest"
 )
 
-// Tree holds every node of a dense Merkle tree. Methods other than Update are safe for concurrent use.
+// Tree holds every node of a dense Merkle tree. It is safe for concurrent use.
 type Tree struct {
 	// levels[level][index] is the root of the perfect subtree over the leaves [index<<level, (index+1)<<level).
 	levels []paged.Array[protocol.Hash]
-	// changedNodes is the buffer of Update.
-	changedNodes []protocol.Hash
 }
 
 // NewTree builds the tree over leaves, and takes ownership of that slice.
@@ -51,8 +49,10 @@ func (t *Tree) ReadNode(level uint8, index uint64) protocol.Hash {
 }
 
 // ComputeTree returns the commitment to the leaves.
-func (t *Tree) ComputeTree() protocol.Tree {
-	frontier := protocol.Frontier{Size: t.Size(), Roots: protocol.ProveRange(0, t.Size(), t.ReadNode)}
+func (t *Tree) ComputeTree() protocol.Tree { return computeTree(t.Size(), t.ReadNode) }
+
+func computeTree(size uint64, readNode protocol.NodeReader) protocol.Tree {
+	frontier := protocol.Frontier{Size: size, Roots: protocol.ProveRange(0, size, readNode)}
 	return frontier.ComputeTree()
 }
 

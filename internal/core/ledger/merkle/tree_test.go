@@ -23,7 +23,7 @@ func makeLeaves(first, count int) []protocol.Hash {
 func TestUpdateMatchesARebuiltTree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := makeLeaves(0, rapid.IntRange(0, 700).Draw(t, "size"))
-		tree := merkle.NewTree(slices.Clone(expected))
+		tree := merkle.NewPagedTree(expected)
 		for round := 1; round <= 6; round++ {
 			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
 			require.Equal(t, protocol.NewTree(expected), merkle.ComputeTreeInPlace(slices.Clone(expected)))
@@ -46,7 +46,9 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 			expected = replacements
 			if size > 0 {
 				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")
-				require.NoError(t, protocol.NewTree(expected).VerifyLeaf(index, expected[index], tree.ProveLeaves(index)))
+				proof := protocol.ProveLeaves(tree.Size(), []uint64{index}, tree.ReadNode)
+				require.NoError(t, protocol.NewTree(expected).VerifyLeaf(index, expected[index], proof))
+				require.Equal(t, proof, merkle.NewTree(slices.Clone(expected)).ProveLeaves(index))
 			}
 		}
 	})

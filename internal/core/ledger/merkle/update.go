@@ -30,10 +30,11 @@ type change struct {
 // ascend strictly, be less than size, and include every added leaf. Update overwrites them.
 //
 // computeLeaves must set each leaves[position] to the leaf at indexes[position]. It is called concurrently for disjoint parts.
-func (t *Tree) Update(size int, indexes []uint32, coreCount int, computeLeaves func(leaves []protocol.Hash, indexes []uint32)) {
+func (t *PagedTree) Update(size int, indexes []uint32, coreCount int, computeLeaves func(leaves []protocol.Hash, indexes []uint32)) {
 	t.resizeLevels(size)
+	levelCount := bits.Len(uint(size))
 	t.changedNodes = resizeSlice(t.changedNodes, len(indexes))
-	whole, splitLevel := change{indexes, t.changedNodes}, max(0, len(t.levels)-topLevelCount)
+	whole, splitLevel := change{indexes, t.changedNodes}, max(0, levelCount-topLevelCount)
 	parts := []change{whole}
 	if coreCount > 1 {
 		parts = whole.splitAtSubtrees(splitLevel, coreCount*partsPerCore)
@@ -49,7 +50,7 @@ func (t *Tree) Update(size int, indexes []uint32, coreCount int, computeLeaves f
 	for _, part := range parts {
 		top = change{append(top.indexes, part.indexes...), append(top.nodes, part.nodes...)}
 	}
-	for level := splitLevel; level < len(t.levels); level++ {
+	for level := splitLevel; level < levelCount; level++ {
 		t.applyChange(level, &top)
 	}
 }
@@ -70,17 +71,17 @@ func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
 
 // applyChange stores the nodes of c in level, and replaces c by the change of the next level. It reads and writes each pair of
 // siblings, which is one cache line, only once.
-func (t *Tree) applyChange(level int, c *change) {
-	stored, indexes, nodes := &t.levels[level], c.indexes, c.nodes
-	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= stored.Len() {
+func (t *PagedTree) applyChange(level int, c *change) {
+	stored, indexes, nodes := t.getLevel(level), c.indexes, c.nodes
+	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= t.size>>level {
 		// The last node of a level of odd length has no parent.
-		*stored.GetElement(indexes[last]), indexes = nodes[last], indexes[:last]
+		*stored.getNode(indexes[last]), indexes = nodes[last], indexes[:last]
 	}
 	var children [2 * batchSize]protocol.Hash
 	var position, prefetchedCount, parentCount int
 	for position < len(indexes) {
 		for end := min(position+2*batchSize, len(indexes)); prefetchedCount < end; prefetchedCount++ {
-			prefetch.Value(stored.GetElement(indexes[prefetchedCount]))
+			prefetch.Value(stored.getNode(indexes[prefetchedCount]))
 		}
 		firstParent := parentCount
 		for ; position < len(indexes) && parentCount < firstParent+batchSize; position++ {
@@ -88,13 +89,13 @@ func (t *Tree) applyChange(level int, c *change) {
 			if position+1 < len(indexes) {
 				nextIndex = indexes[position+1]
 			}
-			*stored.GetElement(index) = nodes[position]
+			*stored.getNode(index) = nodes[position]
 			indexes[parentCount] = index / 2
 			// This adds 1 unless the next node is a sibling. A branch would be mispredicted about every third time.
 			parentCount += int(-uint64((index^nextIndex)/2) >> 63)
 		}
 		for offset, parentIndex := range indexes[firstParent:parentCount] {
-			pair := stored.GetPair(parentIndex)
+			pair := stored.getPair(parentIndex)
 			children[2*offset] = pair[0]
 			children[2*offset+1] = pair[1]
 		}
@@ -103,10 +104,14 @@ func (t *Tree) applyChange(level int, c *change) {
 	*c = change{indexes[:parentCount], nodes[:parentCount]}
 }
 
-func (t *Tree) resizeLevels(size int) {
-	t.levels = resizeSlice(t.levels, max(1, bits.Len(uint(size))))
-	for level := range t.levels {
-		t.levels[level].Resize(size >> level)
+func (t *PagedTree) resizeLevels(size int) {
+	t.size = size
+	for len(t.pages)*PageLeafCount < size {
+		t.pages = append(t.pages, new(Page))
+	}
+	t.upper.levels = resizeSlice(t.upper.levels, max(1, bits.Len(uint(size/PageLeafCount))))
+	for level := range t.upper.levels {
+		t.upper.levels[level].Resize(size / PageLeafCount >> level)
 	}
 }
 

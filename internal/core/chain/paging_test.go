@@ -1,0 +1,74 @@
+package chain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
+)
+
+const pagedAccountCount = 250
+
+// pagingLimits give a checkpoint an increment for every block, and evict every account that it holds.
+var pagingLimits = chain.Limits{CheckpointBlocks: 5, IncrementBytes: 1, ResidentAccounts: 1}
+
+// buildPagedReference returns blockCount blocks that each modify other pages, and create an account.
+func buildPagedReference(t *testing.T, blockCount int) *ledgertest.Chain {
+	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: pagedAccountCount, Balance: 1 << 40}).NewChain(t, 0)
+	for index := range blockCount {
+		sender, validUntil := reference.GetAccount(37*index%pagedAccountCount), reference.State.Head().Header.Time.Add(time.Hour)
+		reference.AppendTransactions(
+			reference.Network.SignTransfer(sender, reference.GetAccount(100+index).Address, 1, 1, validUntil),
+			reference.Network.SignTransfer(sender, reference.GetAccount(pagedAccountCount+index).Address, 1, 3, validUntil),
+		)
+	}
+	return reference
+}
+
+// requireAccounts compares a proof from every page with that of the reference, whose tip node must have reached.
+func requireAccounts(t *testing.T, node *chaintest.Node) {
+	for index := 0; index < pagedAccountCount; index += 30 {
+		address := node.Reference.Network.Allocations[0][index].Address
+		require.Equal(t, node.Reference.State.ProveAccount(address), node.State().ProveAccount(address))
+	}
+}
+
+func TestIdleAccountsLeaveMemoryAndAreServedFromDisk(t *testing.T) {
+	reference := buildPagedReference(t, 12)
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: pagingLimits})
+	node.AdvanceToTip()
+	for _, source := range []*chaintest.Node{node, node.LosePower()} {
+		require.Less(t, source.State().CountResidentAccounts(), 64)
+		requireAccounts(t, source)
+		source.RunJobs()
+		require.Less(t, source.State().CountResidentAccounts(), 64)
+
+		empty := chaintest.NewNode(t, reference, chain.Config{Limits: pagingLimits})
+		require.NoError(t, restoreFrom(t, empty, source))
+		empty.RunJobs()
+		require.Less(t, empty.State().CountResidentAccounts(), 64)
+		requireAccounts(t, empty)
+	}
+}
+
+func TestDamagedAccountStopsTheNodeOnceAndIsReplaced(t *testing.T) {
+	original := chaintest.NewNode(t, buildPagedReference(t, 8), chain.Config{Limits: pagingLimits})
+	original.AdvanceToTip()
+	require.NoError(t, original.Close())
+	for _, offset := range []int{6000, 20_000} {
+		disk := original.Disk.Crash(100, 0)
+		storetest.FlipBit(t, disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", offset)
+		node := original.OpenDisk(disk)
+		require.Panics(t, func() { requireAccounts(t, node) })
+
+		node = node.LosePower()
+		requireAccounts(t, node)
+		requireRepairWithoutPeers(t, node, 8)
+		requireAccounts(t, node.LosePower())
+	}
+}

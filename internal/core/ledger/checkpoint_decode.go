@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// checkpointDecoder collects and verifies everything in a checkpoint except the accounts.
+type checkpointDecoder struct {
+	genesis     *protocol.Genesis
+	header      protocol.Header
+	newest      *manifest
+	keySegments map[protocol.Hash][]byte // The encodings of those that newest names, by hash.
+}
+
+func hasDomain(record []byte, tag codec.Tag) bool {
+	return bytes.HasPrefix(record, tag.AppendEncoding(nil)[:3])
+}
+
+func (d *checkpointDecoder) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: checkpoint at height %d: %w", ErrInvalidSnapshot, d.header.Height, err)
+}
+
+func (d *checkpointDecoder) setNewestManifest(newest *manifest) {
+	previous := d.keySegments
+	d.newest, d.keySegments = newest, map[protocol.Hash][]byte{}
+	for _, segment := range newest.keyQueue {
+		d.keySegments[segment.hash] = previous[segment.hash]
+	}
+}
+
+func (d *checkpointDecoder) addKeySegment(record []byte) {
+	hash := protocol.Hash(sha256.Sum256(record))
+	if _, isNamed := d.keySegments[hash]; isNamed {
+		d.keySegments[hash] = record
+	}
+}
+
+// buildState verifies the newest manifest, its recent keys and the result of buildAccounts against the header.
+func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*accountTable, error)) (*State, error) {
+	if err := d.newest.version.verifyVersion(len(d.genesis.Shards)); err != nil {
+		return nil, d.wrapError(err)
+	}
+	var state *State
+	var accounts *accountTable
+	var keysErr, accountsErr error
+	parallel.Run(coreCount, func() { accounts, accountsErr = buildAccounts() }, func() {
+		if keysErr = d.decodeKeySegments(); keysErr == nil {
+			state = d.newest.newState(d.genesis, nil)
+		}
+	})
+	if err := cmp.Or(keysErr, accountsErr); err != nil {
+		return nil, err
+	}
+	if tree := accounts.computeTree(); tree != d.header.Accounts {
+		return nil, d.wrapError(fmt.Errorf("its accounts have the root %s, expected %s", tree.Root, d.header.Accounts.Root))
+	}
+	state.accounts = accounts
+	return state, nil
+}
+
+func (d *checkpointDecoder) decodeKeySegments() error {
+	for index := range d.newest.keyQueue {
+		segment := &d.newest.keyQueue[index]
+		if err := codec.Decode(d.keySegments[segment.hash], segment); err != nil {
+			return d.wrapError(fmt.Errorf("segment %d of the recent keys: %w", index, err))
+		}
+	}
+	return nil
+}

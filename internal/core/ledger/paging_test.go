@@ -1,0 +1,97 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+)
+
+func listSnapshotParts(snapshot *ledger.Snapshot) [][]byte {
+	defer snapshot.Release()
+	parts := [][]byte{snapshot.EncodeManifest()}
+	for index := range snapshot.CountChunks() {
+		parts = append(parts, snapshot.EncodeChunk(index))
+	}
+	return parts
+}
+
+func TestPagedStateEqualsAResidentOne(t *testing.T) {
+	for _, options := range []workloadOptions{
+		{accountCount: 9000, blockSize: 100, crossShardShare: 0.2, recentKeyCount: 300},
+		// The unused nonces of 40 senders split the first span into several chunks.
+		{accountCount: 9000, blockSize: 400, senderCount: 40, nonceStride: 2},
+	} {
+		w := newWorkload(options)
+		resident, paged, builder := w.network.NewState(t, 0), w.network.NewState(t, 0), new(checkpointBuilder)
+		paged.SetReaderCount(4)
+		for round := range 40 {
+			// Each checkpoint starts below a speculative block, which is then rolled back and executed again.
+			body := w.makeBody(t)
+			_, err := paged.Execute(paged.Head().Header.Time+2, body)
+			require.NoError(t, err)
+			if round%9 == 1 {
+				builder.beginSnapshot(paged)
+			} else if round%2 == 1 {
+				builder.beginRecords(paged)
+			}
+			expected, actual := resident.Snapshot(), paged.Snapshot()
+			paged.EvictPages(0)
+			paged.Rollback()
+			executeBody(t, resident, body)
+			executeBody(t, paged, body)
+			require.Equal(t, resident.Head().Hash, paged.Head().Hash)
+			paged.EvictPages(0)
+			require.Equal(t, listSnapshotParts(expected), listSnapshotParts(actual), "round %d", round)
+			for _, allocations := range w.network.Allocations {
+				address := allocations[200*round].Address
+				address.Shard, address.KeyHash[0] = 0, address.KeyHash[0]+byte(address.Shard) // The second one has no account.
+				require.Equal(t, resident.ProveAccount(address), paged.ProveAccount(address))
+			}
+		}
+		builder.beginRecords(paged)
+		opened, err := builder.openState(w.network.Genesis, true)
+		require.NoError(t, err)
+		for _, state := range []*ledger.State{paged, opened} {
+			state.EvictPages(0)
+			require.Less(t, state.CountResidentAccounts(), 64)
+			require.Equal(t, listSnapshotParts(resident.Snapshot()), listSnapshotParts(state.Snapshot()))
+			require.Equal(t, resident.SumHoldings(), state.SumHoldings())
+		}
+	}
+}
+
+func TestDamagedStorageGivesNoWrongAnswer(t *testing.T) {
+	w := newWorkload(workloadOptions{accountCount: 200, blockSize: 10})
+	builder, expected := buildCheckpoint(t, w, 2)
+	expectedParts, storage := listSnapshotParts(expected.Snapshot()), builder.storage
+	readAccounts := func(state *ledger.State) {
+		for _, allocation := range w.network.Allocations[0] {
+			expectedAccount, _ := expected.GetAccount(allocation.Address)
+			account, _ := state.GetAccount(allocation.Address)
+			require.Equal(t, expectedAccount, account)
+		}
+	}
+	readSnapshot := func(state *ledger.State) { require.Equal(t, expectedParts, listSnapshotParts(state.Snapshot())) }
+	checkDamage := func(position int, readState func(*ledger.State)) {
+		state, err := builder.openState(w.network.Genesis, false)
+		require.NoError(t, err)
+		storage.content[position] ^= 0x11
+		defer func() {
+			if failure := recover(); failure != nil {
+				require.ErrorIs(t, failure.(error), ledger.ErrUnreadableState)
+				_, err := builder.openState(w.network.Genesis, true)
+				require.ErrorIs(t, err, ledger.ErrInvalidSnapshot)
+			}
+			storage.content[position] ^= 0x11
+		}()
+		readState(state)
+	}
+	const stride = 67
+	for position := 0; position < len(storage.content); position += stride {
+		checkDamage(position, readAccounts)
+		checkDamage(position, readSnapshot)
+	}
+	require.Greater(t, int(storage.failureCount.Load()), len(storage.content)/stride/2)
+}
