@@ -203,9 +203,24 @@ func TestSenderOfAnInvalidCertificateIsIgnoredForAGrowingTime(t *testing.T) {
 		}
 	})
 	c.RunFor(10 * time.Second)
-	assert.Equal(t, 5, checkCount)
+	assert.Equal(t, 11, checkCount, "the first message, one after 0.5 s, and then one per maxOffenderPenalty")
 	valid := buildCertificate(c.nodes[1:], 1, protocol.VoteNullify, protocol.Hash{})
 	require.NoError(t, node.receiveMessage(c.nodes[2], &Message{Certificates: []*protocol.Certificate{valid}}))
+	assert.Equal(t, GetFirstView(1), node.getStatus().View)
+}
+
+func TestRepairedMemberIsHeardASecondAfterItsLastInvalidMessage(t *testing.T) {
+	c, node := startSingleNode(t)
+	forged := buildCertificate(c.nodes[1:], 1, protocol.VoteFinalize, protocol.Hash{1})
+	forged.Vote.View = 1 << 30
+	for refusalCount := 0; refusalCount < 8; c.RunFor(10 * time.Millisecond) {
+		if node.receiveMessage(c.nodes[1], &Message{Certificates: []*protocol.Certificate{forged}}) != nil {
+			refusalCount++
+		}
+	}
+	c.RunFor(time.Second)
+	valid := buildCertificate(c.nodes[1:], 1, protocol.VoteNullify, protocol.Hash{})
+	require.NoError(t, node.receiveMessage(c.nodes[1], &Message{Certificates: []*protocol.Certificate{valid}}))
 	assert.Equal(t, GetFirstView(1), node.getStatus().View)
 }
 

@@ -1,6 +1,7 @@
 package retry
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -15,7 +16,9 @@ const (
 
 // Penalties ignores a source for a time that doubles with each failure. The zero value is ready to use.
 type Penalties struct {
-	entries map[peer.ID]penalty
+	// MaxDuration ends the doubling. Zero selects one minute.
+	MaxDuration time.Duration
+	entries     map[peer.ID]penalty
 }
 
 type penalty struct {
@@ -32,7 +35,7 @@ func (p *Penalties) AddPenalty(now time.Time, source peer.ID) {
 		p.entries = map[peer.ID]penalty{}
 	}
 	maps.DeleteFunc(p.entries, func(_ peer.ID, entry penalty) bool { return now.Sub(entry.endsAt) >= maxPenalty })
-	duration := min(max(2*p.entries[source].duration, minPenalty), maxPenalty)
+	duration := min(max(2*p.entries[source].duration, minPenalty), cmp.Or(p.MaxDuration, maxPenalty))
 	p.entries[source] = penalty{duration: duration, endsAt: now.Add(duration)}
 }
 
