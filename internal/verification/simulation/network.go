@@ -67,6 +67,9 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 		delay += extraDelay
 	}
 	delay += from.occupyLink(len(payload)) + to.occupyLink(len(payload))
+	if topic == peer.TopicSync && from.process != nil {
+		from.process.recordPartRequest(to, payload)
+	}
 	key := channelKey{from: from.process, to: receiver, topic: topic}
 	deliveryTime := max(w.Now()+delay, n.deliveredAt[key])
 	n.deliveredAt[key] = deliveryTime
@@ -75,6 +78,9 @@ func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byt
 	w.RunAt(deliveryTime, func() {
 		if topic == peer.TopicDirectory || receiver.routes[from.id].Permits(topic, len(payload)) {
 			receiver.inboundPeers[from.id] = true
+			if topic == peer.TopicSync {
+				receiver.recordPartResponse(from, payload)
+			}
 			receiver.receiveMessage(from, topic, payload)
 			if topic == peer.TopicSync && len(payload) >= minDownloadBytes {
 				receiver.interruptDownload(from)

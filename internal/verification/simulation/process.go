@@ -22,10 +22,11 @@ const (
 
 // process is one run of a replica on a host, and its event loop, executor and network endpoint.
 type process struct {
-	host       *host
-	instanceID peer.InstanceID
-	replica    *replica.Replica
-	isDead     bool
+	awaitedPart partRequest
+	host        *host
+	instanceID  peer.InstanceID
+	replica     *replica.Replica
+	isDead      bool
 	// component is the replica, inside the gateway and the Byzantine node unless they are nil.
 	component peer.Component
 	gateway   *gateway
