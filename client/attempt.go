@@ -86,15 +86,16 @@ func (l *lane) handleRefusal(source *route, refused []*transfer, refusal *Refusa
 		source.health.RecordFailure(now, refusal)
 	}
 	var availableBits uint64
+	routeCount := len(l.routes)
 	for _, other := range l.routes {
 		if other.isAvailable(now) {
-			availableBits |= other.bit
+			availableBits |= other.connection.bit
 		}
 	}
 	l.mutex.Unlock()
 	var byAction [endTransfer + 1][]*transfer
 	for _, pending := range refused {
-		action := pending.applyRefusal(now, refusal, source.bit, len(l.routes), availableBits)
+		action := pending.applyRefusal(now, refusal, source.connection.bit, routeCount, availableBits)
 		byAction[action] = append(byAction[action], pending)
 	}
 	l.enqueueTransfers(byAction[retryNow], 0)
@@ -194,7 +195,11 @@ func (a *attempt) finishAttempt(cause error) {
 	if len(unanswered) > 0 {
 		a.recordFailure(time.Now(), cause)
 	}
+	needsSearch := len(unanswered) > 0 && l.client.ctx.Err() == nil && time.Since(l.progressAt) > lightclient.SearchDelay
 	l.mutex.Unlock()
+	if needsSearch {
+		l.client.discovery.startSearch(searchOperatorCount)
+	}
 	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
 		l.releaseTransfers(unanswered)
 		for _, pending := range unanswered {

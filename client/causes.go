@@ -13,10 +13,10 @@ func (c *Client) explainResult(content *protocol.TransactionContent, status Stat
 	if status == StatusDebited {
 		shard = content.Recipient.Shard
 	}
-	if err == nil || (status != StatusUnknown && status != StatusDebited) || int(shard) >= len(c.connections) {
+	if err == nil || (status != StatusUnknown && status != StatusDebited) || int(shard) >= len(c.shards) {
 		return c.explainError(err)
 	}
-	for _, opened := range c.connections[shard] {
+	for _, opened := range c.getConnections(shard) {
 		if failure := opened.streamErr.Load(); failure != nil {
 			err = fmt.Errorf("%w\n%s (%s)", err, (*failure).Error(), opened.gateway.URL)
 		}

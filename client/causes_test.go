@@ -32,12 +32,27 @@ func TestOnlyTheGatewaysOwnStatementOpensAnEpoch(t *testing.T) {
 			_, _ = io.WriteString(writer, body)
 		}))
 		t.Cleanup(server.Close)
-		opened := newConnection(t.Context(), Gateway{URL: server.URL}, dialTCP)
+		opened := openConnection(t, server.URL)
 		opened.network = network
 		_, err := opened.FetchClosingHash(t.Context(), 2, 3)
 		require.Error(t, err)
 		require.Equal(t, isStatement, errors.Is(err, lightclient.ErrEpochOpen), "%q", body)
 	}
+}
+
+func openConnection(t *testing.T, url string) *connection {
+	network, err := NewNetwork(ledgertest.NewNetwork(ledgertest.Options{}).Genesis, []Gateway{{URL: url, Operator: "a"}})
+	require.NoError(t, err)
+	opened, err := New(network, Options{})
+	require.NoError(t, err)
+	t.Cleanup(opened.Close)
+	return opened.getConnections(0)[0]
+}
+
+func checkClockOf(connections ...*connection) error {
+	opened := &Client{}
+	opened.gateways.Store(&gatewaySet{all: connections})
+	return opened.CheckClock()
 }
 
 func TestServerWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
@@ -62,7 +77,7 @@ func TestServerWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
 		"refused connection":    {closed.URL, nil, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			opened := newConnection(t.Context(), Gateway{URL: test.url}, dialTCP)
+			opened := openConnection(t, test.url)
 			opened.tlsConfig = test.tlsConfig
 			opened.startMultiplexing()
 			_, err := opened.FetchHeader(t.Context())
@@ -83,7 +98,7 @@ func payThrough(t *testing.T, server *httptest.Server) error {
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		defer cancel()
-		for opened.connections[0][0].streamErr.Load() == nil && ctx.Err() == nil {
+		for opened.getConnections(0)[0].streamErr.Load() == nil && ctx.Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 	}()
@@ -128,7 +143,7 @@ func TestClockIsBlamedOnlyIfEveryGatewayDisagreesWithIt(t *testing.T) {
 			opened = append(opened, &connection{})
 			opened[len(opened)-1].clockOffset.recordDate(date.Format(http.TimeFormat), date.Add(offset), date.Add(offset))
 		}
-		require.Equal(t, test.expected, (&Client{connections: [][]*connection{opened}}).CheckClock(), name)
+		require.Equal(t, test.expected, checkClockOf(opened...), name)
 	}
 }
 
@@ -138,6 +153,6 @@ func TestOldSampleOfAnIdleGatewayDoesNotHideAWrongClock(t *testing.T) {
 		idle.clockOffset.recordDate(date.Format(http.TimeFormat), date, date)
 		localTime := date.Add(idleTime - 11*time.Minute)
 		active.clockOffset.recordDate(date.Add(idleTime).Format(http.TimeFormat), localTime, localTime)
-		require.Equal(t, expected, (&Client{connections: [][]*connection{{idle, active}}}).CheckClock(), idleTime)
+		require.Equal(t, expected, checkClockOf(idle, active), idleTime)
 	}
 }

@@ -42,14 +42,16 @@ type Options struct {
 
 // Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.
 type Client struct {
-	network     *Network
-	verifier    *lightclient.Client
-	store       lightclient.Store
-	connections [][]*connection // By shard.
-	capacity    *semaphore.Weighted
-	workers     sync.WaitGroup
-	ctx         context.Context // Ends with Close.
-	cancel      context.CancelCauseFunc
+	network   *Network
+	verifier  *lightclient.Client
+	store     lightclient.Store
+	options   Options
+	gateways  atomic.Pointer[gatewaySet]
+	discovery discovery
+	capacity  *semaphore.Weighted
+	workers   sync.WaitGroup
+	ctx       context.Context // Ends with Close.
+	cancel    context.CancelCauseFunc
 
 	tariffs     []atomic.Pointer[epochTariff] // By shard.
 	tariffCalls singleflight.Group
@@ -60,32 +62,31 @@ type Client struct {
 	singles []*transfer   // The pending transfers outside of lanes.
 }
 
-// New returns a client. It performs no I/O; connections open on first use.
+// New returns a client. It reads the stored gateway list and contacts no gateway; connections open on first use.
 func New(network *Network, options Options) (*Client, error) {
+	if options.DialGateway == nil {
+		options.DialGateway = dialTCP
+	}
 	shardCount := len(network.Genesis.Shards)
 	c := &Client{
-		store:   options.Checkpoints,
-		network: network, connections: make([][]*connection, shardCount), shards: make([]*shardLanes, shardCount),
+		store: options.Checkpoints, options: options,
+		network: network, shards: make([]*shardLanes, shardCount),
 		tariffs: make([]atomic.Pointer[epochTariff], shardCount), blockTimes: make([]atomic.Int64, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	c.discovery.client = c
+	gateways, err := c.discovery.loadGateways()
+	if err != nil {
+		return nil, err
+	}
+	c.gateways.Store(gateways)
 	config := lightclient.Config{
+		Gateways: listSources(gateways.all), Discovery: &c.discovery,
 		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
 		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
 		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout, CheckClock: c.CheckClock,
 	}
-	if options.DialGateway == nil {
-		options.DialGateway = dialTCP
-	}
-	for _, gateway := range network.Gateways {
-		opened := newConnection(c.ctx, gateway, options.DialGateway)
-		opened.tlsConfig = options.TLSConfig
-		opened.network = network.ID
-		c.connections[gateway.Shard] = append(c.connections[gateway.Shard], opened)
-		config.Gateways = append(config.Gateways, &opened.source)
-	}
-	var err error
 	if c.verifier, err = lightclient.New(config); err != nil {
 		return nil, err
 	}
@@ -94,7 +95,9 @@ func New(network *Network, options Options) (*Client, error) {
 
 // Close reports the last known result of every pending transaction, waits for those callbacks, and
 // closes all connections. It withdraws nothing. A callback must not call it.
+// If a response has just announced a newer gateway list, it first waits up to a second for that download.
 func (c *Client) Close() {
+	c.discovery.awaitDownloads(c.ctx, closeWaitTimeout)
 	c.mutex.Lock()
 	c.cancel(ErrClosed)
 	c.mutex.Unlock()
@@ -135,7 +138,7 @@ func (c *Client) Prepare(ctx context.Context, shards ...protocol.ShardID) error 
 			if _, err := c.openLanes(shard, shard); err != nil {
 				return err
 			}
-			for _, opened := range c.connections[shard] {
+			for _, opened := range c.getConnections(shard) {
 				opened.startMultiplexing()
 				c.startWorker(func() { _, _ = opened.FetchHeader(c.ctx) }) // A later request reports any failure.
 			}

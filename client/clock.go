@@ -70,12 +70,10 @@ func (c *Client) CheckClock() error {
 func (c *Client) estimateClockOffset() time.Duration {
 	var samples []*clockSample
 	now, newestAt := time.Now(), time.Time{}
-	for _, connections := range c.connections {
-		for _, opened := range connections {
-			if sample := opened.clockOffset.sample.Load(); sample != nil && !sample.precedesClockStep(now) {
-				if samples = append(samples, sample); sample.receivedAt.After(newestAt) {
-					newestAt = sample.receivedAt
-				}
+	for _, opened := range c.gateways.Load().all {
+		if sample := opened.clockOffset.sample.Load(); sample != nil && !sample.precedesClockStep(now) {
+			if samples = append(samples, sample); sample.receivedAt.After(newestAt) {
+				newestAt = sample.receivedAt
 			}
 		}
 	}

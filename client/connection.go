@@ -29,6 +29,7 @@ const (
 	methodGet                = "GET"
 	methodPost               = "POST"
 	statusOK                 = 200
+	statusNoContent          = 204
 	statusBadRequest         = 400
 	statusNotFound           = 404
 	statusTooManyRequests    = 429
@@ -56,6 +57,9 @@ type httpResponse struct {
 type connection struct {
 	transport
 	network     protocol.NetworkID
+	discovery   *discovery
+	bit         uint64       // In transfer.refusedBy. It is unique among the current gateways of its shard.
+	confirmedAt atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.
 	clockOffset clockOffset
 	streamErr   atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
 	respondedAt atomic.Int64          // Of the newest response, in Unix nanoseconds.
@@ -64,9 +68,12 @@ type connection struct {
 	service     api.GatewayServiceClient
 }
 
-func newConnection(clientCtx context.Context, gateway Gateway, dial dialFunc) *connection {
+func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
 	gateway.URL = strings.TrimSuffix(gateway.URL, "/")
-	opened := &connection{transport: transport{clientCtx: clientCtx, gateway: gateway, dial: dial}}
+	opened := &connection{
+		transport: transport{clientCtx: c.ctx, gateway: gateway, dial: c.options.DialGateway, tlsConfig: c.options.TLSConfig},
+		network:   c.network.ID, discovery: &c.discovery, bit: bit,
+	}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
 }
@@ -87,11 +94,14 @@ func (n *connection) getService() api.GatewayServiceClient {
 	return n.service
 }
 
-// recordResponse records the Date header of the response to a request that was sent at sentAt.
-func (n *connection) recordResponse(method, date string, sentAt time.Time) {
+// recordResponse records the headers of the response to a request that was sent at sentAt.
+func (n *connection) recordResponse(method, path string, getHeader func(name string) string, sentAt time.Time) {
+	if !strings.Contains(path, n.discovery.listPath) { // That response has the list that it announces.
+		n.discovery.recordAnnouncement(n, getHeader(protocol.GatewayListHTTPHeader))
+	}
 	n.respondedAt.Store(time.Now().UnixNano())
 	if method == methodPost { // A cache can answer a GET, with an old date.
-		n.clockOffset.recordDate(date, sentAt, time.Now())
+		n.clockOffset.recordDate(getHeader("Date"), sentAt, time.Now())
 	}
 }
 

@@ -40,7 +40,7 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 	if err != nil {
 		return nil, unreachableError{err}
 	}
-	n.recordResponse(request.Method, response.Header.Get("Date"), sentAt)
+	n.recordResponse(request.Method, request.URL.Path, response.Header.Get, sentAt)
 	return response, nil
 }
 

@@ -49,11 +49,9 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	if _, err := client.verifier.GetCheckpoint(shard); err != nil {
 		return err
 	}
-	var sources []*lightclient.Gateway
-	for _, opened := range client.connections[shard] {
-		sources = append(sources, &opened.source)
-	}
 	for failedRounds := 1; ; failedRounds++ {
+		gateways := client.gateways.Load()
+		sources := listSources(gateways.byShard[shard])
 		var errs []error
 		isRefused, hasGap, initialMessageCount := true, false, r.messageCount
 		for _, source := range r.feed.orderSources(sources) {
@@ -75,6 +73,16 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			refusal, isRefusal := errors.AsType[*RefusalError](err)
 			isRefused = isRefused && isRefusal && refusal.RetryAfter == 0
 			errs = append(errs, fmt.Errorf("%s: %w", source, err))
+			if len(errs) >= min(searchOperatorCount, len(sources)) {
+				client.discovery.SearchGateways(ctx)
+			}
+			if client.gateways.Load() != gateways {
+				break
+			}
+		}
+		if client.gateways.Load() != gateways {
+			failedRounds = 0
+			continue
 		}
 		if hasGap {
 			return errEntryGap

@@ -132,7 +132,7 @@ func (r *entryReader) handleIdleProof(
 		return 0, err
 	}
 	feed.interval = min(max(time.Duration(message.GetProofIntervalMs())*time.Millisecond, api.HeartbeatInterval), maxProofInterval)
-	if feed.interval > proofIntervalFactor*feed.previousInterval && len(client.connections[address.Shard]) > 1 {
+	if feed.interval > proofIntervalFactor*feed.previousInterval && len(client.getConnections(address.Shard)) > 1 {
 		return 0, errLongProofInterval
 	}
 	return entryTimeout + feed.interval - api.HeartbeatInterval, nil

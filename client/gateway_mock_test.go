@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ type gatewayFault struct {
 	feedRefusal       *api.Refusal          // Answers StreamEntries.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
 	dateOffset        time.Duration         // Is added to the Date header.
+	announcement      string                // Replaces the sequence number of the gateway list in each response.
+	replaysList       bool                  // Serves its gateway list whatever the client knows.
 	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
 	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
 	lacksOldBlocks    bool                  // Answers a stale point with HISTORY_INCOMPLETE.
@@ -49,17 +52,19 @@ type gatewayFault struct {
 type mockGateway struct {
 	feedCount atomic.Int64 // Of all calls to StreamEntries.
 	api.UnimplementedGatewayServiceHandler
-	shard          *mockShard
-	name           string
-	listener       *pipeListener
-	server         *http.Server
-	fault          atomic.Pointer[gatewayFault]
-	network        *mockNetwork
-	requestCount   atomic.Int64
-	streamCount    atomic.Int64
-	streamTimes    []time.Time  // The lock of shard guards it.
-	elementCount   atomic.Int64 // In all requests for result streams.
-	listedKeyCount atomic.Int64 // In all requests for payment keys.
+	shard            *mockShard
+	name             string
+	listener         *pipeListener
+	server           *http.Server
+	fault            atomic.Pointer[gatewayFault]
+	network          *mockNetwork
+	requestCount     atomic.Int64
+	streamCount      atomic.Int64
+	streamTimes      []time.Time  // The lock of shard guards it.
+	elementCount     atomic.Int64 // In all requests for result streams.
+	list             atomic.Pointer[protocol.GatewayList]
+	listRequestCount atomic.Int64
+	listedKeyCount   atomic.Int64 // In all requests for payment keys.
 }
 
 func (g *mockGateway) getFault() gatewayFault {
@@ -75,8 +80,11 @@ func (g *mockGateway) newHandler() http.Handler {
 	g.shard.RegisterChainHandlers(mux)
 	mux.HandleFunc(single.TransferPath, g.serveTransfer)
 	mux.HandleFunc(single.CreditsPath, g.serveCredits)
+	mux.HandleFunc(protocol.GatewayListPath(g.network.ID), g.serveList)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(g.getFault().dateOffset).UTC().Format(http.TimeFormat))
+		sequence := strconv.FormatUint(g.list.Load().GetSequence(), 10)
+		writer.Header().Set(protocol.GatewayListHTTPHeader, cmp.Or(g.getFault().announcement, sequence))
 		if g.getFault().isPaused {
 			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
 			<-request.Context().Done()

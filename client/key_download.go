@@ -37,13 +37,9 @@ type keyDownload struct {
 
 // fetchFromAny returns the keys of the first gateway that supplies the true ones.
 func (d *keyDownload) fetchFromAny(ctx context.Context, connections []*connection) (*keyindex.Builder, error) {
-	sources := make([]*lightclient.Gateway, len(connections))
-	for index, opened := range connections {
-		sources[index] = &opened.source
-	}
 	checkedAt := time.Now()
 	return failover.Plan[*lightclient.Gateway, *keyindex.Builder]{
-		Endpoints: sources, HedgeDelay: lightclient.DefaultHedgeDelay,
+		Endpoints: listSources(connections), HedgeDelay: lightclient.DefaultHedgeDelay,
 		IsProgressing: func() bool {
 			elapsed := time.Since(checkedAt)
 			checkedAt = time.Now()

@@ -54,7 +54,7 @@ func (i *keyIndex) refresh(ctx context.Context, account *Account) error {
 		},
 		FetchKeys: func(start, target protocol.KeyChain) (*keyindex.Builder, error) {
 			download := &keyDownload{keys: i.keys, account: account, minHeight: balance.Header.Height, start: start, target: target}
-			builder, err := download.fetchFromAny(ctx, i.client.connections[token.Address.Shard])
+			builder, err := download.fetchFromAny(ctx, i.client.getConnections(token.Address.Shard))
 			if err != nil && ctx.Err() == nil && !errors.Is(err, keyindex.ErrStorage) {
 				return nil, fmt.Errorf("%w: no gateway supplied keys %d to %d: %w", ErrKeyHistory, start.Count+1, target.Count, err)
 			}

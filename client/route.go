@@ -21,7 +21,6 @@ const (
 // route is one lane's view of one gateway. The lane's mutex guards it.
 type route struct {
 	connection    *connection
-	bit           uint64 // In transfer.refusedBy.
 	health        failover.Health
 	attemptCount  int
 	inFlightCount int

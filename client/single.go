@@ -28,6 +28,10 @@ const (
 	minOverloadDelay = 500 * time.Millisecond
 	maxOverloadDelay = 16 * time.Second
 	maxDoublings     = 10
+	// The first probe replaces the first hedge that would repeat a gateway, within these bounds of its number.
+	minProbeHedge, maxProbeHedge = 3, 7
+	// overloadSearchDelay postpones the search for other gateways after a sign of overload, which its connections would worsen.
+	overloadSearchDelay = 15 * time.Second
 	// reuseWindow is the time after a response in which its connection is probably still open.
 	reuseWindow = 15 * time.Second
 )
@@ -55,7 +59,8 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
-	gateways      []*connection // Of the shard that is asked, in the order of their use. The index selects a bit of transfer.refusedBy.
+	gatewaySet    *gatewaySet
+	gateways      []*connection // Of the shard that is asked, in the order of their use.
 	nextIndex     int
 	attempts      []*singleAttempt // The open ones, oldest first.
 	newest        *singleAttempt
@@ -63,6 +68,7 @@ type singleTransfer struct {
 	hedgeCount    int
 	failureCount  int
 	overloadCount int
+	hasFailed     bool // A gateway has failed or refused since the last tick of the search timer.
 }
 
 // startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
@@ -97,6 +103,8 @@ func (s *singleTransfer) awaitResult() Result {
 	s.startAttempt(time.Now())
 	timer := time.NewTimer(maxHedgeDelay)
 	defer timer.Stop()
+	startedAt, searchTicker := time.Now(), time.NewTicker(lightclient.SearchDelay)
+	defer searchTicker.Stop()
 	for {
 		timer.Reset(time.Until(s.findNextStart()))
 		select {
@@ -107,7 +115,23 @@ func (s *singleTransfer) awaitResult() Result {
 			if s.retryAt.IsZero() {
 				s.hedgeCount++
 			}
-			s.startAttempt(time.Now())
+			if s.shouldProbe() {
+				s.client.discovery.startSearch(1)
+				s.scheduleHedge(time.Now(), s.newest, s.newest.stage)
+			} else {
+				s.startAttempt(time.Now())
+			}
+		case <-searchTicker.C:
+			isPostponed := s.overloadCount > 0 && time.Since(startedAt) < overloadSearchDelay
+			if !isPostponed && (s.hasFailed || s.overloadCount > 0 || s.hasUnconnectedAttempt()) {
+				s.client.discovery.startSearch(searchOperatorCount)
+			}
+			s.hasFailed = false
+		case <-s.gatewaySet.replaced:
+			s.selectShard(s.gateways[0].gateway.Shard)
+			if !s.retryAt.IsZero() || !slices.Contains(s.gateways, s.newest.gateway) && s.newest.stage != stageDebited {
+				s.startAttempt(time.Now())
+			}
 		case event := <-s.events:
 			if result, isLast := s.handleEvent(time.Now(), event); isLast {
 				return result
@@ -116,9 +140,21 @@ func (s *singleTransfer) awaitResult() Result {
 	}
 }
 
+func (s *singleTransfer) hasUnconnectedAttempt() bool {
+	return slices.ContainsFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.stage < stageWaiting })
+}
+
+// shouldProbe reports whether a request for the gateway list replaces the hedge that is due. Servers that accept a request and
+// never answer look like a stalled shard, in which a phone must send few requests. So every second late hedge is such a probe.
+func (s *singleTransfer) shouldProbe() bool {
+	return s.retryAt.IsZero() && s.hedgeCount%2 == 1 && s.hedgeCount >= min(max(len(s.gateways), minProbeHedge), maxProbeHedge) &&
+		!s.hasUnconnectedAttempt()
+}
+
 // selectShard orders the gateways of shard randomly, except that an open connection comes first and failing gateways last.
 func (s *singleTransfer) selectShard(shard protocol.ShardID) {
-	s.gateways = failover.OrderEndpoints(s.client.connections[shard])
+	s.gatewaySet = s.client.gateways.Load()
+	s.gateways = failover.OrderEndpoints(s.gatewaySet.byShard[shard])
 	s.nextIndex, s.hedgeCount, s.failureCount, s.overloadCount = 0, 0, 0, 0
 	newestAt := time.Now().Add(-reuseWindow).UnixNano()
 	for index, gateway := range s.gateways {
@@ -150,10 +186,10 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 
 // findAvailableBits returns the gateways that are neither failing nor late with an open attempt.
 func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
-	for index, gateway := range s.gateways {
+	for _, gateway := range s.gateways {
 		isLate := func(attempt *singleAttempt) bool { return attempt.gateway == gateway && !now.Before(attempt.hedgeAt) }
 		if !now.Before(gateway.GetHealth().GetRetryTime()) && !slices.ContainsFunc(s.attempts, isLate) {
-			bits |= 1 << index
+			bits |= gateway.bit
 		}
 	}
 	return bits
@@ -162,11 +198,11 @@ func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
 // startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are.
 func (s *singleTransfer) startAttempt(now time.Time) {
 	index, preferredBits := s.nextIndex, s.findAvailableBits(now)&^(s.refusedBy|s.deferredBy)
-	for preferredBits != 0 && preferredBits&(1<<index) == 0 {
+	for preferredBits != 0 && preferredBits&s.gateways[index].bit == 0 {
 		index = (index + 1) % len(s.gateways)
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
-	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], bit: 1 << index, debit: s.debit}
+	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(attempt.runAttempt)
@@ -221,11 +257,12 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 		s.isExposed = true
 		return s.newAbandonedResult(conflict), true
 	}
+	s.hasFailed = s.hasFailed || !errors.Is(cause, context.DeadlineExceeded) || attempt.stage < stageWaiting
 	var delay time.Duration
 	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up.
 	case !s.isCurrent(attempt):
 	case isRefusal:
-		action := s.applyRefusal(now, refusal, attempt.bit, len(s.gateways), s.findAvailableBits(now))
+		action := s.applyRefusal(now, refusal, attempt.gateway.bit, len(s.gateways), s.findAvailableBits(now))
 		if action == endTransfer {
 			return s.newRefusedResult(), true
 		}

@@ -177,6 +177,19 @@ func TestPhoneSettlesWhileTwoOfThreeGatewaysFail(t *testing.T) {
 	}
 }
 
+func TestGatewayDelaysOnlyTheRequestsToItself(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{refusal: &api.Refusal{Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, RetryAfterMs: 1 << 31}})
+		}
+		for nonce := range uint64(30) { // A third of the random orders start with both refusing gateways.
+			startedAt := time.Now()
+			require.Equal(t, client.StatusSettled, executeTransaction(t, n.newClient(client.Options{}), n.signTransfer(0, nonce+1)).Status)
+			require.Less(t, time.Since(startedAt), time.Second)
+		}
+	})
+}
+
 func TestStalledShardGetsFewRequestsFromAPhone(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		const stall = 5 * time.Minute

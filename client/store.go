@@ -82,6 +82,26 @@ func (s *FileStore) SaveSigningState(network protocol.NetworkID, address protoco
 	}
 }
 
+func (s *FileStore) buildGatewayListPath(network protocol.NetworkID) string {
+	return filepath.Join(s.directory, network.String()+".gateways")
+}
+
+// LoadGatewayList implements GatewayListStore.
+func (s *FileStore) LoadGatewayList(network protocol.NetworkID) *protocol.GatewayList {
+	list := &protocol.GatewayList{}
+	if isFound, _ := readRecord(s.buildGatewayListPath(network), list); !isFound {
+		return nil
+	}
+	return list
+}
+
+// SaveGatewayList implements GatewayListStore.
+func (s *FileStore) SaveGatewayList(network protocol.NetworkID, list *protocol.GatewayList) {
+	if os.MkdirAll(s.directory, 0o700) == nil {
+		_ = writeRecord(s.buildGatewayListPath(network), list)
+	}
+}
+
 // readRecord decodes a file that writeRecord wrote. A missing file is not an error.
 func readRecord(path string, value codec.Value) (isFound bool, err error) {
 	data, err := os.ReadFile(path)

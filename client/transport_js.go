@@ -75,7 +75,7 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 		}
 		return ""
 	}
-	n.recordResponse(request.method, getHeader("Date"), sentAt)
+	n.recordResponse(request.method, request.path, getHeader, sentAt)
 	return &httpResponse{
 		statusCode: fetched.Get("status").Int(), contentLength: -1, getHeader: getHeader,
 		body: &fetchBody{ctx: ctx, cancel: cancel, stream: fetched.Get("body")},

@@ -72,6 +72,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 
 - [Light client: hops, witnesses and retired committees](light-client.md)
 - [Witnesses prove what they know](witness-rule.md)
+- [Gateway discovery from a list that the union signs](gateway-discovery.md)
 - [Balances that proofs do not disclose](privacy.md)
 - [SDK: batching, failover and stalls](sdk-retries.md)
 - [Payment keys](payment-keys.md)

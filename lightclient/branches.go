@@ -181,7 +181,7 @@ func (s *shardState) fetchRecordedPage(ctx context.Context, witness *Gateway, tr
 	if err != nil || proof.Document.Epoch <= trusted.Epoch {
 		return nil, err
 	}
-	home, err := s.openShard(witness.Shard)
+	home, err := s.client.openShard(witness.Shard)
 	if err := cmp.Or(err, proof.VerifyInclusion(s.id)); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/sdk/failover"
@@ -38,13 +39,16 @@ type Config struct {
 	Now          func() time.Time // The default is time.Now.
 	// CheckClock, if not nil, returns an error if Now seems wrong. A failed query includes it. It decides nothing.
 	CheckClock func() error
+	// Discovery, if not nil, keeps the gateways current.
+	Discovery Discovery
 }
 
 // Client verifies the shards of one network. It is safe for concurrent use.
 type Client struct {
-	config Config
-	mutex  sync.Mutex
-	shards []*shardState // Each is nil until its first use.
+	config   Config
+	gateways atomic.Pointer[gatewaySet]
+	mutex    sync.Mutex
+	shards   []*shardState // Each is nil until its first use.
 }
 
 // New returns a client. It performs no I/O.
@@ -56,10 +60,8 @@ func New(config Config) (*Client, error) {
 	if config.Mode.PageEpochs() == 0 {
 		return nil, fmt.Errorf("lightclient: Config.Mode is %q, expected %q or %q", config.Mode, protocol.ChainHops, protocol.ChainStrict)
 	}
-	for _, gateway := range config.Gateways {
-		if int(gateway.Shard) >= len(config.Genesis.Shards) {
-			return nil, fmt.Errorf("gateway %s: %w %d", gateway, protocol.ErrUnknownShard, gateway.Shard)
-		}
+	if config.Discovery == nil {
+		config.Discovery = noDiscovery{}
 	}
 	if config.Network == (protocol.NetworkID{}) {
 		config.Network = config.Genesis.ComputeNetworkID()
@@ -74,7 +76,11 @@ func New(config Config) (*Client, error) {
 	config.MaxHeaderAge = cmp.Or(config.MaxHeaderAge, DefaultMaxHeaderAge)
 	config.HedgeDelay = cmp.Or(config.HedgeDelay, DefaultHedgeDelay)
 	config.QueryTimeout = cmp.Or(config.QueryTimeout, DefaultQueryTimeout)
-	return &Client{config: config, shards: make([]*shardState, len(config.Genesis.Shards))}, nil
+	c := &Client{config: config, shards: make([]*shardState, len(config.Genesis.Shards))}
+	if err := c.SetGateways(config.Gateways); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func (c *Client) openShard(id protocol.ShardID) (_ *shardState, err error) {
@@ -122,7 +128,7 @@ func Query[T any](
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	plan := failover.Plan[*Gateway, T]{
-		Endpoints: state.gateways, HedgeDelay: c.config.HedgeDelay,
+		HedgeDelay: c.config.HedgeDelay,
 		SendRequest: func(ctx context.Context, source *Gateway) (T, error) {
 			result, err := sendRequest(ctx, source)
 			if storeErr, isLocal := errors.AsType[*StoreError](err); isLocal {
@@ -133,11 +139,19 @@ func Query[T any](
 		// Another gateway would only repeat a verified chain, and ask the same witnesses again.
 		IsProgressing: func() bool { return state.unconfirmedPageCount.Load() > 0 },
 	}
+	defer time.AfterFunc(SearchDelay, func() { c.config.Discovery.SearchGateways(ctx) }).Stop()
 	result, err = failover.RetryTransient(ctx, func() (result T, err error) {
 		if err := state.checkHalted(); err != nil {
 			return result, err
 		}
-		result, err = plan.RequestFirst(ctx)
+		err = c.runWithGateways(ctx, func(ctx context.Context, gateways *gatewaySet) (err error) {
+			attempt := plan
+			attempt.Endpoints = gateways.byShard[shard]
+			if result, err = attempt.RequestFirst(ctx); err != nil && ctx.Err() == nil && state.checkHalted() == nil {
+				c.config.Discovery.SearchGateways(ctx)
+			}
+			return err
+		})
 		return result, cmp.Or(state.checkHalted(), err)
 	})
 	if storeErr, isLocal := errors.AsType[*StoreError](context.Cause(ctx)); isLocal {

@@ -63,7 +63,7 @@ func (c *Client) FollowShard(ctx context.Context, shard protocol.ShardID) error 
 			_, _ = c.GetHeader(ctx, shard)
 		} else if failover.Sleep(ctx, document.EndsAt.Time().Sub(c.config.Now())-prefetchLead) {
 			_, _ = failover.Plan[*Gateway, struct{}]{
-				Endpoints: state.gateways, HedgeDelay: witnessHedgeDelay,
+				Endpoints: c.gateways.Load().byShard[shard], HedgeDelay: witnessHedgeDelay,
 				SendRequest: func(ctx context.Context, source *Gateway) (struct{}, error) {
 					return struct{}{}, state.awaitEpoch(ctx, source, document.Epoch+1)
 				},

@@ -25,8 +25,8 @@ type Provider interface {
 	FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error)
 }
 
-// Gateway is a source of data and a witness. Its fields come from the application's configuration,
-// never from a server.
+// Gateway is a source of data and a witness. Its fields come from the application's configuration
+// or from a list that the union has signed, never from a server's claim or from the chain.
 type Gateway struct {
 	Name     string // Identifies the gateway in errors.
 	Operator string // Gateways of one operator count as one witness.

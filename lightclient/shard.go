@@ -17,8 +17,7 @@ const saveInterval = time.Second
 type shardState struct {
 	id         protocol.ShardID
 	config     *Config
-	gateways   []*Gateway
-	openShard  func(protocol.ShardID) (*shardState, error)
+	client     *Client
 	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
 	// unconfirmedPageCount is the number of verified pages that wait for witnesses.
 	unconfirmedPageCount atomic.Int64
@@ -40,15 +39,10 @@ type shardState struct {
 func (c *Client) loadShard(id protocol.ShardID) (*shardState, error) {
 	config := &c.config
 	shard := &shardState{
-		id: id, config: config, openShard: c.openShard, epochChanged: make(chan struct{}),
+		id: id, config: config, client: c, epochChanged: make(chan struct{}),
 		provedPages: map[*Gateway]*page{}, accepted: map[uint64]*protocol.CertifiedHeader{},
 	}
-	for _, gateway := range config.Gateways {
-		if gateway.Shard == id {
-			shard.gateways = append(shard.gateways, gateway)
-		}
-	}
-	if len(shard.gateways) == 0 {
+	if len(c.gateways.Load().byShard[id]) == 0 {
 		return nil, fmt.Errorf("no gateway is configured for shard %d", id)
 	}
 	var checkpoint *Checkpoint

@@ -58,7 +58,21 @@ func (s *shardState) newInquiry(source *Gateway, trusted *protocol.StakeDocument
 // gatherWitnesses returns nil once enough operators agree with the source, and every witness that it asked has
 // agreed, has had the time to prove another history, or is unreachable. Once the source has proved that the epoch
 // closed, a witness that failed or had not seen that yet is asked again.
+// The witnesses are those of the newest gateway list that any of them, or the source, has announced.
 func (q *inquiry) gatherWitnesses(ctx context.Context) error {
+	return q.shard.client.runWithGateways(ctx, func(ctx context.Context, gateways *gatewaySet) error {
+		if !slices.Contains(gateways.all, q.source) { // It could be listed under another operator, and confirm itself.
+			return fmt.Errorf("%w: %s is not in the gateway list", ErrUnconfirmed, q.source)
+		}
+		err := q.gatherListedWitnesses(ctx, gateways.all)
+		if !q.isOnTime {
+			q.shard.config.Discovery.AwaitAnnouncedGateways(ctx)
+		}
+		return err
+	})
+}
+
+func (q *inquiry) gatherListedWitnesses(ctx context.Context, gateways []*Gateway) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	awaitClaim := func(ctx context.Context, delay time.Duration) bool {
@@ -75,7 +89,7 @@ func (q *inquiry) gatherWitnesses(ctx context.Context) error {
 		cancel(fmt.Errorf("too few answers within %s", witnessTimeout))
 	}()
 	operators := []string{q.source.Operator}
-	witnesses, reachedCount := q.listWitnesses()
+	witnesses, reachedCount := q.listWitnesses(gateways)
 	plan := failover.Plan[*Gateway, *protocol.Hash]{
 		Endpoints: witnesses, RequiredCount: q.shard.config.Witnesses, MinAskedCount: reachedCount,
 		HedgeDelay: witnessHedgeDelay, SendRequest: q.askWitness, ShouldDrain: true,
@@ -111,9 +125,9 @@ func (q *inquiry) gatherWitnesses(ctx context.Context) error {
 
 // listWitnesses returns the gateways of other operators than the source's in the order in which to ask them: the
 // reachedCount in shardState.reachedWitnesses, the others of this shard, and up to maxForeignWitnesses of other shards.
-func (q *inquiry) listWitnesses() (witnesses []*Gateway, reachedCount int) {
+func (q *inquiry) listWitnesses(gateways []*Gateway) (witnesses []*Gateway, reachedCount int) {
 	var local, foreign []*Gateway
-	for _, gateway := range q.shard.config.Gateways {
+	for _, gateway := range gateways {
 		switch _, isReached := q.shard.reachedWitnesses.Load(gateway); {
 		case gateway.Operator == q.source.Operator:
 		case isReached:

@@ -7,8 +7,8 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
-	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -29,13 +29,12 @@ var files embed.FS
 // its faucet on the same server.
 func RegisterWallet(mux *http.ServeMux, network *client.Network) {
 	policy := "default-src 'self'; img-src data:; script-src 'self' 'wasm-unsafe-eval'; frame-ancestors 'none'; form-action 'none'; " +
-		"connect-src 'self'"
-	for _, gateway := range network.Gateways {
-		if parsed, err := url.Parse(gateway.URL); err == nil {
-			policy += " " + parsed.Scheme + "://" + parsed.Host
-		}
+		"connect-src 'self' https:" // The union's gateway list can name any host.
+	if slices.ContainsFunc(network.Gateways, func(gateway client.Gateway) bool { return strings.HasPrefix(gateway.URL, "http:") }) {
+		policy += " http:"
 	}
 	description := map[string]any{"id": network.ID, "genesis": network.Genesis, "gateways": network.Gateways, "faucet": network.Faucet}
+	description["gatewayList"], description["pinGateways"] = network.GatewayList, network.PinGateways
 	if network.Witnesses != 0 {
 		description["witnesses"] = max(0, network.Witnesses)
 	}

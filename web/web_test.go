@@ -127,6 +127,7 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		network := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")
 		t.Run("page", func(t *testing.T) { runScript(t, "page.js", network.pageURL) })
 		t.Run("backup", func(t *testing.T) { runScript(t, "backup.js", network.pageURL, program, network.Network) })
+		t.Run("discovery", func(t *testing.T) { runScript(t, "discovery.js", network.pageURL, filepath.Dir(network.Network)) })
 		t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", network.pageURL) })
 		t.Run("package", func(t *testing.T) { runScript(t, "package.js", network.pageURL, signTwice(t, network.pageURL)) })
 	})

@@ -81,7 +81,7 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 			fetches.Go(func() {
 				status.fetchHeader(ctx, connection)
 				// A stall can end, or use up the timeout, while the header is fetched.
-				status.Report = fetchBestReport(context.WithoutCancel(ctx), network, shard)
+				status.Report = fetchBestReport(context.WithoutCancel(ctx), connection, shard)
 				if status.Report.showsStall(status.Height) {
 					status.State, status.Error = shardStalled, cmp.Or(status.Error, "a gateway reports a stall")
 				}

@@ -32,11 +32,12 @@ type gatewayReport struct {
 }
 
 // fetchBestReport returns the first report of a ready gateway of shard, or else of any. It returns nil if none responds.
-func fetchBestReport(ctx context.Context, network *client.Network, shard protocol.ShardID) (best *gatewayReport) {
+func fetchBestReport(ctx context.Context, connection *client.Client, shard protocol.ShardID) (best *gatewayReport) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	reports, requestCount := make(chan *gatewayReport, len(network.Gateways)), 0
-	for _, gateway := range network.Gateways {
+	network, gateways := connection.GetNetwork(), connection.ListGateways()
+	reports, requestCount := make(chan *gatewayReport, len(gateways)), 0
+	for _, gateway := range gateways {
 		if gateway.Shard == shard {
 			requestCount++
 			go func() { reports <- fetchReport(ctx, network.ID, gateway) }()

@@ -28,6 +28,7 @@ type resolutionFile struct {
 func newUnionCommand() *cobra.Command {
 	return newCommandGroup("union", "Propose, approve offline and submit the union's resolutions",
 		newUnionKeyCommand(), newUnionProposeCommand(), newUnionShowCommand(), newUnionApproveCommand(), newUnionSubmitCommand(),
+		newProposeGatewaysCommand(), newShowGatewaysCommand(), newApproveGatewaysCommand(), newPublishGatewaysCommand(),
 		newApproveRestartCommand(), newUnionPublicKeyCommand())
 }
 

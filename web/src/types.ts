@@ -12,6 +12,10 @@ export interface Network {
   gateways: Gateway[];
   /** The number of other operators that must confirm a new epoch. The default is 2. */
   witnesses?: number;
+  /** The union's parsed gateway list file at the time of the application's release. The wallet accepts no older list. */
+  gatewayList?: { current: unknown };
+  /** Uses exactly `gateways`. By default, the newest list that the union has signed replaces them. */
+  pinGateways?: boolean;
 }
 
 /** An Ed25519 key, which never enters the WebAssembly module. */

@@ -19,7 +19,8 @@ import (
 // other wallets with the same storage do not overwrite it.
 const evidenceSuffix = "/evidence"
 
-// host is a Host of web/src/module.ts. It implements lightclient.Store, client.SigningStore and client.Signer.
+// host is a Host of web/src/module.ts. It implements lightclient.Store, client.SigningStore, client.GatewayListStore and
+// client.Signer.
 type host struct {
 	functions js.Value
 	publicKey protocol.PublicKey
@@ -72,6 +73,22 @@ func (h host) LoadSigningState(network protocol.NetworkID, address protocol.Addr
 
 func (h host) SaveSigningState(network protocol.NetworkID, address protocol.Address, state client.SigningState) {
 	_, _ = h.callFunction("saveItem", buildSigningKey(network, address), base64.StdEncoding.EncodeToString(codec.Encode(&state)))
+}
+
+func buildGatewayListKey(network protocol.NetworkID) string {
+	return fmt.Sprintf("nalora/%s/gateways", network)
+}
+
+func (h host) LoadGatewayList(network protocol.NetworkID) *protocol.GatewayList {
+	stored, err := h.callFunction("loadItem", buildGatewayListKey(network))
+	if list := new(protocol.GatewayList); err == nil && !stored.IsNull() && decodeBase64(stored.String(), list) == nil {
+		return list
+	}
+	return nil
+}
+
+func (h host) SaveGatewayList(network protocol.NetworkID, list *protocol.GatewayList) {
+	_, _ = h.callFunction("saveItem", buildGatewayListKey(network), base64.StdEncoding.EncodeToString(codec.Encode(list)))
 }
 
 func (h host) PublicKey() protocol.PublicKey { return h.publicKey }

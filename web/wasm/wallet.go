@@ -18,9 +18,11 @@ import (
 // walletConfig is WalletOptions of web/src/types.ts, without its functions.
 type walletConfig struct {
 	Network struct {
-		Genesis   protocol.Genesis `json:"genesis"`
-		Gateways  []client.Gateway `json:"gateways"`
-		Witnesses *int             `json:"witnesses"`
+		Genesis     protocol.Genesis      `json:"genesis"`
+		Gateways    []client.Gateway      `json:"gateways"`
+		Witnesses   *int                  `json:"witnesses"`
+		GatewayList *protocol.GatewayList `json:"gatewayList"`
+		PinGateways bool                  `json:"pinGateways"`
 	} `json:"network"`
 	PublicKey protocol.PublicKey `json:"publicKey"`
 	Shard     protocol.ShardID   `json:"shard"`
@@ -53,6 +55,7 @@ func openWallet(configJSON string, hostFunctions js.Value) (_ *wallet, err error
 	if witnesses := config.Network.Witnesses; witnesses != nil {
 		network.Witnesses = cmp.Or(*witnesses, lightclient.NoWitnesses)
 	}
+	network.GatewayList, network.PinGateways = config.Network.GatewayList, config.Network.PinGateways
 	services := host{functions: hostFunctions, publicKey: config.PublicKey}
 	opened, err := client.New(network, client.Options{Checkpoints: services, Mode: config.Mode})
 	if err != nil {

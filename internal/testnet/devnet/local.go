@@ -104,7 +104,7 @@ func StartLocal(ctx context.Context, directory string, spec Spec, supervisor *Su
 	}
 	local := &Local{Network: network, Supervisor: supervisor, routes: http.NewServeMux()}
 	for _, step := range []func(context.Context) error{
-		local.lockDirectory, local.placeServers, local.startServer, local.startNodes, local.connectClient,
+		local.lockDirectory, local.placeServers, local.startServer, local.startNodes, local.publishGateways, local.connectClient,
 	} {
 		if err := step(ctx); err != nil {
 			local.Close()
