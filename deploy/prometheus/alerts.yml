@@ -131,6 +131,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No reachable node has a copy of data that {{ $labels.instance }} has lost"
+      - alert: NaloraDiskBudgetReached
+        expr: nalora_disk_remaining_seconds == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no disk budget left for new transfers"
       - alert: NaloraDiskUnreliable
         expr: increase(nalora_storage_repaired_records_total[1h]) > 0 or increase(nalora_storage_failed_writes_total[1h]) > 0
         labels: {severity: warning}

@@ -253,3 +253,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: failing}
             exp_annotations: {summary: "The disk of failing damaged a record or failed a write in the last hour"}
+  - interval: 1m
+    input_series:
+      - {series: 'nalora_disk_remaining_seconds{instance="failing"}', values: 0+0x30}
+      - {series: 'nalora_disk_remaining_seconds{instance="healthy"}', values: 3600+0x30}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: NaloraDiskBudgetReached
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations: {summary: "failing has no disk budget left for new transfers"}

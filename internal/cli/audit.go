@@ -51,7 +51,13 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 		if id, expected := claimed.ComputeNetworkID(), trusted.ComputeNetworkID(); id != expected {
 			return fmt.Errorf("%s: %w: the node belongs to %s, and --network names %s", path, protocol.ErrWrongNetwork, id, expected)
 		}
-		configs = append(configs, node.NewChainConfig(settings, trusted))
+		chainConfig := node.NewChainConfig(settings, trusted)
+		if archive, err := node.OpenArchive(command.Context(), settings, trusted); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		} else if archive != nil {
+			chainConfig.Archive = archive
+		}
+		configs = append(configs, chainConfig)
 	}
 	bar := newProgressBar(command, 1, "Verifying blocks")
 	var setTotal sync.Once

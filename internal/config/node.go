@@ -53,6 +53,8 @@ type Node struct {
 	LogLevel        slog.Level `toml:"log_level"`
 	// RetentionDays is how long blocks are kept; 0 keeps all. At least 2, because a transfer stays valid for a day.
 	RetentionDays int `toml:"retention_days,omitempty"`
+	// DiskBudgetMiB bounds the data directory. With 0, only the free space of its file system does.
+	DiskBudgetMiB int `toml:"disk_budget_mib,omitempty"`
 	// Followers are the node keys that may read this node's feed and send it batches.
 	Followers []protocol.PublicKey `toml:"followers,omitempty,multiline"`
 	// Seeds are the nodes from which this node first learns committees and addresses.
@@ -60,6 +62,7 @@ type Node struct {
 	// Upstreams are the gateways that this gateway follows. Without any it follows validators.
 	Upstreams []Peer  `toml:"upstreams,omitempty"`
 	Gateway   Gateway `toml:"gateway,omitempty"`
+	Archive   Archive `toml:"archive,omitempty"`
 	Testing   Testing `toml:"testing,omitempty"`
 }
 
@@ -70,6 +73,8 @@ type Testing struct {
 	AllowFaults   bool   `toml:"allow_faults"`          // Lets the admin endpoint inject faults.
 	LinkFaults    string `toml:"link_faults,omitempty"` // Path of link fault rules that apply from the start.
 	CommitLog     string `toml:"commit_log,omitempty"`  // Path of a file that records every commit, for the history check.
+	// ArchiveSegmentMillis shortens the segments of the archive, which allows any disk budget.
+	ArchiveSegmentMillis uint32 `toml:"archive_segment_ms,omitempty"`
 }
 
 // NewNode returns the default configuration for shard.
@@ -93,6 +98,7 @@ func Load(path string) (*Node, error) {
 	configfile.ResolvePaths(path, &node.Genesis, &node.Allocations, &node.DataDirectory,
 		&node.SignerDirectory, &node.Testing.LinkFaults, &node.Testing.CommitLog)
 	node.Gateway.resolvePaths(path)
+	node.Archive.resolvePaths(path)
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -127,13 +133,18 @@ func (n *Node) Validate() error {
 	checkKeyError("api_listen", checkListenAddress(n.APIListen))
 	checkKey(n.RetentionDays == 0 || (n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays), "retention_days",
 		"is %d, expected 0 or %d to %d", n.RetentionDays, minRetentionDays, maxRetentionDays)
+	checkKey(n.RetentionDays == 0 || len(n.Archive.Copies) == 0, "retention_days",
+		"must be 0 with an archive, because it would delete blocks that the archive lacks")
+	isBudgetSufficient := n.DiskBudgetMiB >= MinDiskBudgetMiB || (n.DiskBudgetMiB > 0 && n.Testing.ArchiveSegmentMillis > 0)
+	checkKey(n.DiskBudgetMiB == 0 || (isBudgetSufficient && n.DiskBudgetMiB <= MaxDiskBudgetMiB), "disk_budget_mib",
+		"is %d, expected 0 or %d to %d", n.DiskBudgetMiB, MinDiskBudgetMiB, MaxDiskBudgetMiB)
 	checkPeers("seeds", n.Seeds)
 	checkPeers("upstreams", n.Upstreams)
 	if n.Testing.InjectLatency || n.Testing.Region != "" {
 		_, err := latency.ParseRegion(n.Testing.Region)
 		checkKeyError("testing.region", err)
 	}
-	return errors.Join(append(failures, n.Gateway.validate())...)
+	return errors.Join(append(failures, n.Gateway.validate(), n.Archive.validate())...)
 }
 
 func containsPath(directory, path string) bool {

@@ -39,13 +39,13 @@ func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 // newRole returns the gateway as its node runs it. certificates is nil without TLS.
 func newRole(loop *component, certificates *certificateStore) node.Role {
 	return node.Role{
-		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth,
+		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth, Receipts: loop.data.archive,
 		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates) },
 		BuildStatus: func(_ time.Time, summary *health.Summary) any {
 			header := &loop.data.chain.GetCommitted().Header
 			return adminStatus{
 				Role: "gateway", IsCaughtUp: loop.follower.GetView() != nil, Height: header.Height, Epoch: header.Epoch,
-				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.archive.FindMissingHeight(1) > header.Height,
+				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.archive.FindUnavailableHeight() > header.Height,
 				PoolTransactions: loop.follower.GetPoolStats().Size, Storage: loop.data.getHealth(), Summary: *summary,
 			}
 		},
@@ -92,6 +92,6 @@ func registerGauges(process *node.Node, data *storage, source *follower.Follower
 		})
 	}
 	addGauge("indexed_height", "The height up to which all receipts are indexed.", func() float64 {
-		return float64(data.archive.FindMissingHeight(1) - 1)
+		return float64(data.archive.FindUnavailableHeight() - 1)
 	})
 }

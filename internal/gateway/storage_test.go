@@ -12,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
 )
@@ -21,7 +22,7 @@ func openTestStorage(t *testing.T, network *ledgertest.Network, fileSystem vfs.F
 		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
 		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
 		Limits:          chain.Limits{CheckpointBlocks: 4},
-	}, 0)
+	}, archive.Config{}, nil)
 	require.NoError(t, err)
 	opened.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 		follower.ArchiveResult(opened.archive, results[0])

@@ -31,6 +31,8 @@ import (
 	"github.com/nalora/nalora/internal/node/eventloop"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/node/transport"
+	"github.com/nalora/nalora/internal/storage/coldstore"
+	"github.com/nalora/nalora/internal/storage/diskbudget"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
@@ -56,7 +58,10 @@ type Node struct {
 	Metrics        *prometheus.Registry
 	Admin          *http.ServeMux
 	Random         *rand.Rand // For use on the loop only.
+	Budget         *diskbudget.Monitor
+	Archive        *coldstore.Archive // Nil if none is configured.
 
+	archiver     *coldstore.Archiver
 	closers      []func() error
 	adminAddress string
 	observed     *chain.Chain
@@ -83,7 +88,9 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
 	n.ComputeWorkers = configureRuntime()
 	n.Compute = n.Loop.NewPool(n.ComputeWorkers)
-	for _, step := range []func(context.Context) error{n.loadIdentity, n.lockDirectories, n.openTransport, n.startAdminServer} {
+	for _, step := range []func(context.Context) error{
+		n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer,
+	} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -177,6 +184,11 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	defer tasks.Wait()
 	tasks.Go(func() { n.watchConfig(ctx) })
 	tasks.Go(func() { n.refreshSeeds(ctx) })
+	tasks.Go(func() { n.Budget.Run(ctx) })
+	if n.Archive != nil {
+		n.createArchiver(role.Receipts)
+		tasks.Go(func() { n.archiver.Run(ctx) })
+	}
 	n.Loop.Run(ctx, recyclingComponent{component})
 	n.isRunning.Store(false)
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {

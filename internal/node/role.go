@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -19,6 +20,7 @@ type Role struct {
 	Name      string // "validator" or "gateway". It is part of the names of metrics.
 	Component peer.Component
 	Directory *discovery.Directory
+	Receipts  coldstore.ReceiptSource // Nil for a validator. It is used off the loop.
 	// ListConditions omits the conditions of the chain and of the configuration, which the node adds.
 	ListConditions func(now time.Time) []health.Condition
 	// GetVote returns the position of a validator's newest notarize vote. It is nil for a gateway.
@@ -81,7 +83,7 @@ func (n *Node) getLocalHealth(now time.Time) health.Local {
 	local := health.Local{
 		Committee: n.role.Directory.GetCommittee(n.Config.Shard), Recipients: n.role.Directory.ListObservers(),
 		Conditions: slices.Concat(listChainConditions(now, n.observed), listStorageConditions(n.role.GetStorageHealth()),
-			n.role.ListConditions(now)),
+			n.listDiskConditions(), n.role.ListConditions(now)),
 	}
 	if n.role.GetVote != nil {
 		local.Vote = n.role.GetVote()

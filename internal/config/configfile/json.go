@@ -11,7 +11,7 @@ import (
 // DecodeJSONFile parses the JSON object at path into target, which must have a field named version. It
 // refuses unknown fields, and any version other than expectedVersion.
 func DecodeJSONFile(path string, expectedVersion int, target any) error {
-	data, err := readText(path)
+	data, err := ReadText(path)
 	if err != nil {
 		return err
 	}

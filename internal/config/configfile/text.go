@@ -12,8 +12,8 @@ import (
 // maxFileBytes bounds a TOML or JSON file.
 const maxFileBytes = 64 << 20
 
-// readText returns the file at path as UTF-8 without a byte order mark, which editors and shells on Windows write.
-func readText(path string) ([]byte, error) {
+// ReadText returns the file at path as UTF-8 without a byte order mark, which editors and shells on Windows write.
+func ReadText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 // DecodeFile parses the TOML file at path into target. It refuses unknown keys, and its errors name
 // the file, line and key.
 func DecodeFile(path string, target any) error {
-	data, err := readText(path)
+	data, err := ReadText(path)
 	if err != nil {
 		return err
 	}
@@ -26,7 +26,7 @@ func DecodeFile(path string, target any) error {
 // DecodeVersionedFile is DecodeFile for a target with the key version, which the file can omit. It checks
 // that key first, so that a newer file is not reported as having an unknown key.
 func DecodeVersionedFile(path string, expectedVersion int, target any) error {
-	data, err := readText(path)
+	data, err := ReadText(path)
 	if err != nil {
 		return err
 	}

@@ -142,14 +142,14 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
 	}
 	if firstHeight >= gap.End { // The loop checks no block, but this one justifies giving up the whole gap.
-		if err := c.checkHeaderHash(&blocks[0].Header); err != nil {
+		if err := c.CheckHeaderHash(&blocks[0].Header); err != nil {
 			return 0, 0, err
 		}
 	}
 	firstHeight = min(firstHeight, gap.End)
 	for index, block := range blocks[:min(uint64(len(blocks)), gap.End-firstHeight)] {
 		// A retired quorum can sign any block of its epoch, so the certificate alone is not enough.
-		if err := c.checkHeaderHash(&block.Header); err != nil {
+		if err := c.CheckHeaderHash(&block.Header); err != nil {
 			return 0, 0, err
 		}
 		record := commitRecord{header: block.Header}
@@ -175,7 +175,8 @@ func (c *Chain) appendBackfill(block codec.Value, record *commitRecord) (err err
 	return err
 }
 
-func (c *Chain) checkHeaderHash(header *protocol.Header) error {
+// CheckHeaderHash fails unless header is finalized. It needs no block, and is safe off the loop.
+func (c *Chain) CheckHeaderHash(header *protocol.Header) error {
 	if tipHeight := c.GetCommitted().Header.Height; header.Height > tipHeight {
 		return fmt.Errorf("%w: header hash at height %d, the tip is at %d", ErrUnavailable, header.Height, tipHeight)
 	}

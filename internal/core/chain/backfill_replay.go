@@ -88,7 +88,7 @@ func (c *Chain) restartReplay(owed replay) {
 	delete(c.replayer.nextHeights, owed.end)
 	c.updateManifest(true, func(next *manifest) {
 		next.setReplay(owed)
-		if owed.base.id != 0 || next.firstHeight == 1 {
+		if owed.base.id != 0 || next.firstHeight == 1 || c.config.Archive != nil {
 			return
 		}
 		first, deleted := next.firstHeight, Gap{NextHash: next.firstHeight, NextBlock: 1, End: next.firstHeight}
@@ -106,9 +106,12 @@ func (c *Chain) restartReplay(owed replay) {
 	}
 }
 
-// canReplay reports whether the block at height is stored and not known to be damaged.
+// canReplay reports whether the block at height is stored and not known to be damaged, or should come from the archive.
 func (c *Chain) canReplay(stored *manifest, height uint64) bool {
-	return stored.hasBlock(height) && !c.damage.isDamaged(kindBlock+RecordID(height))
+	if !stored.hasBlock(height) {
+		return c.config.Archive != nil && c.config.Archive.IsReplayNeeded()
+	}
+	return !c.damage.isDamaged(kindBlock + RecordID(height))
 }
 
 // selectReplay continues the active replay, unless that waits for a block and another can advance.
@@ -169,7 +172,7 @@ func (c *Chain) replayBlocks(stored *manifest, owed replay) (err error) {
 	maxCost := r.unsavedCost + replayJobCost
 	firstHeight := r.state.Committed().Header.Height + 1
 	for height := firstHeight; height < owed.end && c.canReplay(stored, height) && r.unsavedCost < maxCost; height++ {
-		block, err := c.ReadBlock(height)
+		block, err := c.ReadAnyBlock(height)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,12 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// Defaults of Limits.
+const (
+	DefaultSegmentBytes    = 16 << 20
+	DefaultCheckpointBytes = 128 << 20
+)
+
 // Config holds the arguments of Open. The fields after Logger are optional.
 type Config struct {
 	FS        vfs.FS
@@ -29,6 +35,8 @@ type Config struct {
 	CheckpointStagger float64
 	// Retention is the age beyond which blocks are deleted. Zero keeps all blocks.
 	Retention time.Duration
+	// Archive, unless nil, decides which blocks are deleted. Retention must then be zero.
+	Archive Archive
 	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
 	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
 	ShouldOmitReceipts bool
@@ -71,12 +79,12 @@ type Limits struct {
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Limits = Limits{
-		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, 16<<20),
+		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
 		MirrorBytes:         cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
-		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, 128<<20),
 		ResidentAccounts:    cmp.Or(c.Limits.ResidentAccounts, 1<<21),
 		IncrementBytes:      cmp.Or(c.Limits.IncrementBytes, 1<<20),
+		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
 		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
 		ScrubPause:          cmp.Or(c.Limits.ScrubPause, 10*time.Second),

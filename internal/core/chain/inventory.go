@@ -46,8 +46,13 @@ func (c *Chain) CanFillGap(other *Inventory) bool {
 }
 
 // IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block that this
-// node does. Blocks that its retention has deleted count as stored if this node has a retention too.
+// node does. Blocks that its retention has deleted count as stored if this node has a retention too, or if they are archived.
 func (c *Chain) IsCoveredBy(other *Inventory) bool {
 	isStoredHere := func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) }
-	return !slices.ContainsFunc(other.Gaps, isStoredHere) && (c.config.Retention > 0 || !c.hasBlockInRange(0, other.FirstHeight))
+	var archivedHeight uint64
+	if c.config.Archive != nil {
+		archivedHeight = c.config.Archive.GetArchivedHeight()
+	}
+	return !slices.ContainsFunc(other.Gaps, isStoredHere) &&
+		(c.config.Retention > 0 || !c.hasBlockInRange(archivedHeight, other.FirstHeight))
 }

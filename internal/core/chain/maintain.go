@@ -26,9 +26,9 @@ func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t
 
 // maintenance is the state of the background jobs.
 type maintenance struct {
-	flush, checkpoint, save, recompute, reclaim, evict task
-	flushAt                                            time.Time
-	evictedEnd                                         store.Position // The block log below it has left the page cache.
+	flush, checkpoint, save, recompute, reclaim, evict, release task
+	flushAt                                                     time.Time
+	evictedEnd                                                  store.Position // The block log below it has left the page cache.
 	checkpointSchedule
 	dueRevision uint64 // The manifest revision that must be saved.
 	nextID      uint64
@@ -66,6 +66,7 @@ func (c *Chain) Maintain(now time.Time) {
 	c.startEviction(now)
 	c.evictAccounts()
 	c.advanceCheckpoint(now)
+	c.startRelease(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {
 			c.damage.updateState(func(next *damageState) { // A damaged checkpoint may have been replaced.

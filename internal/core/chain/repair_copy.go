@@ -201,7 +201,7 @@ func (c *Chain) storeEpochCopy(epoch uint64, encoded []byte) error {
 		return err
 	}
 	// A retired quorum can sign another end of its epoch. Until the header hashes are backfilled, the next document excludes that.
-	err = c.checkHeaderHash(&record.change.Closing.Header)
+	err = c.CheckHeaderHash(&record.change.Closing.Header)
 	if err != nil && ignoreUnavailable(err) == nil {
 		var documentHash protocol.Hash
 		documentHash, err = c.readNode(kindDocumentNode + RecordID(computeNodeRow(0, epoch+1)))

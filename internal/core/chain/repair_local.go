@@ -184,7 +184,7 @@ func (c *Chain) salvageBlock(height uint64) error {
 				return errScanFinished
 			}
 			if candidate := new(protocol.Block); block == nil && codec.Decode(encoded, candidate) == nil &&
-				candidate.Header.Height == height && c.checkHeaderHash(&candidate.Header) == nil && checkBodyHash(candidate) == nil {
+				candidate.Header.Height == height && c.CheckHeaderHash(&candidate.Header) == nil && checkBodyHash(candidate) == nil {
 				block = candidate
 			}
 			return nil
@@ -193,7 +193,7 @@ func (c *Chain) salvageBlock(height uint64) error {
 	if err != nil && !errors.Is(err, errScanFinished) {
 		return err
 	}
-	if record.header.Height == height && !errors.Is(c.checkHeaderHash(&record.header), ErrConflict) {
+	if record.header.Height == height && !errors.Is(c.CheckHeaderHash(&record.header), ErrConflict) {
 		if _, err := readBlockOf(&record, log); err == nil {
 			c.files.heightIndex.Put(height, found.encodeRow())
 			return nil
@@ -251,5 +251,5 @@ func (c *Chain) isBlockIntact(height uint64) bool {
 	if err == nil {
 		_, err = readBlockOf(record, log)
 	}
-	return err == nil && c.checkHeaderHash(&record.header) == nil
+	return err == nil && c.CheckHeaderHash(&record.header) == nil
 }

@@ -52,8 +52,8 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 
 // applyRetention makes the blocks below boundary unreachable in next.
 func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
-	// Blocks that are owed to Config.OnBackfill stay until all of them have expired.
-	if boundary.height <= next.firstHeight || slices.ContainsFunc(next.replays, func(owed replay) bool {
+	// Blocks that are owed to Config.OnBackfill stay until all of them have expired, unless an archive has them.
+	if boundary.height <= next.firstHeight || c.config.Archive == nil && slices.ContainsFunc(next.replays, func(owed replay) bool {
 		return owed.base.header.Height < boundary.height && boundary.height < owed.end
 	}) {
 		return

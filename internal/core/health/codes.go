@@ -66,6 +66,12 @@ var (
 		"Check the disk. The node recomputes the data or fetches it from its peers.")
 	CodeDataLost = defineCode("data_lost", SeverityWarning, "no reachable node has a copy of damaged data",
 		"Start a node of the shard that stores it. The node keeps asking.")
+	CodeArchiveFailing = defineCode("archive_failing", SeverityWarning, "a copy of the archive cannot be written or verified",
+		"Restore the store that the details name. The node keeps its data until two copies are verified.")
+	CodeDiskFilling = defineCode("disk_filling", SeverityWarning, "the disk budget will be reached within 14 days",
+		"Give the node an archive with two working copies, or a larger disk and disk_budget_mib.")
+	CodeDiskBudgetReached = defineCode("disk_budget_reached", SeverityWarning, "the disk budget has no room for new transfers",
+		"Restore or configure the archive, or enlarge the disk and disk_budget_mib. Transfers resume by themselves.")
 	CodeHistoryMissing = defineCode("history_missing", SeverityWarning, "old blocks or receipts are missing",
 		"The node fetches them from its peers. If that makes no progress, start a node that stores them.")
 )

@@ -64,6 +64,17 @@ func (s *Summary) CheckReadiness() error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
+// IsReportedByThird reports whether the members with the condition of code hold so much stake that every quorum needs one of them.
+func (s *Summary) IsReportedByThird(code Code) bool {
+	var stake uint64
+	for index := range s.Members {
+		if slices.ContainsFunc(s.Members[index].Conditions, func(condition Condition) bool { return condition.Code == code }) {
+			stake += s.Members[index].Stake
+		}
+	}
+	return stake > 0 && protocol.IntersectsQuorums(stake, s.TotalStake)
+}
+
 // CanPause reports whether stopping self, which is the node of s, stalls nothing. Only reported votes at or after
 // minVote count. During a stall it holds only for a member that cannot vote until its operator acts.
 func (s *Summary) CanPause(self peer.ID, minVote Position) bool {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,8 +11,10 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -23,7 +26,8 @@ const (
 	keyLogDirectory       = "keys"
 	keyIndexDirectory     = "key-index"
 
-	defaultSegmentBytes = 256 << 20
+	// DefaultSegmentBytes is the default of Config.SegmentBytes.
+	DefaultSegmentBytes = 256 << 20
 	// defaultMaxBufferedBytes leaves room in the log's buffer for the blocks that are already being imported.
 	defaultMaxBufferedBytes = store.MaxBufferedBytes / 2
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
@@ -41,22 +45,28 @@ type Config struct {
 	SegmentBytes uint64 // The size of a log file. 0 selects the default.
 	// MaxBufferedBytes is the size of the unwritten receipts at which CheckCapacity fails. 0 selects the default.
 	MaxBufferedBytes int
+	// IsBudgetExhausted, if set, makes CheckCapacity fail while it holds.
+	IsBudgetExhausted func() bool
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
-	Logger         *slog.Logger // Optional.
+	// NewColdReader, if set, reads the receipts below GetFirstHeight. No anchor or payment key of those is then kept.
+	NewColdReader func(ctx context.Context, height uint64) *coldstore.Reader
+	Logger        *slog.Logger // Optional.
 }
 
 // Archive is safe for concurrent use. Add never waits for the disk.
 type Archive struct {
-	log      *store.Segments
-	index    *index.Index
-	keys     *keyLog
-	config   Config
-	coverage atomic.Pointer[coverage] // Changed under storeMutex.
-	repair   repairState
+	log          *store.Segments
+	index        *index.Index
+	keys         *keyLog
+	config       Config
+	coverage     atomic.Pointer[coverage] // Changed under storeMutex.
+	repair       repairState
+	coldErrorLog rate.Sometimes
 
-	syncMutex sync.Mutex
-	syncErr   atomic.Pointer[error] // The result of the last Sync.
+	syncMutex          sync.Mutex
+	flushedFirstHeight uint64                // The result of Config.GetFirstHeight at the last flush.
+	syncErr            atomic.Pointer[error] // The result of the last Sync.
 
 	queueMutex         sync.Mutex
 	queue              []queuedBlock
@@ -71,10 +81,11 @@ type Archive struct {
 // Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
 func Open(config Config) (*Archive, error) {
 	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
-	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, DefaultSegmentBytes)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, defaultMaxBufferedBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	a, point := &Archive{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
+	a.coldErrorLog.Interval = errorLogInterval
 	var err error
 	if a.index, err = a.openIndex(receiptIndexDirectory, point); err != nil {
 		return nil, fmt.Errorf("open archive %s: %w", config.Directory, err)

@@ -62,19 +62,41 @@ func (s *keyLogSummary) Code(c *codec.Codec) {
 
 // keyLog lists the payment keys of each account. It buffers them until the archive flushes its index, so that a busy
 // account's keys form few records. After a crash the archive's replay supplies the buffered keys again, which can
-// store a key twice. Retention deletes nothing from it.
+// store a key twice. Keys are deleted only if a cold store has them.
 type keyLog struct {
 	log   *store.Segments
 	index *index.Index
 
 	indexMutex sync.Mutex // Serializes flushEntries, and guards summary.
 	summary    keyLogSummary
+	marks      []keyLogMark // Oldest first.
 
 	mutex       sync.RWMutex
 	active      *keyBuffer
 	frozen      *keyBuffer     // Empty unless a flush is running or has failed. Only the flushing goroutine replaces it.
 	holes       store.RangeSet // The damaged positions of log whose keys have been added again.
 	hasNewHoles bool           // The stored summary lacks some of holes.
+}
+
+// keyLogMark states that the keys below keyEnd belong to receipts below receiptEnd.
+type keyLogMark struct{ keyEnd, receiptEnd store.Position }
+
+// removeExpired deletes keys whose receipts were below receiptFloor. All flushed keys belong to receipts below receiptEnd.
+func (k *keyLog) removeExpired(receiptFloor, receiptEnd store.Position) error {
+	k.indexMutex.Lock()
+	defer k.indexMutex.Unlock()
+	var floor store.Position
+	for k.marks = append(k.marks, keyLogMark{k.summary.end, receiptEnd}); len(k.marks) > 0 && k.marks[0].receiptEnd <= receiptFloor; {
+		floor, k.marks = k.marks[0].keyEnd, k.marks[1:]
+	}
+	if floor <= k.index.GetMinValue() {
+		return nil
+	}
+	k.index.Freeze()
+	if err := k.index.Flush(codec.Encode(&k.summary), floor); err != nil {
+		return err
+	}
+	return k.log.RemoveBefore(floor)
 }
 
 // openKeyLog indexes the records that the stored index lacks. The scrubber finds their damage.
@@ -183,8 +205,11 @@ func (p *keyPage) setKey(number uint64, key protocol.PaymentKey) {
 	}
 }
 
-// listKeys returns the concatenation of count keys of account from firstNumber on, or ErrIncomplete.
-func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count int) ([]byte, error) {
+// listKeys returns the concatenation of count keys of account from firstNumber on, or ErrIncomplete. It calls fillMissing
+// if it lacks some.
+func (k *keyLog) listKeys(
+	account protocol.Address, firstNumber uint64, count int, fillMissing func(protocol.Address, *keyPage) error,
+) ([]byte, error) {
 	page := &keyPage{firstNumber: firstNumber, keys: make([]byte, count*paymentKeyBytes), missingCount: count}
 	// A key leaves the buffers after it is indexed, so reading in this order misses none.
 	k.mutex.RLock()
@@ -198,6 +223,11 @@ func (k *keyLog) listKeys(account protocol.Address, firstNumber uint64, count in
 	k.mutex.RUnlock()
 	if page.missingCount > 0 {
 		if err := k.readRecords(account, page, firstNumber+uint64(count)-1); err != nil {
+			return nil, err
+		}
+	}
+	if page.missingCount > 0 {
+		if err := fillMissing(account, page); err != nil {
 			return nil, err
 		}
 	}

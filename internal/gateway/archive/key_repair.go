@@ -10,14 +10,14 @@ import (
 
 // findHoles returns the damaged positions of the key log whose keys have not been written again.
 func (k *keyLog) findHoles(pace func(int) error) (holes store.RangeSet, err error) {
-	_, err = k.log.Scan(0, math.MaxUint64, store.Visitor{
+	_, err = k.log.Scan(k.index.GetMinValue(), math.MaxUint64, store.Visitor{
 		VisitRecord: func(_ store.Position, record []byte) error { return pace(len(record)) },
 		VisitDamage: func(damaged store.Range) error {
 			holes = holes.AddRange(damaged.Begin, damaged.End)
 			return nil
 		},
 	})
-	return holes.RemoveSet(k.getHoles()), err
+	return holes.RemoveRange(0, k.index.GetMinValue()).RemoveSet(k.getHoles()), err
 }
 
 func (k *keyLog) getHoles() store.RangeSet {
@@ -38,7 +38,8 @@ func (k *keyLog) ignoreHoles(holes store.RangeSet) {
 // indexLog adds the entries of all records to the index again.
 func (k *keyLog) indexLog(pace func(int) error) error {
 	indexer := keyIndexer{keys: k}
-	_, err := k.log.Scan(0, math.MaxUint64, store.Visitor{VisitRecord: func(position store.Position, record []byte) error {
+	floor := k.index.GetMinValue()
+	_, err := k.log.Scan(floor, math.MaxUint64, store.Visitor{VisitRecord: func(position store.Position, record []byte) error {
 		if err := pace(len(record)); err != nil {
 			return err
 		}

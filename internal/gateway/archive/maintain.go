@@ -25,8 +25,14 @@ func (a *Archive) Sync() error {
 	defer a.syncMutex.Unlock()
 	// If storing fails, the sync makes room for the next attempt.
 	err := errors.Join(a.storeQueued(), a.log.Sync())
-	if err == nil && a.isFlushDue() {
-		err = a.flushWithRetention()
+	firstHeight := a.flushedFirstHeight
+	if a.config.NewColdReader != nil { // Space must also be freed while no transfer is admitted.
+		firstHeight = a.config.GetFirstHeight()
+	}
+	if err == nil && (a.isFlushDue() || firstHeight > a.flushedFirstHeight) {
+		if err = a.flushWithRetention(); err == nil {
+			a.flushedFirstHeight = firstHeight
+		}
 	}
 	if err != nil {
 		a.repair.failedWriteCount.Add(1)
@@ -40,7 +46,7 @@ func (a *Archive) GetSyncError() error { return *a.syncErr.Load() }
 
 func (a *Archive) flushWithRetention() error {
 	firstHeight, floor, err := a.findRetentionBoundary()
-	if err == nil {
+	if err == nil && a.config.NewColdReader == nil {
 		floor, err = a.keepAnchors(floor)
 	}
 	if errors.Is(a.checkRead(err), store.ErrDamaged) { // Its repair needs this flush.
@@ -60,7 +66,10 @@ func (a *Archive) flushWithRetention() error {
 	a.storeMutex.Lock()
 	a.unflushedCount -= frozenCount
 	a.storeMutex.Unlock()
-	return a.log.RemoveBefore(floor)
+	if err := a.log.RemoveBefore(floor); err != nil || a.config.NewColdReader == nil {
+		return err
+	}
+	return a.keys.removeExpired(floor, a.log.GetEnd())
 }
 
 // freezeIndex gives up the heights below firstHeight, and returns the recovery point of an index that is complete

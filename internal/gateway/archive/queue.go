@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,7 +40,11 @@ func (a *Archive) Add(height uint64, receipts []protocol.Receipt, readNode proto
 }
 
 // CheckCapacity returns an error from the time that a failing disk has let Config.MaxBufferedBytes wait until a Sync has written them.
+// It also fails while the disk budget is exhausted.
 func (a *Archive) CheckCapacity() error {
+	if a.config.IsBudgetExhausted != nil && a.config.IsBudgetExhausted() {
+		return errors.New("the disk budget is exhausted")
+	}
 	if err := a.GetSyncError(); err != nil {
 		if bufferedBytes := a.log.CountBufferedBytes(); bufferedBytes >= a.config.MaxBufferedBytes {
 			return fmt.Errorf("%w with %d bytes of receipts: %w", store.ErrBufferFull, bufferedBytes, err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -21,6 +22,7 @@ var (
 	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
 	// ErrExpired is an ErrIncomplete that will not end, because the archive lacks only blocks beyond its retention.
 	ErrExpired = fmt.Errorf("%w, because of its retention", ErrIncomplete)
+	errDeleted = fmt.Errorf("%w: some were deleted during the request", ErrIncomplete)
 )
 
 // Match is a stored receipt.
@@ -28,8 +30,8 @@ type Match struct {
 	Receipt *protocol.Receipt
 	Encoded []byte // The encoding of Receipt.
 	Height  uint64
-	Index   uint64 // In the block's receipt tree.
-	chunk   *chunkRecord
+	Index   uint64       // In the block's receipt tree.
+	chunk   *chunkRecord // Nil if the receipt comes from the cold store.
 }
 
 // IsAnchor reports whether the receipt has expired, so that only the hash in its successor or its account proves it.
@@ -42,6 +44,21 @@ type Reader struct {
 	height   uint64
 	coverage *coverage // At the reader's creation.
 	chunks   map[store.Position]*chunkRecord
+	floors   [2]store.Position // The result of getFloors at the reader's creation.
+	cold     *coldstore.Reader // Nil unless NewColdReader has created the reader.
+	coldEnd  uint64            // cold has the heights below it.
+}
+
+func (a *Archive) getFloors() [2]store.Position {
+	return [...]store.Position{a.getFloor(), a.keys.index.GetMinValue()}
+}
+
+// checkRead is Archive.checkRead, except that a record that may have been deleted during the lookup is no damage.
+func (r *Reader) checkRead(err error) error {
+	if err != nil && r.floors != r.archive.getFloors() {
+		return errDeleted
+	}
+	return r.archive.checkRead(err)
 }
 
 // NewReader returns a Reader of the blocks up to height.
@@ -49,7 +66,9 @@ func (a *Archive) NewReader(height uint64) *Reader {
 	if slices.ContainsFunc(a.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
 		_ = a.storeQueued() // After a failure, which Maintain reports, heights are missing.
 	}
-	return &Reader{archive: a, height: height, coverage: a.coverage.Load(), chunks: map[store.Position]*chunkRecord{}}
+	return &Reader{
+		archive: a, height: height, coverage: a.coverage.Load(), chunks: map[store.Position]*chunkRecord{}, floors: a.getFloors(),
+	}
 }
 
 // explainMiss returns the error of a lookup that has found no match for a receipt that cannot be below minHeight. A repair or the
@@ -57,11 +76,15 @@ func (a *Archive) NewReader(height uint64) *Reader {
 func (r *Reader) explainMiss(minHeight uint64) error {
 	current := r.archive.coverage.Load()
 	findMissing := func(first uint64) uint64 {
+		first = max(first, r.coldEnd)
 		return min(r.coverage.heights.FindMissing(first), current.heights.FindMissing(first))
 	}
 	missingHeight, firstKept := findMissing(minHeight), current.firstHeight
 	if missingHeight > r.height {
 		return ErrNotFound
+	}
+	if r.archive.config.NewColdReader != nil { // Nothing expires.
+		return fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
 	}
 	if getFirstHeight := r.archive.config.GetFirstHeight; getFirstHeight != nil {
 		firstKept = max(firstKept, getFirstHeight())
@@ -74,7 +97,8 @@ func (r *Reader) explainMiss(minHeight uint64) error {
 
 // isMiss reports whether err is a result of explainMiss.
 func isMiss(err error) bool {
-	return errors.Is(err, ErrNotFound) || (errors.Is(err, ErrIncomplete) && !errors.Is(err, store.ErrDamaged))
+	return errors.Is(err, ErrNotFound) ||
+		(errors.Is(err, ErrIncomplete) && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, errDeleted))
 }
 
 // readChunks reads the chunks of locations that the reader does not have yet.
@@ -138,7 +162,7 @@ func (r *Reader) scanMatches(key, first, last uint64, groupSize int, visit func(
 	if len(locations) > 0 {
 		visitGroup()
 	}
-	return r.archive.checkRead(errors.Join(err, readErr))
+	return r.checkRead(errors.Join(err, readErr))
 }
 
 func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receipt) bool) (found Match, err error) {
@@ -160,7 +184,11 @@ func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 	if key == blockListKey { // Its entries point to blocks, not to chunks.
 		return Match{}, r.explainMiss(1)
 	}
-	return r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
+	match, err := r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
+	if isMiss(err) {
+		return r.findCold(err, func() (*coldstore.Entry, error) { return r.cold.FindByID(id) })
+	}
+	return match, err
 }
 
 // FindByKey returns the receipt that used a payment key of sender. The caller knows that the key is not among the first point keys
@@ -171,9 +199,13 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 		return receipt.Account == sender && receipt.PaymentKey == paymentKey
 	})
 	if isMiss(err) && !errors.Is(err, ErrNotFound) {
-		if next, nextErr := r.FindByNonce(sender, protocol.KeyedNonceBase+point+1); nextErr == nil && !next.Receipt.PaymentKey.IsZero() {
-			err = r.explainMiss(next.Height)
+		next, nextErr := r.findLocalByNonce(sender, protocol.KeyedNonceBase+point+1)
+		if nextErr == nil && !next.Receipt.PaymentKey.IsZero() {
+			return match, r.explainMiss(next.Height)
 		}
+	}
+	if isMiss(err) {
+		return r.findCold(err, func() (*coldstore.Entry, error) { return r.cold.FindByKey(sender, paymentKey, point) })
 	}
 	return match, err
 }
@@ -181,12 +213,20 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 // ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
 // The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
-	keys, err := r.archive.keys.listKeys(account, afterCount+1, count)
-	return keys, r.archive.checkRead(err)
+	keys, err := r.archive.keys.listKeys(account, afterCount+1, count, r.fillColdKeys)
+	return keys, r.checkRead(err)
 }
 
 // FindByNonce returns the receipt that used or voided a nonce of sender.
 func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, error) {
+	match, err := r.findLocalByNonce(sender, nonce)
+	if isMiss(err) {
+		return r.findCold(err, func() (*coldstore.Entry, error) { return r.cold.FindByNonce(sender, nonce) })
+	}
+	return match, err
+}
+
+func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match, error) {
 	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.UsesNonce() && receipt.Nonce == nonce
 	})
@@ -222,6 +262,9 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 			}
 			return missingCount > 0
 		})
+	if err == nil && missingCount > 0 && r.cold != nil {
+		err = r.fillColdEntries(account, firstSequence, matches)
+	}
 	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
 		err = r.explainMiss(1)
 	}
@@ -235,8 +278,11 @@ func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeR
 	if matches[0].IsAnchor() {
 		return 0, nil, fmt.Errorf("%w: the block of entry %d has expired", ErrExpired, matches[0].Receipt.Sequence)
 	}
+	if slices.ContainsFunc(matches, func(match Match) bool { return match.chunk == nil || match.chunk.blockPosition < r.floors[0] }) {
+		return r.loadColdTree(matches)
+	}
 	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
-		return 0, nil, r.archive.checkRead(err)
+		return 0, nil, r.checkRead(err)
 	}
 	leavesByChunk := map[uint64][]protocol.Hash{uint64(len(block.chunkRoots)): block.tailLeaves}
 	for _, match := range matches {

@@ -159,10 +159,11 @@ func (a *Archive) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles
 	}); err != nil {
 		return err
 	}
+	lost = lost.RemoveRange(0, a.coverage.Load().firstHeight) // Deleted during the scan.
 	if !shouldIndex && len(keyHoles) == 0 && len(findNewHoles()) == 0 && len(lost) == 0 {
 		return nil
 	}
-	a.dropBlocks(lost, scanner.unusable, len(keyHoles) > 0)
+	a.dropBlocks(lost, scanner.unusable, len(keyHoles) > 0 && a.config.NewColdReader == nil)
 	a.keys.ignoreHoles(keyHoles)
 	return a.Sync()
 }

@@ -84,8 +84,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 // findReceipt returns the proof and the summary of the receipt that find selects under view.
 func (s *Service) findReceipt(ctx context.Context, view *follower.View, find func(*archive.Reader) (archive.Match, error),
 ) (proof []byte, summary *api.ReceiptSummary, err error) {
-	err = s.readLane.runWork(ctx, func() error {
-		reader := s.config.Archive.NewReader(view.Tip.Header.Height)
+	err = s.runLookup(ctx, s.readLane, view.Tip.Header.Height, func(reader *archive.Reader) error {
 		match, err := find(reader)
 		if err == nil {
 			summary = summarizeReceipt(match.Receipt)

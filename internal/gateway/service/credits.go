@@ -37,10 +37,7 @@ func (s *Service) newCreditStream(ctx context.Context, credits []subscription.Cr
 	})
 	reply.needsExamination = func(err error) bool { return errors.Is(err, subscription.ErrAlreadyCredited) }
 	reply.examine = func(ctx context.Context, outcomes []subscription.Outcome) error {
-		return s.retryLane.runWork(ctx, func() error {
-			s.findCredits(reply, credits, outcomes)
-			return nil
-		})
+		return s.findCredits(ctx, reply, credits, outcomes)
 	}
 	return reply
 }
@@ -78,13 +75,17 @@ func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credi
 }
 
 // findCredits answers the elements of outcomes, whose channel entries were credited before the request.
-func (s *Service) findCredits(reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome) {
+func (s *Service) findCredits(
+	ctx context.Context, reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome,
+) error {
 	view := s.config.Follower.GetView()
-	reader := s.config.Archive.NewReader(view.Tip.Header.Height)
 	matches := map[uint32]archive.Match{}
-	for _, outcome := range outcomes {
-		credit := &credits[outcome.Index]
-		switch match, err := reader.FindByID(credit.TransactionID); {
+	findCredit := func(reader *archive.Reader, outcome subscription.Outcome) (archive.Match, error) {
+		return reader.FindByID(credits[outcome.Index].TransactionID)
+	}
+	height := view.Tip.Header.Height
+	err := lookUpEach(ctx, s, height, outcomes, findCredit, func(outcome subscription.Outcome, match archive.Match, err error) {
+		switch credit := &credits[outcome.Index]; {
 		case err != nil:
 			reply.refuseElement(outcome.Index, err)
 		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex ||
@@ -93,6 +94,9 @@ func (s *Service) findCredits(reply *replyStream, credits []subscription.Credit,
 		default:
 			matches[outcome.Index] = match
 		}
+	})
+	if err != nil {
+		return err
 	}
-	reply.addMatches(view, reader, matches)
+	return reply.addMatches(ctx, view, matches)
 }

@@ -94,10 +94,11 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	if startTime == 0 {
 		return nil
 	}
-	return e.service.historyLane.runWork(ctx, func() error {
-		reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
+	return e.service.runLookup(ctx, e.service.historyLane, state.View.Tip.Header.Height, func(reader *archive.Reader) error {
 		earlierCount, err := countEarlierEntries(reader, e.token.Address, e.sentSequence, entryCount, startTime)
-		e.sentSequence += uint64(max(0, earlierCount-1))
+		if err == nil {
+			e.sentSequence += uint64(max(0, earlierCount-1))
+		}
 		return err
 	})
 }
@@ -129,8 +130,8 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 			return false, err
 		}
 		var page *api.StreamEntriesResponse
-		if err := e.service.historyLane.runWork(ctx, func() (err error) {
-			page, hasEnded, err = e.readPage(ctx, state, count)
+		if err := e.service.runLookup(ctx, e.service.historyLane, state.View.Tip.Header.Height, func(reader *archive.Reader) (err error) {
+			page, hasEnded, err = e.readPage(ctx, reader, state, count)
 			return err
 		}); err != nil {
 			return false, err
@@ -166,9 +167,8 @@ func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountStat
 }
 
 func (e *entryStream) readPage(
-	ctx context.Context, state *follower.AccountState, count int,
+	ctx context.Context, reader *archive.Reader, state *follower.AccountState, count int,
 ) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
-	reader := e.service.config.Archive.NewReader(state.View.Tip.Header.Height)
 	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
 	if err != nil {
 		return nil, false, err

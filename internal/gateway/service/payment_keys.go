@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/archive"
@@ -61,9 +62,10 @@ func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentK
 	if count <= maxRefreshKeys {
 		lane = s.readLane
 	}
-	if err := lane.runWork(ctx, func() (err error) {
-		if err = httplimit.ChargeResponse(ctx, int(count)*len(protocol.PaymentKey{})); err == nil {
-			response.PaymentKeys, err = s.config.Archive.NewReader(height).ListKeys(token.Address, afterCount, int(count))
+	chargeOnce := sync.OnceValue(func() error { return httplimit.ChargeResponse(ctx, int(count)*len(protocol.PaymentKey{})) })
+	if err := s.runLookup(ctx, lane, height, func(reader *archive.Reader) (err error) {
+		if err = chargeOnce(); err == nil {
+			response.PaymentKeys, err = reader.ListKeys(token.Address, afterCount, int(count))
 		}
 		return err
 	}); err != nil {

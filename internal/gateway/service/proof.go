@@ -21,7 +21,7 @@ type answer struct {
 
 // blockAnswers are answers whose receipts are in one block.
 type blockAnswers struct {
-	height   uint64
+	header   protocol.HeaderProof
 	treeSize uint64
 	readNode protocol.NodeReader
 	answers  []answer
@@ -30,16 +30,11 @@ type blockAnswers struct {
 // receiptBuffers holds *[]protocol.Receipt, because a proof needs a copy of its receipts only until it is encoded.
 var receiptBuffers = sync.Pool{New: func() any { return new([]protocol.Receipt) }}
 
-// proveAnswers proves the receipts of block under view, which must not be older than block.
-func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.ProvenReceipts, error) {
-	header, err := s.config.Chain.ProveHeader(block.height, view.Tip)
-	if err != nil {
-		return nil, err
-	}
+func proveAnswers(block *blockAnswers) *api.ProvenReceipts {
 	slices.SortFunc(block.answers, func(left, right answer) int { return cmp.Compare(left.receiptIndex, right.receiptIndex) })
 	count := len(block.answers)
 	receiptBuffer, _ := receiptBuffers.Get().(*[]protocol.Receipt)
-	proof := protocol.ReceiptProof{Header: header, Indexes: make([]uint64, 0, count), Receipts: slices.Grow(*receiptBuffer, count)}
+	proof := protocol.ReceiptProof{Header: block.header, Indexes: make([]uint64, 0, count), Receipts: slices.Grow(*receiptBuffer, count)}
 	proven := &api.ProvenReceipts{Indexes: make([]uint32, count), ReceiptPositions: make([]uint32, count)}
 	for index, next := range block.answers {
 		if index == 0 || next.receiptIndex != block.answers[index-1].receiptIndex {
@@ -56,15 +51,18 @@ func (s *Service) proveAnswers(view *follower.View, block *blockAnswers) (*api.P
 	clear(proof.Receipts) // Their references would keep the block's body in memory.
 	*receiptBuffer = proof.Receipts[:0]
 	receiptBuffers.Put(receiptBuffer)
-	return proven, nil
+	return proven
 }
 
 // proveMatches proves archived receipts of one block, which answer the elements at elementIndexes.
 func (s *Service) proveMatches(
 	view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32,
 ) (_ *api.ProvenReceipts, err error) {
-	block := blockAnswers{height: matches[0].Height}
+	var block blockAnswers
 	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
+		return nil, err
+	}
+	if block.header, err = reader.ProveHeader(s.config.Chain, matches[0].Height, view.Tip); err != nil {
 		return nil, err
 	}
 	for index, match := range matches {
@@ -74,7 +72,7 @@ func (s *Service) proveMatches(
 			receipt:      match.Receipt,
 		})
 	}
-	return s.proveAnswers(view, &block)
+	return proveAnswers(&block), nil
 }
 
 // proveMatch returns the encoded protocol.ReceiptProof of one archived receipt.

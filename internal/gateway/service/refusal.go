@@ -31,6 +31,7 @@ var refusalCauses = []struct {
 	code api.RefusalCode
 }{
 	{pool.ErrFull, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{pool.ErrDiskBudget, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{pool.ErrSenderLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrVariantLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},

@@ -78,21 +78,23 @@ func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, er
 }
 
 // addMatches answers elements with the archived receipts that matches holds for their indexes.
-func (r *replyStream) addMatches(view *follower.View, reader *archive.Reader, matches map[uint32]archive.Match) {
+func (r *replyStream) addMatches(ctx context.Context, view *follower.View, matches map[uint32]archive.Match) error {
 	indexesByHeight := map[uint64][]uint32{}
 	for index, match := range matches {
 		indexesByHeight[match.Height] = append(indexesByHeight[match.Height], index)
 	}
+	var groups [][]uint32
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		for indexes := range slices.Chunk(indexesByHeight[height], r.getMaxProofElements()) {
-			blockMatches := make([]archive.Match, len(indexes))
-			for position, index := range indexes {
-				blockMatches[position] = matches[index]
-			}
-			proven, err := r.service.proveMatches(view, reader, blockMatches, indexes)
-			r.addResult(indexes, proven, err)
-		}
+		groups = slices.AppendSeq(groups, slices.Chunk(indexesByHeight[height], r.getMaxProofElements()))
 	}
+	proveGroup := func(reader *archive.Reader, indexes []uint32) (*api.ProvenReceipts, error) {
+		blockMatches := make([]archive.Match, len(indexes))
+		for position, index := range indexes {
+			blockMatches[position] = matches[index]
+		}
+		return r.service.proveMatches(view, reader, blockMatches, indexes)
+	}
+	return lookUpEach(ctx, r.service, view.Tip.Header.Height, groups, proveGroup, r.addResult)
 }
 
 // getMaxProofElements returns the number of elements that may share one proof.
@@ -107,7 +109,6 @@ func (r *replyStream) getMaxProofElements() int {
 func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	source := outcomes[0].Block
 	block := blockAnswers{
-		height:   source.Height,
 		treeSize: uint64(len(source.Receipts)),
 		readNode: source.ReadNode,
 		answers:  make([]answer, len(outcomes)),
@@ -121,7 +122,11 @@ func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 		}
 		indexes[position] = outcome.Index
 	}
-	proven, err := r.service.proveAnswers(r.service.config.Follower.GetView(), &block)
+	var proven *api.ProvenReceipts
+	var err error
+	if block.header, err = r.service.config.Chain.ProveHeader(source.Height, r.service.config.Follower.GetView().Tip); err == nil {
+		proven = proveAnswers(&block)
+	}
 	r.addResult(indexes, proven, err)
 }
 

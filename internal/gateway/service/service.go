@@ -66,6 +66,7 @@ type Service struct {
 	readLane      *lane // Account reads and lookups.
 	historyLane   *lane // Pages of statements, and chains that are not cached.
 	retryLane     *lane // Transactions that the state does not admit, and credits of the past.
+	coldLane      *lane // Lookups that wait for the cold store.
 	signatureLane *lane // Batches of clients without recent results.
 
 	chains    *chainCache
@@ -87,6 +88,7 @@ func New(config Config) *Service {
 		startedAt:     time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
+	s.coldLane = newLane(coldLaneWidth, s.isCongested)
 	s.readLane = newLane(width, s.isCongested)
 	s.historyLane = newLane(width, s.isCongested)
 	return s

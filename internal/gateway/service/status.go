@@ -62,7 +62,7 @@ func (s *Service) buildStatus(now time.Time, view *follower.View, summary *healt
 		Currency:              summarizeCurrency(view.Version.GetTariff().Currency),
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		PoolSize:              uint64(s.config.Follower.GetPoolStats().Size),
-		HistoryComplete:       s.config.Archive.FindMissingHeight(1) > view.Tip.Header.Height,
+		HistoryComplete:       s.config.Archive.FindUnavailableHeight() > view.Tip.Header.Height,
 	}
 	if latencies := s.config.Follower.ListLatencies(now.Add(-statisticsPeriod)); len(latencies) > 0 {
 		status.LatencyP50Ms = latencies[len(latencies)/2].Seconds() * 1000

@@ -161,7 +161,7 @@ func (r *submission) refuseInvalidSignatures(indexes []uint32) {
 // someone without its key. The pool gives pool.ErrUndelivered only after it has checked the key and the signature.
 func dependsOnState(err error) bool {
 	return !errors.Is(err, pool.ErrFull) && !errors.Is(err, pool.ErrSenderLimit) && !errors.Is(err, pool.ErrUndelivered) &&
-		!errors.Is(err, protocol.ErrInvalidSignature)
+		!errors.Is(err, pool.ErrDiskBudget) && !errors.Is(err, protocol.ErrInvalidSignature)
 }
 
 // examineOutcomes answers transactions that the state does not admit. A retry of executed bytes gets its
@@ -170,21 +170,24 @@ func dependsOnState(err error) bool {
 func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
 	s := r.service
 	view := s.config.Follower.GetView()
-	reader := s.config.Archive.NewReader(view.Tip.Header.Height)
 	matches, causes := map[uint32]archive.Match{}, map[uint32]error{}
 	var unproven []uint32
-	if err := s.retryLane.runWork(ctx, func() error {
-		for _, outcome := range outcomes {
-			transaction := r.transactions[outcome.Index]
-			match, cause := findConsumer(reader, transaction, outcome.Err)
-			if cause == nil {
-				matches[outcome.Index] = match
-			}
-			if cause != nil || match.Receipt.TransactionID != transaction.ID {
-				unproven = append(unproven, outcome.Index)
-				causes[outcome.Index] = cause
-			}
+	findMatch := func(reader *archive.Reader, outcome subscription.Outcome) (archive.Match, error) {
+		return findConsumer(reader, r.transactions[outcome.Index], outcome.Err)
+	}
+	recordMatch := func(outcome subscription.Outcome, match archive.Match, cause error) {
+		if cause == nil {
+			matches[outcome.Index] = match
 		}
+		if cause != nil || match.Receipt.TransactionID != r.transactions[outcome.Index].ID {
+			unproven = append(unproven, outcome.Index)
+			causes[outcome.Index] = cause
+		}
+	}
+	if err := lookUpEach(ctx, s, view.Tip.Header.Height, outcomes, findMatch, recordMatch); err != nil {
+		return err
+	}
+	if err := s.retryLane.runWork(ctx, func() error {
 		r.refuseInvalidSignatures(unproven)
 		return nil
 	}); err != nil {
@@ -195,10 +198,7 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 		return err
 	}
 	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isAnswered[index] })
-	return s.retryLane.runWork(ctx, func() error {
-		r.addMatches(view, reader, matches)
-		return nil
-	})
+	return r.addMatches(ctx, view, matches)
 }
 
 // findConsumer returns the receipt that used the payment key or nonce of transaction, which was not admitted because of

@@ -141,6 +141,7 @@ func (l *Local) placeServers(context.Context) (err error) {
 			l.serverPort = l.Network.reclaimPorts(faucet.Host, 1)
 		}
 	}
+	l.Network.HasArchive = true
 	if err = l.Network.PlaceLocally(); err == nil && l.serverPort == 0 {
 		l.serverPort, err = l.Network.ReservePorts(1)
 	}

@@ -79,6 +79,8 @@ type Network struct {
 	// HistorySlicesPath, if set before Write, names the output of WriteHistorySlices. Write then generates
 	// the history of only its nodes' shards.
 	HistorySlicesPath string
+	// HasArchive, if set before Place, gives all nodes an archive of two directories under Directory.
+	HasArchive bool
 	// PortConflicts has one error for each server that could not keep the port of its previous start.
 	PortConflicts []error
 
@@ -242,6 +244,11 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()
+	}
+	if n.HasArchive {
+		for _, name := range []string{"archive-1", "archive-2"} {
+			settings.Archive.Copies = append(settings.Archive.Copies, config.ArchiveCopy{Directory: filepath.Join(n.Directory, name)})
+		}
 	}
 	if n.Spec.InjectLatency || n.Spec.AllowFaults {
 		settings.Testing = config.Testing{

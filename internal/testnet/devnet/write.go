@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,14 @@ func (n *Node) writeDirectory(historyEpochs int) error {
 			return fmt.Errorf("create %s: %w", n.Name, err)
 		}
 	}
+	for _, entry := range n.Config.Archive.Copies {
+		if entry.Directory == "" {
+			continue
+		}
+		if err := os.MkdirAll(entry.Directory, 0o750); err != nil {
+			return err
+		}
+	}
 	return n.WriteConfig()
 }
 
@@ -103,9 +112,10 @@ func (n *Node) createSigner(historyEpochs int) error {
 // WriteConfig writes Config. Paths in the file are relative, so a network's directory can be moved.
 func (n *Node) WriteConfig() error {
 	portable := *n.Config
-	for _, path := range []*string{
+	portable.Archive.Copies = slices.Clone(portable.Archive.Copies)
+	for _, path := range append(portable.Archive.ListPaths(),
 		&portable.Genesis, &portable.Allocations, &portable.DataDirectory, &portable.SignerDirectory, &portable.Gateway.Network,
-	} {
+	) {
 		if relativePath, err := filepath.Rel(n.Directory, *path); err == nil {
 			*path = relativePath
 		}

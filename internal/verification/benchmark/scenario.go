@@ -58,6 +58,8 @@ type Network struct {
 	ValidatorCores          int    `toml:"validator_cores" json:"validator_cores"`
 	GatewayCores            int    `toml:"gateway_cores" json:"gateway_cores"`
 	ClientTLS               bool   `toml:"client_tls" json:"client_tls"`
+	// DiskBudgetMiB, unless 0, is the budget of each node. The nodes of each host then share an archive.
+	DiskBudgetMiB int `toml:"disk_budget_mib" json:"disk_budget_mib,omitempty"`
 	// RecentKeys is protocol.Genesis.RecentKeys.
 	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
 }

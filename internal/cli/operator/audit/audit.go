@@ -85,7 +85,7 @@ func VerifyChains(
 	}
 	channels, totalBlockCount := pairChannels(auditors), uint64(0)
 	for _, auditor := range auditors {
-		totalBlockCount += auditor.report.Height + 1 - auditor.chain.GetFirstHeight()
+		totalBlockCount += auditor.report.Height + 1 - auditor.findReadableHeight(1)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, auditor := range auditors {

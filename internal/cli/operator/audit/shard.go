@@ -111,11 +111,11 @@ func (a *shardAuditor) listUnchecked() (unchecked []string) {
 	describe := func(format string, arguments ...any) {
 		unchecked = append(unchecked, fmt.Sprintf("shard %d: ", a.config.Shard)+fmt.Sprintf(format, arguments...))
 	}
-	if firstHeight := a.chain.GetFirstHeight(); firstHeight > 1 {
+	if firstHeight := a.chain.GetFirstHeight(); firstHeight > 1 && a.config.Archive == nil {
 		describe("blocks 1 to %d, which retention has deleted", firstHeight-1)
 	}
 	for _, gap := range a.chain.ListGaps() {
-		if gap.NextBlock < gap.End {
+		if gap.NextBlock < gap.End && a.config.Archive == nil {
 			describe("blocks %d to %d, which have not been backfilled", gap.NextBlock, gap.End-1)
 		}
 		if gap.NextHash < gap.End {
@@ -144,12 +144,20 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 	return documents, a.chain.Tip().Verify(a.tip.Header.Network, documents[a.tip.Header.Epoch])
 }
 
+// findReadableHeight returns the lowest height from minHeight on whose block the node or its archive should have.
+func (a *shardAuditor) findReadableHeight(minHeight uint64) uint64 {
+	if a.config.Archive != nil {
+		return minHeight
+	}
+	return a.chain.FindStoredHeight(minHeight)
+}
+
 // verifyBlocks verifies every stored block, and starts the checks of their signatures in signatures.
 func (a *shardAuditor) verifyBlocks(
 	ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64),
 ) error {
 	var transactions []*protocol.Transaction
-	for height := a.chain.FindStoredHeight(1); height <= a.tip.Header.Height; height = a.chain.FindStoredHeight(height) {
+	for height := a.findReadableHeight(1); height <= a.tip.Header.Height; height = a.findReadableHeight(height) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -183,10 +191,14 @@ func verifySignatures(transactions []*protocol.Transaction) error {
 	return nil
 }
 
-// readBlocks returns the blocks from height up to the next certificate, which it verifies.
+// readBlocks returns the blocks from height up to the next certificate, which it verifies. An archived block has no certificate: its
+// hash, which VerifyAncestry has connected to the certified tip, proves it.
 func (a *shardAuditor) readBlocks(height uint64, documents []*protocol.StakeDocument) ([]*protocol.Block, error) {
 	run, err := a.chain.ReadRun(height, 1)
-	if err != nil {
+	if errors.Is(err, chain.ErrUnavailable) && a.config.Archive != nil {
+		block, err := a.config.Archive.ReadBlock(a.chain, height)
+		return []*protocol.Block{block}, err
+	} else if err != nil {
 		return nil, err
 	}
 	blocks, err := run.Verify(a.tip.Header.Network, documents[min(run.Last.Certified.Header.Epoch, a.tip.Header.Epoch)])

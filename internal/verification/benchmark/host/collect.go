@@ -39,7 +39,7 @@ func (r *runner) collectNodes() ([]*record.Node, error) {
 			for position := range commits {
 				addCommit(records[index], &commits[position], r.clock, processesByKey)
 			}
-			records[index].DiskBytes, err = measureDirectory(n.node.Config.DataDirectory)
+			records[index].DiskBytes, err = n.measureDisk()
 			return err
 		})
 	}
@@ -65,6 +65,7 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 		if entry.Event == "" {
 			cpuMicros = max(cpuMicros, entry.CPUMicros)
 			node.MaxRSSBytes = max(node.MaxRSSBytes, entry.MaxRSSBytes)
+			node.MaxDiskBytes = max(node.MaxDiskBytes, entry.DiskBytes)
 			node.Samples = append(node.Samples, record.Sample{
 				Micros:    micros,
 				CPUMicros: earlierCPUMicros + cpuMicros,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/replica"
+	"github.com/nalora/nalora/internal/storage/diskbudget"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
@@ -101,18 +103,19 @@ func copyDirectory(target, source string) error {
 	})
 }
 
-// measureDirectory returns the total size of the files under directory, or 0 if it is absent.
-func measureDirectory(directory string) (byteCount int64, err error) {
-	err = filepath.Walk(directory, func(_ string, information fs.FileInfo, err error) error {
-		if err == nil && !information.IsDir() {
-			byteCount += information.Size()
+// measureDisk returns the size of the node's data directory.
+func (n *nodeRunner) measureDisk() (int64, error) {
+	byteCount, err := diskbudget.MeasureDirectory(n.node.Config.DataDirectory)
+	return int64(byteCount), err
+}
+
+// checkDiskBudget fails the run if a node has exceeded the scenario's budget.
+func (r *runner) checkDiskBudget() {
+	for _, node := range r.record.Nodes {
+		if budgetMiB := r.Scenario.Network.DiskBudgetMiB; budgetMiB > 0 && node.MaxDiskBytes > int64(budgetMiB)<<20 {
+			r.recordError(fmt.Errorf("%s stored %d bytes, and disk_budget_mib is %d", node.Process, node.MaxDiskBytes, budgetMiB))
 		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
 	}
-	return byteCount, err
 }
 
 // replaceDisk prepares the disk of the stopped node for the kill faults that begin at offset. The node is

@@ -33,6 +33,7 @@ type journalEntry struct {
 	CPUMicros   int64              `json:"cpu_us,omitempty"`
 	RSSBytes    int64              `json:"rss_bytes,omitempty"`
 	MaxRSSBytes int64              `json:"max_rss_bytes,omitempty"`
+	DiskBytes   int64              `json:"disk_bytes,omitempty"`
 }
 
 // journal keeps the events and samples of a host's nodes on disk, so that they outlive a power loss.
@@ -113,11 +114,13 @@ func (n *nodeRunner) recordUsage() {
 	}
 	stat, statErr := process.Stat()
 	status, statusErr := process.NewStatus()
+	diskBytes, _ := n.measureDisk() // collectNodes reports an unreadable directory.
 	if statErr == nil && statusErr == nil {
 		n.journal.appendEntry(journalEntry{
 			Process:     n.process,
 			CPUMicros:   int64(stat.CPUTime() * 1e6),
 			RSSBytes:    int64(status.VmRSS),
+			DiskBytes:   diskBytes,
 			MaxRSSBytes: int64(status.VmHWM),
 		})
 	}

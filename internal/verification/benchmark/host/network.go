@@ -81,6 +81,7 @@ func (r *runner) createNetwork() (err error) {
 		return err
 	}
 	r.network.HistorySlicesPath = r.HistoryPath
+	r.network.HasArchive = r.Scenario.Network.DiskBudgetMiB > 0
 	r.endpoints = r.Inventory.ListEndpoints()
 	if err := r.network.Place(r.assignEndpoint); err != nil {
 		return err
@@ -145,6 +146,7 @@ func (r *runner) assignEndpoint(node *devnet.Node) (_ devnet.Placement, err erro
 // configureNode adds the benchmark's log paths and settings to a node of this host.
 func (r *runner) configureNode(node *devnet.Node) {
 	node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
+	node.Config.DiskBudgetMiB = r.Scenario.Network.DiskBudgetMiB
 	node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
 	if node.Role == devnet.RoleGateway { // All clients of a host share one address, also on IPv4 loopback.
 		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("::1/128")}

@@ -191,14 +191,15 @@ type Channels struct {
 
 // Node is what a host observed of one node.
 type Node struct {
-	Process     benchmark.Process
-	IsPinned    bool
-	Events      []Event
-	Samples     Table[Sample]
-	MaxRSSBytes int64
-	DiskBytes   int64 // The size of its data directory after its last stop.
-	Commits     Table[Commit]
-	Credits     Table[Credit] // Only of gateways, to keep validators' records small.
-	Committees  []Committee
-	Channels    Channels // After its highest block.
+	Process      benchmark.Process
+	IsPinned     bool
+	Events       []Event
+	Samples      Table[Sample]
+	MaxRSSBytes  int64
+	DiskBytes    int64 // The size of its data directory after its last stop.
+	MaxDiskBytes int64 // The largest sample of that size.
+	Commits      Table[Commit]
+	Credits      Table[Credit] // Only of gateways, to keep validators' records small.
+	Committees   []Committee
+	Channels     Channels // After its highest block.
 }

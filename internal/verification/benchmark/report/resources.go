@@ -25,11 +25,12 @@ type Resources struct {
 
 // Node is the usage of one node.
 type Node struct {
-	Name        benchmark.Process `json:"name"`
-	CPUCores    Number            `json:"cpu_cores"`
-	MaxRSSBytes int64             `json:"max_rss_bytes"`
-	DiskBytes   int64             `json:"disk_bytes"` // The size of its data directory at the end.
-	Height      int64             `json:"height"`     // Its highest committed block.
+	Name         benchmark.Process `json:"name"`
+	CPUCores     Number            `json:"cpu_cores"`
+	MaxRSSBytes  int64             `json:"max_rss_bytes"`
+	DiskBytes    int64             `json:"disk_bytes"` // The size of its data directory at the end.
+	MaxDiskBytes int64             `json:"max_disk_bytes"`
+	Height       int64             `json:"height"` // Its highest committed block.
 	// CommitLag is how long after the first node of its shard it committed the blocks of the load period.
 	CommitLag Distribution `json:"commit_lag_ms"`
 }
@@ -78,7 +79,7 @@ func buildNodes(h *history.History) (nodes []Node) {
 		}
 		nodes = append(nodes, Node{
 			Name: node.Process, CPUCores: measureCores(node, loadPeriod), MaxRSSBytes: node.MaxRSSBytes, DiskBytes: node.DiskBytes,
-			Height: node.Channels.Height, CommitLag: newDistribution(lags),
+			MaxDiskBytes: node.MaxDiskBytes, Height: node.Channels.Height, CommitLag: newDistribution(lags),
 		})
 	}
 	return nodes

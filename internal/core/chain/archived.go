@@ -1,0 +1,53 @@
+package chain
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// Archive holds old blocks outside the node. Its methods are safe for concurrent use.
+type Archive interface {
+	// GetReleasedHeight returns the height below which the node may delete its blocks.
+	GetReleasedHeight() uint64
+	// GetArchivedHeight returns the lowest height whose block the archive does not list.
+	GetArchivedHeight() uint64
+	// IsReplayNeeded reports whether Config.OnBackfill needs archived blocks, because no other node has archived their receipts.
+	IsReplayNeeded() bool
+	// ReadBlock blocks on the network. It verifies the result with trusted.CheckHeaderHash.
+	ReadBlock(trusted *Chain, height uint64) (*protocol.Block, error)
+}
+
+// startRelease deletes the blocks that the archive has released, except those that a restart replays.
+func (c *Chain) startRelease(now time.Time) {
+	if c.config.Archive == nil || !c.maintenance.release.isIdle(now) {
+		return
+	}
+	stored := c.manifest.Load()
+	boundary := retentionBoundary{height: min(c.config.Archive.GetReleasedHeight(), stored.restart.header.Height+1)}
+	if boundary.height <= stored.firstHeight {
+		return
+	}
+	c.runTask(&c.maintenance.release, "find the oldest block to keep", func() error {
+		record, log, err := c.readCommitRecord(boundary.height)
+		if err == nil && log == c.files.blocks {
+			boundary.position = record.blockPosition
+		} else if errors.Is(err, ErrUnavailable) { // The next boundary frees the log.
+			return nil
+		}
+		return err
+	}, func(err error) {
+		if err == nil {
+			c.updateManifest(true, func(next *manifest) { c.applyRetention(next, boundary) })
+		}
+	})
+}
+
+// ReadAnyBlock is ReadBlock, but takes a block that the node does not store from Config.Archive.
+func (c *Chain) ReadAnyBlock(height uint64) (*protocol.Block, error) {
+	if block, err := c.ReadBlock(height); c.config.Archive == nil || !errors.Is(err, ErrUnavailable) {
+		return block, err
+	}
+	return c.config.Archive.ReadBlock(c, height)
+}

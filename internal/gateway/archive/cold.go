@@ -1,0 +1,158 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/gateway/index"
+	"github.com/nalora/nalora/internal/storage/coldstore"
+	"github.com/nalora/nalora/protocol"
+)
+
+// errColdStore hides the cause, which names the operator's stores.
+var errColdStore = fmt.Errorf("%w, and cannot read them from the archive now", ErrIncomplete)
+
+// ReadBlocks implements coldstore.ReceiptSource.
+func (a *Archive) ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error) {
+	if missingHeight := a.FindMissingHeight(begin); missingHeight < end {
+		return nil, fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
+	}
+	position := a.getFloor() // A block that was added out of order has no index entry.
+	if err := errors.Join(a.storeQueued(), a.log.Sync(), a.index.Scan(blockListKey, begin, begin, func(entry index.Entry) bool {
+		position = entry.Value >> chunkLevel
+		return false
+	})); err != nil {
+		return nil, a.checkRead(err)
+	}
+	blocks, missingCount := make([][]protocol.Receipt, end-begin), end-begin
+	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
+		if block.height < begin || block.height >= end || blocks[block.height-begin] != nil {
+			return nil
+		}
+		receipts := make([]protocol.Receipt, 0, len(block.chunks)*chunkReceipts)
+		for _, chunk := range block.chunks {
+			decoded, err := chunk.decodeReceipts()
+			if err != nil {
+				return err
+			}
+			receipts = append(receipts, decoded...)
+		}
+		blocks[block.height-begin] = receipts
+		if missingCount--; missingCount == 0 {
+			return errStepFinished
+		}
+		return nil
+	}}
+	if _, err := a.log.Scan(position, a.log.GetBounds().End, scanner.newVisitor()); missingCount > 0 {
+		return nil, errors.Join(fmt.Errorf("%w: %d blocks from height %d on are unreadable", ErrIncomplete, missingCount, begin), err)
+	}
+	return blocks, nil
+}
+
+// FindUnavailableHeight returns the lowest height whose receipts are neither stored nor left to the cold store.
+func (a *Archive) FindUnavailableHeight() uint64 {
+	if a.config.NewColdReader == nil {
+		return a.FindMissingHeight(1)
+	}
+	return a.FindMissingHeight(a.config.GetFirstHeight())
+}
+
+// NewColdReader returns a Reader that also searches the cold store, and so waits for the network until ctx ends.
+func (a *Archive) NewColdReader(ctx context.Context, height uint64) *Reader {
+	reader := a.NewReader(height)
+	reader.cold = a.config.NewColdReader(ctx, height)
+	reader.coldEnd = reader.cold.GetEndHeight()
+	return reader
+}
+
+// NeedsColdStore reports whether a lookup that has failed with err could succeed with NewColdReader.
+func (r *Reader) NeedsColdStore(err error) bool {
+	return r.cold == nil && r.archive.config.NewColdReader != nil && (errors.Is(err, ErrIncomplete) || errors.Is(err, chain.ErrUnavailable))
+}
+
+func (r *Reader) checkColdRead(err error) error {
+	if err == nil {
+		return nil
+	}
+	if !errors.Is(err, context.Canceled) {
+		r.archive.coldErrorLog.Do(func() { r.archive.config.Logger.Warn("cannot read from the archive", "error", err) })
+	}
+	return errColdStore
+}
+
+func newColdMatch(entry *coldstore.Entry) Match {
+	return Match{Receipt: entry.Receipt, Encoded: entry.Encoded, Height: entry.Height, Index: entry.Index}
+}
+
+// findCold continues a lookup that has missed locally with missErr.
+func (r *Reader) findCold(missErr error, search func() (*coldstore.Entry, error)) (Match, error) {
+	if r.cold == nil {
+		return Match{}, missErr
+	}
+	entry, err := search()
+	if err != nil {
+		return Match{}, r.checkColdRead(err)
+	} else if entry == nil {
+		return Match{}, missErr
+	}
+	return newColdMatch(entry), nil
+}
+
+// fillColdEntries replaces the empty matches and the anchors, of which matches has at least one, with archived entries.
+func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64, matches []Match) error {
+	begin, end := slices.IndexFunc(matches, func(match Match) bool { return match.IsAnchor() }), len(matches)
+	for !matches[end-1].IsAnchor() {
+		end--
+	}
+	entries, err := r.cold.ListEntries(account, firstSequence+uint64(begin), end-begin)
+	for offset := range entries {
+		matches[begin+offset] = newColdMatch(&entries[offset])
+	}
+	return r.checkColdRead(err)
+}
+
+// fillColdKeys adds the archived keys that page lacks, which are at least one.
+func (r *Reader) fillColdKeys(account protocol.Address, page *keyPage) error {
+	if r.cold == nil {
+		return nil
+	}
+	begin, end := uint64(0), uint64(len(page.keys)/paymentKeyBytes)
+	for !page.getKey(begin).IsZero() {
+		begin++
+	}
+	for !page.getKey(end - 1).IsZero() {
+		end--
+	}
+	return r.checkColdRead(r.cold.VisitKeyedEntries(account, page.firstNumber+begin, int(end-begin), func(entry coldstore.Entry) {
+		page.setKey(entry.Receipt.GetKeyNumber(), entry.Receipt.PaymentKey)
+	}))
+}
+
+// loadColdTree is LoadTree for a block that has left the log.
+func (r *Reader) loadColdTree(matches []Match) (size uint64, readNode protocol.NodeReader, err error) {
+	if r.cold == nil {
+		return 0, nil, fmt.Errorf("%w: the block at height %d has been deleted", ErrIncomplete, matches[0].Height)
+	}
+	entries := make([]coldstore.Entry, len(matches))
+	for index, match := range matches {
+		entries[index] = coldstore.Entry{Receipt: match.Receipt, Encoded: match.Encoded, Height: match.Height, Index: match.Index}
+	}
+	size, readNode, err = r.cold.LoadTree(entries)
+	return size, readNode, r.checkColdRead(err)
+}
+
+// ProveHeader is chain.Chain.ProveHeader, but can take a deleted header from the cold store.
+func (r *Reader) ProveHeader(source *chain.Chain, height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error) {
+	proof, err := source.ProveHeader(height, under)
+	if r.cold == nil || !errors.Is(err, chain.ErrUnavailable) {
+		return proof, err
+	}
+	if proof.Proof, err = source.ProveHistory(height, under.Header.Height); err != nil {
+		return proof, err
+	}
+	proof.Ancestor, err = r.cold.ReadHeader(height)
+	return proof, r.checkColdRead(err)
+}

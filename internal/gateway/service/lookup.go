@@ -1,0 +1,51 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/nalora/nalora/internal/gateway/archive"
+)
+
+const (
+	coldLaneWidth     = 8
+	coldLookupTimeout = 30 * time.Second
+)
+
+// runLookup calls lookUp in localLane, with the gateway's own receipts up to height. If those do not suffice, it calls it again with the
+// cold store too. That happens in another lane, so a slow store delays only the requests that need it.
+func (s *Service) runLookup(ctx context.Context, localLane *lane, height uint64, lookUp func(*archive.Reader) error) error {
+	needsColdStore := false
+	if err := localLane.runWork(ctx, func() error {
+		reader := s.config.Archive.NewReader(height)
+		err := lookUp(reader)
+		needsColdStore = reader.NeedsColdStore(err)
+		return err
+	}); !needsColdStore {
+		return err
+	}
+	return s.coldLane.runWork(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, coldLookupTimeout)
+		defer cancel()
+		return lookUp(s.config.Archive.NewColdReader(ctx, height))
+	})
+}
+
+// lookUpEach is runLookup in the retry lane for several elements. It passes the last result of lookUp for each to finish.
+func lookUpEach[Element, Result any](
+	ctx context.Context, s *Service, height uint64, elements []Element,
+	lookUp func(*archive.Reader, Element) (Result, error), finish func(Element, Result, error),
+) error {
+	return s.runLookup(ctx, s.retryLane, height, func(reader *archive.Reader) (missErr error) {
+		var remaining []Element
+		for _, element := range elements {
+			if result, err := lookUp(reader, element); reader.NeedsColdStore(err) {
+				remaining, missErr = append(remaining, element), err
+			} else {
+				finish(element, result, err)
+			}
+		}
+		elements = remaining
+		return missErr
+	})
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"filippo.io/age"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/internal/storage/coldstore"
+	"github.com/nalora/nalora/internal/storage/objectstore"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// defaultRegion is the region that S3-compatible servers without regions accept.
+	defaultRegion = "us-east-1"
+	// A gateway uploads a segment within gatewayUploadDelay. A validator waits 1 to 2 times validatorUploadDelay for a gateway to do so.
+	gatewayUploadDelay   = time.Second
+	validatorUploadDelay = 8 * time.Second
+)
+
+// OpenArchive returns the archive of a node, or nil if it has none. It sends no request, and later requests end with ctx.
+func OpenArchive(ctx context.Context, settings *config.Node, network *protocol.Genesis) (_ *coldstore.Archive, err error) {
+	if len(settings.Archive.Copies) == 0 {
+		return nil, nil
+	}
+	archiveConfig := coldstore.Config{Network: network.ComputeNetworkID(), Shard: settings.Shard}
+	if path := settings.Archive.Identity; path != "" {
+		if archiveConfig.Identity, err = loadArchiveIdentity(path); err != nil {
+			return nil, fmt.Errorf(`key "archive.identity": %w`, err)
+		}
+	}
+	for index, entry := range settings.Archive.Copies {
+		opened, err := openArchiveCopy(entry)
+		if err != nil {
+			return nil, fmt.Errorf(`key "archive.copies[%d]": %w`, index, err)
+		}
+		archiveConfig.Copies = append(archiveConfig.Copies, opened)
+	}
+	return coldstore.New(ctx, archiveConfig), nil
+}
+
+func loadArchiveIdentity(path string) (*age.HybridIdentity, error) {
+	text, err := configfile.ReadText(path)
+	if err = cmp.Or(err, atomicfile.CheckPrivate(path, 0o640)); err != nil {
+		return nil, err
+	}
+	var trimmed []byte
+	for line := range bytes.Lines(text) {
+		trimmed = append(append(trimmed, bytes.TrimSpace(line)...), '\n')
+	}
+	// The parser's error can quote the key.
+	if identities, _ := age.ParseIdentities(bytes.NewReader(trimmed)); len(identities) == 1 {
+		if identity, isHybrid := identities[0].(*age.HybridIdentity); isHybrid {
+			return identity, nil
+		}
+	}
+	return nil, fmt.Errorf("%s must hold exactly one key that begins with AGE-SECRET-KEY-PQ-1, as age-keygen -pq writes it", path)
+}
+
+func openArchiveCopy(entry config.ArchiveCopy) (objectstore.Store, error) {
+	if entry.Directory != "" {
+		return objectstore.Directory(entry.Directory), nil
+	}
+	var credentials config.ArchiveCredentials
+	endpoint, err := entry.ParseEndpoint()
+	if err := cmp.Or(err, atomicfile.CheckPrivate(entry.Credentials, 0o640)); err != nil {
+		return nil, err
+	}
+	// The decoder's error can quote the secret.
+	if configfile.DecodeFile(entry.Credentials, &credentials) != nil || credentials.AccessKeyID == "" || credentials.SecretAccessKey == "" {
+		return nil, fmt.Errorf("%s must be a readable TOML file with the strings access_key_id and secret_access_key", entry.Credentials)
+	}
+	return objectstore.NewBucket(objectstore.BucketConfig{
+		Endpoint: endpoint, Name: entry.Bucket, Region: cmp.Or(entry.Region, defaultRegion),
+		AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey,
+	})
+}
+
+func (n *Node) openArchive(ctx context.Context) (err error) {
+	n.Archive, err = OpenArchive(ctx, n.Config, n.Genesis)
+	return err
+}
+
+// createArchiver sets n.archiver and exports its metrics. receipts is nil on a validator.
+func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
+	delay := time.Duration(n.getStagger() * float64(gatewayUploadDelay))
+	if receipts == nil {
+		delay = time.Duration((1 + n.getStagger()) * float64(validatorUploadDelay))
+	}
+	n.archiver = n.Archive.NewArchiver(coldstore.ArchiverConfig{
+		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay,
+		WindowBytes: n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
+		SegmentSpan: time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
+	})
+	factory := promauto.With(n.Metrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "nalora_archive_height", Help: "The height up to which the archive holds the chain.",
+	}, func() float64 { return float64(max(1, n.archiver.GetStatus().ArchivedHeight) - 1) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "nalora_archive_repaired_objects_total", Help: "Objects that were damaged or missing in one copy, and were written again.",
+	}, func() float64 { return float64(n.archiver.GetStatus().RepairedCount) })
+}

@@ -1,0 +1,150 @@
+package coldstore
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	"filippo.io/age"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/storage/objectstore"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// RequiredCopies is the number of verified copies without which nothing is deleted.
+	RequiredCopies = 2
+
+	cachedObjectCount = 384
+	cachedFrameCount  = 512 // About 60 MiB of decoded receipts.
+)
+
+// Errors of reads.
+var (
+	// ErrUnavailable means that no copy has supplied valid data.
+	ErrUnavailable = errors.New("the archive has no readable copy")
+	errInvalid     = errors.New("the object is damaged")
+)
+
+// copySet has one bit for each index of Config.Copies.
+type copySet uint8
+
+func (s copySet) countCopies() int { return bits.OnesCount8(uint8(s)) }
+
+// Config holds the arguments of New.
+type Config struct {
+	Network  protocol.NetworkID
+	Shard    protocol.ShardID
+	Copies   []objectstore.Store // 1 to 8.
+	Identity *age.HybridIdentity // Encrypts the objects, unless it is nil. It is post-quantum, because they are kept for decades.
+	// GroupSegments lets a test lower the number of segments per summary.
+	GroupSegments int
+}
+
+// Archive is the copies of one shard's history. It is safe for concurrent use.
+type Archive struct {
+	ctx              context.Context // Cached objects outlive the request that opened them.
+	config           Config
+	prefix           string
+	blocks, receipts *catalog
+	preferredCopy    atomic.Int32 // The copy that served the last read.
+
+	objects    *lru.Cache[objectID, *object]
+	frames     *lru.Cache[frameID, []Entry]
+	lastBlocks atomic.Pointer[[]*protocol.Block]
+
+	releasedHeight  atomic.Uint64
+	isReplayNeeded  atomic.Bool
+	unreadableGroup atomic.Pointer[[]segment] // Its summary must be written again.
+}
+
+type objectID struct {
+	copyIndex int
+	name      string
+}
+
+// New sends no request. All requests end with ctx.
+func New(ctx context.Context, config Config) *Archive {
+	config.GroupSegments = cmp.Or(config.GroupSegments, defaultGroupSegments)
+	// Each format and key has its own names, so a node never mistakes an object that it cannot read for a damaged one.
+	format := "v1"
+	if config.Identity != nil {
+		fingerprint := sha256.Sum256([]byte(config.Identity.Recipient().String()))
+		format = fmt.Sprintf("v1-age-%x", fingerprint[:8])
+	}
+	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
+	a.blocks, a.receipts = newCatalog(a.prefix+"blocks/"), newCatalog(a.prefix+"receipts/")
+	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
+	a.frames, _ = lru.New[frameID, []Entry](cachedFrameCount)
+	return a
+}
+
+// GetReleasedHeight implements chain.Archive.
+func (a *Archive) GetReleasedHeight() uint64 { return a.releasedHeight.Load() }
+
+// GetArchivedHeight implements chain.Archive.
+func (a *Archive) GetArchivedHeight() uint64 {
+	_, missingHeight := a.blocks.listSegments(0)
+	return missingHeight
+}
+
+// IsReplayNeeded implements chain.Archive.
+func (a *Archive) IsReplayNeeded() bool { return a.isReplayNeeded.Load() }
+
+// readSegment calls read, which verifies what it uses, with each copy of a segment until it succeeds.
+func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segment, read func(*object) error) error {
+	return a.readAnyCopy(ctx, series.getName(heights), func() { series.reportSuspect(heights) }, read)
+}
+
+func (a *Archive) readAnyCopy(ctx context.Context, name string, reportFailure func(), read func(*object) error) error {
+	var failures []error
+	first := int(a.preferredCopy.Load())
+	for offset := range a.config.Copies {
+		id := objectID{copyIndex: (first + offset) % len(a.config.Copies), name: name}
+		err := a.readObject(ctx, id, read)
+		if err == nil {
+			a.preferredCopy.Store(int32(id.copyIndex))
+			return nil
+		} else if errors.Is(err, chain.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		reportFailure()
+		failures = append(failures, fmt.Errorf("%s: %w", a.config.Copies[id.copyIndex], err))
+	}
+	return fmt.Errorf("%w of %s: %w", ErrUnavailable, name, errors.Join(failures...))
+}
+
+func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if cached, isCached := a.objects.Get(id); isCached {
+		err := read(cached)
+		if err == nil || errors.Is(err, chain.ErrUnavailable) {
+			return err
+		}
+		if a.objects.Remove(id); errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		// Another node may have replaced the object with different ciphertext.
+	}
+	remote := remoteObject{ctx: a.ctx, store: a.config.Copies[id.copyIndex], name: id.name}
+	size, err := remote.getSize()
+	if err != nil {
+		return err
+	}
+	opened, err := a.openObject(remote, size)
+	if err == nil {
+		err = read(opened)
+	}
+	if err == nil {
+		a.objects.Add(id, opened)
+	}
+	return err
+}

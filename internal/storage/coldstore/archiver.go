@@ -1,0 +1,195 @@
+package coldstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// After each consecutive failure the pause doubles, up to maxRetryInterval.
+	maxRetryInterval = 5 * time.Second
+)
+
+// ReceiptSource is a gateway's local store of receipts.
+type ReceiptSource interface {
+	// ReadBlocks returns the receipts of each block from begin to end-1.
+	ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error)
+}
+
+// ArchiverConfig holds the arguments of NewArchiver.
+type ArchiverConfig struct {
+	Chain    *chain.Chain
+	Receipts ReceiptSource // Nil on a validator.
+	NodeKey  protocol.PublicKey
+	// WindowBytes is the size of the newest blocks, which are never released.
+	WindowBytes uint64
+	// UploadDelay, in block time, lets another node upload a complete segment first.
+	UploadDelay time.Duration
+	// SegmentSpan bounds the block time of a segment. Zero selects the default, on which all writers should agree.
+	SegmentSpan time.Duration
+}
+
+// Archiver moves the history of one node into an Archive.
+type Archiver struct {
+	archive *Archive
+	config  ArchiverConfig
+	series  []*series
+
+	probeMutex        sync.Mutex
+	independentCopies copySet
+	releaseMutex      sync.Mutex
+	repairedCount     atomic.Uint64
+}
+
+// NewArchiver returns an Archiver, which does nothing before Run.
+func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
+	config.SegmentSpan = cmp.Or(config.SegmentSpan, defaultSegmentSpan)
+	archiver := &Archiver{archive: a, config: config}
+	archiver.addSeries(a.blocks, func(heights segment) ([][]byte, error) { return buildBlockFrames(config.Chain, heights) },
+		func(heights segment, source *object) error {
+			_, err := decodeBlocks(config.Chain, heights, source)
+			return err
+		})
+	if config.Receipts != nil {
+		archiver.addSeries(a.receipts, archiver.buildReceipts, archiver.verifyReceipts)
+	}
+	return archiver
+}
+
+func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) {
+	added := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
+	added.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
+	added.releasedHeight.Store(a.config.Chain.GetFirstHeight())
+	a.series = append(a.series, added)
+}
+
+func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
+	receipts, err := a.config.Receipts.ReadBlocks(heights.Begin, heights.End)
+	if err != nil {
+		return nil, fmt.Errorf("receipts are %w: %w", chain.ErrUnavailable, err)
+	}
+	blocks := make([][]Entry, len(receipts))
+	for offset := range blocks {
+		blocks[offset] = newEntries(heights.Begin+uint64(offset), receipts[offset])
+	}
+	return buildReceiptFrames(blocks), nil
+}
+
+func (a *Archiver) verifyReceipts(heights segment, source *object) (err error) {
+	headers := make([]*protocol.Header, heights.End-heights.Begin)
+	for offset := range headers {
+		if headers[offset], err = a.archive.readHeader(a.archive.ctx, a.config.Chain, heights.Begin+uint64(offset)); err != nil {
+			return err
+		}
+	}
+	return verifyReceipts(headers, heights, source)
+}
+
+// Run works until ctx ends.
+func (a *Archiver) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, s := range a.series {
+		tasks.Go(func() {
+			for retryInterval := pollInterval; ctx.Err() == nil; {
+				hasProgressed, err := s.runStep(time.Now())
+				if retryInterval = min(2*retryInterval, maxRetryInterval); err == nil {
+					retryInterval = pollInterval
+				}
+				if !hasProgressed {
+					select {
+					case <-ctx.Done():
+					case <-time.After(retryInterval):
+					}
+				}
+			}
+		})
+	}
+	if a.config.Receipts != nil {
+		a.writeSummaries(ctx)
+	}
+	tasks.Wait()
+}
+
+// Status describes the progress of an Archiver.
+type Status struct {
+	// ArchivedHeight is the lowest height that the required copies do not list yet.
+	ArchivedHeight uint64
+	RepairedCount  uint64 // Objects that were damaged or missing in one copy, and have been written again.
+	Err            error  // Of the last attempt.
+}
+
+// GetStatus is safe for concurrent use.
+func (a *Archiver) GetStatus() Status {
+	status := Status{ArchivedHeight: a.series[0].archivedHeight.Load(), RepairedCount: a.repairedCount.Load()}
+	for _, s := range a.series {
+		status.ArchivedHeight = min(status.ArchivedHeight, s.archivedHeight.Load())
+		if err := s.lastErr.Load(); err != nil {
+			status.Err = cmp.Or(status.Err, *err)
+		}
+	}
+	return status
+}
+
+// publishRelease lets the node delete the heights that every series has released.
+func (a *Archiver) publishRelease() {
+	a.releaseMutex.Lock()
+	defer a.releaseMutex.Unlock()
+	lowest := slices.MinFunc(a.series, func(left, right *series) int {
+		return cmp.Compare(left.releasedHeight.Load(), right.releasedHeight.Load())
+	})
+	a.archive.releasedHeight.Store(lowest.releasedHeight.Load())
+}
+
+// isOutsideWindow reports whether the node has no reason to keep the heights below end. The window does not extend below a hole,
+// because the archive replaces the backfill.
+func (a *Archiver) isOutsideWindow(end uint64) bool {
+	source := a.config.Chain
+	return end <= source.GetCommitted().Header.Height &&
+		(!source.IsHistoryComplete() || source.EstimateBytesFrom(end) == 0 || source.EstimateBytesFrom(end) >= a.config.WindowBytes)
+}
+
+// checkIndependence fails unless RequiredCopies of copies are different stores. It writes another value to one name in each, so
+// that two addresses of one store overwrite each other.
+func (a *Archiver) checkIndependence(copies copySet) error {
+	a.probeMutex.Lock()
+	defer a.probeMutex.Unlock()
+	if (a.independentCopies & copies).countCopies() >= RequiredCopies {
+		return nil
+	}
+	probes, values := map[int]remoteObject{}, map[int][]byte{}
+	for index, store := range a.archive.config.Copies {
+		if copies&(1<<index) != 0 {
+			name := fmt.Sprintf("%sprobes/%s", a.archive.prefix, a.config.NodeKey)
+			probes[index] = remoteObject{ctx: a.archive.ctx, store: store, name: name}
+			values[index] = []byte(rand.Text())
+			if err := probes[index].uploadAll(values[index]); err != nil {
+				return fmt.Errorf("%s: %w", store, err)
+			}
+		}
+	}
+	for index, probe := range probes {
+		value, err := probe.downloadAll()
+		if err == nil && !bytes.Equal(value, values[index]) {
+			err = errors.New("it is the same store as another copy")
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", probe.store, err)
+		}
+	}
+	a.independentCopies = copies
+	return nil
+}

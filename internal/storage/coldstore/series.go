@@ -1,0 +1,267 @@
+package coldstore
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// A segment ends with the block that reaches one of three limits.
+	maxSegmentBlocks   = 1024
+	maxSegmentReceipts = 1 << 17
+	defaultSegmentSpan = time.Minute
+	// replayDelay is how long a gateway waits for another to upload receipts that it lacks, before it recomputes them.
+	replayDelay       = 2 * defaultSegmentSpan
+	scrubInterval     = time.Minute
+	cachedDigestCount = 1 << 12
+)
+
+// series archives one kind of object. One goroutine runs its steps.
+type series struct {
+	*Archiver
+	catalog      *catalog
+	buildFrames  func(segment) ([][]byte, error)
+	verifyObject func(segment, *object) error
+
+	releasedHeight, archivedHeight atomic.Uint64
+	lastErr                        atomic.Pointer[error]
+
+	isListed            bool // Every copy has been listed from the genesis.
+	open                openSegment
+	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
+	scrubAt             time.Time
+	uploadErr, scrubErr error
+	// digests holds the SHA-256 of recently verified objects, so that a release need not decode its own upload again.
+	digests *lru.Cache[segment, protocol.Hash]
+}
+
+// openSegment is the progress of the search for the end of a segment.
+type openSegment struct {
+	segment
+	receiptCount        uint64
+	firstTime, lastTime protocol.Timestamp
+}
+
+func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
+	var listErr error
+	if !s.isListed {
+		listErr = s.archive.refreshCatalog(s.catalog, 1)
+		s.isListed = listErr == nil
+	}
+	isUploaded, uploadErr := s.uploadNext(now)
+	isReleased, releaseErr := s.releaseNext()
+	s.scrubNext(now)
+	err = cmp.Or(uploadErr, releaseErr, listErr)
+	if isUploaded { // With more copies than required, an upload can succeed although one fails.
+		s.uploadErr = uploadErr
+	}
+	s.lastErr.Store(new(cmp.Or(err, s.uploadErr, s.scrubErr)))
+	return isUploaded || isReleased, err
+}
+
+// findSegment ignores a segment that ends above the tip, which this node cannot verify.
+func (s *series) findSegment(height uint64) (listedSegment, bool) {
+	listed, isFound := s.catalog.findSegment(height)
+	return listed, isFound && listed.End <= s.config.Chain.GetCommitted().Header.Height+1
+}
+
+// skipArchived advances archivedHeight over the segments that enough copies list.
+func (s *series) skipArchived() uint64 {
+	height := max(s.archivedHeight.Load(), s.releasedHeight.Load())
+	for {
+		listed, isFound := s.findSegment(height)
+		if !isFound || listed.copies.countCopies() < min(RequiredCopies, len(s.archive.config.Copies)) {
+			s.archivedHeight.Store(height)
+			return height
+		}
+		height, s.blockedSince = listed.End, time.Time{}
+	}
+}
+
+// findSegmentEnd extends s.open, which starts at begin, and reports whether it is complete and due.
+func (s *series) findSegmentEnd(begin uint64) (isDue bool, err error) {
+	open, tip := &s.open, &s.config.Chain.GetCommitted().Header
+	if open.Begin != begin {
+		*open = openSegment{segment: segment{Begin: begin, End: begin}}
+	}
+	for open.End-begin < maxSegmentBlocks && open.receiptCount < maxSegmentReceipts &&
+		open.lastTime < open.firstTime.Add(s.config.SegmentSpan) {
+		if open.End > tip.Height {
+			return false, nil
+		}
+		header, err := s.archive.readHeader(s.archive.ctx, s.config.Chain, open.End)
+		if err != nil {
+			return true, err
+		}
+		open.firstTime, open.lastTime = cmp.Or(open.firstTime, header.Time), header.Time
+		open.End, open.receiptCount = open.End+1, open.receiptCount+header.Receipts.Size
+	}
+	return open.lastTime.Add(s.config.UploadDelay) <= tip.Time, nil
+}
+
+// uploadNext stores the first segment that the copies lack, once it is complete.
+func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
+	height := s.skipArchived()
+	isDue, err := s.findSegmentEnd(height)
+	if !isDue {
+		return false, nil
+	}
+	listErr := s.archive.refreshCatalog(s.catalog, height)
+	if s.skipArchived() > height {
+		return true, nil
+	}
+	if listed, isFound := s.findSegment(height); isFound {
+		_, err = s.ensureCopies(listed.segment)
+	} else if err == nil {
+		_, err = s.ensureCopies(s.open.segment)
+	}
+	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, chain.ErrUnavailable) {
+		return hasProgressed, cmp.Or(err, listErr)
+	}
+	// The node has joined by snapshot. Usually another one uploads the segment soon.
+	if s.blockedSince = cmp.Or(s.blockedSince, now); now.Sub(s.blockedSince) < replayDelay {
+		return false, listErr
+	}
+	if s.catalog == s.archive.receipts {
+		s.archive.isReplayNeeded.Store(true)
+	}
+	return false, err
+}
+
+// releaseNext verifies the oldest segment that the node stores, if it has left the window, and then allows its deletion.
+func (s *series) releaseNext() (hasProgressed bool, _ error) {
+	source, height := s.config.Chain, s.releasedHeight.Load()
+	listed, isFound := s.findSegment(height)
+	if !isFound || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(listed.End) {
+		return false, nil
+	}
+	if source.FindStoredHeight(height) < listed.End { // Otherwise the release deletes nothing.
+		verified, err := s.ensureCopies(listed.segment)
+		if verified.countCopies() >= RequiredCopies {
+			err = s.checkIndependence(verified)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	s.releasedHeight.Store(listed.End)
+	if s.publishRelease(); s.catalog == s.archive.receipts && source.IsHistoryComplete() {
+		s.archive.isReplayNeeded.Store(false)
+	}
+	return true, nil
+}
+
+// scrubNext verifies and repairs a segment of which a read has failed, or else now and then a random one.
+func (s *series) scrubNext(now time.Time) {
+	var heights segment
+	select {
+	case heights = <-s.catalog.suspects:
+	default:
+		if s.scrubAt = cmp.Or(s.scrubAt, now.Add(scrubInterval)); now.Before(s.scrubAt) {
+			return
+		}
+		listed, isFound := s.findSegment(rand.N(max(1, s.archivedHeight.Load()))) //nolint:gosec // It only spreads the work.
+		if heights, s.scrubAt = listed.segment, now.Add(scrubInterval); !isFound {
+			return
+		}
+	}
+	_, s.scrubErr = s.ensureCopies(heights)
+}
+
+// ensureCopies downloads and verifies every copy of a segment, and writes those that are missing or damaged, from another or from the
+// node. It returns the copies that it has verified, and an error unless those are all.
+func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
+	var valid []byte // An object that has been verified.
+	verifyData := func(data []byte) error {
+		if bytes.Equal(data, valid) {
+			return nil
+		}
+		err := s.verifyEncoded(heights, data)
+		if err == nil {
+			valid = data
+		}
+		return err
+	}
+	checkCopy := func(remote remoteObject) error {
+		data, err := remote.downloadAll()
+		if err != nil {
+			return err
+		}
+		return verifyData(data)
+	}
+	isFaulty := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid) }
+	copies, name := s.archive.config.Copies, s.catalog.getName(heights)
+	remotes, failures := make([]remoteObject, len(copies)), make([]error, len(copies))
+	for index, store := range copies {
+		remotes[index] = remoteObject{ctx: s.archive.ctx, store: store, name: name}
+		failures[index] = checkCopy(remotes[index])
+	}
+	listed, _ := s.catalog.findSegment(heights.Begin)
+	var buildErr error
+	for index, remote := range remotes {
+		if isFaulty(failures[index]) && !errors.Is(failures[index], chain.ErrUnavailable) {
+			if valid == nil && buildErr == nil {
+				buildErr = s.buildObject(heights, verifyData)
+			}
+			if failures[index] = errors.Join(failures[index], buildErr); valid != nil {
+				if failures[index] = remote.uploadAll(valid); failures[index] == nil {
+					failures[index] = checkCopy(remote)
+				}
+			}
+			if failures[index] == nil && listed.copies&(1<<index) != 0 {
+				s.repairedCount.Add(1)
+			}
+		}
+		if failures[index] == nil {
+			verified |= 1 << index
+		} else {
+			failures[index] = fmt.Errorf("%s/%s: %w", remote.store, name, failures[index])
+		}
+	}
+	if verified != 0 {
+		s.catalog.addCopies(heights, verified)
+	}
+	return verified, errors.Join(failures...)
+}
+
+func (s *series) verifyEncoded(heights segment, data []byte) error {
+	digest := protocol.Hash(sha256.Sum256(data))
+	if known, _ := s.digests.Get(heights); known == digest {
+		return nil
+	}
+	opened, err := s.archive.openObject(bytes.NewReader(data), int64(len(data)))
+	if err == nil {
+		err = s.verifyObject(heights, opened)
+	}
+	if err == nil {
+		s.digests.Add(heights, digest)
+	} else if !errors.Is(err, chain.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
+		err = fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return err
+}
+
+// buildObject passes the object of the node's own data to verifyData.
+func (s *series) buildObject(heights segment, verifyData func([]byte) error) error {
+	frames, err := s.buildFrames(heights)
+	if err != nil {
+		return err
+	}
+	data, err := s.archive.encodeObject(frames)
+	if err != nil {
+		return err
+	}
+	return verifyData(data)
+}

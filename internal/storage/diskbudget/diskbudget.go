@@ -1,0 +1,135 @@
+// Package diskbudget compares the size of a directory with its budget, and forecasts when that is reached.
+package diskbudget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The budget leaves 1/freeSpaceDivisor of the space that the directory could use.
+	freeSpaceDivisor = 20
+	// The last 1/reserveDivisor of the budget, up to maxReserveBytes, is for transfers in flight and the next checkpoint.
+	reserveDivisor  = 6
+	maxReserveBytes = 8 << 30
+
+	// Measurements are minPause apart, and take at most 1/pauseFactor of the time.
+	minPause    = 250 * time.Millisecond
+	maxPause    = 10 * time.Second
+	pauseFactor = 20
+	// The growth is measured over minGrowthPeriod to twice maxGrowthPeriod.
+	minGrowthPeriod = time.Minute
+	maxGrowthPeriod = 10 * time.Minute
+)
+
+// Usage is the result of one measurement.
+type Usage struct {
+	UsedBytes, BudgetBytes uint64
+	BytesPerSecond         float64 // The recent growth, or zero.
+}
+
+func (u Usage) String() string {
+	return fmt.Sprintf("it uses %d of %d MiB", u.UsedBytes>>20, u.BudgetBytes>>20)
+}
+
+func (u Usage) getReserveBytes() uint64 { return min(u.BudgetBytes/reserveDivisor, maxReserveBytes) }
+
+// IsReached reports whether only the reserve remains.
+func (u Usage) IsReached() bool { return u.UsedBytes+u.getReserveBytes() >= u.BudgetBytes }
+
+// IsExhausted reports whether half of the reserve is used too.
+func (u Usage) IsExhausted() bool { return u.UsedBytes+u.getReserveBytes()/2 >= u.BudgetBytes }
+
+// ComputeRemainingSeconds returns the time until IsReached holds, which is infinite without growth.
+func (u Usage) ComputeRemainingSeconds() float64 {
+	if u.IsReached() {
+		return 0
+	} else if u.BytesPerSecond <= 0 {
+		return math.Inf(1)
+	}
+	return float64(u.BudgetBytes-u.getReserveBytes()-u.UsedBytes) / u.BytesPerSecond
+}
+
+type sample struct {
+	at        time.Time
+	usedBytes uint64
+}
+
+// Monitor measures one directory.
+type Monitor struct {
+	directory    string
+	maxBytes     uint64
+	older, newer sample
+	usage        atomic.Pointer[Usage]
+}
+
+// Open measures directory once. Its budget is what the file system has room for, and at most maxBytes unless that is zero.
+func Open(directory string, maxBytes uint64) (*Monitor, error) {
+	m := &Monitor{directory: directory, maxBytes: maxBytes}
+	return m, m.measureUsage(time.Now())
+}
+
+// GetUsage returns the newest measurement. It is safe for concurrent use.
+func (m *Monitor) GetUsage() Usage { return *m.usage.Load() }
+
+// Run measures until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for pause := minPause; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		startedAt := time.Now()
+		_ = m.measureUsage(startedAt) // The previous measurement stays. Writes report a failing disk.
+		pause = min(max(minPause, pauseFactor*time.Since(startedAt)), maxPause)
+	}
+}
+
+func (m *Monitor) measureUsage(now time.Time) error {
+	usedBytes, err := MeasureDirectory(m.directory)
+	disk, diskErr := vfs.Default.GetDiskUsage(m.directory)
+	if err := errors.Join(err, diskErr); err != nil {
+		return err
+	}
+	usage := Usage{UsedBytes: usedBytes, BudgetBytes: (usedBytes + disk.AvailBytes) / freeSpaceDivisor * (freeSpaceDivisor - 1)}
+	if m.maxBytes > 0 {
+		usage.BudgetBytes = min(usage.BudgetBytes, m.maxBytes)
+	}
+	if current := (sample{now, usedBytes}); m.older.at.IsZero() {
+		m.older, m.newer = current, current
+	} else if now.Sub(m.newer.at) >= maxGrowthPeriod {
+		m.older, m.newer = m.newer, current
+	}
+	if period := now.Sub(m.older.at); period >= minGrowthPeriod && usedBytes > m.older.usedBytes {
+		usage.BytesPerSecond = float64(usedBytes-m.older.usedBytes) / period.Seconds()
+	}
+	m.usage.Store(&usage)
+	return nil
+}
+
+// MeasureDirectory returns the total size of the files under directory. It skips those that are deleted meanwhile, and those of
+// other users, such as lost+found.
+func MeasureDirectory(directory string) (byteCount uint64, err error) {
+	err = fs.WalkDir(os.DirFS(directory), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var information fs.FileInfo
+			if information, err = entry.Info(); err == nil {
+				byteCount += uint64(information.Size())
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return err
+	})
+	return byteCount, err
+}
