@@ -63,8 +63,8 @@ func listConditions(now time.Time, loop *component, certificates *certificateSto
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
 	}
 	// The node reports missing blocks, and a retention deletes the receipts before the first block.
-	if missingHeight := loop.data.archive.FindMissingHeight(max(1, blocks.GetFirstHeight())); missingHeight <= height &&
-		blocks.IsHistoryComplete() {
+	firstHeight := max(blocks.GetFirstHeight(), loop.data.archive.FindUnavailableHeight())
+	if missingHeight := loop.data.archive.FindMissingHeight(firstHeight); missingHeight <= height && blocks.IsHistoryComplete() {
 		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("receipts of height %d are missing", missingHeight))
 	}
 	if certificates != nil {

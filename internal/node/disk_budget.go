@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// The blocks that a node with an archive keeps, and those between two checkpoints, each take 1/windowsPerBudget of its budget.
-	// With receipts that is about a quarter. The rest is for the state, and for an outage of the archive.
-	windowsPerBudget = 16
-	filesPerBudget   = 128
-	diskWarningTime  = 14 * 24 * time.Hour
+	// With an archive, these divide the budget into the newest blocks that stay, the blocks between two checkpoints, and one log file.
+	// The rest is for the state, for receipts, and for an outage of the archive.
+	windowsPerBudget     = 32
+	checkpointsPerBudget = 16
+	filesPerBudget       = 128
+	diskWarningTime      = 14 * 24 * time.Hour
 )
 
 // GetMaxFileBytes returns the size of a log file at which deleting whole files wastes little of the disk budget.

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,8 @@ type Limits struct {
 	IncrementBytes uint64
 	// ResidentAccounts is the most accounts that all stay in memory once read; 2^21. A larger state keeps a quarter of that number.
 	ResidentAccounts int
+	// MaxFallbackBytes is the size of a checkpoint above which the previous one and its blocks are not kept; no limit.
+	MaxFallbackBytes uint64
 	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
 	ResidentOutboxPages int
 	// SnapshotAnswerBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
@@ -85,6 +88,7 @@ func (c Config) applyDefaults() Config {
 		ResidentAccounts:    cmp.Or(c.Limits.ResidentAccounts, 1<<21),
 		IncrementBytes:      cmp.Or(c.Limits.IncrementBytes, 1<<20),
 		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
+		MaxFallbackBytes:    cmp.Or(c.Limits.MaxFallbackBytes, math.MaxUint64),
 		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
 		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
 		ScrubPause:          cmp.Or(c.Limits.ScrubPause, 10*time.Second),

@@ -171,6 +171,11 @@ func (c *Chain) saveManifest() error {
 	if err := c.writeManifest(currentManifest, newest.newSavedManifest()); err != nil {
 		return err
 	}
+	if newest.restart.bytes > c.config.Limits.MaxFallbackBytes {
+		if err := c.writeManifest(fallbackManifest, c.saved[currentManifest].Load()); err != nil {
+			return err
+		}
+	}
 	c.savedRevision.Store(newest.revision)
 	unreachable, fallback := newest.garbage, c.saved[fallbackManifest].Load()
 	unreachable.liveCheckpointIDs = append(fallback.listCheckpointIDs(), unreachable.liveCheckpointIDs...)

@@ -146,7 +146,7 @@ func (a *Archive) recoverLog(start store.Position) (err error) {
 // storeBlock appends block to the log and the index, unless they have it. The caller holds storeMutex.
 func (a *Archive) storeBlock(block queuedBlock) error {
 	height, receipts := block.height, block.receipts
-	if a.coverage.Load().heights.Contains(height) {
+	if stored := a.coverage.Load(); stored.heights.Contains(height) || (a.config.NewColdReader != nil && height < stored.firstHeight) {
 		return nil
 	}
 	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))

@@ -57,7 +57,7 @@ func (a *Archive) FindUnavailableHeight() uint64 {
 	if a.config.NewColdReader == nil {
 		return a.FindMissingHeight(1)
 	}
-	return a.FindMissingHeight(a.config.GetFirstHeight())
+	return a.FindMissingHeight(max(a.config.GetFirstHeight(), a.coverage.Load().firstHeight))
 }
 
 // NewColdReader returns a Reader that also searches the cold store, and so waits for the network until ctx ends.

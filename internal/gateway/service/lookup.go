@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nalora/nalora/internal/gateway/archive"
 )
 
@@ -24,6 +26,10 @@ func (s *Service) runLookup(ctx context.Context, localLane *lane, height uint64,
 	}); !needsColdStore {
 		return err
 	}
+	return s.runColdLookup(ctx, height, lookUp)
+}
+
+func (s *Service) runColdLookup(ctx context.Context, height uint64, lookUp func(*archive.Reader) error) error {
 	return s.coldLane.runWork(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, coldLookupTimeout)
 		defer cancel()
@@ -36,16 +42,35 @@ func lookUpEach[Element, Result any](
 	ctx context.Context, s *Service, height uint64, elements []Element,
 	lookUp func(*archive.Reader, Element) (Result, error), finish func(Element, Result, error),
 ) error {
-	return s.runLookup(ctx, s.retryLane, height, func(reader *archive.Reader) (missErr error) {
-		var remaining []Element
+	var remaining []Element
+	if err := s.retryLane.runWork(ctx, func() error {
+		reader := s.config.Archive.NewReader(height)
 		for _, element := range elements {
 			if result, err := lookUp(reader, element); reader.NeedsColdStore(err) {
-				remaining, missErr = append(remaining, element), err
+				remaining = append(remaining, element)
 			} else {
 				finish(element, result, err)
 			}
 		}
-		elements = remaining
-		return missErr
-	})
+		return nil
+	}); err != nil {
+		return err
+	}
+	results, failures := make([]Result, len(remaining)), make([]error, len(remaining))
+	var lookups errgroup.Group
+	lookups.SetLimit(coldLaneWidth / 2)
+	for index, element := range remaining {
+		lookups.Go(func() error {
+			failures[index] = s.runColdLookup(ctx, height, func(reader *archive.Reader) (err error) {
+				results[index], err = lookUp(reader, element)
+				return err
+			})
+			return nil
+		})
+	}
+	_ = lookups.Wait() // The errors are in failures.
+	for index, element := range remaining {
+		finish(element, results[index], failures[index])
+	}
+	return nil
 }
