@@ -9,8 +9,17 @@ import (
 	"github.com/nalora/nalora/internal/core/peer"
 )
 
-// selectSource returns preferred if it is another member and online, and otherwise a random member that is.
+// selectSource returns preferred if it is another member and online, and otherwise a random member that is. A validator
+// that trails its term draws a member that does not, because preferred is then the leader, whose load bounds the shard.
 func (e *Engine) selectSource(now time.Time, preferred peer.ID) peer.ID {
+	if epoch := e.epoch; epoch.finalizedView > epoch.committedView+1 && GetTerm(epoch.committedView) == GetTerm(epoch.view) {
+		isAhead := func(status *SenderStatus) bool {
+			return status.CanPropose && status.FinalizedView > epoch.committedView
+		}
+		if id, isFound := e.selectOnlineMember(now, isAhead); isFound {
+			return id
+		}
+	}
 	index, isMember := e.epoch.memberIndexes[preferred]
 	if isMember && index != e.epoch.selfIndex && e.isOnline(now, index) {
 		return preferred
