@@ -47,6 +47,8 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Fixed costs: pacing by write latency](fixed-costs.md)
 - [Threads on one core: two spare processors, and timer slack](event-loop.md)
 - [One write per block](one-write-per-block.md)
+- [Slow leaders and trailing nodes at saturation](saturation.md)
+- [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)
 - [Chain storage: flat files instead of Pebble](chain-storage.md)
 - [Memory of a large state, and the cost of a checkpoint](state-memory.md)
