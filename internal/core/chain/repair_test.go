@@ -213,6 +213,21 @@ func TestRestartUsesFallbackCheckpointAndThenGenesis(t *testing.T) {
 	}
 }
 
+func TestLargeCheckpointHasNoFallback(t *testing.T) {
+	limits := smallLimits
+	limits.MaxFallbackBytes = 1
+	original := chaintest.NewNode(t, buildReference(t, 2, 1), chain.Config{Limits: limits})
+	original.AdvanceToTip()
+	require.NoError(t, original.Close())
+	paths := storetest.ListFiles(t, original.Disk, dataDirectory+"/checkpoints")
+	require.Len(t, paths, 1)
+	storetest.FlipBit(t, original.Disk, paths[0], 100)
+	node := original.OpenDisk(original.Disk.Crash(100, 0))
+	node.RunJobs()
+	require.EqualValues(t, 11, node.GetHeight())
+	require.Zero(t, node.GetHealth().DamagedRecords)
+}
+
 func TestBlocksAfterLostBlockAreKept(t *testing.T) {
 	reference := buildReference(t, 2, 200)
 	original := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{SegmentBytes: 1}})

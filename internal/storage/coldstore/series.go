@@ -201,7 +201,6 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 		}
 		return verifyData(data)
 	}
-	isFaulty := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid) }
 	copies, name := s.archive.config.Copies, s.catalog.getName(heights)
 	remotes, failures := make([]remoteObject, len(copies)), make([]error, len(copies))
 	for index, store := range copies {
@@ -211,7 +210,7 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 	listed, _ := s.catalog.findSegment(heights.Begin)
 	var buildErr error
 	for index, remote := range remotes {
-		if isFaulty(failures[index]) && !errors.Is(failures[index], chain.ErrUnavailable) {
+		if needsUpload(failures[index]) {
 			if valid == nil && buildErr == nil {
 				buildErr = s.buildObject(heights, verifyData)
 			}
@@ -234,6 +233,11 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 		s.catalog.addCopies(heights, verified)
 	}
 	return verified, errors.Join(failures...)
+}
+
+// needsUpload reports whether err shows that an object is missing or damaged, rather than that its store or this node has failed.
+func needsUpload(err error) bool {
+	return (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid)) && !errors.Is(err, chain.ErrUnavailable)
 }
 
 func (s *series) verifyEncoded(heights segment, data []byte) error {

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -86,7 +85,7 @@ func (a *Archive) ensureSummary(group []segment, isDamaged bool) (err error) {
 	for _, store := range a.config.Copies {
 		remote := remoteObject{ctx: a.ctx, store: store, name: a.getSummaryName(group)}
 		_, copyErr := remote.getSize()
-		if isDamaged || errors.Is(copyErr, fs.ErrNotExist) || errors.Is(copyErr, errInvalid) {
+		if isDamaged || needsUpload(copyErr) {
 			var data []byte
 			if data, copyErr = buildOnce(); copyErr == nil {
 				copyErr = remote.uploadAll(data)

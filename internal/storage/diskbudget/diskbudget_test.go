@@ -1,0 +1,37 @@
+package diskbudget
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestForecastEndsAtTheReserve(t *testing.T) {
+	directory := t.TempDir()
+	monitor, err := Open(directory, 1200)
+	require.NoError(t, err)
+	start := monitor.older.at
+	measureFile := func(byteCount int, elapsed time.Duration) Usage {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "log"), make([]byte, byteCount), 0o600))
+		require.NoError(t, monitor.measureUsage(start.Add(elapsed)))
+		return monitor.GetUsage()
+	}
+	require.Zero(t, measureFile(50, time.Second).BytesPerSecond, "a start is too short for a forecast")
+	require.InDelta(t, 900, measureFile(100, 100*time.Second).ComputeRemainingSeconds(), 0.1)
+	require.False(t, measureFile(999, time.Hour).IsReached())
+	require.True(t, measureFile(1000, time.Hour).IsReached())
+	require.False(t, measureFile(1099, time.Hour).IsExhausted())
+	require.True(t, measureFile(1100, time.Hour).IsExhausted())
+}
+
+func TestBudgetIsLimitedByTheFileSystem(t *testing.T) {
+	for _, maxBytes := range []uint64{0, 1 << 62} {
+		monitor, err := Open(t.TempDir(), maxBytes)
+		require.NoError(t, err)
+		require.Positive(t, monitor.GetUsage().BudgetBytes)
+		require.Less(t, monitor.GetUsage().BudgetBytes, uint64(1<<62))
+	}
+}
