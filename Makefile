@@ -74,10 +74,11 @@ cross-compile:
 release:
 	scripts/build-release $(RELEASE_PLATFORMS)
 
-# Fails if the committed wallet or protobuf code differs from what its sources generate.
+# Fails if the committed wallet, proxy client or protobuf code differs from what its sources generate.
 check-generated: web
 	api/generate.sh
-	git diff --exit-code --stat -- api web/dist
+	go generate ./internal/testnet/proxyclient
+	git diff --exit-code --stat -- api web/dist internal/testnet/proxyclient
 	test -z "$$(git ls-files --others --exclude-standard -- api web/dist)"
 
 check-install:

@@ -69,7 +69,22 @@ func NewHandler(config Config) http.Handler {
 	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", handleHealth)
-	for pattern, handle := range map[string]endpointHandler{
+	for pattern, handle := range s.buildEndpoints() {
+		routes.Handle(pattern, s.wrapEndpoint(handle))
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// ServeMux would redirect a path with "//" or "/../" to that of another key.
+		if escapedPath := request.URL.EscapedPath(); path.Clean(escapedPath) != escapedPath {
+			s.wrapEndpoint(handleUnknownEndpoint)(writer, request)
+		} else {
+			routes.ServeHTTP(writer, request)
+		}
+	})
+}
+
+// buildEndpoints returns the endpoints that need a token, by their ServeMux pattern.
+func (s *server) buildEndpoints() map[string]endpointHandler {
+	return map[string]endpointHandler{
 		"POST /v1/payments":              s.wrapJSONHandler(s.handlePayment),
 		"POST /v1/transactions":          s.wrapJSONHandler(s.handleTransaction),
 		"GET /v1/payments/{id}":          s.wrapJSONHandler(s.handleIDLookup),
@@ -83,18 +98,9 @@ func NewHandler(config Config) http.Handler {
 		"GET /v1/feed":                   s.handleFeed,
 		"GET /readyz":                    s.wrapJSONHandler(s.handleReadiness),
 		"GET /metrics":                   s.registerMetrics(),
+		"GET /openapi.yaml":              handleSpecification,
 		"/":                              handleUnknownEndpoint,
-	} {
-		routes.Handle(pattern, s.wrapEndpoint(handle))
 	}
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// ServeMux would redirect a path with "//" or "/../" to that of another key.
-		if escapedPath := request.URL.EscapedPath(); path.Clean(escapedPath) != escapedPath {
-			s.wrapEndpoint(handleUnknownEndpoint)(writer, request)
-		} else {
-			routes.ServeHTTP(writer, request)
-		}
-	})
 }
 
 func (s *server) wrapEndpoint(handle endpointHandler) http.HandlerFunc {

@@ -1,0 +1,112 @@
+package cli_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/legacy"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/testnet/proxyclient"
+)
+
+// validatingDoer checks each request and response against the OpenAPI file.
+type validatingDoer struct {
+	t                *testing.T
+	token            string
+	router           routers.Router
+	unusedOperations map[string]bool
+}
+
+func newValidatingDoer(t *testing.T, token string) *validatingDoer {
+	document, err := openapi3.NewLoader().LoadFromFile("wallet/proxy/openapi.yaml")
+	require.NoError(t, err)
+	document.Servers = nil
+	for _, schema := range document.Components.Schemas { // Clients must accept new fields, but the file must list all current ones.
+		schema.Value.WithoutAdditionalProperties()
+	}
+	doer := &validatingDoer{t: t, token: token, unusedOperations: map[string]bool{}}
+	for _, item := range document.Paths.Map() {
+		for _, operation := range item.Operations() {
+			doer.unusedOperations[operation.OperationID] = true
+		}
+	}
+	doer.router, err = legacy.NewRouter(document)
+	require.NoError(t, err)
+	return doer
+}
+
+func (d *validatingDoer) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", "Bearer "+d.token)
+	route, parameters, err := d.router.FindRoute(request)
+	require.NoError(d.t, err)
+	delete(d.unusedOperations, route.Operation.OperationID)
+	options := &openapi3filter.Options{
+		AuthenticationFunc:  openapi3filter.NoopAuthenticationFunc,
+		ExcludeResponseBody: route.Path == "/v1/feed", // It never ends.
+	}
+	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
+	require.NoError(d.t, openapi3filter.ValidateRequest(request.Context(), input))
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(d.t, err)
+	output := &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: response.StatusCode, Header: response.Header, Body: response.Body, Options: options,
+	}
+	require.NoError(d.t, openapi3filter.ValidateResponse(request.Context(), output))
+	response.Body = output.Body
+	return response, nil
+}
+
+func TestGeneratedClientPaysAndReadsStatement(t *testing.T) {
+	user, ctx := newTerminal(t), t.Context()
+	user.startDevnet("--shards", "1", "--gateways", "1", "--fee", "1")
+	payee, proxy := user.createWallet("payee.key", "0"), user.startProxy()
+	doer := newValidatingDoer(t, proxy.token)
+	generated, err := proxyclient.NewClientWithResponses(proxy.URL, proxyclient.WithHTTPClient(doer))
+	require.NoError(t, err)
+	requireStatus := func(expected int) func(interface{ StatusCode() int }, error) {
+		return func(response interface{ StatusCode() int }, err error) {
+			require.NoError(t, err)
+			require.Equal(t, expected, response.StatusCode())
+		}
+	}
+
+	key := &proxyclient.CreatePaymentParams{IdempotencyKey: "invoice 1"}
+	payment := proxyclient.Payment{Recipient: payee, Amount: "25", Reference: new("invoice"), MaxFee: new("1")}
+	paid, err := generated.CreatePaymentWithResponse(ctx, key, payment)
+	requireStatus(200)(paid, err)
+	require.Equal(t, proxyclient.Settled, paid.JSON200.Status)
+	statement, err := generated.GetStatementWithResponse(ctx, &proxyclient.GetStatementParams{Balances: new(true)})
+	requireStatus(200)(statement, err)
+	require.Len(t, statement.JSON200.Entries, 1)
+	require.Equal(t, paid.JSON200.Id, statement.JSON200.Entries[0].Id)
+	require.Equal(t, "-26", statement.JSON200.Summary.BalanceChange)
+
+	payment.Amount = "26"
+	requireStatus(409)(generated.CreatePaymentWithResponse(ctx, key, payment))
+	requireStatus(400)(generated.SubmitTransactionWithResponse(ctx, proxyclient.SignedTransaction{Transaction: []byte{1}}))
+	requireStatus(404)(generated.GetPaymentByKeyWithResponse(ctx, "unused"))
+	requireStatus(200)(generated.GetPaymentByKeyWithResponse(ctx, key.IdempotencyKey))
+	requireStatus(200)(generated.GetPaymentByIDWithResponse(ctx, *paid.JSON200.Id))
+	requireStatus(200)(generated.GetPaymentByNonceWithResponse(ctx, *paid.JSON200.Nonce))
+	requireStatus(200)(generated.CancelKeyWithResponse(ctx, "unused"))
+	requireStatus(200)(generated.CancelNonceWithResponse(ctx, 1))
+	requireStatus(200)(generated.GetTariffWithResponse(ctx))
+	requireStatus(200)(generated.GetBalanceWithResponse(ctx))
+	requireStatus(200)(generated.GetHealthWithResponse(ctx))
+	requireStatus(200)(generated.GetReadinessWithResponse(ctx))
+	requireStatus(200)(generated.GetMetricsWithResponse(ctx))
+	requireStatus(200)(generated.GetSpecificationWithResponse(ctx))
+	key.IdempotencyKey, payment.MaxFee = "invoice 2", new("0")
+	requireStatus(202)(generated.CreatePaymentWithResponse(ctx, key, payment))
+	feed, err := generated.FollowFeed(ctx, &proxyclient.FollowFeedParams{After: new(int64(1)), Status: new(true)})
+	require.NoError(t, err)
+	require.NoError(t, feed.Body.Close())
+	require.Equal(t, 200, feed.StatusCode)
+	doer.token = "wrong"
+	requireStatus(401)(generated.GetBalanceWithResponse(ctx))
+	require.Empty(t, doer.unusedOperations)
+}
