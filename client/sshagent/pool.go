@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/crypto/ssh/agent"
+
+	"github.com/nalora/nalora/internal/sdk/failover"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	connectionsPerAgent = 8
 	// requestTimeout leaves time for an agent that asks its user to confirm a signature.
 	requestTimeout = time.Minute
+	// hedgeDelay is the time without a response after which a request also goes to another agent.
+	hedgeDelay = time.Second
 )
 
 // connection is a slot of a connectionPool. Its zero value is not connected.
@@ -27,7 +31,13 @@ type connection struct {
 type connectionPool struct {
 	socket string
 	idle   chan *connection
+	health failover.Health
 }
+
+// GetHealth implements failover.Endpoint.
+func (p *connectionPool) GetHealth() *failover.Health { return &p.health }
+
+func (p *connectionPool) String() string { return "SSH agent at " + p.socket }
 
 func newConnectionPool(socket string) *connectionPool {
 	pool := &connectionPool{socket: socket, idle: make(chan *connection, connectionsPerAgent)}

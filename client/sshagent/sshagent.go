@@ -8,25 +8,24 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
 // Signer is a client.Signer. It connects on demand, so it outlasts the restart of an agent.
 type Signer struct {
-	publicKey    protocol.PublicKey
-	sshKey       ssh.PublicKey
-	pools        []*connectionPool
-	requestCount atomic.Uint64
+	publicKey protocol.PublicKey
+	sshKey    ssh.PublicKey
+	pools     []*connectionPool
 }
 
-// NewSigner returns the signer of publicKey, which the agent at each of the Unix sockets holds. It uses the agents in turn, and
-// skips one that fails. It performs no I/O.
+// NewSigner returns the signer of publicKey, which the agent at each of the Unix sockets holds. It spreads requests over
+// the agents, and avoids one that fails or does not respond. It performs no I/O.
 func NewSigner(publicKey protocol.PublicKey, sockets ...string) (*Signer, error) {
 	if len(sockets) == 0 {
 		return nil, errors.New("expected the socket of at least one SSH agent")
@@ -46,29 +45,29 @@ func NewSigner(publicKey protocol.PublicKey, sockets ...string) (*Signer, error)
 func (s *Signer) PublicKey() protocol.PublicKey { return s.publicKey }
 
 // Sign implements client.Signer. It verifies the agent's signature.
-func (s *Signer) Sign(ctx context.Context, message []byte) (signature protocol.Signature, err error) {
-	err = s.callAnyAgent(ctx, func(client agent.Agent) error {
+func (s *Signer) Sign(ctx context.Context, message []byte) (protocol.Signature, error) {
+	return callAnyAgent(ctx, s.pools, func(client agent.Agent) (signature protocol.Signature, _ error) {
 		response, err := client.Sign(s.sshKey, message)
 		if err != nil {
-			return fmt.Errorf("it is locked, lacks the key %s, or declined: %w", ssh.FingerprintSHA256(s.sshKey), err)
+			return signature, fmt.Errorf("it is locked, lacks the key %s, or declined: %w", ssh.FingerprintSHA256(s.sshKey), err)
 		}
 		if copy(signature[:], response.Blob); !s.publicKey.Verify(message, &signature) {
-			return protocol.ErrInvalidSignature
+			return signature, protocol.ErrInvalidSignature
 		}
-		return nil
+		return signature, nil
 	})
-	return signature, err
 }
 
 // CheckKey returns nil if one of the agents lists the key. It asks for no signature.
 func (s *Signer) CheckKey(ctx context.Context) error {
-	return s.callAnyAgent(ctx, func(client agent.Agent) error {
+	_, err := callAnyAgent(ctx, s.pools, func(client agent.Agent) ([]*agent.Key, error) {
 		keys, err := client.List()
 		if err == nil && !slices.ContainsFunc(keys, func(key *agent.Key) bool { return slices.Equal(key.Blob, s.sshKey.Marshal()) }) {
-			return fmt.Errorf("it is locked, or lacks the key %s", ssh.FingerprintSHA256(s.sshKey))
+			return nil, fmt.Errorf("it is locked, or lacks the key %s", ssh.FingerprintSHA256(s.sshKey))
 		}
-		return err
+		return keys, err
 	})
+	return err
 }
 
 // Close waits for the requests in progress and closes the connections. A later request connects again.
@@ -78,17 +77,18 @@ func (s *Signer) Close() {
 	}
 }
 
-func (s *Signer) callAnyAgent(ctx context.Context, sendRequest func(agent.Agent) error) (failures error) {
-	firstIndex := s.requestCount.Add(1)
-	for offset := range uint64(len(s.pools)) {
-		pool := s.pools[(firstIndex+offset)%uint64(len(s.pools))]
-		err := pool.callAgent(ctx, sendRequest)
-		if err == nil {
-			return nil
-		}
-		failures = errors.Join(failures, fmt.Errorf("SSH agent at %s: %w", pool.socket, err))
-	}
-	return failures
+// callAnyAgent can run sendRequest at several agents concurrently.
+func callAnyAgent[T any](ctx context.Context, pools []*connectionPool, sendRequest func(agent.Agent) (T, error)) (T, error) {
+	return failover.Plan[*connectionPool, T]{
+		Endpoints: pools, HedgeDelay: hedgeDelay,
+		SendRequest: func(ctx context.Context, pool *connectionPool) (response T, err error) {
+			err = pool.callAgent(ctx, func(client agent.Agent) (err error) {
+				response, err = sendRequest(client)
+				return err
+			})
+			return response, err
+		},
+	}.RequestFirst(ctx)
 }
 
 // AddKey gives key to the agent at socket, which forgets it after lifetime unless that is 0.

@@ -98,3 +98,13 @@ func TestLateReplyAnswersNoOtherRequest(t *testing.T) {
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	requireSignatures(t, signer)
 }
+
+func TestSignerHedgesAgainstHungAgent(t *testing.T) {
+	hungAgent := agenttest.Serve(t, agenttest.NewSocketPath(t), faultyAgent{agent.NewKeyring(), func(message []byte) []byte {
+		<-t.Context().Done()
+		return message
+	}})
+	signer, startTime := openSigner(t, hungAgent.Socket, agenttest.Start(t).Socket), time.Now()
+	requireSignatures(t, signer)
+	require.Less(t, time.Since(startTime), 30*time.Second, "a request waited for the hung agent's timeout")
+}
