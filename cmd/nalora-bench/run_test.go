@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/internal/verification/benchmark/check"
 	"github.com/nalora/nalora/internal/verification/benchmark/report"
@@ -248,6 +249,9 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	result := requireConsistentOutput(t, directory)
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 	assert.Equal(t, []string{"lost"}, result.MissingHosts)
+	assert.Equal(t, "testdata/small.toml", result.Run.ScenarioFile)
+	assert.Contains(t, result.Run.Overrides, "duration=2s")
+	assert.Equal(t, []string{node.GetRelease()}, result.Run.Releases)
 	assert.Positive(t, result.Nodes[0].DiskBytes)
 	assert.Positive(t, result.ByzantineMessages["probe_flood"])
 

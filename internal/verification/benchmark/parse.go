@@ -24,6 +24,7 @@ func ReadFile(path string, overrides []string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
+	s.Path = path
 	configfile.ResolvePaths(path, &s.Load.Trace)
 	return s, nil
 }
@@ -45,6 +46,7 @@ func Parse(text []byte, overrides []string) (*Scenario, error) {
 			return nil, fmt.Errorf("override %q: %w", override, err)
 		}
 	}
+	s.Overrides = overrides
 	for index := range s.Faults {
 		s.Faults[index].applyDefaults(s)
 	}

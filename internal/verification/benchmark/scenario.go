@@ -37,6 +37,10 @@ type Scenario struct {
 	Wakes        []Wake   `toml:"wake" json:"wakes"`
 	// CrashTrials is the number of trials whose faults Parse adds to Faults.
 	CrashTrials int `toml:"crash_trials" json:"crash_trials,omitempty"`
+
+	// Path and Overrides are the arguments of ReadFile. They are not encoded, because hosts of one run can differ in them.
+	Path      string   `toml:"-" json:"-"`
+	Overrides []string `toml:"-" json:"-"`
 }
 
 // Network describes the shards and their initial accounts.

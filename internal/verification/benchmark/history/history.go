@@ -18,6 +18,8 @@ import (
 // History is everything that was observed in a run.
 type History struct {
 	Scenario *benchmark.Scenario
+	Start    protocol.Timestamp
+	Releases []string // One per host that left a record.
 	// Rows, Outcomes and IDs have one element per submission, in schedule order.
 	Rows     []workload.Row
 	Outcomes []record.Outcome
@@ -69,6 +71,8 @@ func Merge(s *benchmark.Scenario, schedule *workload.Schedule, hosts []*record.H
 }
 
 func (h *History) addHost(host *record.Host) {
+	h.Start = host.Start
+	h.Releases = append(h.Releases, host.Release)
 	h.Nodes = append(h.Nodes, host.Nodes...)
 	for _, message := range host.Errors {
 		h.Errors = append(h.Errors, host.Name+": "+message)

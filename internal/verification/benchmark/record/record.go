@@ -18,6 +18,7 @@ const Never = math.MinInt64
 type Host struct {
 	Name            string
 	Fingerprint     string // Of the scenario and inventory; equal on all hosts of a run.
+	Release         string // The program's version; empty in older records.
 	Start           protocol.Timestamp
 	Network         protocol.NetworkID
 	SetupTime       protocol.Timestamp // From which the validity of transfers counts.

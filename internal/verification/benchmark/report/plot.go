@@ -14,7 +14,6 @@ const (
 )
 
 const (
-	legendColumnWidth = 220
 	markerLabelHeight = 13
 	// maxLabeledMarkers keeps labels legible: a plot with more markers labels only the first.
 	maxLabeledMarkers = 3
@@ -125,7 +124,7 @@ func (d *plotDefinition) buildPlot(r *Report) plot {
 			Name:    current.name,
 			Color:   lineColors[seriesIndex],
 			Points:  strings.Join(points, ","),
-			LegendX: seriesIndex * legendColumnWidth,
+			LegendX: seriesIndex * plotWidth / len(d.allSeries),
 		})
 	}
 	return result

@@ -43,6 +43,7 @@ type Report struct {
 	CrashTrials       []CrashTrial                `json:"crash_trials"`
 	Nodes             []Node                      `json:"nodes"`
 	Timeline          []TimelinePoint             `json:"timeline"`
+	Run               Run                         `json:"run"`
 	Scenario          *benchmark.Scenario         `json:"scenario"`
 	GoVersion         string                      `json:"go_version"`
 }
@@ -50,6 +51,7 @@ type Report struct {
 // BalanceReads describes the reads during the load period.
 type BalanceReads struct {
 	Verified int          `json:"verified"`
+	Failed   int          `json:"failed"`
 	Latency  Distribution `json:"latency_ms"`
 }
 
@@ -57,6 +59,7 @@ type BalanceReads struct {
 type Shard struct {
 	Shard int `json:"shard"`
 	Latencies
+	StallDuration       Number `json:"stalled_s"` // The total time without a quorum, which no gap includes.
 	MaxCertificationGap Number `json:"max_certification_gap_ms"`
 	// MaxLoadedGap leaves out the drain, in which an idle shard certifies only once a second.
 	MaxLoadedGap Number `json:"max_certification_gap_under_load_ms"`
@@ -75,7 +78,7 @@ func Build(h *history.History) *Report {
 		MissingHosts: append([]string{}, h.MissingHosts...),
 		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
 		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts, ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
-		Nodes: buildNodes(h), Timeline: buildTimeline(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
+		Nodes: buildNodes(h), Timeline: buildTimeline(h), Run: buildRun(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {
 		r.Passed = r.Passed && verdict.Held
@@ -96,6 +99,7 @@ func Build(h *history.History) *Report {
 	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
 	r.Resources = buildResources(h, r.Nodes, settledCount)
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
+	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified
 	for _, shard := range h.Shards {
 		r.Shards = append(r.Shards, buildShard(h, shard))
 	}
@@ -108,6 +112,11 @@ func buildShard(h *history.History, shard *history.Shard) Shard {
 		Shard: shard.Index, Latencies: measureLatencies(h, wholeRun, func(source, _ int) bool { return source == shard.Index }),
 		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) /
 			toSeconds(loadPeriod.EndMicros),
+	}
+	for _, period := range shard.Periods {
+		if !period.HasQuorum {
+			result.StallDuration += toSeconds(period.ComputeLength())
+		}
 	}
 	isBoundary := map[int64]bool{}
 	for position := max(1, shard.SearchCertification(0)); position < shard.SearchCertification(h.EndMicros); position++ {

@@ -3,8 +3,6 @@ package report
 import (
 	"fmt"
 	"io"
-
-	"github.com/nalora/nalora/internal/verification/benchmark/check"
 )
 
 // summaryWriter prints lines that have a label column. It ignores write errors, since the files hold the same figures.
@@ -32,6 +30,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	w.printLatency("cross shard", r.CrossShard)
 	w.printLatency("  of phones", r.Phones.CrossShard)
 	w.printLatency("balance reads", r.BalanceReads.Latency)
+	if r.BalanceReads.Failed > 0 {
+		w.printLine("", "%d failed", r.BalanceReads.Failed)
+	}
 	for index := range r.Wakes {
 		w.printWake(&r.Wakes[index])
 	}
@@ -60,7 +61,7 @@ func (w summaryWriter) printAgreement(r *Report) {
 		maxGap = max(maxGap, shard.MaxCertificationGap)
 		maxLoadedGap = max(maxLoadedGap, shard.MaxLoadedGap)
 	}
-	w.printLine("certification", "longest gap %s ms, %s ms under load", maxGap, maxLoadedGap)
+	w.printLine("certification", "longest gap %s ms, %s ms under load, outside stalls", maxGap, maxLoadedGap)
 	for _, stall := range r.Stalls {
 		w.printLine("stall", "shard %d from %s to %s s: resumed in %s ms, backlog of %d drained at %s per second",
 			stall.Shard, stall.Begin, stall.End, stall.Resume, stall.Backlog, stall.DrainPerSecond)
@@ -92,11 +93,11 @@ func (w summaryWriter) printResources(r *Resources) {
 }
 
 func (w summaryWriter) printVerdicts(r *Report) {
-	for _, tag := range check.Tags {
-		if verdict := r.Promises[tag]; verdict.Held {
-			w.printLine(tag, "held (%d facts)", verdict.Facts)
+	for _, verdict := range r.listPromises() {
+		if verdict.Held {
+			w.printLine(verdict.Tag, "%s (%d facts)", verdict.Status, verdict.Facts)
 		} else {
-			w.printLine(tag, "VIOLATED (%d of %d facts), first: %s", verdict.Violations, verdict.Facts, verdict.Examples[0])
+			w.printLine(verdict.Tag, "VIOLATED (%d of %d facts), first: %s", verdict.Violations, verdict.Facts, verdict.Examples[0])
 		}
 	}
 	if len(r.MissingHosts) > 0 {

@@ -14,7 +14,6 @@ import (
 	"strconv"
 
 	"github.com/nalora/nalora/internal/storage/atomicfile"
-	"github.com/nalora/nalora/internal/verification/benchmark/check"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
@@ -33,7 +32,8 @@ const writeBufferBytes = 1 << 20
 //go:embed *.tmpl
 var templateFiles embed.FS
 
-var templates = template.Must(template.ParseFS(templateFiles, "*.tmpl"))
+var templates = template.Must(template.New("").
+	Funcs(template.FuncMap{"formatLatency": formatLatency, "join": joinValues[string]}).ParseFS(templateFiles, "*.tmpl"))
 
 // WriteFiles writes the output files into directory.
 func WriteFiles(directory string, h *history.History, r *Report) error {
@@ -45,7 +45,10 @@ func WriteFiles(directory string, h *history.History, r *Report) error {
 		writeFile(filepath.Join(directory, HistoryFile), func(output *bufio.Writer) error { return writeHistory(output, h) }),
 		writeFile(filepath.Join(directory, BalancesFile), func(output *bufio.Writer) error { return writeBalances(output, h) }),
 		writeFile(filepath.Join(directory, HTMLFile), func(output *bufio.Writer) error {
-			return templates.ExecuteTemplate(output, "report.html.tmpl", map[string]any{"Report": r, "Tags": check.Tags, "Plots": plots})
+			return templates.ExecuteTemplate(output, "report.html.tmpl", map[string]any{
+				"Report": r, "Promises": r.listPromises(), "Plots": plots,
+				"Tables": []table{buildFaultTable(r), buildStallTable(r), buildWakeTable(r), buildShardTable(r)},
+			})
 		}),
 		writeFile(filepath.Join(directory, JSONFile), func(output *bufio.Writer) error {
 			encoder := json.NewEncoder(output)
