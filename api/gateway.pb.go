@@ -76,6 +76,10 @@ const (
 	RefusalCode_REFUSAL_CODE_STALE_POINT RefusalCode = 24
 	// The fee is higher than the transaction's fee limit.
 	RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT RefusalCode = 25
+	// The union has frozen the sender's account.
+	RefusalCode_REFUSAL_CODE_FROZEN RefusalCode = 26
+	// What remains of the operating key's daily limit is below the fee.
+	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
 )
 
 // Enum value maps for RefusalCode.
@@ -107,6 +111,8 @@ var (
 		23: "REFUSAL_CODE_INTERNAL",
 		24: "REFUSAL_CODE_STALE_POINT",
 		25: "REFUSAL_CODE_FEE_ABOVE_LIMIT",
+		26: "REFUSAL_CODE_FROZEN",
+		27: "REFUSAL_CODE_DAILY_LIMIT",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":        0,
@@ -135,6 +141,8 @@ var (
 		"REFUSAL_CODE_INTERNAL":           23,
 		"REFUSAL_CODE_STALE_POINT":        24,
 		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
+		"REFUSAL_CODE_FROZEN":             26,
+		"REFUSAL_CODE_DAILY_LIMIT":        27,
 	}
 )
 
@@ -372,7 +380,8 @@ func (x *HeaderSummary) GetTimeUs() int64 {
 // ReceiptSummary is the readable form of a protocol.Receipt.
 type ReceiptSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "debit", "credit", "rejected", "void", "fees", "release", "forfeit", "cancelled" or "imported".
+	// "debit", "credit", "rejected", "void", "fees", "release", "forfeit", "cancelled", "imported",
+	// "issued", "frozen" or "unfrozen".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a rejection, for instance "insufficient_funds".
 	Reason   string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -2762,7 +2771,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"arrived_us\x18\x03 \x01(\x03R\tarrivedUs\x12+\n" +
 	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12!\n" +
 	"\fcredit_count\x18\x05 \x01(\x04R\vcreditCount\x125\n" +
-	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xb5\x06\n" +
+	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xec\x06\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -2790,7 +2799,9 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x14REFUSAL_CODE_PENDING\x10\x16\x12\x19\n" +
 	"\x15REFUSAL_CODE_INTERNAL\x10\x17\x12\x1c\n" +
 	"\x18REFUSAL_CODE_STALE_POINT\x10\x18\x12 \n" +
-	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x192\xcd\b\n" +
+	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x19\x12\x17\n" +
+	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
+	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b2\xcd\b\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +

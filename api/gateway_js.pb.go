@@ -65,6 +65,10 @@ const (
 	RefusalCode_REFUSAL_CODE_STALE_POINT RefusalCode = 24
 	// The fee is higher than the transaction's fee limit.
 	RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT RefusalCode = 25
+	// The union has frozen the sender's account.
+	RefusalCode_REFUSAL_CODE_FROZEN RefusalCode = 26
+	// What remains of the operating key's daily limit is below the fee.
+	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
 )
 
 // Enum value maps for RefusalCode.
@@ -96,6 +100,8 @@ var (
 		23: "REFUSAL_CODE_INTERNAL",
 		24: "REFUSAL_CODE_STALE_POINT",
 		25: "REFUSAL_CODE_FEE_ABOVE_LIMIT",
+		26: "REFUSAL_CODE_FROZEN",
+		27: "REFUSAL_CODE_DAILY_LIMIT",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":        0,
@@ -124,6 +130,8 @@ var (
 		"REFUSAL_CODE_INTERNAL":           23,
 		"REFUSAL_CODE_STALE_POINT":        24,
 		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
+		"REFUSAL_CODE_FROZEN":             26,
+		"REFUSAL_CODE_DAILY_LIMIT":        27,
 	}
 )
 
@@ -270,7 +278,8 @@ func (x *HeaderSummary) GetTimeUs() int64 {
 // ReceiptSummary is the readable form of a protocol.Receipt.
 type ReceiptSummary struct {
 	unknownFields []byte
-	// "debit", "credit", "rejected", "void", "fees", "release", "forfeit", "cancelled" or "imported".
+	// "debit", "credit", "rejected", "void", "fees", "release", "forfeit", "cancelled", "imported",
+	// "issued", "frozen" or "unfrozen".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a rejection, for instance "insufficient_funds".
 	Reason   string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`

@@ -12,7 +12,7 @@ import (
 type Signer interface {
 	PublicKey() protocol.PublicKey
 	// Sign returns the plain Ed25519 signature of message, which starts with a domain tag: "NTX" for a
-	// transaction, "NRT" for a read token and "NRD" for a delegation.
+	// transaction, "NRT" for a read token, "NRD" for a delegation and "NOR" for an order.
 	Sign(ctx context.Context, message []byte) (protocol.Signature, error)
 }
 

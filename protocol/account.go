@@ -11,7 +11,7 @@ import (
 // Account is the state of one address.
 type Account struct {
 	Address     Address
-	Key         PublicKey // Zero until the first rotation: Address then identifies the key.
+	Key         PublicKey // Zero until the first rotation: Address then identifies the key. See also HasKey.
 	RecoveryKey PublicKey // Zero if there is none.
 	Balance     uint64
 	Nonces      Nonces
@@ -19,6 +19,8 @@ type Account struct {
 	EntryHash   Hash   // The hash of its newest receipt, which chains to all earlier ones.
 	// PaymentKeys selects version 2 of the format once the account has used a key.
 	PaymentKeys KeyChain
+	// Controls is nil for most accounts, and otherwise selects version 3.
+	Controls *Controls
 }
 
 // Code implements codec.Value.
@@ -26,7 +28,7 @@ func (a *Account) Code(c *codec.Codec) { a.codeFields(c, a.Nonces.Unused.Code) }
 
 // codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused.
 func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
-	isExtended := c.ExtensibleTag(tagAccount, a.PaymentKeys.Count > 0)
+	isExtended, hasControls := c.TwiceExtensibleTag(tagAccount, a.PaymentKeys.Count > 0, a.Controls != nil)
 	a.Address.Code(c)
 	a.Key.codeOptional(c)
 	a.RecoveryKey.codeOptional(c)
@@ -35,12 +37,20 @@ func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
 	codeUnused(c)
 	c.Varint(&a.EntryCount)
 	a.EntryHash.Code(c)
+	if c.IsDecoding() {
+		if a.PaymentKeys, a.Controls = (KeyChain{}), nil; hasControls {
+			a.Controls = new(Controls)
+		}
+	}
 	if isExtended {
-		if a.PaymentKeys.Code(c); a.PaymentKeys.Count == 0 {
+		if a.PaymentKeys.Code(c); a.PaymentKeys.Count == 0 && !hasControls {
 			c.Failf("account of version 2 has no payment key")
 		}
-	} else if c.IsDecoding() {
-		a.PaymentKeys = KeyChain{}
+	}
+	if hasControls {
+		if a.Controls.Code(c); a.Controls.IsEmpty() {
+			c.Failf("account of version 3 has no order and is not frozen")
+		}
 	}
 }
 
@@ -50,10 +60,10 @@ func (a *Account) ComputeHash() Hash {
 	return sha256.Sum256(a.AppendHashInput(nil, new(a.Nonces.Unused.ComputeHash())))
 }
 
-// HasKey reports whether key is the account's current key.
+// HasKey reports whether key is the account's current key. Under a quorum that is the operating key, and a zero Key means none.
 func (a *Account) HasKey(key PublicKey) bool {
 	if a.Key == (PublicKey{}) {
-		return NewAddress(a.Address.Shard, key) == a.Address
+		return !a.Controls.HasQuorum() && NewAddress(a.Address.Shard, key) == a.Address
 	}
 	return a.Key == key
 }

@@ -131,7 +131,7 @@ func (e *OutboxEntry) AppendEncoding(output []byte) []byte {
 // AppendHashInput appends the message of ComputeHash to output. It does not read Nonces.Unused: unusedHash must be
 // their ComputeHash, which a caller can keep between blocks.
 func (a *Account) AppendHashInput(output []byte, unusedHash *Hash) []byte {
-	isExtended := a.PaymentKeys.Count > 0
+	isExtended := a.PaymentKeys.Count > 0 || a.Controls != nil
 	output, b := reserveFields(output)
 	offset := b.putTag(&tagAccount, isExtended)
 	offset = b.putAddress(offset, &a.Address)
@@ -144,6 +144,10 @@ func (a *Account) AppendHashInput(output []byte, unusedHash *Hash) []byte {
 	offset = b.putHash(offset, &a.EntryHash)
 	if isExtended {
 		offset = b.putHash(b.putVarint(offset, a.PaymentKeys.Count), &a.PaymentKeys.Hash)
+	}
+	if a.Controls != nil {
+		b[3]++ // The tag's version.
+		return codec.Append(commitFields(output, offset), a.Controls)
 	}
 	return commitFields(output, offset)
 }

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -46,7 +45,7 @@ func (p *Parameters) ComputeEpochEnd(origin, instant Timestamp) Timestamp {
 	return instant - (instant-origin)%duration + duration
 }
 
-// Union is the set of keys of which Threshold must approve a governance operation.
+// Union is the set of keys of which Threshold must approve a resolution, or as an account's quorum an Order.
 type Union struct {
 	Threshold uint64      `json:"threshold"`
 	Keys      []PublicKey `json:"keys"`
@@ -59,17 +58,19 @@ func (u *Union) Code(c *codec.Codec) {
 }
 
 // Validate checks that the keys are distinct and that they can reach the threshold.
-func (u *Union) Validate() error {
+func (u *Union) Validate() error { return u.validateKeys("union") }
+
+func (u *Union) validateKeys(name string) error {
 	distinctKeys := map[PublicKey]bool{}
 	for _, key := range u.Keys {
 		if key == (PublicKey{}) {
-			return errors.New("union has a key that is zero, for which anyone can sign")
+			return fmt.Errorf("%s has a key that is zero, for which anyone can sign", name)
 		}
 		distinctKeys[key] = true
 	}
 	if len(u.Keys) > maxUnionKeys || len(distinctKeys) != len(u.Keys) || u.Threshold == 0 || u.Threshold > uint64(len(u.Keys)) {
-		return fmt.Errorf("union has threshold %d and %d keys (%d distinct), expected 1 <= threshold <= distinct keys <= %d",
-			u.Threshold, len(u.Keys), len(distinctKeys), maxUnionKeys)
+		return fmt.Errorf("%s has threshold %d and %d keys (%d distinct), expected 1 <= threshold <= distinct keys <= %d",
+			name, u.Threshold, len(u.Keys), len(distinctKeys), maxUnionKeys)
 	}
 	return nil
 }
@@ -131,15 +132,17 @@ type Genesis struct {
 	Parameters Parameters     `json:"parameters"`
 	Union      Union          `json:"union"`
 	Shards     []GenesisShard `json:"shards"`
-	// Either of the remaining fields selects version 2 of the format if it is not zero.
+	// Either of the next two fields selects version 2 of the format if it is not zero.
 	Currency Currency `json:"currency,omitzero"`
 	// RecentKeys, if not 0, replaces MaxRecentKeys by a lower limit, so that a test network soon forgets keys.
 	RecentKeys uint64 `json:"recent_keys,omitempty"`
+	// CanFreeze gives the union the power to freeze accounts, and selects version 3.
+	CanFreeze bool `json:"can_freeze,omitempty"`
 }
 
 // Code implements codec.Value.
 func (g *Genesis) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(tagGenesis, g.isExtended())
+	isExtended, canFreeze := c.TwiceExtensibleTag(tagGenesis, g.isExtended(), g.CanFreeze)
 	c.String(&g.Name, maxNetworkNameBytes)
 	g.Time.Code(c)
 	g.Parameters.Code(c)
@@ -149,7 +152,10 @@ func (g *Genesis) Code(c *codec.Codec) {
 		CodeCurrency(&g.Currency, c)
 		c.Varint(&g.RecentKeys)
 	}
-	if isExtended != g.isExtended() {
+	if c.IsDecoding() {
+		g.CanFreeze = canFreeze
+	}
+	if !canFreeze && isExtended != g.isExtended() {
 		c.Failf("genesis of version 2 has neither a currency nor a limit of recent keys")
 	}
 }
@@ -160,6 +166,16 @@ func (g *Genesis) isExtended() bool { return !g.Currency.IsZero() || g.RecentKey
 func (g *Genesis) ComputeNetworkID() NetworkID {
 	digest := HashValue(g)
 	return NetworkID(digest[:16])
+}
+
+// ComputeIssueLimit returns the amount by which one shard's issues may exceed its redemptions. No shard knows the issues
+// of the others, so each has an equal part of the range between the genesis supply and MaxAmount.
+func (g *Genesis) ComputeIssueLimit() uint64 {
+	remaining := uint64(MaxAmount)
+	for index := range g.Shards {
+		remaining -= g.Shards[index].Supply
+	}
+	return remaining / uint64(len(g.Shards))
 }
 
 // BuildCommittee returns the committee of shard in epoch 0.

@@ -31,6 +31,8 @@ const (
 	// KeyedNonceBase plus n is the nonce that the ledger gives an account's n-th transaction with a payment key.
 	// A nonce that the sender chooses is at most KeyedNonceBase, so the two kinds never collide.
 	KeyedNonceBase = 1_000_000_000_000
+	// OrderNonceBase plus n is the nonce in the receipts of an account's n-th Order.
+	OrderNonceBase = 2 * KeyedNonceBase
 )
 
 // Limits on the work of one block. A candidate beyond one is skipped, and can execute in a later block.

@@ -13,7 +13,8 @@ type ReceiptKind uint8
 const (
 	// ReceiptDebit: Account paid Amount and Fee. The transfer is settled if Counterparty is on the
 	// same shard, and otherwise debited until the destination certifies a ReceiptCredit. For
-	// other transaction kinds Counterparty is Account, and Amount is the money that was bonded, if any.
+	// other transaction kinds Counterparty is Account, and Amount is the money that was bonded, if any. A KindRedeem
+	// has the union account as Counterparty, which receives nothing, and the bank's Reference.
 	ReceiptDebit ReceiptKind = iota + 1
 	// ReceiptCredit: Account received Amount from Counterparty, whose nonce is Nonce.
 	ReceiptCredit
@@ -32,11 +33,17 @@ const (
 	// ReceiptImported: a KindImport used PaymentKey and paid Fee. The key names the transfer of Amount to
 	// Counterparty with Reference under ImportedNonce. No money moved.
 	ReceiptImported
+	// ReceiptIssued: the resolution with Nonce created Amount in Account. Reference is the bank's.
+	ReceiptIssued
+	// ReceiptFrozen and ReceiptUnfrozen: the resolution with Nonce stopped or resumed the debits of Account.
+	ReceiptFrozen
+	ReceiptUnfrozen
 )
 
 var receiptKindNames = [...]string{
 	ReceiptDebit: "debit", ReceiptCredit: "credit", ReceiptRejected: "rejected", ReceiptVoid: "void",
 	ReceiptFees: "fees", ReceiptRelease: "release", ReceiptForfeit: "forfeit", ReceiptCancelled: "cancelled", ReceiptImported: "imported",
+	ReceiptIssued: "issued", ReceiptFrozen: "frozen", ReceiptUnfrozen: "unfrozen",
 }
 
 func (k ReceiptKind) String() string { return formatEnum(receiptKindNames[:], uint8(k)) }
@@ -66,16 +73,23 @@ const (
 	ReasonStakeLimit        // The validator would hold 1/3 of the stake or more.
 	ReasonInsufficientBond  // Unbonding must leave a positive bond; KindLeave unbonds everything.
 	ReasonRegistryFull      // The registry holds MaxRegisteredValidators.
-	ReasonNotApproved       // The resolution lacks the union's threshold of valid signatures.
+	ReasonNotApproved       // The resolution or order lacks the threshold of valid signatures.
 	ReasonResolutionExpired // The block time is after the resolution's ValidUntil.
 	ReasonResolutionNonce   // The resolution's nonce is used, void, or more than a window ahead.
 	ReasonVersionDowngrade  // The resolution names a protocol version below the one in force.
+	ReasonDailyLimit        // The amount exceeds what remains of the operating key's daily limit.
+	ReasonOrderNonce        // The order's nonce is not one above that of the account's last order.
+	ReasonOrderExpired      // The block time is after the order's ValidUntil.
+	ReasonFrozen            // The order's account is frozen.
+	ReasonFreezingDisabled  // The genesis does not let the union freeze accounts.
+	ReasonSupplyLimit       // The issue exceeds Genesis.ComputeIssueLimit, or a total would exceed MaxAmount.
 )
 
 var rejectionReasonNames = [...]string{
 	"none", "insufficient_funds", "channel_full", "unknown_validator", "not_owner", "not_admitted", "not_registered",
 	"already_member", "key_in_use", "invalid_key_proof", "stake_limit", "insufficient_bond", "registry_full",
 	"not_approved", "resolution_expired", "resolution_nonce", "version_downgrade",
+	"daily_limit", "order_nonce", "order_expired", "frozen", "freezing_disabled", "supply_limit",
 }
 
 func (r RejectionReason) String() string { return formatEnum(rejectionReasonNames[:], uint8(r)) }
@@ -143,6 +157,15 @@ func (r *Receipt) codeFields(c *codec.Codec) {
 // if it is not zero. No other transaction can execute under either.
 func (r *Receipt) UsesNonce() bool {
 	return r.Kind == ReceiptDebit || r.Kind == ReceiptRejected || r.Kind == ReceiptCancelled || r.Kind == ReceiptImported
+}
+
+// GetEntryKind returns the name of Kind, or "redeemed" for the debit of a redemption. That is encoded as a debit, so that a
+// wallet of version 1 or 2 still computes its balance change.
+func (r *Receipt) GetEntryKind() string {
+	if r.Kind == ReceiptDebit && r.Operation == KindRedeem {
+		return "redeemed"
+	}
+	return r.Kind.String()
 }
 
 // GetKeyNumber returns the length of the account's KeyChain that ends with PaymentKey, which must not be zero.

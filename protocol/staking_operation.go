@@ -27,8 +27,12 @@ func NewSetAccountKeysOperation(keys AccountKeys) Operation {
 	return Operation{Kind: KindSetAccountKeys, Payload: codec.Encode(&keys)}
 }
 
-// NewResolutionOperation submits an approved resolution. Any account of its shard can send it.
+// NewResolutionOperation submits an approved resolution. Any account of its shard can send it, unless it redeems:
+// then the account that gives up the amount must.
 func NewResolutionOperation(resolution *Resolution) Operation {
+	if resolution.isRedemption() {
+		return Operation{Kind: KindRedeem, Amount: resolution.Action.Amount, Payload: codec.Encode(resolution)}
+	}
 	return Operation{Kind: KindResolution, Payload: codec.Encode(resolution)}
 }
 
@@ -62,14 +66,18 @@ type emptyPayload struct{}
 func (*emptyPayload) Code(*codec.Codec) {}
 
 // DecodePayload returns the payload of a transaction other than a transfer: *AccountKeys, *Resolution,
-// *KeyProof, *KeyChange, or a node key as *PublicKey. Errors wrap ErrInvalidPayload.
+// *KeyProof, *KeyChange, *Order, *QuorumSettings, or a node key as *PublicKey. Errors wrap ErrInvalidPayload.
 func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 	var payload codec.Value
 	switch t.Kind {
 	case KindSetAccountKeys:
 		payload = new(AccountKeys)
-	case KindResolution:
+	case KindResolution, KindRedeem:
 		payload = new(Resolution)
+	case KindOrder:
+		payload = new(Order)
+	case KindSetQuorum:
+		payload = new(QuorumSettings)
 	case KindRegister:
 		payload = new(KeyProof)
 	case KindChangeValidatorKeys:
@@ -87,7 +95,7 @@ func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 	return payload, nil
 }
 
-func (t *TransactionContent) validateOperation() error {
+func (t *TransactionContent) validateOperation(shardCount int) error {
 	if len(t.Payload) > MaxPayloadBytes {
 		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxPayloadBytes)
 	}
@@ -98,14 +106,32 @@ func (t *TransactionContent) validateOperation() error {
 	if t.Recipient != t.Sender {
 		return fmt.Errorf("%w: the recipient of kind %s must be its sender", ErrInvalidPayload, t.Kind)
 	}
-	if resolution, isResolution := payload.(*Resolution); isResolution {
-		if resolution.Network != t.Network || resolution.Shard != t.Sender.Shard {
-			return fmt.Errorf("%w: resolution is for shard %d of %s, expected shard %d of %s",
-				ErrInvalidPayload, resolution.Shard, resolution.Network, t.Sender.Shard, t.Network)
+	switch payload := payload.(type) {
+	case *Resolution:
+		err = t.validateResolution(payload)
+	case *QuorumSettings:
+		err = payload.Validate()
+	case *Order:
+		if shard := payload.Account.Shard; shard != t.Sender.Shard {
+			return fmt.Errorf("%w: order is for an account of shard %d, and its sender is on shard %d", ErrInvalidPayload, shard, t.Sender.Shard)
 		}
-		if err := resolution.Validate(); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidPayload, err)
-		}
+		return payload.Validate(t.Network, shardCount)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidPayload, err)
 	}
 	return nil
+}
+
+func (t *TransactionContent) validateResolution(resolution *Resolution) error {
+	switch action := resolution.Action; {
+	case resolution.Network != t.Network || resolution.Shard != t.Sender.Shard:
+		return fmt.Errorf("resolution is for shard %d of %s, expected shard %d of %s",
+			resolution.Shard, resolution.Network, t.Sender.Shard, t.Network)
+	case resolution.isRedemption() != (t.Kind == KindRedeem):
+		return fmt.Errorf("kind is %s, expected the kind redeem exactly for a resolution that redeems", t.Kind)
+	case t.Kind == KindRedeem && (action.Account != t.Sender || action.Amount != t.Amount):
+		return fmt.Errorf("resolution redeems %d from %s, so that account must send it with that amount", action.Amount, action.Account)
+	}
+	return resolution.Validate()
 }

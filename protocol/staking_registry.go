@@ -124,11 +124,13 @@ type Registry struct {
 	// boundary, unless it is zero.
 	Currency        Currency
 	PendingCurrency Currency
+	// Issued and Redeemed are the totals of this shard's resolutions. Each is at most MaxAmount, and selects version 3 unless it is 0.
+	Issued, Redeemed uint64
 }
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(tagRegistry, r.isExtended())
+	isExtended, hasTotals := c.TwiceExtensibleTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0)
 	r.DocumentHash.Code(c)
 	r.Parameters.Code(c)
 	r.Union.Code(c)
@@ -146,7 +148,12 @@ func (r *Registry) Code(c *codec.Codec) {
 			codec.List(c, &r.Validators[index].FormerNodeKeys, MaxFormerNodeKeys, (*PublicKey).Code)
 		}
 	}
-	if isExtended != r.isExtended() {
+	if hasTotals {
+		c.Varint(&r.Issued)
+		if c.Varint(&r.Redeemed); r.Issued|r.Redeemed == 0 {
+			c.Failf("registry of version 3 has neither issued nor redeemed")
+		}
+	} else if isExtended != r.isExtended() {
 		c.Failf("registry of version 2 has no currency and no former node key")
 	}
 }
@@ -154,6 +161,11 @@ func (r *Registry) Code(c *codec.Codec) {
 func (r *Registry) isExtended() bool {
 	hasFormerNodeKey := func(validator Validator) bool { return len(validator.FormerNodeKeys) > 0 }
 	return !r.Currency.IsZero() || !r.PendingCurrency.IsZero() || slices.ContainsFunc(r.Validators, hasFormerNodeKey)
+}
+
+// ComputeSupply returns the supply for which the shard accounts, modulo 2^64: it can redeem what other shards have issued.
+func (r *Registry) ComputeSupply(genesis *GenesisShard) uint64 {
+	return genesis.Supply + r.Issued - r.Redeemed
 }
 
 // FindValidator returns the validator whose current or pending node key is nodeKey, or nil.

@@ -39,11 +39,13 @@ type ResolutionContent struct {
 	ProtocolVersion uint64 `json:"protocol_version,omitempty"`
 	// Currency replaces Registry.Currency, and selects version 2 of the format, unless it is zero.
 	Currency Currency `json:"currency,omitzero"`
+	// Action selects version 3 of the format unless it is nil.
+	Action *AccountAction `json:"action,omitempty"`
 }
 
 // Code implements codec.Value. The encoding is the message that union keys sign.
 func (r *ResolutionContent) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(tagResolution, !r.Currency.IsZero())
+	isExtended, hasAction := c.TwiceExtensibleTag(tagResolution, !r.Currency.IsZero(), r.Action != nil)
 	r.Network.Code(c)
 	r.Shard.Code(c)
 	c.Varint(&r.Nonce)
@@ -54,10 +56,20 @@ func (r *ResolutionContent) Code(c *codec.Codec) {
 	codec.Optional(c, &r.Union, (*Union).Code)
 	c.Varint(&r.ProtocolVersion)
 	if isExtended {
-		if CodeCurrency(&r.Currency, c); r.Currency.IsZero() {
+		if CodeCurrency(&r.Currency, c); r.Currency.IsZero() && !hasAction {
 			c.Failf("resolution of version 2 has no currency")
 		}
 	}
+	if hasAction {
+		if c.IsDecoding() {
+			r.Action = new(AccountAction)
+		}
+		r.Action.Code(c)
+	}
+}
+
+func (r *ResolutionContent) isRedemption() bool {
+	return r.Action != nil && r.Action.Kind == ActionRedeem
 }
 
 // Validate checks everything that depends on neither state nor signatures.
@@ -80,13 +92,18 @@ func (r *ResolutionContent) Validate() error {
 			return err
 		}
 	}
+	if r.Action != nil {
+		if err := r.Action.validate(r.Shard); err != nil {
+			return err
+		}
+	}
 	if r.Union != nil {
 		return r.Union.Validate()
 	}
 	return nil
 }
 
-// Approval is the signature of a ResolutionContent by one union key.
+// Approval is the signature of a ResolutionContent or an OrderContent by one key.
 type Approval struct {
 	Key       PublicKey `json:"key"`
 	Signature Signature `json:"signature"`
@@ -137,7 +154,7 @@ func (u *Union) VerifyApprovals(approvals []Approval, content codec.Value) error
 	for _, approval := range approvals {
 		index := slices.Index(unusedKeys, approval.Key)
 		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {
-			return fmt.Errorf("%w: approval by %s is repeated, not by a union key, or for other content", ErrInvalidSignature, approval.Key)
+			return fmt.Errorf("%w: approval by %s is repeated, not by an authorized key, or for other content", ErrInvalidSignature, approval.Key)
 		}
 		unusedKeys = slices.Delete(unusedKeys, index, index+1)
 	}

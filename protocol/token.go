@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -179,7 +180,7 @@ func (t *ReadToken) Verify(network NetworkID, now time.Time, scope Scope) error 
 	return nil
 }
 
-// CheckKey checks that the token derives from the current key or the recovery key of account, which
+// CheckKey checks that the token derives from the current key, the recovery key or a quorum key of account, which
 // is the state of t.Address, or nil if that address has no account.
 func (t *ReadToken) CheckKey(account *Account) error {
 	if account == nil {
@@ -190,7 +191,8 @@ func (t *ReadToken) CheckKey(account *Account) error {
 		key = t.Delegation.Key
 	}
 	isRecoveryKey := account.RecoveryKey != PublicKey{} && account.RecoveryKey == key
-	if account.Address != t.Address || (!account.HasKey(key) && !isRecoveryKey) {
+	isQuorumKey := account.Controls.HasQuorum() && slices.Contains(account.Controls.Quorum.Keys, key)
+	if account.Address != t.Address || (!account.HasKey(key) && !isRecoveryKey && !isQuorumKey) {
 		return fmt.Errorf("%w: %s is not the current key of %s", ErrInvalidToken, key, t.Address)
 	}
 	return nil

@@ -29,22 +29,31 @@ const (
 	// KindImport records that PaymentKey names the transfer with this content under the sender's Nonce. It
 	// uses the key and not the nonce, and moves no money.
 	KindImport
+	// KindRedeem is KindResolution for an ActionRedeem. Its Sender and Amount are those of the action.
+	KindRedeem
+	// KindOrder submits an Order of any account of the sender's shard.
+	KindOrder
+	// KindSetQuorum is valid only as the Kind of an Order.
+	KindSetQuorum
 )
 
 var transactionKindNames = [...]string{
 	"transfer", "set_account_keys", "resolution", "register", "bond", "unbond", "leave", "change_validator_keys", "cancel", "import",
+	"redeem", "order", "set_quorum",
 }
 
 func (k TransactionKind) String() string { return formatEnum(transactionKindNames[:], uint8(k)) }
 
 // IsStaking reports whether transactions of kind k operate on the Registry.
-func (k TransactionKind) IsStaking() bool { return k >= KindResolution && k <= KindChangeValidatorKeys }
+func (k TransactionKind) IsStaking() bool {
+	return (k >= KindResolution && k <= KindChangeValidatorKeys) || k == KindRedeem
+}
 
 // HasReference reports whether transactions of kind k describe a transfer: a Recipient, an Amount and a reference.
 func (k TransactionKind) HasReference() bool { return k == KindTransfer || k == KindImport }
 
 func (k TransactionKind) hasAmount() bool {
-	return k.HasReference() || k == KindRegister || k == KindBond || k == KindUnbond
+	return k.HasReference() || k == KindRegister || k == KindBond || k == KindUnbond || k == KindRedeem
 }
 
 // TransactionContent is the signed part of a transaction.
@@ -97,15 +106,19 @@ func (t *TransactionContent) Code(c *codec.Codec) {
 
 // Validate checks everything that depends on neither state, time nor the signature.
 func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
+	return t.validateFields(network, shardCount, KindOrder)
+}
+
+func (t *TransactionContent) validateFields(network NetworkID, shardCount int, highestKind TransactionKind) error {
 	switch {
 	case t.Network != network:
 		return fmt.Errorf("%w: transaction is for %s, expected %s", ErrWrongNetwork, t.Network, network)
 	case int(max(t.Sender.Shard, t.Recipient.Shard)) >= shardCount:
 		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, max(t.Sender.Shard, t.Recipient.Shard), shardCount)
-	case t.Kind > KindImport:
+	case t.Kind > highestKind:
 		return fmt.Errorf("%w: unknown transaction kind %d", ErrInvalidPayload, t.Kind)
 	case !t.HasMaxFee && (!t.PaymentKey.IsZero() || t.Kind >= KindCancel):
-		return fmt.Errorf("%w: a payment key and the kinds cancel and import need a fee limit", ErrInvalidPayload)
+		return fmt.Errorf("%w: a payment key and the kinds cancel, import, redeem and order need a fee limit", ErrInvalidPayload)
 	case t.Kind == KindImport && t.PaymentKey.IsZero():
 		return fmt.Errorf("%w: an import needs one", ErrInvalidPaymentKey)
 	case !t.PaymentKey.IsZero() && t.Kind != KindImport && t.Nonce != 0:
@@ -117,7 +130,7 @@ func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
 	case !t.Kind.hasAmount() && t.Amount != 0:
 		return fmt.Errorf("%w %d: expected 0 for kind %s", ErrInvalidAmount, t.Amount, t.Kind)
 	case !t.Kind.HasReference():
-		return t.validateOperation()
+		return t.validateOperation(shardCount)
 	case len(t.Payload) > MaxReferenceBytes:
 		return fmt.Errorf("%w: reference has %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxReferenceBytes)
 	}

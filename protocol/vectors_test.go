@@ -84,7 +84,7 @@ func listSamples() []sample {
 		{"ready_notice", &notices[0]},
 		{"evidence_notice", &notices[1]},
 		{"block", block},
-	}, slices.Concat(listServiceSamples(chain), listVersion2Samples(chain))...)
+	}, slices.Concat(listServiceSamples(chain), listVersion2Samples(chain), listVersion3Samples(chain))...)
 }
 
 // listServiceSamples returns the structures of light clients, read access and staking.

@@ -89,14 +89,18 @@ func formatAuditReport(report *audit.Report) string {
 	if report.CreditedLater > 0 {
 		fmt.Fprintf(&text, " - credited after the source's last block %d", report.CreditedLater)
 	}
+	var origin string
+	if report.Issued > 0 || report.Redeemed > 0 {
+		origin = fmt.Sprintf(" = genesis %d + issued %d - redeemed %d", report.GenesisSupply, report.Issued, report.Redeemed)
+	}
 	if report.IsComplete {
-		fmt.Fprintf(&text, " = supply %d\nThe audit passed.", report.Supply)
+		fmt.Fprintf(&text, " = supply %d%s\nThe audit passed.", report.Supply, origin)
 	} else {
 		fmt.Fprintf(
 			&text,
-			" + net exports %d = genesis supply of these shards %d\n"+
+			" + net exports %d = supply of these shards %d%s\n"+
 				"These shards passed. Give one node of every shard to prove the whole supply.",
-			report.NetExported, report.Supply,
+			report.NetExported, report.Supply, origin,
 		)
 	}
 	return text.String()

@@ -49,6 +49,7 @@ func newDevnetCommand() *cobra.Command {
 		fmt.Sprintf("the payment keys that a shard remembers; a low `count` makes points stale (default %d)", protocol.MaxRecentKeys))
 	options.shapeFlags.DurationVar(&options.shape.EpochDuration, "epoch-duration", 24*time.Hour, "the duration of an epoch")
 	options.shapeFlags.BoolVar(&options.shape.InjectLatency, "latency", false, "delay peer links as if each shard were in its own region")
+	options.shapeFlags.BoolVar(&options.shape.CanFreeze, "can-freeze", false, "give the union the power to freeze accounts")
 	addCurrencyFlags(command, options.shapeFlags, &options.shape.Currency)
 	command.Flags().StringVar(&options.directory, "dir", "",
 		"keep the network in this directory, and reopen it from there (default: a temporary directory)")
@@ -67,7 +68,7 @@ func (o *devnetOptions) getSpec(command *cobra.Command, directory string) (devne
 	}
 	storedValues := map[string]any{
 		"shards": stored.ShardCount, "validators": len(stored.Stakes), "gateways": stored.GatewaysPerShard,
-		"fee": stored.Fee, "epoch-duration": stored.EpochDuration, "latency": stored.InjectLatency,
+		"fee": stored.Fee, "epoch-duration": stored.EpochDuration, "latency": stored.InjectLatency, "can-freeze": stored.CanFreeze,
 		"currency": stored.Currency.Code, "currency-decimals": stored.Currency.Decimals, "recent-keys": stored.RecentKeys,
 	}
 	o.shapeFlags.VisitAll(func(flag *pflag.Flag) {

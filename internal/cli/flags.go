@@ -28,6 +28,14 @@ func addTextFlag(command *cobra.Command, name string, target encoding.TextUnmars
 	command.Flags().Func(name, usage, func(text string) error { return target.UnmarshalText([]byte(text)) })
 }
 
+// addKeyListFlag adds a repeatable flag that appends a public key to target.
+func addKeyListFlag(command *cobra.Command, name string, target *[]protocol.PublicKey, usage string) {
+	command.Flags().Func(name, usage, func(text string) error {
+		*target = append(*target, protocol.PublicKey{})
+		return (*target)[len(*target)-1].UnmarshalText([]byte(text))
+	})
+}
+
 // addNonceFlag adds --nonce. It refuses 0, which the SDK would replace with a new nonce.
 func addNonceFlag(command *cobra.Command, target *uint64, usage string) {
 	command.Flags().Func("nonce", usage, func(text string) (err error) {

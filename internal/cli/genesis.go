@@ -48,15 +48,23 @@ shard and an address instead, this command generates the keys.`,
 				"warnings": created.Warnings,
 			}
 			return printResult(command, result,
-				"Wrote network %s with %s to %s.\nThe supply is %s, and the fee is %s.\n"+
+				"Wrote network %s with %s to %s.\nThe supply is %s, and the fee is %s.%s\n"+
 					"Copy each node's directory to its host, and run 'nalora genesis verify' there.",
 				network, formatCount(len(created.Shards), "shard"), outputDirectory,
-				created.Currency.FormatAmount(supply), created.Currency.FormatAmount(created.Parameters.Fee))
+				created.Currency.FormatAmount(supply), created.Currency.FormatAmount(created.Parameters.Fee),
+				describeFreezing(created.CanFreeze))
 		},
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "network", "the directory to create")
 	command.AddCommand(newGenesisVerifyCommand())
 	return command
+}
+
+func describeFreezing(canFreeze bool) string {
+	if canFreeze {
+		return " The union can freeze accounts."
+	}
+	return ""
 }
 
 func newGenesisVerifyCommand() *cobra.Command {
@@ -73,7 +81,7 @@ func newGenesisVerifyCommand() *cobra.Command {
 				result.Currency.FormatAmount(validator.Stake), result.Currency.FormatAmount(result.TotalStake), validator.Owner)
 		}
 		return printResult(command, result,
-			"Network %s: compare this id with the other operators.\nThis node is %s on shard %d. The fee is %s.",
-			result.Network, role, result.Shard, result.Currency.FormatAmount(result.Fee))
+			"Network %s: compare this id with the other operators.\nThis node is %s on shard %d. The fee is %s.%s",
+			result.Network, role, result.Shard, result.Currency.FormatAmount(result.Fee), describeFreezing(result.CanFreeze))
 	})
 }

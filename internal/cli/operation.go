@@ -12,7 +12,7 @@ import (
 
 // rejectionCauses explains the reasons for which the ledger rejects an operation.
 var rejectionCauses = map[protocol.RejectionReason]string{
-	protocol.ReasonInsufficientFunds: "the wallet's balance is below the amount plus the fee",
+	protocol.ReasonInsufficientFunds: "the account's balance is below the amount plus the fee",
 	protocol.ReasonUnknownValidator:  "the union has not admitted this node key on this shard",
 	protocol.ReasonNotOwner:          "--wallet is not the owner of this validator",
 	protocol.ReasonNotAdmitted:       "the validator has left, or was removed or ejected, and needs a new admission",
@@ -23,10 +23,17 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonStakeLimit:        "the validator would hold 1/3 of the shard's stake or more",
 	protocol.ReasonInsufficientBond:  "no bond would remain; 'nalora validator leave' unbonds everything",
 	protocol.ReasonRegistryFull:      "the shard has the maximum number of validator records",
-	protocol.ReasonNotApproved:       "fewer union keys than the threshold have approved it",
+	protocol.ReasonNotApproved:       "it needs the threshold of approvals, all by keys of the current union or quorum",
 	protocol.ReasonResolutionExpired: "propose it again",
 	protocol.ReasonResolutionNonce:   "a resolution with this --nonce has executed, or the number is out of range",
 	protocol.ReasonVersionDowngrade:  "a higher protocol version is in force",
+	protocol.ReasonChannelFull:       "the recipient's shard has too many payments waiting",
+	protocol.ReasonDailyLimit:        "the amount exceeds what remains of the operating key's daily limit, so it takes an order",
+	protocol.ReasonOrderNonce:        "an earlier order is outstanding, or one with this --nonce has executed; read the statement before you propose it again",
+	protocol.ReasonOrderExpired:      "propose it again with the same --nonce",
+	protocol.ReasonFrozen:            "the union has frozen the account, so only a quorum or a recovery key can act, and only on its keys",
+	protocol.ReasonFreezingDisabled:  "the genesis does not give the union the power to freeze accounts",
+	protocol.ReasonSupplyLimit:       "the shard's totals of issues and redemptions would exceed their limit",
 }
 
 // executeOperation prints the result of operation, and returns an error unless it is settled.

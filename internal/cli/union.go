@@ -63,7 +63,7 @@ func saveResolution(command *cobra.Command, path string, resolution *protocol.Re
 
 // addResolutionLoader adds --genesis, and returns a function that loads a resolution and the currency of that genesis.
 func addResolutionLoader(command *cobra.Command) func(path string) (*protocol.Resolution, protocol.Currency, error) {
-	genesisPath := command.Flags().String("genesis", "", "check the network against this genesis `file`, and show the fee in its currency")
+	genesisPath := command.Flags().String("genesis", "", "check the network against this genesis `file`, and show amounts in its currency")
 	return func(path string) (*protocol.Resolution, protocol.Currency, error) {
 		resolution, err := loadResolution(path)
 		if err != nil || *genesisPath == "" {
@@ -80,9 +80,21 @@ func addResolutionLoader(command *cobra.Command) func(path string) (*protocol.Re
 	}
 }
 
-// printResolution prints everything that an approval signs. It gives the fee in minor units too, because an earlier
-// resolution may have replaced genesisCurrency.
+// formatInBothUnits gives an amount in minor units too, because a resolution may have replaced the currency of the genesis.
+func formatInBothUnits(currency protocol.Currency, minorUnits uint64) string {
+	text := protocol.Currency{}.FormatAmount(minorUnits)
+	if !currency.IsZero() {
+		text += " (" + currency.FormatAmount(minorUnits) + ")"
+	}
+	return text
+}
+
 func printResolution(command *cobra.Command, resolution *protocol.Resolution, genesisCurrency protocol.Currency) error {
+	return printResult(command, resolution, "%s", describeResolution(resolution, genesisCurrency))
+}
+
+// describeResolution returns everything that an approval signs.
+func describeResolution(resolution *protocol.Resolution, genesisCurrency protocol.Currency) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Resolution %d for shard %d of network %s, valid until %s",
 		resolution.Nonce, resolution.Shard, resolution.Network, resolution.ValidUntil.Time().Format(time.RFC3339))
@@ -93,10 +105,7 @@ func printResolution(command *cobra.Command, resolution *protocol.Resolution, ge
 		fmt.Fprintf(&text, "\n  remove validator %s", nodeKey)
 	}
 	if parameters := resolution.Parameters; parameters != nil {
-		fmt.Fprintf(&text, "\n  set the fee to %s", protocol.Currency{}.FormatAmount(parameters.Fee))
-		if currency := cmp.Or(resolution.Currency, genesisCurrency); !currency.IsZero() {
-			fmt.Fprintf(&text, " (%s)", currency.FormatAmount(parameters.Fee))
-		}
+		fmt.Fprintf(&text, "\n  set the fee to %s", formatInBothUnits(cmp.Or(resolution.Currency, genesisCurrency), parameters.Fee))
 		fmt.Fprintf(&text, " and the epoch duration to %s", time.Duration(parameters.EpochDurationMicros)*time.Microsecond)
 	}
 	if currency := resolution.Currency; !currency.IsZero() {
@@ -108,10 +117,17 @@ func printResolution(command *cobra.Command, resolution *protocol.Resolution, ge
 	if resolution.ProtocolVersion != 0 {
 		fmt.Fprintf(&text, "\n  move to protocol version %d", resolution.ProtocolVersion)
 	}
+	if action := resolution.Action; action != nil {
+		fmt.Fprintf(&text, "\n  %s ", action.Kind)
+		if action.ChangesSupply() {
+			fmt.Fprintf(&text, "%s in ", formatInBothUnits(genesisCurrency, action.Amount))
+		}
+		fmt.Fprintf(&text, "the account %s, with the reference %q", action.Account, action.Reference)
+	}
 	for _, approval := range resolution.Approvals {
 		fmt.Fprintf(&text, "\nApproved by %s", approval.Key)
 	}
-	return printResult(command, resolution, "%s", text.String())
+	return text.String()
 }
 
 func newUnionKeyCommand() *cobra.Command {
@@ -164,7 +180,8 @@ func newUnionApproveCommand() *cobra.Command {
 func newUnionSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "submit FILE...", Short: "Submit a resolution with the approvals of all its copies", Args: cobra.MinimumNArgs(1),
-		Long: "Submit a resolution with the approvals of all its copies. Any funded wallet on its shard can do so.",
+		Long: "Submit a resolution with the approvals of all its copies. Any funded wallet on its shard can do so,\n" +
+			"but only the account that it names can submit a redemption.",
 	}
 	wallet := &walletFlags{}
 	wallet.addFlags(command)
@@ -173,28 +190,48 @@ func newUnionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return executeOperation(ctx, run, protocol.NewResolutionOperation(merged),
-			"Admitted validators can join now; everything else takes effect at an epoch boundary.")
+		nextStep := "Admitted validators can join now; everything else takes effect at an epoch boundary."
+		if action := merged.Action; action != nil {
+			nextStep = fmt.Sprintf("The action %s on %s has taken effect.", action.Kind, action.Account)
+		}
+		return executeOperation(ctx, run, protocol.NewResolutionOperation(merged), nextStep)
 	})
 }
 
 // mergeResolutions returns the one resolution of which paths are copies, with the approvals of all.
 func mergeResolutions(paths []string) (*protocol.Resolution, error) {
-	merged := &protocol.Resolution{}
+	var content protocol.ResolutionContent
+	approvals, err := mergeApprovals(paths, "resolutions", func(path string) (codec.Value, []protocol.Approval, error) {
+		loaded, err := loadResolution(path)
+		if err != nil {
+			return nil, nil, err
+		}
+		content = loaded.ResolutionContent
+		return &loaded.ResolutionContent, loaded.Approvals, nil
+	})
+	return &protocol.Resolution{ResolutionContent: content, Approvals: approvals}, err
+}
+
+// mergeApprovals returns the approvals in the files at paths, which must all have the same content. pluralNoun names that content.
+func mergeApprovals(
+	paths []string, pluralNoun string, loadFile func(path string) (content codec.Value, _ []protocol.Approval, _ error),
+) (merged []protocol.Approval, _ error) {
+	var firstContent []byte
 	hasApproved := map[protocol.PublicKey]bool{}
 	for index, path := range paths {
-		resolution, err := loadResolution(path)
+		content, approvals, err := loadFile(path)
 		if err != nil {
 			return nil, err
 		}
-		if index > 0 && !bytes.Equal(codec.Encode(&resolution.ResolutionContent), codec.Encode(&merged.ResolutionContent)) {
-			return nil, fmt.Errorf("%s and %s are different resolutions", paths[0], path)
+		if index == 0 {
+			firstContent = codec.Encode(content)
+		} else if !bytes.Equal(codec.Encode(content), firstContent) {
+			return nil, fmt.Errorf("%s and %s are different %s", paths[0], path, pluralNoun)
 		}
-		merged.ResolutionContent = resolution.ResolutionContent
-		for _, approval := range resolution.Approvals {
+		for _, approval := range approvals {
 			if !hasApproved[approval.Key] {
 				hasApproved[approval.Key] = true
-				merged.Approvals = append(merged.Approvals, approval)
+				merged = append(merged, approval)
 			}
 		}
 	}

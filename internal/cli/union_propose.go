@@ -19,12 +19,6 @@ func newUnionProposeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "propose FILE", Short: "Write a resolution for the union's signers to approve", Args: cobra.ExactArgs(1)}
 	var resolution protocol.Resolution
 	var union protocol.Union
-	appendKey := func(list *[]protocol.PublicKey) func(string) error {
-		return func(text string) error {
-			*list = append(*list, protocol.PublicKey{})
-			return (*list)[len(*list)-1].UnmarshalText([]byte(text))
-		}
-	}
 	flags := command.Flags()
 	genesisPath := flags.String("genesis", genesis.FileName, "the network's genesis `file`")
 	flags.Uint16Var((*uint16)(&resolution.Shard), "shard", 0, "the shard that the resolution changes")
@@ -32,17 +26,19 @@ func newUnionProposeCommand() *cobra.Command {
 	var validity time.Duration
 	addDurationFlag(command, &validity, "valid-for", defaultResolutionValidity, "time after which it can no longer be submitted")
 	identityPaths := flags.StringArray("admit", nil, "admit the validator of this identity `file` (repeatable)")
-	flags.Func("remove", "remove the validator with this node `key` (repeatable)", appendKey(&resolution.Removals))
+	addKeyListFlag(command, "remove", &resolution.Removals, "remove the validator with this node `key` (repeatable)")
 	fee := flags.Uint64("fee", 0, "the new fee per transaction in minor units, with --epoch-duration")
 	epochDuration := flags.Duration("epoch-duration", 0, "the new epoch duration, with --fee")
-	flags.Func("union-key", "a public `key` of the new union (repeatable)", appendKey(&union.Keys))
+	addKeyListFlag(command, "union-key", &union.Keys, "a public `key` of the new union (repeatable)")
 	flags.Uint64Var(&union.Threshold, "union-threshold", 0, "the number of approvals that the new union needs")
 	flags.Uint64Var(&resolution.ProtocolVersion, "protocol-version", 0, "the protocol version to move to")
 	addCurrencyFlags(command, flags, &resolution.Currency)
+	getAction := addActionFlags(command)
 	requireFlags(command, "shard", "nonce")
 	command.MarkFlagsRequiredTogether("fee", "epoch-duration")
 	command.MarkFlagsRequiredTogether("union-key", "union-threshold")
-	command.MarkFlagsOneRequired("admit", "remove", "fee", "currency", "union-key", "protocol-version")
+	command.MarkFlagsOneRequired("admit", "remove", "fee", "currency", "union-key", "protocol-version",
+		"issue", "redeem", "freeze", "unfreeze")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if _, err := os.Lstat(arguments[0]); err == nil {
@@ -63,6 +59,9 @@ func newUnionProposeCommand() *cobra.Command {
 		if flags.Changed("union-key") {
 			resolution.Union = &union
 		}
+		if resolution.Action, err = getAction(loaded); err != nil {
+			return err
+		}
 		resolution.Admissions, err = loadAdmissions(*identityPaths)
 		if err := errors.Join(err, resolution.Validate()); err != nil {
 			return err
@@ -70,6 +69,39 @@ func newUnionProposeCommand() *cobra.Command {
 		return saveResolution(command, arguments[0], &resolution, loaded.Currency)
 	}
 	return command
+}
+
+// addActionFlags returns the function that converts the flags that it adds into an action, or nil.
+func addActionFlags(command *cobra.Command) func(*protocol.Genesis) (*protocol.AccountAction, error) {
+	var action protocol.AccountAction
+	flags := command.Flags()
+	for kind, usage := range map[protocol.ActionKind]string{
+		protocol.ActionIssue:    "create --amount in the account at this `address`",
+		protocol.ActionRedeem:   "destroy --amount in the account at this `address`, which must submit the resolution itself",
+		protocol.ActionFreeze:   "stop every debit of the account at this `address`",
+		protocol.ActionUnfreeze: "resume the debits of the account at this `address`",
+	} {
+		flags.Func(string(kind), usage, func(text string) error {
+			if action.Kind != "" {
+				return fmt.Errorf("--%s is already given, and a resolution acts on one account", action.Kind)
+			}
+			action.Kind = kind
+			return action.Account.UnmarshalText([]byte(text))
+		})
+	}
+	flags.Uint64Var(&action.Amount, "amount", 0, "the amount to issue or redeem, in minor `units`")
+	flags.StringVar(&action.Reference, "reference", "", "`text` for the account's receipt: the bank's reference, or the grounds of a freeze")
+	return func(loaded *protocol.Genesis) (*protocol.AccountAction, error) {
+		switch {
+		case action == protocol.AccountAction{}:
+			return nil, nil
+		case action.Kind == "":
+			return nil, errors.New("--amount and --reference need --issue, --redeem, --freeze or --unfreeze")
+		case !action.ChangesSupply() && !loaded.CanFreeze:
+			return nil, fmt.Errorf("--%s: %s", action.Kind, rejectionCauses[protocol.ReasonFreezingDisabled])
+		}
+		return &action, nil
+	}
 }
 
 func loadAdmissions(identityPaths []string) (admissions []protocol.Admission, err error) {

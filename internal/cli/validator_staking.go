@@ -138,6 +138,7 @@ func newStakingCommand(action stakingAction) *cobra.Command {
 	if action.needsKeyProof {
 		command.Flags().StringVar(&request.proofPath, "proof", "", "a `file` from 'nalora validator prove-keys', instead of --config")
 	}
+	orderPath := command.Flags().String("order", "", "send nothing, and write an order `file` for the quorum of the owner's account")
 	return wallet.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
 		request.owner = run.account.GetAddress()
 		if action.takesAmount {
@@ -151,6 +152,9 @@ func newStakingCommand(action stakingAction) *cobra.Command {
 		operation, err := action.buildOperation(request)
 		if err != nil {
 			return err
+		}
+		if command.Flags().Changed("order") {
+			return proposeOperation(ctx, run, *orderPath, operation)
 		}
 		return executeOperation(ctx, run, operation, action.nextStep)
 	})

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
 )
 
 // printBalance prints a stale balance as such, and then returns its error.
@@ -24,9 +26,24 @@ func printBalance(ctx context.Context, run walletRun) error {
 	if !balance.Exists {
 		state = "no account yet, " + state
 	}
-	output := jsonview.NewBalance(balance, isStale)
-	return errors.Join(printResult(run.command, output, "%s (%s at height %d of shard %d, %s)",
-		formatAmount(run.readCurrency(ctx), output.Balance), state, output.Height, output.Shard, output.Time.Format(time.RFC3339)), err)
+	output, currency := jsonview.NewBalance(balance, isStale), run.readCurrency(ctx)
+	return errors.Join(printResult(run.command, output, "%s (%s at height %d of shard %d, %s)%s",
+		formatAmount(currency, output.Balance), state, output.Height, output.Shard, output.Time.Format(time.RFC3339),
+		describeControls(output, currency)), err)
+}
+
+func describeControls(balance jsonview.Balance, currency protocol.Currency) (text string) {
+	if balance.IsFrozen {
+		text = "\nThe union has FROZEN this account: it can receive money, and cannot spend any."
+	}
+	if quorum := balance.Quorum; quorum != nil {
+		text += "\nIt has " + describeQuorum(quorum.Union, quorum.OperatingKey,
+			fmt.Sprintf("%s, of which %s remain", formatAmount(currency, quorum.DailyLimit), formatAmount(currency, quorum.Allowance))) + "."
+	}
+	if balance.OrderCount > 0 {
+		text += fmt.Sprintf("\nIts next order has --nonce %d.", balance.OrderCount+1)
+	}
+	return text
 }
 
 func newWalletBalanceCommand(flags *walletFlags) *cobra.Command {

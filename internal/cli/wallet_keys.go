@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ func newWalletNewCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{Use: "new", Short: "Create a wallet file and print its address", Args: cobra.NoArgs}
 	shard := command.Flags().Uint16("shard", 0, "`index` of the shard of the account")
 	address := command.Flags().String("address", "",
-		"make a further key for this existing `address`, for rotate-key or as its recovery key")
+		"make a further key for this existing `address`, for rotate-key, as its recovery key or for its quorum")
 	command.MarkFlagsMutuallyExclusive("shard", "address")
 	createFile := flags.addEncryptFlag(command)
 	sshKeyPath := command.Flags().String("ssh-key", "", "use the key that an SSH agent holds, and whose public half is in this .pub `file`")
@@ -86,6 +87,9 @@ func newWalletRotateCommand(flags *walletFlags) *cobra.Command {
 		current, err := run.account.GetBalance(ctx)
 		if err != nil {
 			return err
+		}
+		if current.Account.Controls.HasQuorum() {
+			return errors.New("the account has a quorum, so a change of its keys takes 'nalora order propose'")
 		}
 		keys := protocol.AccountKeys{Key: next.PublicKey, RecoveryKey: current.Account.RecoveryKey}
 		if keys.RecoveryKey != (protocol.PublicKey{}) && keys.RecoveryKey != run.publicKey {

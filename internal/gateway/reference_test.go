@@ -33,9 +33,11 @@ func TestReferenceListsEveryMethodRefusalAndRejection(t *testing.T) {
 		require.Contains(t, reference,
 			fmt.Sprintf("| `%s` | `%s` | %s|", strings.TrimPrefix(code.String(), "REFUSAL_CODE_"), refusal.BuildError().Code(), delay))
 	}
+	ledger, err := os.ReadFile("../../docs/internals/ledger.md")
+	require.NoError(t, err)
 	staking, err := os.ReadFile("../../docs/internals/staking.md")
 	require.NoError(t, err)
 	for reason := protocol.ReasonNone + 1; !regexp.MustCompile(`\d`).MatchString(reason.String()); reason++ {
-		require.Contains(t, reference+string(staking), "| `"+reason.String()+"` |")
+		require.Contains(t, reference+string(ledger)+string(staking), "| `"+reason.String()+"` |")
 	}
 }

@@ -127,6 +127,20 @@ func (c *Codec) ExtensibleTag(tag Tag, isExtended bool) bool {
 	return isExtended
 }
 
+// TwiceExtensibleTag is ExtensibleTag for a format with two later versions. The last has the fields of both, so
+// hasSecond implies hasFirst in the result.
+func (c *Codec) TwiceExtensibleTag(tag Tag, needsFirst, needsSecond bool) (hasFirst, hasSecond bool) {
+	if c.decoding {
+		needsSecond = len(c.buffer) >= 4 && c.buffer[3] > tag.Version+1
+	}
+	if !needsSecond {
+		return c.ExtensibleTag(tag, needsFirst), false
+	}
+	tag.Version += 2
+	c.Tag(tag)
+	return true, true
+}
+
 // Fixed codes len(value) bytes without a length prefix.
 func (c *Codec) Fixed(value []byte) {
 	if !c.decoding {

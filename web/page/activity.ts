@@ -22,6 +22,10 @@ const operationLabels: Partial<Record<Entry["kind"], string>> = {
   fees: "Fees collected",
   release: "Stake returned",
   forfeit: "Stake forfeited",
+  issued: "Money issued",
+  redeemed: "Money redeemed",
+  frozen: "Account frozen",
+  unfrozen: "Account unfrozen",
   cancelled: "Payment cancelled",
   void: "Unsent payments voided",
 };
@@ -41,7 +45,7 @@ function convertEntry(entry: Entry, ownAddress: string, formatAmount: AmountForm
     return { ...payment, ...describeRejection(entry.reason, feeSentence), amount: formatAmount(amount) };
   }
   const change = balanceChange < 0n ? `−${formatAmount(-balanceChange)}` : `+${formatAmount(balanceChange)}`;
-  return { ...common, title: operationLabels[kind] ?? "Account operation", label: kind === "rejected" ? "Rejected" : "Recorded", amount: change, text: feeSentence };
+  return { ...common, reference: entry.reference || undefined, title: operationLabels[kind] ?? "Account operation", label: kind === "rejected" ? "Rejected" : "Recorded", amount: change, text: feeSentence };
 }
 
 /** entry is the intent's own, if the page has read it. */

@@ -20,11 +20,14 @@ export type AmountFormatter = (minorUnits: bigint) => string;
 const refusalExplanations: Record<string, string> = {
   fee_above_limit: "The fee has risen above the one that you accepted. Unless it falls again, the payment expires and costs nothing.",
   cannot_pay_fee: "Your balance no longer covers the fee. Unless money arrives, the payment expires and costs nothing.",
+  frozen: "The union has frozen this account. Unless it is unfrozen, the payment expires and costs nothing.",
+  daily_limit: "This key has reached its daily limit, which renews at 00:00 UTC. Unless it does first, the payment expires and costs nothing.",
   wrong_key: "This wallet's key no longer controls the account.",
 };
 
 const rejectionExplanations: Record<string, string> = {
   insufficient_funds: "The balance did not cover it.",
+  daily_limit: "It would have exceeded the daily limit of this key.",
   channel_full: "The recipient's part of the network has too many payments waiting.",
 };
 

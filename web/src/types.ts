@@ -69,7 +69,7 @@ export interface Entry {
   /** Counts from 1, without a gap. */
   sequence: number;
   /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others. */
-  kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit";
+  kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen";
   time: Date;
   /** The transaction. */
   id: string;

@@ -53,7 +53,7 @@ func (w *wallet) listEntries(ctx context.Context, sequences entryRange, _ func()
 // convertEntry returns an Entry of web/src/types.ts.
 func convertEntry(receipt *protocol.Receipt) map[string]any {
 	entry := map[string]any{
-		"sequence": receipt.Sequence, "kind": receipt.Kind.String(), "time": receipt.Time.Time().UnixMilli(),
+		"sequence": receipt.Sequence, "kind": receipt.GetEntryKind(), "time": receipt.Time.Time().UnixMilli(),
 		"id": receipt.TransactionID.String(), "counterparty": receipt.Counterparty.String(), "reference": string(receipt.Reference),
 		"amount": fmt.Sprint(receipt.Amount), "fee": fmt.Sprint(receipt.Fee), "balanceChange": fmt.Sprint(receipt.ComputeBalanceChange()),
 	}

@@ -44,7 +44,7 @@ func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (ui
 	if err := a.checkReplay(index, transaction); err != nil {
 		return 0, err
 	}
-	sender := a.accounts.getRecord(index)
+	sender, extended := a.accounts.getRecord(index), a.accounts.readExtension(index)
 	isKeyed, fee := !transaction.PaymentKey.IsZero(), computeFee(a.parent, sender, transaction)
 	switch {
 	case transaction.ValidUntil < a.blockTime:
@@ -53,7 +53,7 @@ func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (ui
 		return 0, ErrValidityTooLong
 	case !isFound:
 		return 0, ErrUnknownSender
-	case !isAuthorized(a.accounts.readExtension(index), transaction):
+	case !isAuthorized(extended, transaction):
 		return 0, ErrWrongKey
 	case !isKeyed && transaction.Nonce > sender.highestNonce && transaction.Nonce-sender.highestNonce > protocol.NonceWindow:
 		return 0, ErrNonceTooHigh
@@ -63,6 +63,8 @@ func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (ui
 		return 0, ErrFeeAboveLimit
 	case sender.balance < fee:
 		return 0, ErrCannotPayFee
+	case extended.controls != nil:
+		return index, checkControls(extended.controls, transaction, fee, a.blockTime)
 	}
 	return index, nil
 }
@@ -112,7 +114,7 @@ func isAuthorized(sender *extension, transaction *protocol.Transaction) bool {
 		return transaction.Key == sender.recoveryKey
 	}
 	if sender.key == (protocol.PublicKey{}) {
-		return transaction.HasFirstKey()
+		return transaction.HasFirstKey() && !sender.controls.HasQuorum()
 	}
 	return transaction.Key == sender.key
 }

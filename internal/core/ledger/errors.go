@@ -1,6 +1,9 @@
 package ledger
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Reasons for skipping a transaction, in addition to the errors of TransactionContent.Validate.
 var (
@@ -19,6 +22,9 @@ var (
 	ErrFuturePoint     = errors.New("key point is above the number of the sender's keys")
 	ErrFeeAboveLimit   = errors.New("fee is above max_fee")
 	ErrCannotPayFee    = errors.New("sender cannot pay the fee")
+	ErrFrozen          = errors.New("the union has frozen the sender's account")
+	ErrDailyLimit      = errors.New("the operating key has reached its daily limit, and cannot pay the fee before 00:00 UTC")
+	ErrQuorumRequired  = fmt.Errorf("%w: an operating key cannot change keys or stake, which takes an order of the quorum", ErrWrongKey)
 )
 
 // ErrBlockLimit is the reason for skipping a candidate that would exceed a limit on the work of one block.

@@ -35,6 +35,6 @@ func restoreSnapshot(t require.TestingT, genesis *protocol.Genesis, snapshot *le
 
 func requireSupply(t require.TestingT, chains ...*ledgertest.Chain) {
 	for _, chain := range chains {
-		require.Equal(t, chain.Network.Genesis.Shards[chain.Shard].Supply, chain.State.SumHoldings())
+		require.Equal(t, chain.State.Head().Registry.ComputeSupply(&chain.Network.Genesis.Shards[chain.Shard]), chain.State.SumHoldings())
 	}
 }

@@ -89,6 +89,16 @@ func TestBlockLimitsStakingOperations(t *testing.T) {
 	requireDeferredTransaction(t, chain, append(candidates, chain.SignTransfer(sender, sender.Address, 1)), candidates[len(candidates)-1])
 }
 
+// Version 2 did not count them either, so its blocks can hold any number.
+func TestUnfundedStakingOperationsDoNotCountAgainstTheBlockLimit(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	var candidates []*protocol.Transaction
+	for range protocol.MaxBlockStakingOperations + 1 {
+		candidates = append(candidates, chain.SignOperation(chain.GetAccount(1), protocol.NewBondOperation(protocol.PublicKey{1}, protocol.MaxAmount)))
+	}
+	require.Empty(t, chain.AppendTransactions(candidates...).Skipped)
+}
+
 func TestBlockLimitsSlicesOfOneSource(t *testing.T) {
 	source, destination := newChains(t, ledgertest.Options{})
 	sendTransfers(source, destination, protocol.MaxBlockSlicesPerSource+1)

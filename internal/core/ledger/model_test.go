@@ -12,7 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// model is a naive ledger for transfers, cancellations, imports and key changes. It stores every used nonce and payment
+// model is a naive ledger for transfers, cancellations, imports, key changes and modelControls. It stores every used nonce and payment
 // key, copies itself for every block, and rebuilds the state tree from nothing.
 type model struct {
 	shard        protocol.ShardID
@@ -31,6 +31,7 @@ type model struct {
 
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
+	modelControls
 }
 
 type modelKey struct {
@@ -40,11 +41,12 @@ type modelKey struct {
 
 func newModel(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.Allocations) *model {
 	m := &model{
-		shard:        shard,
-		fee:          genesis.Parameters.Fee,
-		unionAccount: genesis.Shards[shard].UnionAccount,
-		usedNonces:   map[protocol.Address][]uint64{},
-		keyCapacity:  int(genesis.RecentKeys), isVersion1: true, blinds: map[int]protocol.Hash{},
+		shard:         shard,
+		modelControls: modelControls{genesis: genesis},
+		fee:           genesis.Parameters.Fee,
+		unionAccount:  genesis.Shards[shard].UnionAccount,
+		usedNonces:    map[protocol.Address][]uint64{},
+		keyCapacity:   int(genesis.RecentKeys), isVersion1: true, blinds: map[int]protocol.Hash{},
 	}
 	for _, allocation := range allocations {
 		m.accounts = append(m.accounts, protocol.Account{Address: allocation.Address, Balance: allocation.Balance})
@@ -76,7 +78,7 @@ func computeWindowStart(highest uint64) uint64 {
 
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	sender := m.findAccount(transaction.Sender)
-	if sender == nil || sender.Balance < m.computeFee(transaction) ||
+	if sender == nil || sender.Balance < m.computeFee(transaction) || m.isBlockedByControls(transaction) ||
 		(transaction.HasMaxFee && (m.isVersion1 || transaction.MaxFee < m.computeFee(transaction))) ||
 		(transaction.Kind.HasReference() && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
 		return false
@@ -118,10 +120,14 @@ func (m *model) computeFee(transaction *protocol.Transaction) uint64 {
 	return m.fee
 }
 
-func (m *model) appendReceipt(receipt protocol.Receipt) {
-	if m.findAccount(receipt.Account) == nil {
-		m.accounts = append(m.accounts, protocol.Account{Address: receipt.Account})
+func (m *model) createAccount(address protocol.Address) {
+	if m.findAccount(address) == nil {
+		m.accounts = append(m.accounts, protocol.Account{Address: address})
 	}
+}
+
+func (m *model) appendReceipt(receipt protocol.Receipt) {
+	m.createAccount(receipt.Account)
 	account := m.findAccount(receipt.Account)
 	receipt.Sequence = account.EntryCount + 1
 	receipt.PreviousHash = account.EntryHash
@@ -129,6 +135,7 @@ func (m *model) appendReceipt(receipt protocol.Receipt) {
 	account.EntryCount, account.EntryHash = receipt.Sequence, protocol.HashValue(&receipt)
 	account.Balance += uint64(receipt.ComputeBalanceChange())
 	m.receipts = append(m.receipts, receipt)
+	m.recordSpending(&receipt)
 }
 
 func (m *model) useNonce(sender *protocol.Account, nonce uint64) {
@@ -151,6 +158,19 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		sender.PaymentKeys = protocol.KeyChain{}.Extend(listKeys(m.usedKeys, sender.Address)...)
 		nonce = protocol.KeyedNonceBase + sender.PaymentKeys.Count
 	}
+	receipt := newModelDebit(transaction, nonce, fee)
+	if receipt.Reason = m.findRejection(&transaction.TransactionContent, fee); m.exceedsLimit(sender.Address, fee+transaction.GetDebitAmount()) {
+		receipt.Reason = protocol.ReasonDailyLimit
+	}
+	if receipt.Reason == protocol.ReasonNone {
+		m.executeContent(transaction, receipt)
+	} else {
+		receipt.Kind = protocol.ReceiptRejected
+		m.appendReceipt(receipt)
+	}
+}
+
+func newModelDebit(transaction *protocol.Transaction, nonce, fee uint64) protocol.Receipt {
 	receipt := protocol.Receipt{
 		Kind:          protocol.ReceiptDebit,
 		Operation:     transaction.Kind,
@@ -161,19 +181,23 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		PaymentKey:    transaction.PaymentKey,
 		Amount:        transaction.Amount,
 		Fee:           fee,
-		Reference:     transaction.Payload,
 	}
+	if transaction.Kind.HasReference() {
+		receipt.Reference = transaction.Payload
+	}
+	return receipt
+}
+
+// executeContent appends the receipts of a successful transaction or order.
+func (m *model) executeContent(transaction *protocol.Transaction, receipt protocol.Receipt) {
 	switch {
-	case transaction.Kind == protocol.KindSetAccountKeys:
-		payload, _ := transaction.DecodePayload()
-		keys := payload.(*protocol.AccountKeys)
-		sender.Key, sender.RecoveryKey, receipt.Reference = keys.Key, keys.RecoveryKey, nil
 	case transaction.Kind == protocol.KindCancel:
 		receipt.Kind = protocol.ReceiptCancelled
 	case transaction.Kind == protocol.KindImport:
 		receipt.Kind, receipt.ImportedNonce = protocol.ReceiptImported, transaction.Nonce
-	case sender.Balance < transaction.Amount+fee:
-		receipt.Kind, receipt.Reason = protocol.ReceiptRejected, protocol.ReasonInsufficientFunds
+	case transaction.Kind != protocol.KindTransfer:
+		m.executeOperation(transaction, receipt)
+		return
 	case transaction.Recipient.Shard != m.shard:
 		receipt.OutboxIndex = m.outboxSize
 		m.outboxSize++

@@ -31,6 +31,8 @@ type modelMachine struct {
 	isFinal    map[protocol.Hash]bool
 	snapshots  []*ledger.Snapshot
 	checkpoint checkpointBuilder
+	// outcomeCounts counts the receipts of all runs by kind and by reason.
+	outcomeCounts map[string]int
 }
 
 func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertest.Account {
@@ -41,6 +43,9 @@ func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertes
 func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp) *protocol.Transaction {
 	if len(m.signed) > 0 && rapid.IntRange(0, 3).Draw(t, "retry") == 0 {
 		return m.signed[rapid.IntRange(0, len(m.signed)-1).Draw(t, "index")]
+	}
+	if m.network.Genesis.CanFreeze && rapid.Bool().Draw(t, "is control") {
+		return m.drawControlTransaction(t, blockTime)
 	}
 	sender := m.drawAccount(t, 0)
 	account, _ := m.state.GetAccount(sender.Address)
@@ -113,6 +118,10 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	next, executed := parent.executeBlock(blockTime, body)
 	require.Equal(t, executed, result.Block.Body.Transactions)
 	require.Equal(t, next.receipts, result.Receipts)
+	for _, receipt := range result.Receipts {
+		m.outcomeCounts[receipt.GetEntryKind()]++
+		m.outcomeCounts[receipt.Reason.String()]++
+	}
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
 	switch {
 	case len(candidates) == 0 || body.IsVersion1:
@@ -177,7 +186,8 @@ func (m *modelMachine) openCheckpoint(t *rapid.T) {
 func (m *modelMachine) checkHead(t *rapid.T) {
 	expected, header := m.models[len(m.models)-1], &m.state.Head().Header
 	require.Equal(t, expected.computeTree(), header.Accounts)
-	require.Equal(t, m.network.Genesis.Shards[0].Supply, m.state.SumHoldings())
+	require.Equal(t, expected.computeSupply(), m.state.SumHoldings())
+	require.Equal(t, expected.computeSupply(), m.state.Head().Registry.ComputeSupply(&m.network.Genesis.Shards[0]))
 	address := m.drawAccount(t, 0).Address
 	proof := m.state.ProveAccount(address)
 	proved, err := proof.Verify(header, address)
@@ -185,12 +195,17 @@ func (m *modelMachine) checkHead(t *rapid.T) {
 	require.Equal(t, expected.findAccount(address), proved)
 }
 
-func TestStateMatchesTheNaiveModel(t *testing.T) {
-	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 62, Balance: 100, Fee: 2, RecentKeys: 3})
+func TestStateMatchesTheNaiveModel(t *testing.T) { checkAgainstModel(t, ledgertest.Options{}) }
+
+// checkAgainstModel draws orders and resolutions only with options.CanFreeze.
+func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts map[string]int) {
+	options.AccountCount, options.Balance, options.Fee, options.RecentKeys = 62, 100, 2, 3
+	network, outcomeCounts := ledgertest.NewNetwork(options), map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelMachine{
 			network: network, state: network.NewState(t, 0), follower: network.NewState(t, 0),
 			models: []*model{newModel(network.Genesis, 0, network.Allocations[0])}, isFinal: map[protocol.Hash]bool{},
+			outcomeCounts: outcomeCounts,
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkHead, "execute": m.executeBlock, "rollback": m.rollBackBlock, "commit": m.commitBlock,
@@ -211,4 +226,5 @@ func TestStateMatchesTheNaiveModel(t *testing.T) {
 			require.Equal(t, snapshot.Version().Hash, restoreSnapshot(t, network.Genesis, snapshot).Head().Hash)
 		}
 	})
+	return outcomeCounts
 }

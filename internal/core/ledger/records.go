@@ -26,6 +26,8 @@ type record struct {
 	paymentKeys  protocol.KeyChain
 	// hasExtension spares most accounts the cache miss of looking for one.
 	hasExtension bool
+	// ownsExtension is set while the executing block can modify the extension, which it has allocated.
+	ownsExtension bool
 	// needsBlind is set from the account's first receipt in a block of version 2 until that block hashes its leaf.
 	needsBlind bool
 	blind      blind // Unused in version 1.
@@ -42,14 +44,14 @@ type extension struct {
 	key          protocol.PublicKey
 	recoveryKey  protocol.PublicKey
 	unusedNonces nonceSet
-	isMutable    bool // The executing block has allocated it.
+	controls     *protocol.Controls
 }
 
 // emptyExtension stands for the extension of an account that has none. It is never modified.
 var emptyExtension extension
 
 func (e *extension) isEmpty() bool {
-	return len(e.unusedNonces.pages) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{}
+	return len(e.unusedNonces.pages) == 0 && e.key == protocol.PublicKey{} && e.recoveryKey == protocol.PublicKey{} && e.controls == nil
 }
 
 type (
@@ -163,12 +165,14 @@ func (s *recordStore) readAccount(index uint32, account *protocol.Account) {
 	account.Balance, account.Nonces.Highest, account.EntryCount = stored.balance, stored.highestNonce, stored.entryCount
 	account.EntryHash = stored.entryHash
 	account.PaymentKeys = stored.paymentKeys
+	account.Controls = extended.controls
 }
 
 // copyAccount returns the whole account at index without aliasing the store.
 func (s *recordStore) copyAccount(index uint32) (account protocol.Account) {
 	s.readAccount(index, &account)
 	account.Nonces.Unused = s.readExtension(index).unusedNonces.listRanges()
+	account.Controls = account.Controls.Clone()
 	return account
 }
 
@@ -179,13 +183,15 @@ func (s *recordStore) appendHashInput(output []byte, index uint32) []byte {
 	return account.AppendHashInput(output, &s.readExtension(index).unusedNonces.hash)
 }
 
-// writeAccount replaces the record at index, and takes ownership of the account's unused nonces.
+// writeAccount replaces the record at index, and takes ownership of the account's unused nonces and controls.
 func (s *recordStore) writeAccount(index uint32, account *protocol.Account, linkHash protocol.Hash) {
 	*s.getRecord(index) = record{
 		keyHash: account.Address.KeyHash, balance: account.Balance, highestNonce: account.Nonces.Highest,
 		entryCount: account.EntryCount, entryHash: account.EntryHash, paymentKeys: account.PaymentKeys, linkHash: linkHash,
 	}
-	extended := extension{key: account.Key, recoveryKey: account.RecoveryKey, unusedNonces: newNonceSet(account.Nonces.Unused)}
+	extended := extension{
+		key: account.Key, recoveryKey: account.RecoveryKey, unusedNonces: newNonceSet(account.Nonces.Unused), controls: account.Controls,
+	}
 	if extended.isEmpty() {
 		s.setExtension(index, nil)
 	} else {

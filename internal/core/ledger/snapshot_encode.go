@@ -5,10 +5,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Upper bounds on the encoding of one record in a chunk, and of one range of unused nonces.
+// Upper bounds on the encoding of one record in a chunk, of one range of unused nonces, and of protocol.Controls.
 const (
 	maxRecordBytes     = 244
 	maxNonceRangeBytes = 6
+	maxControlsBytes   = 43 + protocol.MaxQuorumKeys*len(protocol.PublicKey{})
 )
 
 // typicalRecordBytes is the buffer space per record in a chunk. It fits an account without rotated keys or unused nonces.
@@ -90,7 +91,11 @@ func selectChunkLevel(records *recordStore, firstIndex int) uint8 {
 func estimateChunkBytes(records *recordStore, firstIndex, end int) int {
 	byteCount := (end - firstIndex) * maxRecordBytes
 	for index := firstIndex; index < end; index++ {
-		byteCount += records.readExtension(uint32(index)).unusedNonces.countRanges() * maxNonceRangeBytes
+		extended := records.readExtension(uint32(index))
+		byteCount += extended.unusedNonces.countRanges() * maxNonceRangeBytes
+		if extended.controls != nil {
+			byteCount += maxControlsBytes
+		}
 	}
 	return byteCount
 }

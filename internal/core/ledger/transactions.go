@@ -2,12 +2,16 @@ package ledger
 
 import (
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
+
+// verifiesSignatures reports whether transactions of kind count against protocol.MaxBlockStakingOperations.
+func verifiesSignatures(kind protocol.TransactionKind) bool {
+	return kind.IsStaking() || kind == protocol.KindOrder
+}
 
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
-	return (e.stakingCount == protocol.MaxBlockStakingOperations && transaction.Kind.IsStaking()) ||
+	return (e.stakingCount == protocol.MaxBlockStakingOperations && verifiesSignatures(transaction.Kind)) ||
 		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
 			e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
 }
@@ -55,39 +59,60 @@ func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Tr
 
 func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol.Transaction) {
 	sender := e.accounts.modifyRecord(senderIndex)
-	fee, amount := computeFee(e.parent, sender, transaction), transaction.GetDebitAmount()
+	fee := computeFee(e.parent, sender, transaction)
 	nonce := e.consumeIdentity(senderIndex, transaction)
 	sender.balance -= fee
 	e.fees += fee
+	if verifiesSignatures(transaction.Kind) && sender.balance >= transaction.GetDebitAmount() {
+		e.stakingCount++
+	}
 
 	receipt := e.receipts.appendReceipt(senderIndex, protocol.ReceiptDebit)
-	receipt.Operation = transaction.Kind
-	receipt.TransactionID = transaction.ID
-	receipt.Counterparty = transaction.Recipient
-	receipt.Nonce, receipt.Amount, receipt.Fee = nonce, amount, fee
-	receipt.PaymentKey = transaction.PaymentKey
-	if transaction.Kind.HasReference() {
-		receipt.Reference = transaction.Payload
-	}
-	receipt.Reason = protocol.ReasonInsufficientFunds
-	if sender.balance >= amount {
+	describeDebit(receipt, transaction, nonce, fee)
+	if sender.hasExtension && e.accounts.readExtension(senderIndex).controls.HasQuorum() {
+		receipt.Reason = e.applyLimited(senderIndex, transaction, receipt)
+	} else {
 		receipt.Reason = e.applyOperation(senderIndex, transaction, receipt)
 	}
 	if receipt.Reason != protocol.ReasonNone {
 		receipt.Kind = protocol.ReceiptRejected
 		return
 	}
-	sender.balance -= amount
+	e.completeDebit(sender, transaction, nonce)
+	if followUp := e.followUp; followUp != nil {
+		e.followUp = nil
+		followUp()
+	}
+}
+
+func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, nonce, fee uint64) {
+	debit.Operation = transaction.Kind
+	debit.TransactionID = transaction.ID
+	debit.Counterparty = transaction.Recipient
+	debit.Nonce, debit.Amount, debit.Fee = nonce, transaction.GetDebitAmount(), fee
+	debit.PaymentKey = transaction.PaymentKey
+	if transaction.Kind.HasReference() {
+		debit.Reference = transaction.Payload
+	}
+}
+
+// completeDebit follows the receipt of a successful transaction. It takes the amount, and credits a recipient on this shard.
+func (e *execution) completeDebit(sender *record, transaction *protocol.Transaction, nonce uint64) {
+	sender.balance -= transaction.GetDebitAmount()
 	if transaction.Kind == protocol.KindTransfer && transaction.Recipient.Shard == e.accounts.shard {
 		entry := newOutboxEntry(transaction, nonce)
 		e.creditTransfer(&entry)
 	}
 }
 
-// applyOperation performs the part of transaction that depends on its kind, and completes debit. It appends no receipt.
+// applyOperation checks the funds, performs the part of transaction that depends on its kind, and completes debit. It
+// appends no receipt.
 func (e *execution) applyOperation(
 	senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt,
 ) protocol.RejectionReason {
+	if e.accounts.getRecord(senderIndex).balance < debit.Amount {
+		return protocol.ReasonInsufficientFunds
+	}
 	switch transaction.Kind {
 	case protocol.KindTransfer:
 		if transaction.Recipient.Shard != e.accounts.shard {
@@ -97,14 +122,14 @@ func (e *execution) applyOperation(
 		debit.Kind = protocol.ReceiptCancelled
 	case protocol.KindImport:
 		debit.Kind, debit.Amount, debit.ImportedNonce = protocol.ReceiptImported, transaction.Amount, transaction.Nonce
-	case protocol.KindSetAccountKeys:
-		var keys protocol.AccountKeys
-		_ = codec.Decode(transaction.Payload, &keys) // Validate has decoded the same bytes.
-		extended := e.accounts.modifyExtension(senderIndex)
-		extended.key, extended.recoveryKey = keys.Key, keys.RecoveryKey
+	case protocol.KindSetAccountKeys, protocol.KindSetQuorum:
+		e.setKeys(senderIndex, &transaction.TransactionContent)
+	case protocol.KindResolution, protocol.KindRedeem:
+		return e.applyResolution(transaction, debit)
+	case protocol.KindOrder:
+		return e.applyOrder(transaction.Payload)
 	default:
-		e.stakingCount++
-		return e.staking.ApplyTransaction(&transaction.TransactionContent, e.version.Header.Time)
+		return e.staking.ApplyTransaction(&transaction.TransactionContent)
 	}
 	return protocol.ReasonNone
 }

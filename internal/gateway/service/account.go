@@ -128,7 +128,9 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	}
 	account := state.Proof.Account
 	isKeyed := nonce > protocol.KeyedNonceBase && nonce-protocol.KeyedNonceBase <= countPaymentKeys(account)
-	if !isKeyed && (account == nil || account.Nonces.IsUnused(nonce)) {
+	isOrder := account != nil && account.Controls != nil &&
+		nonce > protocol.OrderNonceBase && nonce-protocol.OrderNonceBase <= account.Controls.OrderCount
+	if !isKeyed && !isOrder && (account == nil || account.Nonces.IsUnused(nonce)) {
 		return nil, cmp.Or(s.checkFollowing(),
 			fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}

@@ -60,6 +60,8 @@ var refusalCauses = []struct {
 	{ledger.ErrWrongKey, api.RefusalCode_REFUSAL_CODE_WRONG_KEY},
 	{ledger.ErrUnknownSender, api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER},
 	{ledger.ErrCannotPayFee, api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE},
+	{ledger.ErrFrozen, api.RefusalCode_REFUSAL_CODE_FROZEN},
+	{ledger.ErrDailyLimit, api.RefusalCode_REFUSAL_CODE_DAILY_LIMIT},
 	{ledger.ErrExpired, api.RefusalCode_REFUSAL_CODE_EXPIRED},
 	{ledger.ErrValidityTooLong, api.RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG},
 	{archive.ErrIncomplete, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},

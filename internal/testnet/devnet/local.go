@@ -40,7 +40,7 @@ type LocalOptions struct {
 	Fee, RecentKeys                                  uint64
 	Currency                                         protocol.Currency
 	EpochDuration                                    time.Duration
-	InjectLatency                                    bool
+	InjectLatency, CanFreeze                         bool
 }
 
 // NewLocalSpec returns the spec of a new local network with a random seed.
@@ -58,7 +58,7 @@ func NewLocalSpec(options LocalOptions) (Spec, error) {
 		ShardCount: shards, Stakes: slices.Repeat([]uint64{localStake}, validators), GatewaysPerShard: gateways,
 		AccountCount: localAccountsPerShard * shards, FirmCount: shards, FirmBalance: localFaucetBalance, WalletBalance: localWalletBalance,
 		Fee: options.Fee, Currency: options.Currency, EpochDuration: options.EpochDuration, InjectLatency: options.InjectLatency,
-		RecentKeys: options.RecentKeys,
+		RecentKeys: options.RecentKeys, CanFreeze: options.CanFreeze,
 	}
 	_, _, err := spec.BuildGenesis()
 	return spec, err

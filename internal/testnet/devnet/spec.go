@@ -44,9 +44,10 @@ type Spec struct {
 	FirmBalance      uint64    `toml:"firm_balance"`
 	WalletBalance    uint64    `toml:"wallet_balance"`
 	Fee              uint64    `toml:"fee"`
-	// Currency and RecentKeys are the fields of protocol.Genesis.
+	// Currency, RecentKeys and CanFreeze are the fields of protocol.Genesis.
 	Currency   protocol.Currency `toml:"currency,omitempty"`
 	RecentKeys uint64            `toml:"recent_keys,omitempty"`
+	CanFreeze  bool              `toml:"can_freeze,omitempty"`
 	// EpochDuration is stored in nanoseconds.
 	EpochDuration time.Duration `toml:"epoch_duration_ns"`
 	// History describes the epochs that have closed by GenesisTime. Generation 0 is the committee after them.
@@ -175,7 +176,7 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 	result := &protocol.Genesis{
 		Name: "devnet", Time: s.computeGenesisTime(), Union: protocol.Union{Threshold: UnionThreshold},
 		Parameters: protocol.Parameters{Fee: s.Fee, EpochDurationMicros: s.EpochDuration.Microseconds()},
-		Currency:   s.Currency, RecentKeys: s.RecentKeys,
+		Currency:   s.Currency, RecentKeys: s.RecentKeys, CanFreeze: s.CanFreeze,
 	}
 	for _, key := range DeriveUnionKeys(s.Seed) {
 		result.Union.Keys = append(result.Union.Keys, key.PublicKey())

@@ -73,6 +73,9 @@ func (m *ledgerModel) isFinal(submitted *submission) bool {
 func (s *shard) applyReceipts(result *ledger.Result) {
 	balances := s.ledger.balances
 	for index := range result.Receipts {
+		if s.applyFirmReceipt(&result.Receipts[index]) {
+			continue
+		}
 		switch receipt := &result.Receipts[index]; receipt.Kind {
 		case protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptCancelled, protocol.ReceiptCredit:
 			submitted := s.ledger.submissions[receipt.TransactionID]

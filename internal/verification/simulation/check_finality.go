@@ -30,9 +30,10 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 	s.checkThreshold(h, &tip.Certificate)
 	s.checkClosingKeyIsKept(h, &tip.Header)
 	s.checkRecentKeys(h, p.replica.Chain().State())
-	supply := p.replica.Chain().State().SumHoldings()
-	s.checkFact(TagExactlyOnce, supply == s.genesis.Shards[s.id].Supply,
-		"%s accounts for %d of the supply %d", h, supply, s.genesis.Shards[s.id].Supply)
+	state := p.replica.Chain().State()
+	s.checkFirmState(h, state)
+	holdings, supply := state.SumHoldings(), state.Head().Registry.ComputeSupply(&s.genesis.Shards[s.id])
+	s.checkFact(TagExactlyOnce, holdings == supply, "%s accounts for %d of the supply %d", h, holdings, supply)
 }
 
 func (s *shard) checkHeader(h *host, header *protocol.Header) {

@@ -40,6 +40,9 @@ func (s *shard) getExpiry() protocol.Timestamp {
 
 func (s *shard) startLoad() {
 	s.startPayers()
+	if s.firm != nil {
+		s.repeatAtRandom(s.plan.meanBatchGap/2, s.submitFirmTransaction)
+	}
 	if s.plan.hasBursts() {
 		s.repeatAtRandom(s.plan.faultPeriod/2, s.submitBurst)
 	}

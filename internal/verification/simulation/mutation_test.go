@@ -105,6 +105,9 @@ var mutations = []mutation{
 		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
 		"case transaction.PaymentKey.IsZero():", "case true:",
 	},
+	{"frozen account pays", TagExactlyOnce, "internal/core/ledger/controls.go", "return ErrFrozen", "return nil"},
+	{"limit ignores amounts", TagExactlyOnce, "internal/core/ledger/controls.go", "controls.RecordSpending(blockTime, amount)", ""},
+	{"order replayed", TagExactlyOnce, "internal/core/ledger/controls.go", "order.Nonce != controls.OrderCount+1", "false"},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
 	{
 		"account proof for any address", TagLightClient, "protocol/account.go",

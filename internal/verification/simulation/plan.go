@@ -47,6 +47,7 @@ const (
 
 // plan holds the choices that are made before a run starts.
 type plan struct {
+	hasFirms      bool
 	seed          uint64
 	faultPeriod   time.Duration
 	epochDuration time.Duration

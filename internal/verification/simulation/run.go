@@ -46,6 +46,7 @@ type Result struct {
 // Unless behavior is empty, the first shard suffers only that one of ListBehaviors.
 func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 	plan := drawPlan(seed)
+	plan.hasFirms = behavior == "" && seed%firmRunInterval == 1
 	if behavior != "" {
 		plan.selectBehavior(behavior)
 	}

@@ -35,6 +35,9 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, tag := range []Tag{TagFinality, TagExactlyOnce, TagLiveness, TagThreshold, TagLightClient, TagIsolation} {
 		assert.Positive(t, counts[string(tag)], tag)
 	}
+	for _, name := range []string{"entry issued", "entry redeemed", "entry frozen", "rejection frozen", "rejection daily_limit"} {
+		assert.Positive(t, counts["firm "+name], name)
+	}
 	assert.Positive(t, counts["repaired record"])
 	assert.Positive(t, counts["restart ceremony"])
 }

@@ -50,6 +50,7 @@ type shard struct {
 	id          protocol.ShardID
 	allocations protocol.Allocations
 	accounts    []*account
+	firm        *firm // Nil unless the plan has firms.
 	validators  []*host
 	// gateways never crash. The first is honest, and is the other shards' seed.
 	gateways []*host
@@ -77,7 +78,7 @@ func newWorld(plan *plan, trace io.Writer) *world {
 		Name: "simulation", Time: protocol.NewTimestamp(startTime),
 		Parameters: protocol.Parameters{Fee: plan.fee, EpochDurationMicros: plan.epochDuration.Microseconds()},
 		Union:      protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{w.unionKey.PublicKey()}},
-		RecentKeys: selectRecentKeys(plan.seed),
+		RecentKeys: selectRecentKeys(plan.seed), CanFreeze: plan.hasFirms,
 	}
 	for index := range plan.shards {
 		w.shards = append(w.shards, w.createShard(protocol.ShardID(index)))
@@ -89,6 +90,9 @@ func newWorld(plan *plan, trace io.Writer) *world {
 func (w *world) createShard(id protocol.ShardID) *shard {
 	s := &shard{world: w, shardPlan: w.plan.shards[id], id: id, votes: newVoteHistory()}
 	s.createAccounts()
+	if w.plan.hasFirms {
+		s.createFirm()
+	}
 	entry := protocol.GenesisShard{UnionAccount: s.getOwner().address, AllocationsHash: protocol.HashValue(&s.allocations)}
 	for _, allocation := range s.allocations {
 		entry.Supply += allocation.Balance

@@ -29,9 +29,14 @@ type Report struct {
 	// Unchecked describes what the audited data did not allow to verify.
 	Unchecked []string `json:"unchecked"`
 	// IsComplete is set if every shard of the network was audited.
-	IsComplete bool   `json:"complete"`
-	Supply     uint64 `json:"supply,string"` // Of the audited shards at the genesis.
-	Held       uint64 `json:"held,string"`   // Balances, bonds and withdrawals.
+	IsComplete bool `json:"complete"`
+	// Supply is GenesisSupply + Issued - Redeemed, all of the audited shards. It is negative if they have redeemed more
+	// money of other shards than they account for themselves.
+	Supply        int64  `json:"supply,string"`
+	GenesisSupply uint64 `json:"genesis_supply,string"`
+	Issued        uint64 `json:"issued,string"`
+	Redeemed      uint64 `json:"redeemed,string"`
+	Held          uint64 `json:"held,string"` // Balances, bonds and withdrawals.
 	// InFlight is debited and not yet credited. CreditedLater is credited, but its debit is above the
 	// source's audited height. Both count only channels between audited shards.
 	InFlight      uint64 `json:"in_flight,string"`
@@ -53,6 +58,8 @@ type ShardReport struct {
 	BlockCount       uint64 `json:"verified_blocks"`
 	TransactionCount uint64 `json:"verified_transactions"`
 	Held             uint64 `json:"held,string"`
+	Issued           uint64 `json:"issued,string"`
+	Redeemed         uint64 `json:"redeemed,string"`
 }
 
 // VerifyChains audits one chain.Config per shard, all of one network. It only reads. Concurrent calls
@@ -133,7 +140,9 @@ func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
 	for _, auditor := range auditors {
 		report.Unchecked = append(report.Unchecked, auditor.listUnchecked()...)
 		report.Shards = append(report.Shards, auditor.report)
-		report.Supply += genesis.Shards[auditor.config.Shard].Supply
+		report.GenesisSupply += genesis.Shards[auditor.config.Shard].Supply
+		report.Issued += auditor.report.Issued
+		report.Redeemed += auditor.report.Redeemed
 		report.Held += auditor.report.Held
 		for peerShard, record := range auditor.tip.Channels {
 			if auditor.outboxes[peerShard] == nil {
@@ -148,7 +157,8 @@ func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
 		report.InFlight += audited.sent.laterAmount
 		report.CreditedLater += audited.received.laterAmount
 	}
-	if total := report.Held + report.InFlight - report.CreditedLater + uint64(report.NetExported); total != report.Supply {
+	report.Supply = int64(report.GenesisSupply + report.Issued - report.Redeemed)
+	if total := int64(report.Held+report.InFlight-report.CreditedLater) + report.NetExported; total != report.Supply {
 		return nil, fmt.Errorf("%w: the shards add up to %d, the supply is %d", ErrViolation, total, report.Supply)
 	}
 	return report, nil

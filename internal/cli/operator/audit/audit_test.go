@@ -74,6 +74,7 @@ func TestShardsAddUpAtAnyPairOfHeights(t *testing.T) {
 			Shards:        report.Shards,
 			IsComplete:    true,
 			Supply:        2 * supplyPerShard,
+			GenesisSupply: 2 * supplyPerShard,
 			Held:          2*supplyPerShard - test.inFlight + test.creditedLater,
 			InFlight:      test.inFlight,
 			CreditedLater: test.creditedLater,
@@ -81,6 +82,28 @@ func TestShardsAddUpAtAnyPairOfHeights(t *testing.T) {
 		require.Equal(t, test.sourceHeight, report.Shards[0].BlockCount)
 		require.Zero(t, report.Shards[0].ExecutedFrom)
 	}
+}
+
+func TestSupplyFollowsIssuesAndRedemptionsAcrossShards(t *testing.T) {
+	const issued, redeemed = 50_000_000, 40_000_000
+	network := ledgertest.NewNetwork(ledgertest.Options{Fee: 1})
+	source, destination := network.NewChain(t, 0), network.NewChain(t, 1)
+	issuer, holder := source.GetAccount(1), destination.GetAccount(2)
+	source.AppendTransactions(source.SignOperation(issuer, source.ApproveAction(protocol.ActionIssue, issuer.Address, issued)))
+	sendTransfer(source, 1, issued)
+	destination.ReceiveFrom(source)
+	destination.AppendTransactions(destination.SignOperation(holder, destination.ApproveAction(protocol.ActionRedeem, holder.Address, redeemed)))
+	destination.CloseEpoch()
+
+	report, err := auditNodes(t, storeChain(t, source, 2, 0), storeChain(t, destination, 3, 0))
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2 * supplyPerShard, issued, redeemed}, []uint64{report.GenesisSupply, report.Issued, report.Redeemed})
+	require.EqualValues(t, 2*supplyPerShard+issued-redeemed, report.Supply)
+	require.EqualValues(t, report.Supply, report.Held)
+
+	report, err = auditNodes(t, storeChain(t, destination, 3, 0))
+	require.NoError(t, err)
+	require.EqualValues(t, supplyPerShard-redeemed, report.Supply)
 }
 
 func TestSingleShardIsNotComplete(t *testing.T) {

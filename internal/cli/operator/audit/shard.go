@@ -84,7 +84,7 @@ func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(block
 		return fmt.Errorf("%w: re-execution ends at height %d with the header %s, expected %s",
 			ErrViolation, reached.Header.Height, reached.Hash, a.tip.Hash)
 	}
-	a.report.Held = a.state.SumHoldings()
+	a.report.Held, a.report.Issued, a.report.Redeemed = a.state.SumHoldings(), a.tip.Registry.Issued, a.tip.Registry.Redeemed
 	for _, record := range a.tip.Channels {
 		a.report.Held -= record.SentAmount - record.ReceivedAmount
 	}
@@ -232,7 +232,8 @@ func (a *shardAuditor) executeBlock(block *protocol.Block) error {
 }
 
 func (a *shardAuditor) checkHoldings() error {
-	if holdings, supply := a.state.SumHoldings(), a.config.Genesis.Shards[a.config.Shard].Supply; holdings != supply {
+	supply := a.state.Committed().Registry.ComputeSupply(&a.config.Genesis.Shards[a.config.Shard])
+	if holdings := a.state.SumHoldings(); holdings != supply {
 		return fmt.Errorf("%w: at height %d the holdings and net transfers add up to %d, the shard's supply is %d",
 			ErrViolation, a.state.Committed().Header.Height, holdings, supply)
 	}

@@ -120,7 +120,7 @@ func (g *generator) buildGenesis(allocations []protocol.Allocations) (*protocol.
 		Name: inventory.Name, Time: protocol.NewTimestamp(inventory.Time),
 		Parameters: protocol.Parameters{Fee: inventory.Fee, EpochDurationMicros: epochDuration.Microseconds()},
 		Union:      protocol.Union{Threshold: inventory.Union.Threshold, Keys: inventory.Union.Keys},
-		Currency:   inventory.Currency,
+		Currency:   inventory.Currency, CanFreeze: inventory.Union.CanFreeze,
 	}
 	for index, account := range inventory.Union.Accounts {
 		shard, err := genesis.BuildShard(account, validators[index], allocations[index])

@@ -32,6 +32,7 @@ type Inventory struct {
 		Threshold uint64               `toml:"threshold"`
 		Keys      []protocol.PublicKey `toml:"keys"`
 		Accounts  []protocol.Address   `toml:"accounts"` // One per shard, in order; their count is the number of shards.
+		CanFreeze bool                 `toml:"can_freeze"`
 	} `toml:"union"`
 	Validators []InventoryValidator `toml:"validator"`
 	Gateways   []InventoryGateway   `toml:"gateway"`

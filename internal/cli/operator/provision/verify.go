@@ -18,6 +18,7 @@ type Verification struct {
 	TotalStake uint64                     `json:"total_stake,string"`
 	Fee        uint64                     `json:"fee,string"`
 	Currency   protocol.Currency          `json:"currency,omitzero"`
+	CanFreeze  bool                       `json:"can_freeze"`
 	Validator  *protocol.GenesisValidator `json:"validator,omitempty"` // Nil for a gateway.
 }
 
@@ -48,7 +49,7 @@ func VerifyNode(settings *config.Node) (*Verification, error) {
 	document := &loaded.BuildCommittee(settings.Shard).Document
 	result := &Verification{
 		Network: loaded.ComputeNetworkID(), Shard: settings.Shard, TotalStake: document.SumStake(),
-		Fee: loaded.Parameters.Fee, Currency: loaded.Currency,
+		Fee: loaded.Parameters.Fee, Currency: loaded.Currency, CanFreeze: loaded.CanFreeze,
 	}
 	if key := signer.StoredConsensusKey(); key != nil {
 		index := document.FindMember(key.PublicKey())

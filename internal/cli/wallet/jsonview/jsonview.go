@@ -102,15 +102,32 @@ type Balance struct {
 	Epoch       uint64             `json:"epoch"`
 	Height      uint64             `json:"height"`
 	Time        time.Time          `json:"time"`
+	IsFrozen    bool               `json:"frozen,omitzero"`
+	OrderCount  uint64             `json:"order_count,omitzero"`
+	Quorum      *Quorum            `json:"quorum,omitzero"`
+}
+
+// Quorum is the keys and the limit of an account under m-of-n keys.
+type Quorum struct {
+	protocol.Union
+	OperatingKey protocol.PublicKey `json:"operating_key,omitzero"`
+	DailyLimit   uint64             `json:"daily_limit,string"`
+	Allowance    uint64             `json:"allowance,string"` // What remains of DailyLimit on the day of the block.
 }
 
 // NewBalance converts balance. isStale states that it came from a lightclient.StaleError.
 func NewBalance(balance *client.Balance, isStale bool) Balance {
 	account, header := &balance.Account, &balance.Header
-	return Balance{
+	output := Balance{
 		Address: account.Address, Balance: account.Balance, Exists: balance.Exists, RecoveryKey: account.RecoveryKey, IsStale: isStale,
 		Shard: header.Shard, Epoch: header.Epoch, Height: header.Height, Time: header.Time.Time(),
 	}
+	if controls := account.Controls; controls != nil {
+		if output.IsFrozen, output.OrderCount = controls.IsFrozen, controls.OrderCount; controls.HasQuorum() {
+			output.Quorum = &Quorum{controls.Quorum, account.Key, controls.DailyLimit, controls.ComputeAllowance(header.Time)}
+		}
+	}
+	return output
 }
 
 // Entry is one line of an account's history.
@@ -133,7 +150,7 @@ type Entry struct {
 // NewEntry converts receipt.
 func NewEntry(receipt *protocol.Receipt) Entry {
 	entry := Entry{
-		Sequence: receipt.Sequence, Time: receipt.Time.Time(), Kind: receipt.Kind.String(), Counterparty: receipt.Counterparty,
+		Sequence: receipt.Sequence, Time: receipt.Time.Time(), Kind: receipt.GetEntryKind(), Counterparty: receipt.Counterparty,
 		Amount: receipt.Amount, Fee: receipt.Fee, BalanceChange: receipt.ComputeBalanceChange(),
 		Reference: newReference(receipt.Reference), ID: receipt.TransactionID, Nonce: receipt.Nonce, PaymentKeyHash: receipt.PaymentKey,
 	}

@@ -79,7 +79,11 @@ func (c *Chain) SignKeyedTransfer(sender Account, name string, recipient protoco
 // SignOperation is SignTransfer for the other transaction kinds.
 func (c *Chain) SignOperation(sender Account, operation protocol.Operation) *protocol.Transaction {
 	nonce, validUntil := c.allocateNonce(sender.Address)
-	return operation.NewContent(c.Network.ID, sender.Address, nonce, validUntil).Sign(sender.Key)
+	content := operation.NewContent(c.Network.ID, sender.Address, nonce, validUntil)
+	if operation.Kind >= protocol.KindCancel { // Version 1 of the format lacks these kinds.
+		content.HasMaxFee, content.MaxFee = true, protocol.MaxAmount
+	}
+	return content.Sign(sender.Key)
 }
 
 // AppendBlockAt executes and commits a block with blockTime.

@@ -26,6 +26,7 @@ type Options struct {
 	Time          protocol.Timestamp // 2000-01-01, at which the clock of testing/synctest starts.
 	Currency      protocol.Currency  // None.
 	RecentKeys    uint64             // protocol.MaxRecentKeys
+	CanFreeze     bool               // false
 }
 
 // Account is an address with its first key.
@@ -54,7 +55,7 @@ func NewNetwork(options Options) *Network {
 		Name: "ledgertest", Time: cmp.Or(options.Time, protocol.NewTimestamp(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC))),
 		Parameters: protocol.Parameters{Fee: options.Fee, EpochDurationMicros: cmp.Or(options.EpochDuration, 24*time.Hour).Microseconds()},
 		Union:      protocol.Union{Threshold: 2},
-		Currency:   options.Currency, RecentKeys: options.RecentKeys,
+		Currency:   options.Currency, RecentKeys: options.RecentKeys, CanFreeze: options.CanFreeze,
 	}
 	n := &Network{
 		Genesis:      genesis,

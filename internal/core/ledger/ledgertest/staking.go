@@ -25,6 +25,12 @@ func (c *Chain) ApproveResolution(content protocol.ResolutionContent) *protocol.
 	return resolution
 }
 
+// ApproveAction returns the submission of ApproveResolution for one action, whose reference is "bank".
+func (c *Chain) ApproveAction(kind protocol.ActionKind, account protocol.Address, amount uint64) protocol.Operation {
+	action := &protocol.AccountAction{Kind: kind, Account: account, Amount: amount, Reference: "bank"}
+	return protocol.NewResolutionOperation(c.ApproveResolution(protocol.ResolutionContent{Action: action}))
+}
+
 // SignReady returns the notice of the validator with nodeKey for the current epoch, without a key change.
 func (c *Chain) SignReady(nodeKey protocol.PublicKey) protocol.Notice {
 	head := c.State.Head()

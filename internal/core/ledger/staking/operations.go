@@ -6,15 +6,13 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// ApplyTransaction executes a valid staking transaction or resolution whose sender can pay its debit
+// ApplyTransaction executes a valid transaction on a validator whose sender can pay its debit
 // amount. Unless it returns protocol.ReasonNone it changes nothing.
-func (t *Transition) ApplyTransaction(transaction *protocol.TransactionContent, blockTime protocol.Timestamp) protocol.RejectionReason {
+func (t *Transition) ApplyTransaction(transaction *protocol.TransactionContent) protocol.RejectionReason {
 	decoded, _ := transaction.DecodePayload() // Validate has decoded the same bytes.
 	var nodeKey protocol.PublicKey
 	var proof *protocol.KeyProof
 	switch payload := decoded.(type) {
-	case *protocol.Resolution:
-		return t.applyResolution(payload, blockTime)
 	case *protocol.KeyProof:
 		nodeKey, proof = payload.NodeKey, payload
 	case *protocol.KeyChange:
@@ -124,7 +122,8 @@ func (t *Transition) changeKeys(validator *protocol.Validator, proof *protocol.K
 	return protocol.ReasonNone
 }
 
-func (t *Transition) applyResolution(resolution *protocol.Resolution, blockTime protocol.Timestamp) protocol.RejectionReason {
+// ApplyResolution is ApplyTransaction for a valid resolution. Of its Action it records only the amount.
+func (t *Transition) ApplyResolution(resolution *protocol.Resolution, blockTime protocol.Timestamp) protocol.RejectionReason {
 	switch {
 	case !t.registry.UnionNonces.CanUse(resolution.Nonce):
 		return protocol.ReasonResolutionNonce
@@ -150,6 +149,11 @@ func (t *Transition) applyResolution(resolution *protocol.Resolution, blockTime 
 	}
 	if resolution.ProtocolVersion != 0 {
 		registry.TargetVersion = resolution.ProtocolVersion
+	}
+	if action := resolution.Action; action != nil && action.Kind == protocol.ActionIssue {
+		registry.Issued += action.Amount
+	} else if action != nil && action.Kind == protocol.ActionRedeem {
+		registry.Redeemed += action.Amount
 	}
 	registry.UnionNonces.Unused = slices.Clone(registry.UnionNonces.Unused)
 	registry.UnionNonces.Use(resolution.Nonce)
