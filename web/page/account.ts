@@ -1,6 +1,7 @@
 // What the wallet page has verified about its account. Send decides from this state, so it needs no request.
 
 import type { Balance, Currency, Entry, Tariff, Wallet } from "../src/index.js";
+import { localizeAmount } from "./input.js";
 import type { Payer } from "./payer.js";
 import type { AmountFormatter } from "./text.js";
 
@@ -54,7 +55,7 @@ export class AccountState {
 
   readonly formatAmount: AmountFormatter = (minorUnits) => {
     const text = this.#wallet.formatAmount(minorUnits, (this.verified?.tariff ?? this.snapshot)?.currency);
-    return text.replace(/^\d+/, (digits) => BigInt(digits).toLocaleString("en-US"));
+    return localizeAmount(text, navigator.language);
   };
 
   /** Calls must not overlap, because an older balance would replace a newer one. */

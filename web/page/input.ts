@@ -73,6 +73,12 @@ export function formatInput(minorUnits: bigint, currency: Currency | undefined, 
   return decimals === 0 ? digits : digits.slice(0, -decimals) + findDecimalSeparator(locale) + digits.slice(-decimals);
 }
 
+/** Groups the thousands of an amount such as "1200.50 EUR", with the separators that parseAmount assumes for locale. */
+export function localizeAmount(text: string, locale: string): string {
+  const separator = findDecimalSeparator(locale);
+  return text.replace(".", separator).replace(/^\d+/, (digits) => BigInt(digits).toLocaleString(separator === "," ? "de-DE" : "en-US"));
+}
+
 /** Undoes what keyboards and messengers add to an address: capitals, line breaks and invisible characters. */
 export function normalizeAddress(text: string): string {
   return text.replace(/[\s\p{Cf}]/gu, "").toLowerCase();

@@ -65,8 +65,10 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
   });
   const account = new AccountState(wallet, payer, snapshotKey);
   const form = new SendForm({ wallet, account, payer, store, networkId: network.id });
+  const renderCredit = startReceivePanel(network, wallet.address, account);
   const renderPage = () => {
     renderBalance(account);
+    renderCredit();
     renderActivity(wallet, account, payer);
     // The link is removed from the URL, so that a reload does not offer to pay it again.
     if (account.verified !== undefined && form.applyLink(location.hash)) {
@@ -76,7 +78,6 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
     const isEmpty = account.verified?.balance.amount === 0n && payer.intents.every(({ outcome }) => outcome !== undefined);
     findElement("replace").hidden = !(record.isBackedUp || isEmpty);
   };
-  startReceivePanel(network, wallet.address, account);
   startFaucet(network, wallet.address, () => endRefreshDelay());
   startBackupPanel(record, wallet.address, navigator.storage.persist());
   findElement("replace").onclick = () => offerRestore(network, "wallet");

@@ -5,7 +5,7 @@ import type { AccountState } from "./account.js";
 import { copyText, findElement, findInput, showText } from "./dom.js";
 import { formatLink, parseAmount, parseReference } from "./input.js";
 import type { PageNetwork } from "./network.js";
-import { formatError } from "./text.js";
+import { formatError, formatTime, shortenAddress } from "./text.js";
 
 const faucetAmount = "1000000";
 
@@ -16,9 +16,19 @@ function drawQrCode(text: string): void {
   findElement("qr-path").setAttribute("d", squares.join(""));
 }
 
-export function startReceivePanel(network: PageNetwork, address: string, account: AccountState): void {
+/** Returns the function that renders the newest verified credit since the panel was opened or its request was changed. */
+export function startReceivePanel(network: PageNetwork, address: string, account: AccountState): () => void {
   let link = "";
+  let earlierEntryCount: number | undefined;
+  const renderCredit = () => {
+    earlierEntryCount ??= account.verified?.balance.entryCount;
+    const credit = account.entries.find(({ kind, sequence }) => kind === "credit" && sequence > (earlierEntryCount ?? Infinity));
+    const text = credit && `Received ${account.formatAmount(credit.amount)} from ${shortenAddress(credit.counterparty)} on ${formatTime(credit.time)}.`;
+    showText("received", text ?? "", "verified");
+  };
   const updateLink = () => {
+    earlierEntryCount = undefined; // An earlier credit must not appear as the payment of a new request.
+    renderCredit();
     showText("receive-status", "");
     try {
       const text = findInput("request-amount").value.trim();
@@ -40,10 +50,12 @@ export function startReceivePanel(network: PageNetwork, address: string, account
   showText("address", address);
   updateLink();
   findElement("receive").oninput = updateLink;
+  findElement("receive-tab").addEventListener("click", updateLink);
   findElement("copy-address").onclick = () => copyText(address, "receive-status", "The address is copied.");
   findElement("copy-link").onclick = () => copyText(link, "receive-status", "The payment link is copied.");
   findElement("share").hidden = !("share" in navigator);
   findElement("share").onclick = () => navigator.share({ title: "Pay me", url: link }).catch(() => {}); // It rejects if the sheet is dismissed.
+  return renderCredit;
 }
 
 /** Shows the button for test money, if the network has a faucet. */

@@ -7,7 +7,7 @@ import { build } from "esbuild";
 
 const { outputFiles } = await build({ entryPoints: [fileURLToPath(new URL("../page/input.ts", import.meta.url))], format: "esm", write: false });
 /** @type {typeof import("../page/input.js")} */
-const { formatInput, formatLink, parseAmount, parseLink } = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`);
+const { formatInput, localizeAmount, formatLink, parseAmount, parseLink } = await import(`data:text/javascript,${encodeURIComponent(outputFiles[0].text)}`);
 
 const euro = { code: "EUR", decimals: 2 };
 const dinar = { code: "KWD", decimals: 3 };
@@ -68,4 +68,10 @@ void test("a payment link keeps its content, and a damaged one is refused", () =
   for (let length = link.indexOf("&amount"); length < link.length; length++) {
     assert.throws(() => parseLink(link.slice(0, length), "ab"), /cut short/);
   }
+});
+
+test("amounts are shown with the separators of the locale", () => {
+  assert.equal(localizeAmount("1200.500 KWD", "en"), "1,200.500 KWD");
+  assert.equal(localizeAmount("1200.500 KWD", "de"), "1.200,500 KWD");
+  assert.equal(localizeAmount("1200", "pt-BR"), "1.200");
 });

@@ -180,6 +180,9 @@ void describe("the wallet page", { concurrency: 2 }, () => {
     await waitForText(page, "proof", "Verified just now");
     assert.deepEqual(await readForm(), ["", "", ""]);
 
+    await waitForText(payeePage, "received", "Received 12.50 EUR from nal1");
+    await payeePage.fill("#request-reference", "next request");
+    assert.equal(await payeePage.textContent("#received"), "");
     await payeePage.goto(pageUrl); // Without ?shard=1.
     await waitForRows(payeePage, [new RegExp(`\\+12\\.50 EUR\\s+Received.*${new Date().getFullYear()}.*${reference}.*${await readAddress(page)}`)]);
   });
