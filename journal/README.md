@@ -82,6 +82,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The recent payment keys of a shard](recent-keys.md)
 - [An account's key history](key-history.md)
 - [A key has one spelling on every route](proxy-keys.md)
+- [Keys in an SSH agent, and the proxy's OpenAPI file](custody.md)
 - [Paying a file at most once](payouts.md)
 - [Reading payout files, and writing statements](payout-files.md)
 - [Payouts under payment keys](payout-keys.md)
