@@ -45,7 +45,7 @@ On Zen 5, 90% cross-shard raised the validators' CPU per transfer by 27% (2 shar
 
 ## After the AVX2 verifier, pacing and paced checkpoints
 
-The tables above are from before those changes. `docs/performance.md` has three alternating runs at commit b3dd28d: 120,000/s on Zen 5 and
+The tables above are from before those changes. `fleet.md` has three alternating runs at commit b3dd28d: 120,000/s on Zen 5 and
 64,000/s on Zen 3. Higher rates were not tried on one shard, so neither is the exact capacity.
 
 The runs at 100,000/s that had failed were traced on separate machines to the first checkpoint, after which a member that had fallen behind

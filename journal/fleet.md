@@ -1,7 +1,7 @@
 # What broke on separate machines
 
-Current figures are in `docs/operate/fleet.md`. The fleet ran twice. The first time `LIVENESS` was violated in two runs, and a wake-up made
-transfers ten times slower. This entry says why, lists the runs of the second time, and ends with what would break next.
+Current figures are in `docs/operate/fleet.md`. With a leader per view the fleet ran twice. The first time `LIVENESS` was violated in two runs, and a wake-up made
+transfers ten times slower. This entry says why, lists the runs of the second time, and estimates what would break next. It then has the runs with one leader per term, and ends with the figures of earlier builds.
 
 ## What only separate machines showed
 
@@ -131,3 +131,302 @@ block rate fell while the gateways' commit lag stayed flat. Ratios of 0.53 and 1
 - TLS adds 3 × 0.3 ms to the 1.2 ms that a gateway's process spends on a wallet.
 - 2 million × 47 KB are 93 GB, or 150 Gbit/s for 5 s. Most of it is the chain, which is immutable, so a cache in front can serve it. That removes bytes but no
   witness connection. Witness answers that one gateway relays would leave one connection of three; `wake-up.md` says why they were not built.
+
+## With one leader per term
+
+TERMS
+
+## Figures of the fleet with a leader per view
+
+[The runs](#the-runs) has the commit of each. Every promise held, unless a row says otherwise.
+
+### Hardware and method
+
+| Machines | Cores each | Role |
+| --- | --- | --- |
+| 400 | 1 | Validators |
+| 160 | 1 | Candidates; wallets in `wake-full` |
+| 128 | 4 | Gateways |
+| 16 | 4 | Firms' load |
+| 296 | 1 | Wallets |
+
+They were shared AMD EPYC virtual machines with 4 GiB per core. Their traffic passed through tunnels that use the same cores, so a packet
+costs more than on a real network. Processors differ by up to a factor of 2, and neighbours took up to half of a machine's CPU time for seconds.
+Clocks differed by up to about 180 ms, which affects certification gaps but not latencies.
+
+Each figure is from one run of `nalora-bench host` and `merge`. Load is open-loop, and latency runs from the scheduled time to the client's own
+verification; [Benchmarking](../docs/operate/benchmarking.md) defines the figures and the checks. Validators use fsync and TLS. Clients use HTTP/2 without TLS.
+
+### Throughput
+
+`peak-full.toml` on 464 of the machines, 48 of them for gateways. The 30 s runs have 3 gateways per shard, and the 120 s run has 6.
+
+| Offered per second | Duration | Settled per second | Worst shard's p99, same / cross shard | Validator CPU per transfer |
+| --- | --- | --- | --- | --- |
+| 25,000 | 120 s | 24,973 | 210 / 584 ms | 108 µs |
+| 25,000 | 30 s | 24,864 | 251 / 572 ms | 109 µs |
+| 25,000 | 30 s | 24,871 | 185 / 568 ms | 109 µs |
+| 350,000 | 30 s | 347,069 | 698 / 865 ms | 14 µs |
+| 350,000 | 30 s | 347,146 | 364 / 656 ms | 14 µs |
+| 350,000 | 30 s | 347,279 | 664 / 808 ms | 14 µs |
+
+No higher rate was tried. At 350,000 per second the busiest validator used 0.54 cores, not counting its tunnel, and at most 252 MiB.
+The busiest gateway used 0.91 cores. The plot shows the worst of those runs.
+
+![Latency at 350,000 transfers per second](plots/peak-latency.svg)
+
+### The three failures at 25,000 transfers per second
+
+One validator's machine was lost during the last three runs below, so its commits were not compared. It was down throughout the turnover.
+
+#### Stall
+
+`stall-full.toml`, on the same 464 machines. Two validators with 35% of one shard's stake were down for 120 s.
+
+| | |
+| --- | --- |
+| Blocks certified without a quorum | 0 |
+| First certificate after the validators' restart | 988 ms |
+| Handoffs waiting | 73,974, which arrived at 617 per second and drained at 38,894 |
+| Largest validator | 262 MiB |
+| Other shards' p99, before and during | 187 and 223 ms; 551 and 580 ms across shards |
+
+**The other shards' p99 rose by 19%, against a target of 10%.** Their median did not move. The rise came from two shards whose block rate fell
+at times that match neither end of the stall, while the remaining machines were being started. The cause is not established.
+
+![Backlog during the stall](plots/stall-backlog.svg)
+
+#### Turnover
+
+`turnover-full.toml`, on 672 machines with 96 gateways. All 160 validators were replaced at the boundary at 60 s, and no transfer was refused.
+
+| | |
+| --- | --- |
+| Longest certification gap at a boundary | 156 ms |
+| Worst shard's p99, same / cross shard | 237 / 601 ms |
+| Handoffs credited after the boundary under a replaced committee's certificate | 1,629 |
+
+![Latency during the turnover](plots/turnover-latency.svg)
+
+#### Wake-up
+
+`wake-full.toml` with a second wake-up, on all 1,000 machines. Wallets and firms shared 8 gateways per shard, and each wallet machine
+ran about 440 wallets on its one core.
+
+| 200,000 wallets within one second | After 548 epochs | After 1 to 548 epochs |
+| --- | --- | --- |
+| Verified | 200,000 | 200,000 |
+| Latency p50 / p99 / slowest | 1.4 / 3.0 / 3.7 s | 1.2 / 3.1 / 5.6 s |
+| Of that, waiting for a turn on the wallet's machine, p50 / p99 | 1.0 / 2.6 s | 0.9 / 2.6 s |
+| From the first connection, p50 / p99; an upper bound on the gateways' time | 0.35 / 0.58 s | 0.29 / 1.5 s |
+| Bytes per wallet | 46,670 | 27,030 |
+| CPU per wallet: its own, and the gateways' | 2.8 ms, 1.2 ms | 2.4 ms, 1.2 ms |
+| Transfers' same-shard p99, before and during | 245, 234 ms | 188, 187 ms |
+| Transfers' cross-shard p99, before and during | 584, 620 ms | 551, 547 ms |
+| Validators' CPU, before and during | 16.5%, 16.6% | 16.8%, 17.1% |
+
+The 20 s before the first wake-up were themselves slow, as the plot shows. Against the 188 ms before the second, its 234 ms are 24% more.
+
+![Transfers' latency during the wake-ups](plots/wake-latency.svg)
+
+Gateways need their four cores here. On one shard with 6 two-core gateways and an earlier build, transfers stayed within 5%, but the wallets' p99 was 12 to 21 s.
+
+#### All at once
+
+`combined-full.toml` with 8 gateways per shard, on all 1,000 machines. It has a 90 s stall that spans the turnover, the wake-up, and 30 random
+kills, pauses and partitions, some with old or empty disks. A whole committee, five other validators and two gateways also lost power.
+
+| | |
+| --- | --- |
+| Transfers settled | All 4,877,540 |
+| Validators replaced | 160 of 160 |
+| Longest certification gap with a quorum | 1.95 s, when the stalled shard resumed and changed its committee |
+| First certificate after the committee's power loss | 891 ms from the start of a quorum's processes |
+| First vote after a restart with an empty disk, in a shard that had a quorum | 2.6 to 2.8 s |
+| Wallets | 187,498 verified. The other 12,502 were on the stalled shard, and reported a stale balance. |
+
+![Throughput with all failures at once](plots/combined-throughput.svg)
+
+### Single committees
+
+Each validator of the shard under test had its own one-core machine.
+
+| Scenario | Result |
+| --- | --- |
+| One shard of `peak-full`, 15,600 per second for 30 minutes | p99 179 ms, with no trend. A validator stayed within 175 MiB and stored 191 bytes per transfer; a gateway stored 562. |
+| `shard-capacity` | p99 258 ms at 45,000 per second, and 336 ms at 60,000. |
+| `overload`, 7 validators | p99 433 ms at 70,000 per second. Offered 210,000, it settled 93,530 per second within 300 MiB; that run failed its check because the final balances were given too little time. Offered 200,000, it settled 79,853. Two runs on a disturbed network settled 60,000, and their shortened drain ended before every transfer had a result. |
+| `stall-committee`, 2 shards, current and old disks | Resumed in 0.8 s and 1.0 s. The backlog drained at 30,039 and 38,644 per second after arriving at 518. The other shard's p99 did not rise. |
+| `stall-committee`, empty disks † | Resumed in 2.1 s, and the backlog drained at 21,533 per second. Other shards' p99 rose by 2%. |
+| `leaders-down` | Longest gap with eight consecutive leaders killed 784 ms, and paused 556 ms. |
+| `byzantine-shard` † | Every promise held with 8 Byzantine leaders and one Byzantine gateway. In two runs the slowest transfer took 2.3 and 2.7 s. **p99 was 1.2 and 1.5 s, against a target of 1 s.** On one 32-core machine the same build had a p99 of 0.64 and 0.62 s in two runs. |
+| `leaders-slow` † | Longest gap 1.42 s with dead leaders and 100 ms between validators, 1.72 s with a slow leader, and 0.60 s with one that cannot receive. |
+| `power-loss`, all validators and gateways, twice † | Resumed 0.8 s and 1.2 s after a quorum had started. Every transfer settled. |
+| `power-loss`, one disk full for 20 s † | That validator stopped voting with an error that names the cause, and resumed by itself. |
+
+† Measured on an earlier build, and not repeated.
+
+![Memory over 30 minutes](plots/long-run-memory.svg)
+
+### Byzantine nodes
+
+These runs are of commit 726bd3c, with TLS to the clients. Each of 25 validators had a one-core machine, the honest gateways four cores, and the load eight. Validators 0 to 7 and one gateway were Byzantine.
+
+`byzantine-shard.toml` ran twice on the slowest of four such groups. Every promise held. The longest waits were 2,265 and 2,692 ms, and **p99 was 1,196 and 1,465 ms, against a target of 1 s**.
+
+`byzantine-capacity.toml` ran with 40,000 accounts on the other three groups. Without faults they kept p99 at 463 to 865 ms at 50,000 transfers per second, and none kept 1 s at 65,000. Each behavior then had one run of 15 s
+at 31,000 per second, counted from the fault's onset. 14 behaviors kept p99 within 673 ms and settled at least 30,454 per second. **The other 16 miss the target of 60% of the capacity within 1 s.**
+In most of them a transfer also waited over 3 s, which the `LIVENESS` check does not bound at this rate.
+
+| Behavior | Settled per second | Of the fault-free 50,000 | p99, ms |
+| --- | --- | --- | --- |
+| `corrupt_messages` | 13,698 | 27% | not drained |
+| `withhold_certificates` | 18,323 | 37% | not drained |
+| `sync_flood` | 21,967 | 44% | 13,892 |
+| `silent_connections` | 25,253 | 51% | 9,986 |
+| `equivocate` | 25,448 | 51% | 12,702 |
+| `invalid_blocks` | 26,473 | 53% | 6,753 |
+| `invalid_certificates` | 26,516 | 53% | 11,565 |
+| `false_referrals` | 28,336 | 57% | 1,690 |
+| `sibling_blocks` | 28,500 | 57% | 10,162 |
+| `oversized_blocks` | 29,267 | 59% | 9,407 |
+| `missing_batches` | 29,719 | 59% | 8,823 |
+| `censor` | 29,720 | 59% | 2,335 |
+| `future_blocks` | 29,813 | 60% | 4,048 |
+| `empty_blocks` | 30,002 | 60% | 1,712 |
+| `late_blocks` | 30,412 | 61% | 1,468 |
+| `partial_blocks` | 30,423 | 61% | 6,282 |
+
+A later build, with a wider gateway window and double blocks after skipped views, repeated eight behaviors once each on other machines. Three of its four groups kept p99 within 604 ms at 50,000 per second without faults, and the
+fourth (†) had 1,820 ms.
+
+| Behavior | Settled per second | p99, ms |
+| --- | --- | --- |
+| `invalid_blocks` | 30,221 | 893 |
+| `missing_batches` † | 29,809 | 4,822 |
+| `sibling_blocks` | 29,688 | 1,022 |
+| `invalid_certificates` | 28,756 | 2,612 |
+| `partial_blocks` | 20,196 | not drained |
+| `equivocate` | 12,047 | not drained |
+| `withhold_certificates` † | 9,673 | not drained |
+| `corrupt_messages` | 9,335 | not drained |
+
+In that build members still executed skipped leaders' proposals. The current one does not, and has run only on one 32-core machine. Offered 37,000 per second there, it settled 35,127 to 36,163 under `equivocate` and
+28,632 to 36,609 under `withhold_certificates` in three runs, with a p99 of 4 to 10 s from the onset.
+
+With only the wider window, `byzantine-shard.toml` had a p99 of 1,521, 1,723, 1,894 and 3,293 ms on the four groups. **In the last run a transfer waited 4.5 s, during `oversized_blocks`, which breaks `LIVENESS`.** In the others the longest wait was 2.9 s.
+
+## Figures of version 1 on one machine
+
+These are of 1753165 or shortly before, unless they name version 2. The machines were shared 32-core AMD EPYC virtual machines, compared systems ran alternately, and a cell lists each run.
+
+### One shard
+
+```sh
+go run ./cmd/nalora-bench run scenarios/shard-capacity.toml --set load.rate=120000 --set duration=15s --output output/capacity
+```
+
+25 validators are pinned to one core each. Three gateways and the load generator share the other 7 cores. Runs last 8 to 20 s.
+CometBFT 0.40.1 ran tuned on as many cores, with a signed-transfer application that has no Merkle tree and serves no proofs.
+That application is not part of this repository.
+Zen 5 has AVX-512 with IFMA, and Zen 3 has only AVX2.
+
+| Processor | System | Transfers/s | p99, ms | Validator CPU per transfer |
+| --- | --- | --- | --- | --- |
+| Zen 5 | **Nalora** | **120,000** | 764, 454, 407 | 6.6 to 6.8 µs |
+| | Nalora | 100,000 | 204, 234, 171 | 6.9 to 7.2 µs |
+| | Nalora at the tag `baseline` | 28,000 | 761, 436, 355 | 37 to 38 µs |
+| | CometBFT | 12,000 | 1,015, 874, 911 | |
+| | CometBFT | 10,000 | 500, 615, 398 | |
+| Zen 3 | **Nalora** | **64,000** | 346, 316, 309 | 15 µs |
+| | Nalora at the tag `baseline` | 30,000 | 493, 2,410, 3,279 | 35 to 38 µs |
+| | CometBFT, in a separate series | 14,000 | 3,491, 915, 998 | |
+| | CometBFT | 10,000 | 1,455, 394, 401 | |
+| | CometBFT | 8,000 | 918, 525, 730 | |
+
+Version 2 costs a validator about 12% more CPU time per transfer than version 1, mostly to blind balances and to log voted blocks: 7.1, 6.0 and 5.1 µs against
+6.0, 5.4 and 4.9 µs, with `scenarios/overload.toml` at 120,000/s. Its peak memory is 279 to 335 MiB against 168 to 197 MiB. A gateway takes 22.5, 17.6 and 15.4 µs against 16.8, 16.0 and 15.9 µs
+([profiles](version-2-cost.md)).
+
+Payment keys cost 3% to 5% of the capacity. These runs of 12 s offered 130,000/s with `--set load.keyed_share=0` and `1`, on a 32-core machine on which a transfer
+takes twice the CPU time of the Zen 5 above:
+
+| Senders | Settled per second with nonces | With keys |
+| --- | --- | --- |
+| As in the scenario | 57,323, 61,519, 62,819 | 59,532, 54,896, 59,520 |
+| One account | 66,857, 64,446, 70,702 | 58,681, 63,728, 64,475 |
+
+At 1,560 transfers/s, a sixteenth of the network's peak:
+
+| Processor | System | p50, ms | p99, ms | Share of a validator's core |
+| --- | --- | --- | --- | --- |
+| Zen 5 | **Nalora** | 39, 38, 37 | 59, 59, 57 | 0.16 to 0.18 |
+| | CometBFT | 118, 114, 108 | 197, 173, 219 | 0.55 to 0.57 |
+| Zen 3 | **Nalora** | 40, 40, 40 | 61, 60, 60 | 0.20 |
+| | Nalora at the tag `baseline` | 41, 40, 41 | 99, 60, 60 | 0.39 |
+| | CometBFT | 133, 109, 110 | 198, 157, 157 | 0.59 to 0.63 |
+
+With `scenarios/hot-account.toml` (7 validators on Zen 3, region delays), one sender of 10,000 transfers/s has a p99 of 111, 110 and
+111 ms, and one recipient of 10,000/s has 113, 112 and 112 ms.
+
+With dead leaders, 25 validators on Zen 3 still settle 46,000/s. The p50 is 92 ms with one killed and 179 ms with eight. The p99 is 657 and 763 ms,
+because those runs include the 500 ms that it takes to detect the failure (one run each).
+
+#### Overload
+
+`scenarios/overload.toml` for 10 s, with 7 pinned validators on Zen 3. Every transfer settles in the end.
+
+| Offered per second | Settled per second | p99, ms | Largest validator, and gateway |
+| --- | --- | --- | --- |
+| 70,000 | 67,998, 68,795, 69,169 | 465, 175, 138 | 202 MiB, 274 MiB |
+| 210,000 | 72,813, 90,525, 92,991 | 22,567, 18,543, 17,975 | 345 MiB, 528 MiB |
+
+### Several shards on one machine
+
+```sh
+go run ./cmd/nalora-bench run scenarios/peak-small.toml --set load.rate=100000 --output output/shards
+```
+
+All processes share 32 Zen 3 cores, unpinned, with 3 gateways per shard, region delays, and a third of the transfers crossing shards.
+
+| Shards × validators | Transfers/s | Same shard p99, ms | Cross shard p99, ms |
+| --- | --- | --- | --- |
+| 4 × 7 | 100,000 | 158, 154, 149 | 462, 452, 454 |
+| 16 × 4 | 80,000 | 550, 628, 616 | 893, 940, 925 |
+| 16 × 25, with 320,000 accounts | 5,000 | 1,086, 892, 823 | 1,855, 1,481, 1,532 |
+
+400 validators leave each one 0.07 of a core, most of which goes to the fixed costs of blocks and slices. On Zen 5, with 3,000,000 accounts,
+they settle 4,000/s with a p99 of 431 ms and 809 ms (`peak-full.toml` with 3 gateways per shard, one run of 20 s).
+
+Crossing shards costs about a quarter of the capacity. Two shards of 7 pinned validators without delays were offered 160,000/s:
+
+| Cross-shard share | Settled per second |
+| --- | --- |
+| None | 155,052, 152,817, 137,992 |
+| 90% | 105,165, 114,152, 108,382 |
+
+### Roofline
+
+A validator's time per transfer on Zen 5 at 100,000/s, from one profile of all 25 cores:
+
+| Part | µs |
+| --- | --- |
+| Execution, receipts and the Merkle tree | 2.4 |
+| Signatures of transfers | 2.3 |
+| Decoding and hashing batches | 0.4 |
+| TLS and sockets | 0.4 |
+| Log writes and fsync | 0.3 |
+| Certificates, garbage collection and scheduling | 0.4 |
+| Other | 0.5 |
+| **Total** | **6.7** |
+
+At that cost one core allows 150,000 transfers/s, and the shard sustains 80% of it within the latency limit. The validators' cores are the
+limit: at 120,000/s the busiest uses 0.85 to 0.90 of its own. The multiplier's throughput alone would allow 0.8 µs per signature in batches of
+2,048; the code takes 1.5 µs there, and more in the smaller batches that arrive below saturation.
+
+On Zen 3 a core allows 67,000/s at 15 µs, and the shard sustains 96% of that. Signatures take about half of the time, at 7 µs in batches of 2,048.
+
+### Ten times the accounts
+
+With 1,875,000 accounts in one shard at 15,000 transfers/s, a validator peaks at 625, 628 and 637 MiB, and a gateway at 674 to 679 MiB.
+Those runs had one validator and one gateway on 3 shared cores, and accounts of 253 bytes. An account takes 301 bytes of live memory, and loading that state takes about 2 s.

@@ -51,7 +51,7 @@ With real processes the check failed `faults-small` at once, and the ledger was 
 ## Capacity under each behavior
 
 The simulator passed every behavior for 24 seeds on the new engine, and real processes at 1,560 per second kept the 3 s. At 62% of the fault-free capacity on separate
-machines, [16 of 30 behaviors](../docs/operate/fleet.md#byzantine-nodes) broke the 1 s, most of them by far. Most of those make the faulty leaders' views fail or useless. The cause is not established. It is not CPU time: under `invalid_blocks`
+machines, [16 of 30 behaviors](fleet.md#byzantine-nodes) broke the 1 s, most of them by far. Most of those make the faulty leaders' views fail or useless. The cause is not established. It is not CPU time: under `invalid_blocks`
 the busiest validator used 0.46 cores, and the shard made 4.1 blocks per second; under `withhold_certificates`, 2.5. The likely cause is that each block of the one honest leader follows eight nullified
 views, and that the block limit does not grow to match.
 The simulator cannot show it, because work takes no virtual time there. One run with `"all"` would have hidden it too: after the first turns the faulty leaders are already demoted.
