@@ -103,5 +103,6 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Checking what a payer and a payee are promised](payment-check.md)
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
+- [Faulty members that make honest ones move bytes](bulk-data-under-faults.md)
 - [Review: can one party spend another's share?](share-review.md)
 - [Running many local networks without collisions or orphans](devnet.md)

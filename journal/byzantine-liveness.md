@@ -85,7 +85,7 @@ The median at saturation is 8% lower, within the earlier commit's range, and the
 
 ## Known limits
 
-- On one-core machines `byzantine-shard.toml` misses a p99 of 1 s, and in one of six runs a transfer waited 4.5 s during `oversized_blocks`. The cause is not established. [The fleet page](../docs/operate/fleet.md#byzantine-nodes) has the figures.
+- On one-core machines `byzantine-shard.toml` misses a p99 of 1 s, and in one of six runs a transfer waited 4.5 s during `oversized_blocks`. The cause is not established. [The fleet page](fleet.md#byzantine-nodes) has the figures.
 - Eight censors that are also a channel's carriers add a rotation to the relay's 1.7 s, if their shard is otherwise idle. One such credit missed the 3 s in the simulator.
 - [The share review](share-review.md) has since fixed censorship of one channel, and lists further limits.
 

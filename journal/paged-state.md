@@ -25,7 +25,7 @@ On an idle machine, four one-core validators with 187,500 accounts settled 107,9
 
 ## What failed
 
-- With `ulimit -d` at 1 GiB, opening 40,000 accounts a second still crashed all validators repeatedly, from about 1.85 million accounts on. Eviction must start from the node's memory limit to end that.
+- With `ulimit -d` at 1 GiB, opening 40,000 accounts a second still crashed all validators repeatedly, from about 1.85 million accounts on. Deriving the eviction threshold and Go's soft limit from that limit did not end it: in one run on an overloaded machine, memory kept growing and validators exited at the same size. That change was not kept. Pages that wait for a checkpoint cannot be evicted, which is the probable cause.
 - With `ulimit -d` at 1 GiB, nodes with 1,875,000 accounts crashed at 15,000 transfers/s. That state is below the threshold of eviction, and its data segment reaches 1,040 MiB, of which 760 are resident.
 - A threshold that evicted earlier was not chosen, because every page that is read again costs the hashes of 32 accounts.
 
