@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-b076975d6397aab4.wasm.xz", "dist/page-2JFLJGQY.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-710883c9708c12f4.wasm.xz", "dist/page-ILTLHAU7.js", "dist/page-NTV4WCPH.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

@@ -14,6 +14,12 @@ export interface Network {
     gateways: Gateway[];
     /** The number of other operators that must confirm a new epoch. The default is 2. */
     witnesses?: number;
+    /** The union's parsed gateway list file at the time of the application's release. The wallet accepts no older list. */
+    gatewayList?: {
+        current: unknown;
+    };
+    /** Uses exactly `gateways`. By default, the newest list that the union has signed replaces them. */
+    pinGateways?: boolean;
 }
 /** An Ed25519 key, which never enters the WebAssembly module. */
 export interface Signer {
@@ -62,7 +68,7 @@ export interface Entry {
     /** Counts from 1, without a gap. */
     sequence: number;
     /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others. */
-    kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit";
+    kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen";
     time: Date;
     /** The transaction. */
     id: string;
