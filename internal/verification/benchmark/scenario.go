@@ -102,6 +102,8 @@ type Load struct {
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
 	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
+	// SupplyInterval, if not 0, is the period of one issue and one redemption on each shard.
+	SupplyInterval Duration `toml:"supply_interval" json:"supply_interval,omitzero"`
 	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
 	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
 	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.

@@ -43,6 +43,9 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		doctor                  func(h *history.History)
 	}{
 		{"two blocks at one height", check.Finality, "at height 8", func(h *history.History) { h.Nodes[1].Commits[7].HashPrefix++ }},
+		{"redemption without a debit", check.ExactlyOnce, "holds 900 of issued money", func(h *history.History) {
+			h.Supplies = []record.Supply{{Issues: []uint64{900}, Redemptions: []uint64{300}, FinalBalance: 900, IsRead: true}}
+		}},
 		{"another block after a restart", check.Finality, "at height 1", func(h *history.History) {
 			h.Nodes[0].Commits = append(h.Nodes[0].Commits, record.Commit{Height: 1, ObservedMicros: ideal.End, HashPrefix: 7})
 		}},

@@ -29,6 +29,7 @@ type History struct {
 	Rechecks        []record.Recheck // With indexes into Rows.
 	Reads           []record.BalanceRead
 	FinalBalances   []record.BalanceRead // By ascending account.
+	Supplies        []record.Supply      // By shard.
 	Loads           []*record.Load
 	Wakes           []record.Wake // By wake-up, summed over the wallet processes.
 	Nodes           []*record.Node
@@ -74,6 +75,7 @@ func (h *History) addHost(host *record.Host) {
 	h.Start = host.Start
 	h.Releases = append(h.Releases, host.Release)
 	h.Nodes = append(h.Nodes, host.Nodes...)
+	h.Supplies = append(h.Supplies, host.Supplies...)
 	for _, message := range host.Errors {
 		h.Errors = append(h.Errors, host.Name+": "+message)
 	}

@@ -68,28 +68,17 @@ func (r *runner) submitReplacements(ctx context.Context, batch []benchmark.Repla
 	}
 	execute := func(name string, operation protocol.Operation, keys devnet.ValidatorKeys, nonce uint64) error {
 		transaction := operation.NewContent(networkID, getOwner(keys), nonce, validUntil).Sign(keys.Owner)
-		result, err := sdk.Execute(ctx, client.Submission{Transaction: transaction})
-		if err != nil {
-			return fmt.Errorf("%s is %s: %w", name, result.Status, err)
-		}
-		if result.Status != client.StatusSettled {
-			return fmt.Errorf("%s is %s, with the receipt %+v", name, result.Status, result.Receipt)
-		}
-		return nil
+		return settleTransaction(ctx, sdk, name, transaction)
 	}
-	resolution := &protocol.Resolution{
-		ResolutionContent: protocol.ResolutionContent{Network: networkID, Shard: shard, Nonce: unionNonce, ValidUntil: validUntil},
-	}
+	resolution := protocol.ResolutionContent{Network: networkID, Shard: shard, Nonce: unionNonce, ValidUntil: validUntil}
 	for _, replacement := range batch {
 		keys := r.findNode(replacement.Candidate).Keys
 		resolution.Admissions = append(resolution.Admissions, protocol.Admission{Owner: getOwner(keys), NodeKey: keys.Node.PublicKey()})
 		resolution.Removals = append(resolution.Removals, r.findNode(replacement.Leaving).Keys.Node.PublicKey())
 	}
-	for _, unionKey := range devnet.DeriveUnionKeys(r.network.Spec.Seed)[:devnet.UnionThreshold] {
-		resolution.Approve(unionKey)
-	}
+	submission := protocol.NewResolutionOperation(r.approveResolution(resolution))
 	submitterKeys := r.findNode(batch[0].Candidate).Keys
-	if err := execute("the resolution", protocol.NewResolutionOperation(resolution), submitterKeys, resolutionNonce); err != nil {
+	if err := execute("the resolution", submission, submitterKeys, resolutionNonce); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -102,4 +91,23 @@ func (r *runner) submitReplacements(ctx context.Context, batch []benchmark.Repla
 		})
 	}
 	return group.Wait()
+}
+
+func (r *runner) approveResolution(content protocol.ResolutionContent) *protocol.Resolution {
+	resolution := &protocol.Resolution{ResolutionContent: content}
+	for _, unionKey := range devnet.DeriveUnionKeys(r.network.Spec.Seed)[:devnet.UnionThreshold] {
+		resolution.Approve(unionKey)
+	}
+	return resolution
+}
+
+func settleTransaction(ctx context.Context, sdk *client.Client, name string, transaction *protocol.Transaction) error {
+	result, err := sdk.Execute(ctx, client.Submission{Transaction: transaction})
+	if err != nil {
+		return fmt.Errorf("%s is %s: %w", name, result.Status, err)
+	}
+	if result.Status != client.StatusSettled {
+		return fmt.Errorf("%s is %s, with the receipt %+v", name, result.Status, result.Receipt)
+	}
+	return nil
 }

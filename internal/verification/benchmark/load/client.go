@@ -4,6 +4,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -81,10 +82,8 @@ func (e Environment) readBalance(
 	ctx context.Context, sdk *client.Client, key *protocol.PrivateKey, clock record.Clock, read *record.BalanceRead,
 ) error {
 	account := uint32(read.Account)
-	balance, err := sdk.GetBalance(ctx, protocol.NewReadToken(protocol.ReadGrant{
-		Network: e.Network.ID, Address: protocol.NewAddress(protocol.ShardID(e.Scenario.Network.GetShard(account)), key.PublicKey()),
-		Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
-	}, key))
+	address := protocol.NewAddress(protocol.ShardID(e.Scenario.Network.GetShard(account)), key.PublicKey())
+	balance, err := sdk.GetBalance(ctx, e.newBalanceToken(address, key))
 	if err != nil {
 		return err
 	}
@@ -93,6 +92,32 @@ func (e Environment) readBalance(
 	read.BlockMicros = clock.Convert(balance.Header.Time)
 	read.BalanceChange = int64(balance.Account.Balance - e.Scenario.Network.GetInitialBalance(account))
 	return nil
+}
+
+func (e Environment) newBalanceToken(address protocol.Address, key *protocol.PrivateKey) *protocol.ReadToken {
+	return protocol.NewReadToken(protocol.ReadGrant{
+		Network: e.Network.ID, Address: address, Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
+	}, key)
+}
+
+// ReadCurrentBalance retries until it has verified the balance of address under a header that is newer than the call.
+func (e Environment) ReadCurrentBalance(
+	ctx context.Context, sdk *client.Client, address protocol.Address, key *protocol.PrivateKey,
+) (amount uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+	defer cancel()
+	start := protocol.NewTimestamp(time.Now())
+	err = retryUntilDone(ctx, func() error {
+		balance, err := sdk.GetBalance(ctx, e.newBalanceToken(address, key))
+		if err != nil {
+			return err
+		}
+		if amount = balance.Account.Balance; balance.Header.Time < start {
+			return fmt.Errorf("the newest header predates the read of %s", address)
+		}
+		return nil
+	})
+	return amount, err
 }
 
 func newBalanceRead(account uint32, scheduledMicros int64) record.BalanceRead {

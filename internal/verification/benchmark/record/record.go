@@ -25,9 +25,17 @@ type Host struct {
 	Nodes           []*Node
 	Loads           []*Load
 	Wakes           []*Wake
+	Supplies        []Supply                    // By shard, on the host of the first load process.
 	LieCounts       map[benchmark.LieMode]int64 // Falsified responses.
 	ByzantineCounts map[byzantine.Name]int64    // Messages that deviated from the protocol.
 	Errors          []string                    // Failures of the run itself, such as a node that crashed.
+}
+
+// Supply holds the amounts that one shard verifiably issued to and redeemed from an account that started empty.
+type Supply struct {
+	Issues, Redemptions []uint64
+	FinalBalance        uint64
+	IsRead              bool // FinalBalance is verified.
 }
 
 // Result is the final result of a submission, as its client saw it.
