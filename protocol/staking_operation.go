@@ -113,7 +113,8 @@ func (t *TransactionContent) validateOperation(shardCount int) error {
 		err = payload.Validate()
 	case *Order:
 		if shard := payload.Account.Shard; shard != t.Sender.Shard {
-			return fmt.Errorf("%w: order is for an account of shard %d, and its sender is on shard %d", ErrInvalidPayload, shard, t.Sender.Shard)
+			return fmt.Errorf("%w: order is for an account of shard %d, and its sender is on shard %d", ErrInvalidPayload, shard,
+				t.Sender.Shard)
 		}
 		return payload.Validate(t.Network, shardCount)
 	}

@@ -154,7 +154,8 @@ func (u *Union) VerifyApprovals(approvals []Approval, content codec.Value) error
 	for _, approval := range approvals {
 		index := slices.Index(unusedKeys, approval.Key)
 		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {
-			return fmt.Errorf("%w: approval by %s is repeated, not by an authorized key, or for other content", ErrInvalidSignature, approval.Key)
+			return fmt.Errorf("%w: approval by %s is repeated, not by an authorized key, or for other content", ErrInvalidSignature,
+				approval.Key)
 		}
 		unusedKeys = slices.Delete(unusedKeys, index, index+1)
 	}

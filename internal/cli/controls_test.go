@@ -15,7 +15,8 @@ import (
 // executeResolution submits a resolution for shard 0 from the devnet's wallet.
 func (s *terminal) executeResolution(nonce int, flags ...string) {
 	path := fmt.Sprintf("resolution-%d.json", nonce)
-	s.runCommand(append([]string{"union", "propose", path, "--genesis", "net/genesis.json", "--shard", "0", "--nonce", strconv.Itoa(nonce)}, flags...)...)
+	s.runCommand(append([]string{"union", "propose", path, "--genesis", "net/genesis.json", "--shard", "0", "--nonce",
+		strconv.Itoa(nonce)}, flags...)...)
 	for _, keyPath := range []string{"net/union-0.key", "net/union-1.key"} {
 		s.runCommand("union", "approve", path, "--key", keyPath)
 	}
@@ -141,7 +142,8 @@ func TestOrderCommandsRefuseBadInputAndRepeatSafely(t *testing.T) {
 	user.requireFailure("order_nonce", "order", "submit", "cancel.json")
 	require.Equal(t, "4000", user.readBalance("payee.key"))
 
-	proposed := user.runCommand("validator", "bond", "7", "--config", "net/validator-0-0/config.toml", "--wallet", "officer.key", "--order", "bond.json")
+	proposed := user.runCommand("validator", "bond", "7", "--config", "net/validator-0-0/config.toml", "--wallet", "officer.key",
+		"--order", "bond.json")
 	require.Contains(t, proposed, "Order 3 of "+firm)
 	require.Contains(t, proposed, "bond with 7 minor units")
 	user.runCommand("order", "approve", "bond.json", "--wallet", "officer.key")

@@ -29,11 +29,12 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonVersionDowngrade:  "a higher protocol version is in force",
 	protocol.ReasonChannelFull:       "the recipient's shard has too many payments waiting",
 	protocol.ReasonDailyLimit:        "the amount exceeds what remains of the operating key's daily limit, so it takes an order",
-	protocol.ReasonOrderNonce:        "an earlier order is outstanding, or one with this --nonce has executed; read the statement before you propose it again",
-	protocol.ReasonOrderExpired:      "propose it again with the same --nonce",
-	protocol.ReasonFrozen:            "the union has frozen the account, so only a quorum or a recovery key can act, and only on its keys",
-	protocol.ReasonFreezingDisabled:  "the genesis does not give the union the power to freeze accounts",
-	protocol.ReasonSupplyLimit:       "the shard's totals of issues and redemptions would exceed their limit",
+	protocol.ReasonOrderNonce: "an earlier order is outstanding, or one with this --nonce has executed; " +
+		"read the statement before you propose it again",
+	protocol.ReasonOrderExpired:     "propose it again with the same --nonce",
+	protocol.ReasonFrozen:           "the union has frozen the account, so only a quorum or a recovery key can act, and only on its keys",
+	protocol.ReasonFreezingDisabled: "the genesis does not give the union the power to freeze accounts",
+	protocol.ReasonSupplyLimit:      "the shard's totals of issues and redemptions would exceed their limit",
 }
 
 // executeOperation prints the result of operation, and returns an error unless it is settled.

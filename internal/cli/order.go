@@ -71,7 +71,8 @@ func describeOrder(order *protocol.OrderContent, currency protocol.Currency) str
 	}
 	switch payload, _ := new(order.BuildContent()).DecodePayload(); payload := payload.(type) { // Validate has decoded the same bytes.
 	case *protocol.QuorumSettings:
-		return "replace all keys with " + describeQuorum(payload.Quorum, payload.OperatingKey, formatInBothUnits(currency, payload.DailyLimit))
+		return "replace all keys with " + describeQuorum(payload.Quorum, payload.OperatingKey,
+			formatInBothUnits(currency, payload.DailyLimit))
 	case *protocol.AccountKeys:
 		recovery := "no recovery key"
 		if payload.RecoveryKey != (protocol.PublicKey{}) {

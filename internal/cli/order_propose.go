@@ -37,13 +37,7 @@ func newOrderProposeCommand(wallet *walletFlags) *cobra.Command {
 	addTextFlag(command, "recovery-key", &keys.RecoveryKey, "the recovery `key` that goes with --single-key (default: none)")
 	resolutionPaths := flags.StringArray("redeem", nil, "consent to the union's redemption in this `file` (repeatable, for its copies)")
 	flags.Bool("cancel", false, "only use up --nonce, so that no other order can")
-	requireFlags(command, "account", "nonce")
-	actionFlags := []string{"pay", "quorum-key", "single-key", "redeem", "cancel"}
-	command.MarkFlagsOneRequired(actionFlags...)
-	command.MarkFlagsMutuallyExclusive(actionFlags...)
-	command.MarkFlagsRequiredTogether("pay", "amount")
-	command.MarkFlagsRequiredTogether("quorum-key", "threshold")
-	command.MarkFlagsRequiredTogether("operating-key", "daily-limit")
+	constrainOrderFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		for _, pair := range [][2]string{{"reference", "pay"}, {"operating-key", "quorum-key"}, {"recovery-key", "single-key"}} {
@@ -79,8 +73,20 @@ func newOrderProposeCommand(wallet *walletFlags) *cobra.Command {
 	return command
 }
 
+func constrainOrderFlags(command *cobra.Command) {
+	requireFlags(command, "account", "nonce")
+	actionFlags := []string{"pay", "quorum-key", "single-key", "redeem", "cancel"}
+	command.MarkFlagsOneRequired(actionFlags...)
+	command.MarkFlagsMutuallyExclusive(actionFlags...)
+	command.MarkFlagsRequiredTogether("pay", "amount")
+	command.MarkFlagsRequiredTogether("quorum-key", "threshold")
+	command.MarkFlagsRequiredTogether("operating-key", "daily-limit")
+}
+
 // proposeOrder completes content with the network and the expiry, and writes it to a new file.
-func proposeOrder(command *cobra.Command, path string, content protocol.OrderContent, validity time.Duration, network *client.Network) error {
+func proposeOrder(
+	command *cobra.Command, path string, content protocol.OrderContent, validity time.Duration, network *client.Network,
+) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s already exists", path)
 	}

@@ -90,7 +90,8 @@ func addActionFlags(command *cobra.Command) func(*protocol.Genesis) (*protocol.A
 		})
 	}
 	flags.Uint64Var(&action.Amount, "amount", 0, "the amount to issue or redeem, in minor `units`")
-	flags.StringVar(&action.Reference, "reference", "", "`text` for the account's receipt: the bank's reference, or the grounds of a freeze")
+	flags.StringVar(&action.Reference, "reference", "",
+		"`text` for the account's receipt: the bank's reference, or the grounds of a freeze")
 	return func(loaded *protocol.Genesis) (*protocol.AccountAction, error) {
 		switch {
 		case action == protocol.AccountAction{}:

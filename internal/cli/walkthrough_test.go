@@ -59,7 +59,8 @@ func TestExternalSharedControlWalkThrough(t *testing.T) {
 		script += fmt.Sprintf("%s\necho \"%s$?\"\n", step.command, exitStatusMarker)
 	}
 	// The agent sets SSH_AUTH_SOCK to a new socket of its own, and ends with the shell.
-	shell := exec.CommandContext(t.Context(), "ssh-agent", "-a", filepath.Join(programDirectory, "a"), "bash", "-c", script, programDirectory)
+	shell := exec.CommandContext(t.Context(), "ssh-agent", "-a", filepath.Join(programDirectory, "a"), "bash", "-c", script,
+		programDirectory)
 	shell.Dir, shell.Env = program.Dir, program.Env
 	transcript, err := shell.Output()
 	require.NoError(t, err)

@@ -38,7 +38,8 @@ func describeControls(balance jsonview.Balance, currency protocol.Currency) (tex
 	}
 	if quorum := balance.Quorum; quorum != nil {
 		text += "\nIt has " + describeQuorum(quorum.Union, quorum.OperatingKey,
-			fmt.Sprintf("%s, of which %s remain", formatAmount(currency, quorum.DailyLimit), formatAmount(currency, quorum.Allowance))) + "."
+			fmt.Sprintf("%s, of which %s remain", formatAmount(currency, quorum.DailyLimit),
+				formatAmount(currency, quorum.Allowance))) + "."
 	}
 	if balance.OrderCount > 0 {
 		text += fmt.Sprintf("\nIts next order has --nonce %d.", balance.OrderCount+1)

@@ -23,7 +23,8 @@ type firmFixture struct {
 
 func newFirmFixture(t *testing.T) *firmFixture {
 	f := &firmFixture{t: t}
-	f.Chain, f.peer = newChains(t, ledgertest.Options{Fee: 2, CanFreeze: true, EpochDuration: time.Hour, Stakes: []uint64{10, 10, 10, 10, 10}})
+	f.Chain, f.peer = newChains(t,
+		ledgertest.Options{Fee: 2, CanFreeze: true, EpochDuration: time.Hour, Stakes: []uint64{10, 10, 10, 10, 10}})
 	f.firm, f.submitter, f.nodeKey = f.GetAccount(0), f.GetAccount(1), f.Network.GetNodeKey(0, 0).PublicKey()
 	firstKey := f.firm.Key
 	f.firm.Key = f.Network.DeriveKey("operating")
@@ -110,7 +111,8 @@ func TestDailyLimitCountsFeesAndOutlastsEpochsAndKeyChanges(t *testing.T) {
 func TestKeyChangesAndStakingNeedTheQuorum(t *testing.T) {
 	f := newFirmFixture(t)
 	f.requireSkip(ledger.ErrWrongKey, f.SignTransfer(f.GetAccount(0), f.submitter.Address, 1))
-	f.requireSkip(ledger.ErrWrongKey, f.SignTransfer(ledgertest.Account{Address: f.firm.Address, Key: f.Network.UnionKeys[0]}, f.submitter.Address, 1))
+	f.requireSkip(ledger.ErrWrongKey,
+		f.SignTransfer(ledgertest.Account{Address: f.firm.Address, Key: f.Network.UnionKeys[0]}, f.submitter.Address, 1))
 	setKeys := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.firm.Key.PublicKey()})
 	for _, operation := range append(f.listStakingOperations(), setKeys) {
 		f.requireSkip(ledger.ErrQuorumRequired, f.SignOperation(f.firm, operation))
@@ -143,7 +145,8 @@ func TestOrderNeedsDistinctApprovalsOfItsOwnContent(t *testing.T) {
 	submit(protocol.ReasonOrderNonce)
 
 	credit := f.peer.ReceiveFrom(f.Chain).Receipts[0]
-	require.Equal(t, []any{protocol.HashValue(order), f.firm.Address, uint64(5000)}, []any{credit.TransactionID, credit.Counterparty, credit.Amount})
+	require.Equal(t, []any{protocol.HashValue(order), f.firm.Address, uint64(5000)},
+		[]any{credit.TransactionID, credit.Counterparty, credit.Amount})
 }
 
 func TestFreezeStopsEveryDebitAndNoCredit(t *testing.T) {
@@ -167,9 +170,11 @@ func TestFreezeStopsEveryDebitAndNoCredit(t *testing.T) {
 	f.requireSkip(ledger.ErrFrozen, f.SignOperation(f.firm, f.ApproveAction(protocol.ActionUnfreeze, f.firm.Address, 0)))
 
 	f.firm.Key = f.Network.DeriveKey("replacement")
-	f.requireReason(protocol.ReasonNone, f.signApproved(protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.firm.Key.PublicKey()})))
+	f.requireReason(protocol.ReasonNone,
+		f.signApproved(protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.firm.Key.PublicKey()})))
 	f.requireSkip(ledger.ErrFrozen, f.signPayment(1))
-	f.requireReason(protocol.ReasonFrozen, f.signOrder(protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.nodeKey}), f.firm.Key))
+	f.requireReason(protocol.ReasonFrozen,
+		f.signOrder(protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.nodeKey}), f.firm.Key))
 	f.peer.AppendTransactions(f.peer.SignTransfer(f.peer.GetAccount(1), f.firm.Address, 7))
 	f.ReceiveFrom(f.peer)
 	require.Equal(t, frozenBalance+7, f.GetBalance(f.firm.Address))
@@ -196,8 +201,10 @@ func TestUnionPowersAreBounded(t *testing.T) {
 
 	redemption := f.ApproveAction(protocol.ActionRedeem, holder.Address, 5)
 	f.requireSkip(protocol.ErrInvalidPayload, f.SignOperation(submitter, redemption))
-	f.requireSkip(protocol.ErrInvalidPayload, f.SignOperation(submitter, protocol.Operation{Kind: protocol.KindResolution, Payload: redemption.Payload}))
-	f.requireSkip(protocol.ErrInvalidPayload, f.SignOperation(holder, protocol.Operation{Kind: protocol.KindRedeem, Amount: 1, Payload: redemption.Payload}))
+	f.requireSkip(protocol.ErrInvalidPayload,
+		f.SignOperation(submitter, protocol.Operation{Kind: protocol.KindResolution, Payload: redemption.Payload}))
+	f.requireSkip(protocol.ErrInvalidPayload,
+		f.SignOperation(holder, protocol.Operation{Kind: protocol.KindRedeem, Amount: 1, Payload: redemption.Payload}))
 	f.requireReason(protocol.ReasonNone, f.SignOperation(holder, redemption))
 
 	limit := f.Network.Genesis.ComputeIssueLimit()

@@ -94,7 +94,8 @@ func TestUnfundedStakingOperationsDoNotCountAgainstTheBlockLimit(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{})
 	var candidates []*protocol.Transaction
 	for range protocol.MaxBlockStakingOperations + 1 {
-		candidates = append(candidates, chain.SignOperation(chain.GetAccount(1), protocol.NewBondOperation(protocol.PublicKey{1}, protocol.MaxAmount)))
+		candidates = append(candidates,
+			chain.SignOperation(chain.GetAccount(1), protocol.NewBondOperation(protocol.PublicKey{1}, protocol.MaxAmount)))
 	}
 	require.Empty(t, chain.AppendTransactions(candidates...).Skipped)
 }

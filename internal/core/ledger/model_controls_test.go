@@ -56,7 +56,8 @@ func (m *model) isBlockedByControls(transaction *protocol.Transaction) bool {
 }
 
 func (m *model) recordSpending(receipt *protocol.Receipt) {
-	if controls := m.readControls(receipt.Account); controls.Quorum.Threshold > 0 && receipt.UsesNonce() && receipt.Nonce < protocol.OrderNonceBase {
+	controls := m.readControls(receipt.Account)
+	if controls.Quorum.Threshold > 0 && receipt.UsesNonce() && receipt.Nonce < protocol.OrderNonceBase {
 		m.limitedReceipts = append(slices.Clip(m.limitedReceipts), *receipt)
 		controls.Day, controls.Spent = uint64(m.blockTime.Time().Unix()/86400), m.sumSpentToday(receipt.Account)
 		m.writeControls(receipt.Account, controls)
@@ -166,7 +167,8 @@ func (m *model) executeAction(resolution *protocol.Resolution, transactionID pro
 	m.resolutions = append(slices.Clip(m.resolutions), resolution)
 	action := resolution.Action
 	kind, hasReceipt := map[protocol.ActionKind]protocol.ReceiptKind{
-		protocol.ActionIssue: protocol.ReceiptIssued, protocol.ActionFreeze: protocol.ReceiptFrozen, protocol.ActionUnfreeze: protocol.ReceiptUnfrozen,
+		protocol.ActionIssue: protocol.ReceiptIssued, protocol.ActionFreeze: protocol.ReceiptFrozen,
+		protocol.ActionUnfreeze: protocol.ReceiptUnfrozen,
 	}[action.Kind]
 	if hasReceipt {
 		m.appendReceipt(protocol.Receipt{
@@ -203,7 +205,8 @@ func (m *modelMachine) drawOrder(t *rapid.T, blockTime protocol.Timestamp) proto
 	account, _ := m.state.GetAccount(owner.Address)
 	order := &protocol.Order{OrderContent: protocol.OrderContent{
 		Network: m.network.ID, Account: owner.Address,
-		Nonce:      max(1, cmp.Or(account.Controls, &protocol.Controls{}).OrderCount+rapid.SampledFrom([]uint64{1, 1, 1, 1, 0, 2}).Draw(t, "nonce")),
+		Nonce: max(1, cmp.Or(account.Controls, &protocol.Controls{}).OrderCount+rapid.SampledFrom([]uint64{1, 1, 1, 1, 0, 2}).Draw(t,
+			"nonce")),
 		ValidUntil: blockTime + rapid.SampledFrom([]protocol.Timestamp{1000, 1000, 0, -1}).Draw(t, "validity"),
 	}}
 	switch rapid.IntRange(0, 7).Draw(t, "order kind") {
@@ -225,7 +228,8 @@ func (m *modelMachine) drawOrder(t *rapid.T, blockTime protocol.Timestamp) proto
 	default:
 		order.SetOperation(protocol.Operation{Kind: protocol.KindCancel})
 	}
-	approvers := [][]*protocol.PrivateKey{{owner.Key}, {m.network.DeriveKey("recovery")}, officers[1:], officers[:1], {owner.Key, officers[0]}}
+	approvers := [][]*protocol.PrivateKey{{owner.Key}, {m.network.DeriveKey("recovery")}, officers[1:], officers[:1],
+		{owner.Key, officers[0]}}
 	if account.Controls.HasQuorum() {
 		approvers = slices.Insert(approvers, 0, officers[:2], officers, officers[:2])
 	}

@@ -159,7 +159,8 @@ func (m *model) executeTransaction(transaction *protocol.Transaction) {
 		nonce = protocol.KeyedNonceBase + sender.PaymentKeys.Count
 	}
 	receipt := newModelDebit(transaction, nonce, fee)
-	if receipt.Reason = m.findRejection(&transaction.TransactionContent, fee); m.exceedsLimit(sender.Address, fee+transaction.GetDebitAmount()) {
+	receipt.Reason = m.findRejection(&transaction.TransactionContent, fee)
+	if m.exceedsLimit(sender.Address, fee+transaction.GetDebitAmount()) {
 		receipt.Reason = protocol.ReasonDailyLimit
 	}
 	if receipt.Reason == protocol.ReasonNone {

@@ -45,7 +45,8 @@ func (s *shard) submitFirmTransaction() {
 	f, amount, payee := s.firm, 1+s.random.Uint64N(firmDailyLimit/4), drawElement(s.random, s.shards...).firm.address
 	switch kind := s.random.IntN(12); {
 	case f.orderCount == 0:
-		settings := protocol.QuorumSettings{Quorum: protocol.Union{Threshold: 2}, OperatingKey: f.key.PublicKey(), DailyLimit: firmDailyLimit}
+		settings := protocol.QuorumSettings{Quorum: protocol.Union{Threshold: 2}, OperatingKey: f.key.PublicKey(),
+			DailyLimit: firmDailyLimit}
 		for _, officer := range f.officers {
 			settings.Quorum.Keys = append(settings.Quorum.Keys, officer.PublicKey())
 		}
@@ -137,7 +138,8 @@ func (s *shard) applyFirmReceipt(receipt *protocol.Receipt) bool {
 		exceedsLimit := f.spent+receipt.Fee+receipt.Amount > firmDailyLimit
 		f.spent += uint64(-change)
 		s.checkFact(TagExactlyOnce, f.spent <= firmDailyLimit && exceedsLimit == (receipt.Reason == protocol.ReasonDailyLimit),
-			"the operating key of shard %d has spent %d of %d, and its receipt has the reason %s", s.id, f.spent, firmDailyLimit, receipt.Reason)
+			"the operating key of shard %d has spent %d of %d, and its receipt has the reason %s", s.id, f.spent, firmDailyLimit,
+			receipt.Reason)
 	}
 	if receipt.Kind == protocol.ReceiptDebit && receipt.Operation == protocol.KindTransfer {
 		s.shards[receipt.Counterparty.Shard].firm.uncredited[receipt.TransactionID] = receipt.Amount

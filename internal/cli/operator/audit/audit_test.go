@@ -92,7 +92,8 @@ func TestSupplyFollowsIssuesAndRedemptionsAcrossShards(t *testing.T) {
 	source.AppendTransactions(source.SignOperation(issuer, source.ApproveAction(protocol.ActionIssue, issuer.Address, issued)))
 	sendTransfer(source, 1, issued)
 	destination.ReceiveFrom(source)
-	destination.AppendTransactions(destination.SignOperation(holder, destination.ApproveAction(protocol.ActionRedeem, holder.Address, redeemed)))
+	destination.AppendTransactions(destination.SignOperation(holder,
+		destination.ApproveAction(protocol.ActionRedeem, holder.Address, redeemed)))
 	destination.CloseEpoch()
 
 	report, err := auditNodes(t, storeChain(t, source, 2, 0), storeChain(t, destination, 3, 0))

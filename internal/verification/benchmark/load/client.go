@@ -96,7 +96,8 @@ func (e Environment) readBalance(
 
 func (e Environment) newBalanceToken(address protocol.Address, key *protocol.PrivateKey) *protocol.ReadToken {
 	return protocol.NewReadToken(protocol.ReadGrant{
-		Network: e.Network.ID, Address: address, Scope: protocol.ScopeBalance, ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
+		Network: e.Network.ID, Address: address, Scope: protocol.ScopeBalance,
+		ExpiresAt: protocol.NewTimestamp(time.Now().Add(tokenLifetime)),
 	}, key)
 }
 
