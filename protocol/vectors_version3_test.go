@@ -73,11 +73,12 @@ func TestInvalidOrdersAndActionsAreRefused(t *testing.T) {
 		"needs an operating key":        newOrder(setQuorum(1, protocol.PublicKey{})),
 		"order cannot be of kind order": newOrder(newOrder(protocol.Operation{Amount: 1})),
 		"invalid amount":                newOrder(protocol.Operation{}),
-		"for an account of shard 1":     protocol.NewOrderOperation(&protocol.Order{OrderContent: protocol.OrderContent{Account: otherShard}}),
-		"expected issue, redeem":        newAction(protocol.AccountAction{Kind: "seize", Account: account}),
-		"is on shard 1":                 newAction(protocol.AccountAction{Kind: protocol.ActionFreeze, Account: otherShard}),
-		"the bank's reference":          newAction(protocol.AccountAction{Kind: protocol.ActionIssue, Account: account, Amount: 1}),
-		"expected none to freeze":       newAction(protocol.AccountAction{Kind: protocol.ActionFreeze, Account: account, Amount: 1}),
+		"for an account of shard 1": protocol.NewOrderOperation(
+			&protocol.Order{OrderContent: protocol.OrderContent{Account: otherShard}}),
+		"expected issue, redeem":  newAction(protocol.AccountAction{Kind: "seize", Account: account}),
+		"is on shard 1":           newAction(protocol.AccountAction{Kind: protocol.ActionFreeze, Account: otherShard}),
+		"the bank's reference":    newAction(protocol.AccountAction{Kind: protocol.ActionIssue, Account: account, Amount: 1}),
+		"expected none to freeze": newAction(protocol.AccountAction{Kind: protocol.ActionFreeze, Account: account, Amount: 1}),
 	} {
 		content := operation.NewContent(network, account, 1, 1)
 		content.HasMaxFee = true

@@ -56,6 +56,9 @@ func TestExternalSharedControlWalkThrough(t *testing.T) {
 	steps := listDocumentedSteps(string(page))
 	script := "set -o pipefail; exec 2>&1; PATH=$0:$PATH\n"
 	for _, step := range steps {
+		if strings.HasPrefix(step.command, "nalora audit") { // It reads stored blocks, which can lag behind the gateway's.
+			script += fmt.Sprintf("for _ in {1..300}; do %s | grep 'redeemed [1-9]' >/dev/null && break; sleep 0.1; done\n", step.command)
+		}
 		script += fmt.Sprintf("%s\necho \"%s$?\"\n", step.command, exitStatusMarker)
 	}
 	// The agent sets SSH_AUTH_SOCK to a new socket of its own, and ends with the shell.

@@ -239,7 +239,7 @@ func (m *modelMachine) drawOrder(t *rapid.T, blockTime protocol.Timestamp) proto
 	return protocol.NewOrderOperation(order)
 }
 
-// drawControlTransaction returns an order or a resolution on an account, with a valid nonce and the sender's first key.
+// drawControlTransaction returns an order, a resolution or a payment near the daily limit, with a valid nonce and the first key.
 func (m *modelMachine) drawControlTransaction(t *rapid.T, blockTime protocol.Timestamp) *protocol.Transaction {
 	sender := m.drawAccount(t, 0)
 	var operation protocol.Operation
@@ -256,6 +256,11 @@ func (m *modelMachine) drawControlTransaction(t *rapid.T, blockTime protocol.Tim
 	account, _ := m.state.GetAccount(sender.Address)
 	nonce := account.Nonces.Highest + rapid.Uint64Range(1, 9).Draw(t, "nonce")
 	content := operation.NewContent(m.network.ID, sender.Address, nonce, blockTime.Add(time.Hour))
+	if account.Controls.HasQuorum() && rapid.Bool().Draw(t, "is operating payment") {
+		content.Kind, content.Recipient, content.Payload = protocol.KindTransfer, m.drawAccount(t, 0).Address, nil
+		allowance := account.Controls.ComputeAllowance(blockTime)
+		content.Amount = rapid.SampledFrom([]uint64{max(allowance, 3) - 1, max(allowance, 3) - 2, 1}).Draw(t, "amount")
+	}
 	content.Key, content.HasMaxFee, content.MaxFee = sender.Key.PublicKey(), true, 2
 	m.signed = append(m.signed, content.AttachSignature(protocol.Signature{}))
 	return m.signed[len(m.signed)-1]
@@ -264,8 +269,15 @@ func (m *modelMachine) drawControlTransaction(t *rapid.T, blockTime protocol.Tim
 // The genesis is a few blocks before midnight.
 func TestControlsMatchTheNaiveModel(t *testing.T) {
 	midnight := protocol.NewTimestamp(time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC))
-	outcomeCounts := checkAgainstModel(t, ledgertest.Options{CanFreeze: true, Time: midnight - 8})
+	const maxRoundCount = 30
+	outcomeCounts, roundCount := map[string]int{}, 0
 	for _, outcome := range []string{"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved"} {
+		// Every round must match the model. Further rounds only add cases until the rare outcomes have occurred.
+		for ; outcomeCounts[outcome] == 0 && roundCount < maxRoundCount; roundCount++ {
+			for name, count := range checkAgainstModel(t, ledgertest.Options{CanFreeze: true, Time: midnight - 8}) {
+				outcomeCounts[name] += count
+			}
+		}
 		require.Positive(t, outcomeCounts[outcome], outcome)
 	}
 	t.Log(outcomeCounts)
