@@ -45,7 +45,7 @@ func newFixture(t require.TestingT, upstreams ...peer.ID) *fixture {
 	f.revokedKey = protocol.PublicKey{1}
 	f.Pool = New(f.now, Config{
 		Network: f.mailbox.NewNetwork(peer.ID{9}), Publisher: &f.publisher, Executor: &f.executor, VerifierCount: 2,
-		CheckTransaction: f.checkTransaction, ObserveLatency: func(time.Duration) {}, Upstreams: upstreams,
+		CheckTransaction: f.checkTransaction, ObserveLatency: func(time.Time, time.Duration) {}, Upstreams: upstreams,
 		IsAuthorized: func(transaction *protocol.Transaction) bool { return transaction.Key != f.revokedKey },
 	})
 	f.SetCommittee([]peer.ID{firstMember, {2}})

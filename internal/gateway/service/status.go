@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,10 +13,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	statusLifetime   = 100 * time.Millisecond // Of a cached status, while no newer header arrives.
-	statisticsPeriod = 10 * time.Second
-)
+const statusLifetime = 100 * time.Millisecond // Of a cached status, while no newer header arrives.
 
 // statusCache makes a flood of status polls cost no more than encoding the response.
 type statusCache struct {
@@ -63,28 +59,30 @@ func (s *Service) buildStatus(now time.Time, view *follower.View, summary *healt
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		PoolSize:              uint64(s.config.Follower.GetPoolStats().Size),
 		HistoryComplete:       s.config.Archive.FindUnavailableHeight() > view.Tip.Header.Height,
-	}
-	if latencies := s.config.Follower.ListLatencies(now.Add(-statisticsPeriod)); len(latencies) > 0 {
-		status.LatencyP50Ms = latencies[len(latencies)/2].Seconds() * 1000
-		status.LatencyP99Ms = latencies[len(latencies)*99/100].Seconds() * 1000
+		LatencyP50Ms:          s.config.Follower.ComputeLatencyQuantile(now, 0.5).Seconds() * 1000,
+		LatencyP99Ms:          s.config.Follower.ComputeLatencyQuantile(now, 0.99).Seconds() * 1000,
 	}
 	return status
 }
 
-func selectViewsSince(views []*follower.View, since time.Time) []*follower.View {
-	first, _ := slices.BinarySearchFunc(views, since, func(view *follower.View, since time.Time) int {
-		return view.ArrivedAt.Compare(since)
-	})
-	return views[first:]
-}
-
+// computeTransactionRate returns the shard's transactions per second in the follower.StatisticsPeriod before now.
 func computeTransactionRate(views []*follower.View, now time.Time) float64 {
-	period := min(statisticsPeriod, max(time.Second, now.Sub(views[0].ArrivedAt)))
-	transactionCount := 0
-	for _, view := range selectViewsSince(views, now.Add(-period)) {
-		transactionCount += view.TransactionCount
+	newest := views[len(views)-1]
+	// Arrival times understate a block's age while the gateway catches up, and block times while they wait for the clocks.
+	computeAge := func(view *follower.View) time.Duration {
+		return max(now.Sub(view.ArrivedAt), now.Sub(newest.ArrivedAt)+newest.Tip.Header.Time.Time().Sub(view.Tip.Header.Time.Time()))
 	}
-	return float64(transactionCount) / period.Seconds()
+	period := min(follower.StatisticsPeriod, max(time.Second, computeAge(views[0])))
+	transactionCount := 0.0
+	for index := len(views) - 1; index > 0 && computeAge(views[index]) < period; index-- {
+		view, previous, share := views[index], views[index-1], 1.0
+		if computeAge(previous) > period && view.Tip.Header.Height > previous.Tip.Header.Height+1 {
+			// The view's blocks span the start of the period.
+			share = float64(period-computeAge(view)) / float64(computeAge(previous)-computeAge(view))
+		}
+		transactionCount += share * float64(view.TransactionCount)
+	}
+	return transactionCount / period.Seconds()
 }
 
 func convertConditions(conditions []health.Condition) (converted []*api.Condition) {
