@@ -38,6 +38,35 @@ func TestPausedMembersAreNamedAndPermitNoOtherPause(t *testing.T) {
 	waitForAllVotes()
 }
 
+func TestStatusIsNotCertifyingWithoutAVotingQuorum(t *testing.T) {
+	user := newTerminal(t)
+	network := user.startDevnet("--shards", "1", "--gateways", "1")
+	validators := []string{"validator-0-0", "validator-0-1", "validator-0-2", "validator-0-3"}
+	t.Cleanup(func() { user.signalNodes(network, syscall.SIGCONT, validators...) })
+	requireFailureAtVotingShare := func(votingShare string) {
+		var stdout string
+		var err error
+		user.waitUntil("the voting share is "+votingShare, func() bool {
+			stdout, _, err = user.tryCommand("status")
+			return strings.Contains(stdout, votingShare)
+		})
+		require.NotContains(t, stdout, "certifying")
+		require.Error(t, err)
+	}
+	// A gateway detects no stall in its first 4 s, and the newest block stays recent for 10 s.
+	user.signalNodes(network, syscall.SIGKILL, "gateway-0-0")
+	user.waitUntil("the gateway has exited", func() bool {
+		stdout, _, _ := user.tryCommand("status", "--timeout", "200ms")
+		return strings.Contains(stdout, "unavailable")
+	})
+	user.signalNodes(network, syscall.SIGSTOP, validators[2:]...)
+	user.startCommand(nil, "gateway", "--config", "net/gateway-0-0/config.toml")
+	requireFailureAtVotingShare("50.0%")
+
+	user.signalNodes(network, syscall.SIGSTOP, validators[:2]...)
+	requireFailureAtVotingShare("unknown")
+}
+
 func TestMemberWithoutItsKeyMayRestart(t *testing.T) {
 	const configPath = "net/validator-0-3/config.toml"
 	user := newTerminal(t)

@@ -21,8 +21,14 @@ import (
 const (
 	shardCertifying  = "certifying"
 	shardStale       = "stale"
-	shardStalled     = "stalled" // A gateway reports why the shard certifies no block.
+	shardStalled     = "stalled" // A gateway reports a stall, or that no quorum votes.
 	shardUnavailable = "unavailable"
+)
+
+const (
+	// quorumTimeout exceeds the delay with which a gateway learns that a member votes.
+	quorumTimeout      = 2 * time.Second
+	quorumPollInterval = 250 * time.Millisecond
 )
 
 // shardStatus is the newest verified header and committee of one shard.
@@ -78,18 +84,33 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 		if hasGateway[shard] {
 			status := &shardStatus{Shard: shard, State: shardUnavailable}
 			statuses = append(statuses, status)
-			fetches.Go(func() {
-				status.fetchHeader(ctx, connection)
-				// A stall can end, or use up the timeout, while the header is fetched.
-				status.Report = fetchBestReport(context.WithoutCancel(ctx), connection, shard)
-				if status.Report.showsStall(status.Height) {
-					status.State, status.Error = shardStalled, cmp.Or(status.Error, "a gateway reports a stall")
-				}
-			})
+			fetches.Go(func() { status.fetchState(ctx, connection) })
 		}
 	}
 	fetches.Wait()
 	return statuses
+}
+
+// fetchState repeats its requests while the newest block is recent but the report shows no voting quorum. Either the
+// report lags a shard that has just resumed, or the shard has just stopped and no gateway has detected that yet.
+func (s *shardStatus) fetchState(ctx context.Context, connection *client.Client) {
+	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(quorumPollInterval) {
+		s.fetchHeader(ctx, connection)
+		// A stall can end, or use up the timeout, while the header is fetched.
+		s.Report = fetchBestReport(context.WithoutCancel(ctx), connection, s.Shard)
+		switch {
+		case s.Report.showsStall(s.Height):
+			s.State, s.Error = shardStalled, cmp.Or(s.Error, "a gateway reports a stall")
+		case s.State != shardCertifying || !s.Report.lacksQuorum(s.Height):
+		case time.Now().Before(deadline) && ctx.Err() == nil:
+			continue
+		case s.Report.isReady():
+			s.State, s.Error = shardStalled, "a gateway reports that at most 2/3 of the stake is voting"
+		default:
+			s.State, s.Error = shardStale, "no gateway receives the shard's blocks"
+		}
+		return
+	}
 }
 
 func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client) {

@@ -45,7 +45,7 @@ func fetchBestReport(ctx context.Context, connection *client.Client, shard proto
 	}
 	for range requestCount {
 		if report := <-reports; report != nil {
-			if best = report; !health.HasSeverity(report.Conditions, health.SeverityUnready) {
+			if best = report; report.isReady() {
 				break
 			}
 		}
@@ -93,9 +93,18 @@ func (r *gatewayReport) showsStall(verifiedHeight uint64) bool {
 	return r != nil && r.Height >= verifiedHeight && health.HasSeverity(r.Conditions, health.SeverityStall)
 }
 
+// lacksQuorum accepts a nil report. A verified block above the report's height proves a quorum.
+func (r *gatewayReport) lacksQuorum(verifiedHeight uint64) bool {
+	return r != nil && r.Height >= verifiedHeight && !protocol.IsQuorum(r.OnlineStake, r.TotalStake)
+}
+
+func (r *gatewayReport) isReady() bool {
+	return !health.HasSeverity(r.Conditions, health.SeverityUnready)
+}
+
 // formatVotingShare accepts a nil report.
 func (r *gatewayReport) formatVotingShare() string {
-	if r == nil || r.TotalStake == 0 || health.HasSeverity(r.Conditions, health.SeverityUnready) {
+	if r == nil || r.TotalStake == 0 || !r.isReady() {
 		return "unknown"
 	}
 	return fmt.Sprintf("%.1f%%", 100*float64(r.OnlineStake)/float64(r.TotalStake))
