@@ -2046,7 +2046,9 @@ type GetStatusResponse struct {
 	// What affects the shard or this gateway.
 	Conditions []*Condition `protobuf:"bytes,19,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Empty unless the request has include_members.
-	Members       []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
+	Members []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
+	// Random, and constant until the gateway restarts. It shows whether two URLs lead to one gateway.
+	InstanceId    string `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2219,6 +2221,13 @@ func (x *GetStatusResponse) GetMembers() []*MemberStatus {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
 }
 
 // Condition is one fact that needs an operator's attention.
@@ -2715,7 +2724,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\";\n" +
 	"\x10GetStatusRequest\x12'\n" +
-	"\x0finclude_members\x18\x01 \x01(\bR\x0eincludeMembers\"\xa9\x06\n" +
+	"\x0finclude_members\x18\x01 \x01(\bR\x0eincludeMembers\"\xca\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
@@ -2742,7 +2751,9 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"conditions\x18\x13 \x03(\v2\x14.nalora.v1.ConditionR\n" +
 	"conditions\x121\n" +
-	"\amembers\x18\x14 \x03(\v2\x17.nalora.v1.MemberStatusR\amembers\"r\n" +
+	"\amembers\x18\x14 \x03(\v2\x17.nalora.v1.MemberStatusR\amembers\x12\x1f\n" +
+	"\vinstance_id\x18\x15 \x01(\tR\n" +
+	"instanceId\"r\n" +
 	"\tCondition\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +

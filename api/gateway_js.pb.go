@@ -1243,6 +1243,8 @@ type GetStatusResponse struct {
 	Conditions []*Condition `protobuf:"bytes,19,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	// Empty unless the request has include_members.
 	Members []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
+	// Random, and constant until the gateway restarts. It shows whether two URLs lead to one gateway.
+	InstanceId string `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1389,6 +1391,13 @@ func (x *GetStatusResponse) GetMembers() []*MemberStatus {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
 }
 
 // Condition is one fact that needs an operator's attention.
@@ -3115,6 +3124,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.InstanceId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.InstanceId)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if len(m.Members) > 0 {
 		for iNdEx := len(m.Members) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Members[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4011,6 +4027,7 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.InstanceId)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6464,6 +6481,16 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstanceId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InstanceId = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -140,6 +140,11 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("links", func(t *testing.T) { runScript(t, "links.js", network.pageURL) })
 		t.Run("stall", func(t *testing.T) { runScript(t, "stall.js", network.pageURL, string(network.Nodes)) })
 	})
+	t.Run("network page", func(t *testing.T) {
+		t.Parallel()
+		network := startDevnet(t, program, "--epoch-duration=24h", "--validators=4")
+		runScript(t, "network_stall.js", network.pageURL, string(network.Nodes))
+	})
 }
 
 // signTwice returns, as JSON, a new address and two signings of one payment from it under one nonce.

@@ -1,4 +1,4 @@
-// Package page serves the live network page. The browser polls GetStatus of one gateway per shard, so
+// Package page serves the live network page. The browser polls GetStatus of every listed gateway, so
 // the page shows only public data, and viewers cost a gateway no outbound requests.
 package page
 
@@ -40,9 +40,7 @@ func RegisterHandlers(mux *http.ServeMux, genesis *protocol.Genesis, ownShard pr
 	}
 	content := manifest{Name: genesis.Name, NetworkID: genesis.ComputeNetworkID()}
 	for shard := range protocol.ShardID(len(genesis.Shards)) {
-		if urls := urlsByShard[shard]; urls != nil {
-			content.Shards = append(content.Shards, shardSources{shard, urls})
-		}
+		content.Shards = append(content.Shards, shardSources{shard, append([]string{}, urlsByShard[shard]...)})
 	}
 	mux.HandleFunc("GET /page/manifest.json", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")

@@ -7,6 +7,7 @@ package service
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net/http"
 	"time"
@@ -56,6 +57,7 @@ type Config struct {
 
 // Service implements api.GatewayServiceHandler.
 type Service struct {
+	instanceID  string
 	config      Config
 	network     protocol.NetworkID
 	metrics     *metrics
@@ -79,7 +81,8 @@ type Service struct {
 func New(config Config) *Service {
 	width := max(1, config.CoreCount/2)
 	s := &Service{
-		config: config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
+		instanceID: rand.Text(),
+		config:     config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
 		retryLane:     newLane(width, func() bool { return false }),
 		signatureLane: newLane(width, func() bool { return false }),

@@ -37,6 +37,19 @@ func TestStatusListsMembersOnRequestAndOmitsLocalDetails(t *testing.T) {
 	require.Empty(t, status.GetMembers())
 }
 
+func TestInstanceIDDistinguishesGateways(t *testing.T) {
+	fetchID := func(f *fixture) string {
+		status, err := f.GetStatus(f.ctx, &api.GetStatusRequest{})
+		require.NoError(t, err)
+		return status.GetInstanceId()
+	}
+	f := newFixture(t)
+	instanceID := fetchID(f)
+	f.commitTransactions()
+	require.Equal(t, instanceID, fetchID(f))
+	require.NotEqual(t, instanceID, fetchID(newFixture(t)))
+}
+
 func TestTransactionRateIsThatOfTheShard(t *testing.T) {
 	// The shard has certified one block of 100 transactions in each of 60 seconds.
 	type timing struct{ blockTime, arrival time.Duration }

@@ -1,139 +1,95 @@
-// Renders the live network page. Gateways are not trusted, so their values reach the document only as text.
+// Starts the live network page, and renders its summary.
 
-import { countBacklog, getBlockAgeSeconds, getState, pollShard } from "./status.js";
+import { renderChart } from "./chart.js";
+import { createElement, formatLatency, formatNumber, getElement, updateChildren } from "./format.js";
+import { computeFigures, findMaxFigure, getState, needsMembers, sumFigures } from "./health.js";
+import { explainState, getStateClass, renderShard } from "./shard.js";
+import { NO_RESPONSE, fetchJson, pollGateway, waitForNextPoll } from "./status.js";
 
-/** @typedef {import("./status.js").Status} Status */
+/** @import { Gateway, Manifest } from "./status.js" */
+/** @import { ShardSummary } from "./shard.js" */
 
-const POLL_INTERVAL_MS = 1000;
-const CHART_WIDTH = 120;
-const CHART_HEIGHT = 30;
-const NO_VALUE = "–";
+const RENDER_INTERVAL_MS = 500;
+/** The most severe comes first. */
+const STATES = /** @type {const} */ (["stalled", "unreachable", "at risk", "unknown", "certifying"]);
 
-/** @type {Map<number, Status | undefined>} */
-const statuses = new Map();
-/** @type {Record<"throughput" | "latency" | "backlog", number[]>} */
-const samples = { throughput: [], latency: [], backlog: [] };
-
-/** @param {string} id */
-function getElement(id) {
-  const element = document.getElementById(id);
-  if (!element) throw new Error(`the page has no element with the id ${id}`);
-  return element;
+/** @type {(state: string, text: string) => void} */
+function renderHeadline(state, text) {
+  getElement("#summary").className = getStateClass(state);
+  updateChildren(getElement("#summary"), text);
 }
 
-/** @param {number | string} [value] */
-function formatCount(value = 0) {
-  return Math.round(Number(value)).toLocaleString("en-US");
+/** @param {Gateway[]} gateways */
+function renderOfflineHeadline(gateways) {
+  const respondedAtMs = Math.max(...gateways.map(({ respondedAt }) => respondedAt?.getTime() ?? 0));
+  const since = respondedAtMs > 0 ? ` since ${new Date(respondedAtMs).toLocaleTimeString()}` : "";
+  renderHeadline("unknown", `No gateway has responded${since}, so the network's state is unknown. Check this device's connection. Retrying…`);
 }
 
-/**
- * Keeps a decimal of a low rate, so that the rows add up to the total.
- * @param {number} [rate]
- */
-function formatRate(rate = 0) {
-  return rate.toLocaleString("en-US", { maximumFractionDigits: rate < 10 ? 1 : 0 });
+/** @param {ShardSummary[]} summaries */
+function renderStateCounts(summaries) {
+  const counts = STATES.map((state) => ({ state, count: summaries.filter((summary) => summary.state === state).length }));
+  const present = counts.filter(({ count }) => count > 0);
+  renderHeadline(present[0]?.state ?? "unknown", `Shards: ${present.map(({ state, count }) => `${count} ${state}`).join(", ")}`);
 }
 
-/** @param {number} seconds */
-function formatDuration(seconds) {
-  if (seconds < 100) return `${seconds.toFixed(1)} s`;
-  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+/** @param {ShardSummary} summary */
+function createFinding(summary) {
+  const link = createElement("a", "", `Shard ${summary.shard} is ${summary.state}.`);
+  link.setAttribute("href", `#shard-${summary.shard}`);
+  return createElement("li", getStateClass(summary.state), link, ` ${explainState(summary)}`);
 }
 
-/**
- * @param {string} tag
- * @param {string} className
- * @param {...(Node | string)} children
- */
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-/** @param {Status} status */
-function createStakeCell(status) {
-  const percentage = (100 * Number(status.onlineStake ?? 0)) / Number(status.totalStake);
-  const fill = createElement("span", "");
-  fill.style.width = `${Math.min(100, percentage)}%`;
-  return createElement("td", "text", createElement("span", "stake-bar", fill), `${percentage.toFixed(1)}%`);
-}
-
-/** @param {Status} status */
-function listFigures(status) {
-  const remainingSeconds = (Number(status.epochEndsAtUs) - Number(status.nowUs)) / 1e6;
-  return [
-    `${formatDuration(getBlockAgeSeconds(status))} ago`,
-    formatCount(status.header.height),
-    formatCount(status.header.epoch),
-    remainingSeconds > 0 ? formatDuration(remainingSeconds) : "due",
-    formatRate(status.transactionsPerSecond),
-    status.latencyP50Ms ? `${formatCount(status.latencyP50Ms)} / ${formatCount(status.latencyP99Ms)}` : NO_VALUE,
-  ];
-}
-
-/** @param {[number, Status | undefined]} entry */
-function createRow([shard, status]) {
-  const figures = status ? listFigures(status) : Array(6).fill(NO_VALUE);
-  return createElement(
-    "tr",
-    getState(status),
-    createElement("td", "", String(shard)),
-    createElement("td", "text state", getState(status)),
-    status ? createStakeCell(status) : createElement("td", "text", NO_VALUE),
-    ...[...figures, formatCount(countBacklog(shard, statuses))].map((text) => createElement("td", "", text)),
-  );
+/** @param {Gateway[][]} gatewaysByShard */
+function renderPage(gatewaysByShard) {
+  const isOffline = gatewaysByShard.flat().every(({ failure }) => failure === NO_RESPONSE);
+  /** @type {ShardSummary[]} */
+  const summaries = gatewaysByShard.map((gateways, shard) => ({
+    shard,
+    gateways,
+    state: isOffline ? "unknown" : getState(gateways),
+    figures: computeFigures(shard, gatewaysByShard),
+  }));
+  if (isOffline) renderOfflineHeadline(gatewaysByShard.flat());
+  else renderStateCounts(summaries);
+  const findings = STATES.flatMap((state) => summaries.filter((summary) => summary.state === state && explainState(summary)));
+  updateChildren(getElement("#findings"), ...findings.map(createFinding));
+  const listFigures = (/** @type {keyof ShardSummary["figures"]} */ name) => summaries.map(({ figures }) => figures[name]);
+  renderChart("throughput", "Transactions/s", sumFigures(listFigures("throughput")), formatNumber);
+  renderChart("latency", "Highest latency p99", findMaxFigure(listFigures("latency")), formatLatency);
+  renderChart("waiting", "Payments waiting", sumFigures(listFigures("waiting")), formatNumber);
+  renderChart("backlog", "Awaiting credit", sumFigures(listFigures("backlog")), formatNumber);
+  summaries.forEach(renderShard);
 }
 
 /**
- * @param {keyof typeof samples} name
- * @param {number} value
- * @param {(value: number) => string} formatValue
+ * Gateways are polled independently, so that an unresponsive one delays no other.
+ * @type {(gateway: Gateway, shardGateways: Gateway[], networkId: string) => Promise<never>}
  */
-function renderTile(name, value, formatValue) {
-  const series = (samples[name] = [...samples[name].slice(-CHART_WIDTH), value]);
-  const scale = CHART_HEIGHT / Math.max(1, ...series);
-  const points = series.map((sample, index) => `${CHART_WIDTH + 1 - series.length + index},${CHART_HEIGHT - sample * scale}`);
-  getElement(`${name}-value`).textContent = formatValue(value);
-  getElement(`${name}-chart`).setAttribute("points", points.join(" "));
+async function followGateway(gateway, shardGateways, networkId) {
+  for (;;) {
+    await pollGateway(gateway, networkId, needsMembers(gateway, shardGateways));
+    await waitForNextPoll();
+  }
 }
 
-function renderSummary() {
-  /** @param {ReturnType<typeof getState>} state */
-  const listShards = (state) => [...statuses.keys()].filter((shard) => getState(statuses.get(shard)) === state);
-  const failedStates = /** @type {const} */ (["stalled", "unreachable"]).filter((state) => listShards(state).length > 0);
-  const summary = getElement("summary");
-  summary.className = failedStates[0] ?? "certifying";
-  summary.textContent = [
-    `${listShards("certifying").length} of ${statuses.size} shards certifying`,
-    ...failedStates.map((state) => `${state}: shard ${listShards(state).join(", ")}`),
-  ].join("; ");
+/** @returns {Promise<Manifest>} */
+async function loadManifest() {
+  for (;;) {
+    try {
+      return await fetchJson("page/manifest.json");
+    } catch (error) {
+      renderHeadline("unknown", `The list of gateways could not be loaded: ${/** @type {Error} */ (error).message}. Retrying…`);
+      await waitForNextPoll();
+    }
+  }
 }
 
-function renderPage() {
-  const reachable = [...statuses.values()].filter((status) => status !== undefined);
-  renderSummary();
-  renderTile("throughput", reachable.reduce((sum, status) => sum + (status.transactionsPerSecond ?? 0), 0), formatRate);
-  renderTile("latency", Math.max(0, ...reachable.map((status) => status.latencyP99Ms ?? 0)), (value) => (value > 0 ? formatCount(value) : NO_VALUE));
-  renderTile("backlog", [...statuses.keys()].reduce((sum, shard) => sum + countBacklog(shard, statuses), 0), formatCount);
-  getElement("shards").replaceChildren(...[...statuses].map(createRow));
+const manifest = await loadManifest();
+getElement("#network-name").textContent = manifest.name;
+const normalizeUrl = (/** @type {string} */ url) => url.replace(/\/$/, "") || location.origin;
+const gatewaysByShard = manifest.shards.map(({ shard, urls }) => [...new Set(urls.map(normalizeUrl))].map((url) => ({ shard, url })));
+for (const gateways of gatewaysByShard) {
+  for (const gateway of gateways) void followGateway(gateway, gateways, manifest.networkId);
 }
-
-/**
- * Resolves after the first poll. Shards are polled independently, so that an unreachable one delays no other.
- * @param {import("./status.js").ShardSources} sources
- * @param {string} networkId
- */
-async function followShard(sources, networkId) {
-  statuses.set(sources.shard, await pollShard(sources, networkId));
-  setTimeout(() => followShard(sources, networkId), POLL_INTERVAL_MS - (Date.now() % POLL_INTERVAL_MS));
-}
-
-/** @type {import("./status.js").Manifest} */
-const manifest = await (await fetch("page/manifest.json")).json();
-getElement("network-name").textContent = manifest.name;
-for (const { shard } of manifest.shards) statuses.set(shard, undefined);
-await Promise.all(manifest.shards.map((sources) => followShard(sources, manifest.networkId)));
-renderPage();
-setInterval(renderPage, POLL_INTERVAL_MS);
+setInterval(() => renderPage(gatewaysByShard), RENDER_INTERVAL_MS);

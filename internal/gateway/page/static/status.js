@@ -1,12 +1,14 @@
-// Reads and combines the status of shards. Protobuf JSON omits zero values and writes 64-bit integers as strings.
+// Polls gateways. Protobuf JSON omits zero values and writes 64-bit integers as strings.
 
-/** @typedef {{ shard: number, urls: string[] }} ShardSources */
-/** @typedef {{ name: string, networkId: string, shards: ShardSources[] }} Manifest */
+/** @typedef {{ name: string, networkId: string, shards: { shard: number, urls: string[] }[] }} Manifest */
 /** @typedef {{ peerShard?: number, outboxSize?: string, acknowledged?: string, inboxSize?: string }} Channel */
+/** @typedef {{ code: string, severity: string, message: string }} Condition */
+/** @typedef {{ name: string, stake: string, state: string, conditions?: Condition[] }} Member */
 /**
  * The fields of nalora.v1.GetStatusResponse that the page shows.
  * @typedef {object} Status
  * @property {string} networkId
+ * @property {string} [instanceId]
  * @property {{ shard?: number, epoch?: string, height?: string, timeUs: string }} header
  * @property {string} nowUs
  * @property {string} epochEndsAtUs
@@ -15,86 +17,69 @@
  * @property {number} [transactionsPerSecond]
  * @property {number} [latencyP50Ms]
  * @property {number} [latencyP99Ms]
+ * @property {string} [poolSize]
  * @property {Channel[]} [channels]
- * @property {{ code: string, severity: string }[]} [conditions]
+ * @property {Condition[]} [conditions]
+ * @property {Member[]} [members]
+ */
+/**
+ * A gateway has neither status nor failure until its first request ends.
+ * @typedef {object} Gateway
+ * @property {number} shard
+ * @property {string} url
+ * @property {Status} [status] The response to the last request.
+ * @property {string} [failure] Why the last request failed.
+ * @property {Channel[]} [channels] Those of the last successful request. Their counters never decrease.
+ * @property {Date} [respondedAt] When a request last succeeded.
  */
 
-const STATUS_PATH = "/nalora.v1.GatewayService/GetStatus?connect=v1&encoding=json&message=%7B%7D";
-const REQUEST_TIMEOUT_MS = 2000;
-/** A shard with a quorum certifies within this time. */
-const STALL_SECONDS = 3;
+const POLL_INTERVAL_MS = 2000;
+export const NO_RESPONSE = "no response";
+const REQUEST_TIMEOUT_MS = 4000;
+const STATUS_PATH = "/nalora.v1.GatewayService/GetStatus?connect=v1&encoding=json&message=";
 
-/** @param {Status} status */
-export function getBlockAgeSeconds(status) {
-  return Math.max(0, Number(status.nowUs) - Number(status.header.timeUs)) / 1e6;
+/** A hidden tab sends no requests. */
+export async function waitForNextPoll() {
+  await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS - (Date.now() % POLL_INTERVAL_MS)));
+  if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+}
+
+/** @param {string} url */
+export async function fetchJson(url) {
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => undefined);
+  if (!response) throw new Error(NO_RESPONSE);
+  const body = await response.json().catch(() => undefined);
+  if (!response.ok || !body) throw new Error(body?.message ?? `invalid response with HTTP status ${response.status}`);
+  return body;
 }
 
 /**
+ * Checks what would otherwise make the page fail for all shards.
  * @param {Status} status
- * @param {string} severity
  */
-function hasCondition(status, severity) {
-  return status.conditions?.some((condition) => condition.severity === severity) ?? false;
+function isWellFormed({ totalStake, onlineStake = "0", channels = [], conditions = [], members = [] }) {
+  const isStake = (/** @type {string} */ stake) => /^\d{1,20}$/.test(stake);
+  const isObjectList = (/** @type {unknown} */ list) => Array.isArray(list) && list.every((element) => element instanceof Object);
+  return (
+    [totalStake, onlineStake].every(isStake) &&
+    [channels, conditions, members].every(isObjectList) &&
+    members.every((member) => isStake(member.stake) && isObjectList(member.conditions ?? []))
+  );
 }
 
 /**
- * @param {Status | undefined} status
- * @returns {"certifying" | "stalled" | "unreachable"}
- */
-export function getState(status) {
-  if (!status) return "unreachable";
-  return hasCondition(status, "stall") || getBlockAgeSeconds(status) > STALL_SECONDS ? "stalled" : "certifying";
-}
-
-/**
- * Returns undefined if the gateway fails, is cut off or far behind, or follows another network or shard.
- * @param {string} url
+ * @param {Gateway} gateway
  * @param {string} networkId
- * @param {number} shard
- * @returns {Promise<Status | undefined>}
+ * @param {boolean} includeMembers
  */
-async function fetchStatus(url, networkId, shard) {
+export async function pollGateway(gateway, networkId, includeMembers) {
   try {
-    const response = await fetch(url.replace(/\/$/, "") + STATUS_PATH, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     /** @type {Status} */
-    const status = await response.json();
-    return status.networkId === networkId && (status.header.shard ?? 0) === shard && !hasCondition(status, "unready") ? status : undefined;
-  } catch {
-    return undefined;
+    const status = await fetchJson(gateway.url + STATUS_PATH + encodeURIComponent(JSON.stringify({ includeMembers })));
+    if (status.networkId !== networkId || (status.header.shard ?? 0) !== gateway.shard) throw new Error("it follows another network or shard");
+    if (!isWellFormed(status)) throw new Error("malformed status");
+    Object.assign(gateway, { status, failure: undefined, channels: status.channels, respondedAt: new Date() });
+  } catch (error) {
+    Object.assign(gateway, { status: undefined, failure: /** @type {Error} */ (error).message });
   }
-}
-
-/**
- * Asks the first gateway of a shard. If that one fails or is stale, asks all, and moves the best to the front.
- * @param {ShardSources} sources
- * @param {string} networkId
- */
-export async function pollShard({ shard, urls }, networkId) {
-  const [firstUrl = "", ...otherUrls] = urls;
-  let best = await fetchStatus(firstUrl, networkId, shard);
-  if (getState(best) === "certifying") return best;
-  for (const [url, status] of await Promise.all(otherUrls.map(async (url) => /** @type {const} */ ([url, await fetchStatus(url, networkId, shard)])))) {
-    if (status && (!best || Number(status.header.height) > Number(best.header.height))) {
-      best = status;
-      urls.unshift(...urls.splice(urls.indexOf(url), 1));
-    }
-  }
-  return best;
-}
-
-/**
- * Counts the entries that other shards have sent to a destination and that it has not credited.
- * @param {number} destination
- * @param {Map<number, Status | undefined>} statuses
- */
-export function countBacklog(destination, statuses) {
-  /** @type {(shard: number, peer: number) => Channel | undefined} */
-  const findChannel = (shard, peer) => statuses.get(shard)?.channels?.find((channel) => (channel.peerShard ?? 0) === peer);
-  let backlog = 0;
-  for (const source of statuses.keys()) {
-    const outbound = findChannel(source, destination);
-    const creditedCount = Math.max(Number(outbound?.acknowledged ?? 0), Number(findChannel(destination, source)?.inboxSize ?? 0));
-    backlog += Math.max(0, Number(outbound?.outboxSize ?? 0) - creditedCount);
-  }
-  return backlog;
 }
