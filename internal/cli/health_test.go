@@ -42,7 +42,7 @@ func TestStatusIsNotCertifyingWithoutAVotingQuorum(t *testing.T) {
 	user := newTerminal(t)
 	network := user.startDevnet("--shards", "1", "--gateways", "1")
 	validators := []string{"validator-0-0", "validator-0-1", "validator-0-2", "validator-0-3"}
-	t.Cleanup(func() { user.signalNodes(network, syscall.SIGCONT, validators...) })
+	defer user.signalNodes(network, syscall.SIGCONT, validators...) // A cleanup function would race with the devnet's shutdown.
 	requireFailureAtVotingShare := func(votingShare string) {
 		var stdout string
 		var err error

@@ -26,11 +26,11 @@ testInViewports("the page names the failed members and the missing stake", async
   await waitForText(page, "summary", "Shards: 2 at risk, 14 certifying");
   await waitForText(page, "shard-1.at-risk .faults", "validator-1-3 (stake 25,000) is unreachable");
   await waitForText(page, "shard-2.certifying .faults", "<img/src=x>xxx");
-  await waitForText(page, "findings", "Shard 14 is at risk. It stalls if it also loses validator-14-1.");
+  await waitForText(page, "findings", "Shard 14 is at risk. It lacks validator-14-0, and stalls if it also loses validator-14-1.");
   await waitForText(page, "network-name", "<img src=x>");
 
   Object.assign(shards[14].members[1], { state: "not_voting", conditions: [{ message: "the key is missing" }] });
-  await waitForText(page, "findings li:first-child", "Shard 14 is stalled. It needs 1,667 more voting stake");
+  await waitForText(page, "findings li:first-child", "Shard 14 is stalled. It lacks validator-14-0, validator-14-1, and needs 1,667 more voting stake");
   await waitForText(page, "shard-14 .faults", /validator-14-0 \(stake 20,000\) is unreachable.*14-1 \(stake 15,000\) is not voting: the key is missing/);
   await waitForText(page, "shard-14 details", /23 of 25 voting\s+Height 1,234. Epoch 7 ends in 2.0 h/);
   assert.equal(await page.locator("#shard-14 tbody tr:visible").count(), 25, "the committee stays open across refreshes");
@@ -55,7 +55,7 @@ testInViewports("a faulty gateway is told apart from a faulty shard", async (pag
   await waitForText(page, "shard-4.certifying .faults", "malformed status");
   await waitForText(page, "shard-6.unreachable .faults", "it follows another network or shard");
   await waitForText(page, "shard-7.unreachable .faults", "no member reports");
-  await waitForFigures(page, 7, { "Payments waiting": "8", "Last block": "unknown" });
+  await waitForFigures(page, 7, { "Payments waiting": "4 to 8", "Last block": "unknown" });
   await waitForText(page, "shard-8.stalled", "no block follows");
   await waitForText(page, "shard-9.stalled", "17.0 s ago");
   await assertFitsViewport(page, "gateways");
@@ -68,9 +68,9 @@ testInViewports("figures cover each gateway once, and an unknown one is not 0", 
   shards[1].gateways[0].status = { channels: [{ inboxSize: "500" }], conditions: [stallCondition] };
   shards[1].gateways[1].status = { poolSize: "700", conditions: [stallCondition] };
   await page.goto(pageUrl);
-  await waitForFigures(page, 0, { "Payments waiting": "42", "Transactions/s": "1,560", "Latency p50": "80 ms", "Latency p99": "140 ms" });
+  await waitForFigures(page, 0, { "Payments waiting": "30 to 42", "Transactions/s": "1,560", "Latency p50": "80 ms", "Latency p99": "140 ms" });
   await waitForFigures(page, 1, { "Payments waiting": "700", "Awaiting credit": "8,500", "Latency p99": "no receipts" });
-  await waitForText(page, "waiting .figure", /^742$/);
+  await waitForText(page, "waiting .figure", /^730 to 742$/);
   await waitForText(page, "throughput .axis-limit", /^2,000$/);
   await waitForText(page, "latency .axis-limit", /^200 ms$/);
 

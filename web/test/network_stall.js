@@ -24,10 +24,9 @@ void test("the network page follows a shard through a stall, and a viewer throug
       process.kill(pausedIds[0], "SIGSTOP");
       await waitForText(page, "shard-0.at-risk .faults", "validator-0-2 (stake 1,000,000) is unreachable");
       process.kill(pausedIds[1], "SIGSTOP");
-      await waitForText(page, "findings", "Shard 0 is stalled. It needs 666,667 more voting stake");
-      await waitForText(page, "shard-0 .faults", /validator-0-2 .*validator-0-3 /);
+      await waitForText(page, "findings", "Shard 0 is stalled. It lacks validator-0-2, validator-0-3, and needs 666,667 more voting stake");
       await sendPayment(walletPage, payee.address, "100");
-      await waitForFigures(page, 0, { "Payments waiting": "[1-3]" }); // The wallet repeats it at the other gateways.
+      await waitForFigures(page, 0, { "Payments waiting": "1( to [23])?" }); // The wallet repeats it at the other gateways.
       for (const viewport of viewports) {
         await page.setViewportSize(viewport);
         await assertFitsViewport(page, "stall");

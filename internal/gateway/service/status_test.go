@@ -69,7 +69,8 @@ func TestTransactionRateIsThatOfTheShard(t *testing.T) {
 			times := test.getTiming(time.Duration(height) * time.Second)
 			header := protocol.Header{Height: uint64(height), Time: protocol.NewTimestamp(start.Add(times.blockTime))}
 			views = append(views, &follower.View{
-				Tip: &protocol.CertifiedHeader{Header: header}, ArrivedAt: start.Add(times.arrival), TransactionCount: 100 * test.blocksPerView,
+				Tip: &protocol.CertifiedHeader{Header: header}, ArrivedAt: start.Add(times.arrival),
+				TransactionCount: 100 * test.blocksPerView,
 			})
 		}
 		require.InDelta(t, 100, computeTransactionRate(views, start.Add(time.Minute)), 0.01, name)

@@ -22,8 +22,8 @@ function computeAxisLimit(maxValue) {
   return power * ([1, 2, 5].find((factor) => factor * power >= maxValue) ?? 10);
 }
 
-/** @type {(id: string, title: string, figure: Figure, formatValue: (value: number) => string) => void} */
-export function renderChart(id, title, figure, formatValue) {
+/** @type {(id: string, title: string, figure: Figure, formatValue: (value: number) => string, options?: { omitsZero?: boolean }) => void} */
+export function renderChart(id, title, figure, formatValue, { omitsZero = false } = {}) {
   const nowSeconds = Date.now() / 1000;
   const retained = (samplesById.get(id) ?? []).filter(({ seconds }) => seconds >= nowSeconds - CHART_SECONDS && seconds <= nowSeconds);
   const samples = [...retained, { ...figure, seconds: nowSeconds }];
@@ -33,7 +33,7 @@ export function renderChart(id, title, figure, formatValue) {
   let previous;
   for (const { value, isLowerBound, seconds } of samples) {
     const point = `${seconds - nowSeconds + CHART_SECONDS},${CHART_HEIGHT * (1 - value / axisLimit)}`;
-    const isKnown = value > 0 || !isLowerBound;
+    const isKnown = value > 0 || !(isLowerBound || omitsZero);
     const isConnected = previous?.isLowerBound === isLowerBound && seconds - previous.seconds <= MAX_GAP_SECONDS;
     if (isKnown) paths[isLowerBound ? "lower-bound" : "exact"] += `${isConnected ? "" : `M${point}`}L${point}`;
     previous = isKnown ? { isLowerBound, seconds } : undefined;

@@ -23,8 +23,8 @@ export function formatLatency(milliseconds) {
 }
 
 /** @type {(figure: Figure, formatValue?: (value: number) => string) => string} */
-export function formatFigure({ value, isLowerBound }, formatValue = formatNumber) {
-  if (!isLowerBound) return formatValue(value);
+export function formatFigure({ value, maxValue = value, isLowerBound }, formatValue = formatNumber) {
+  if (!isLowerBound) return maxValue > value ? `${formatValue(value)} to ${formatValue(maxValue)}` : formatValue(value);
   return value > 0 ? `≥ ${formatValue(value)}` : "unknown";
 }
 

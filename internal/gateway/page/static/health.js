@@ -2,7 +2,12 @@
 
 /** @import { Gateway, Status } from "./status.js" */
 /** @typedef {"certifying" | "at risk" | "stalled" | "unreachable" | "unknown"} State */
-/** @typedef {{ value: number, isLowerBound: boolean }} Figure A lower bound lacks the share of a gateway or shard. */
+/**
+ * @typedef {object} Figure
+ * @property {number} value
+ * @property {number} [maxValue] The figure is between value and maxValue.
+ * @property {boolean} isLowerBound It lacks the share of a gateway or shard.
+ */
 
 /** Gateways report a stall after the same time. */
 const STALL_SECONDS = 4;
@@ -70,12 +75,16 @@ export function getState(gateways) {
 
 /** @type {(figures: Figure[]) => Figure} */
 export function sumFigures(figures) {
-  return { value: figures.reduce((sum, { value }) => sum + value, 0), isLowerBound: figures.some((figure) => figure.isLowerBound) };
+  return {
+    value: figures.reduce((sum, { value }) => sum + value, 0),
+    maxValue: figures.reduce((sum, { value, maxValue = value }) => sum + maxValue, 0),
+    isLowerBound: figures.some((figure) => figure.isLowerBound),
+  };
 }
 
 /** @type {(figures: Figure[]) => Figure} */
 export function findMaxFigure(figures) {
-  return { ...sumFigures(figures), value: Math.max(0, ...figures.map(({ value }) => value)) };
+  return { value: Math.max(0, ...figures.map(({ value }) => value)), isLowerBound: sumFigures(figures).isLowerBound };
 }
 
 /**
@@ -110,7 +119,8 @@ export function computeFigures(shard, gatewaysByShard) {
     throughput: { value: Number(selected?.transactionsPerSecond ?? 0), isLowerBound: !selected },
     medianLatency: findMaxFigure(listFigures("latencyP50Ms")),
     latency: findMaxFigure(listFigures("latencyP99Ms")),
-    waiting: sumFigures(listFigures("poolSize")),
+    // Clients repeat a delayed payment at other gateways, so the count is between the largest pool and the sum of all.
+    waiting: { ...sumFigures(listFigures("poolSize")), ...findMaxFigure(listFigures("poolSize")) },
     backlog: sumFigures(sources.map((source) => countBacklog(source, shard, gatewaysByShard))),
   };
 }

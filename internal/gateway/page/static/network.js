@@ -42,6 +42,7 @@ function createFinding(summary) {
 
 /** @param {Gateway[][]} gatewaysByShard */
 function renderPage(gatewaysByShard) {
+  if (document.hidden) return; // A hidden tab does not poll, so its charts would repeat stale values.
   const isOffline = gatewaysByShard.flat().every(({ failure }) => failure === NO_RESPONSE);
   /** @type {ShardSummary[]} */
   const summaries = gatewaysByShard.map((gateways, shard) => ({
@@ -56,7 +57,7 @@ function renderPage(gatewaysByShard) {
   updateChildren(getElement("#findings"), ...findings.map(createFinding));
   const listFigures = (/** @type {keyof ShardSummary["figures"]} */ name) => summaries.map(({ figures }) => figures[name]);
   renderChart("throughput", "Transactions/s", sumFigures(listFigures("throughput")), formatNumber);
-  renderChart("latency", "Highest latency p99", findMaxFigure(listFigures("latency")), formatLatency);
+  renderChart("latency", "Highest latency p99", findMaxFigure(listFigures("latency")), formatLatency, { omitsZero: true });
   renderChart("waiting", "Payments waiting", sumFigures(listFigures("waiting")), formatNumber);
   renderChart("backlog", "Awaiting credit", sumFigures(listFigures("backlog")), formatNumber);
   summaries.forEach(renderShard);

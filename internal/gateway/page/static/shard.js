@@ -7,7 +7,7 @@ import { computeSpareStake, getBlockAgeSeconds, listCriticalMembers, selectStatu
 /** @import { State, computeFigures } from "./health.js" */
 /** @typedef {{ shard: number, state: State, gateways: Gateway[], figures: ReturnType<typeof computeFigures> }} ShardSummary */
 
-const MAX_CRITICAL_NAMES = 3;
+const MAX_LISTED_NAMES = 3;
 
 /** @param {string} state */
 export function getStateClass(state) {
@@ -24,8 +24,14 @@ function listMembersByStake(status) {
   return [...(status?.members ?? [])].sort((first, second) => Number(second.stake) - Number(first.stake));
 }
 
+/** @param {Member[]} members */
+function formatNames(members) {
+  const names = members.slice(0, MAX_LISTED_NAMES).map(({ name }) => name);
+  return names.join(", ") + (members.length > names.length ? ` and ${members.length - names.length} more` : "");
+}
+
 /**
- * Returns one sentence about a shard that is at risk, stalled or unreachable, and otherwise "".
+ * Returns why a shard is at risk, stalled or unreachable, and otherwise "".
  * @param {ShardSummary} summary
  */
 export function explainState({ state, gateways }) {
@@ -33,10 +39,11 @@ export function explainState({ state, gateways }) {
   if (state === "certifying" || state === "unknown") return "";
   if (!status) return gateways.some((gateway) => gateway.status) ? "Its gateways do not receive its blocks." : "None of its gateways returns its status.";
   const spareStake = computeSpareStake(status);
-  if (spareStake < 0n) return `It needs ${formatNumber(-spareStake)} more voting stake to resume.`;
+  const absence = `It lacks ${formatNames(listMembersByStake(status).filter((member) => member.state !== "voting"))}`;
+  if (spareStake < 0n) return `${absence}, and needs ${formatNumber(-spareStake)} more voting stake.`;
   if (state === "stalled") return "A quorum reports that it can vote, but no block follows.";
-  const names = listCriticalMembers(status).map(({ name }) => name);
-  return `It stalls if it also loses ${names.length > MAX_CRITICAL_NAMES ? `any one of ${names.length} members` : names.join(" or ")}.`;
+  const critical = listCriticalMembers(status);
+  return `${absence}, and stalls if it also loses ${critical.length > 1 ? `any one of ${critical.length} others` : formatNames(critical)}.`;
 }
 
 /** @type {(status: Status | undefined, gateways: Gateway[]) => string[]} */
