@@ -92,6 +92,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The wallet page stores an intent, not a signed payment](wallet-intents.md)
 - [A wallet's module without a second client](wallet-module.md)
 - [Backups, amounts and history in the wallet page](wallet-page.md)
+- [The network page](network-page.md)
 
 ## Checks
 
