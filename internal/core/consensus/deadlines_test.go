@@ -106,3 +106,36 @@ func TestOneLatePongDoesNotRaiseTheTimeouts(t *testing.T) {
 	c.nodes[1].pausedUntil = c.Now() + pingInterval + time.Second
 	assert.False(t, c.RunUntil(3*pingInterval, func() bool { return engine.timing.roundTrip > ordinaryRoundTrip }))
 }
+
+func TestSlowLeaderBehindDeadOnesCertifiesWithinTwoSeconds(t *testing.T) {
+	for _, proposalDelay := range []time.Duration{150 * time.Millisecond, 380 * time.Millisecond} {
+		c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+		c.establishLeader(c.nodes[0])
+		c.killNodes(c.nodes[:faultyCount]...)
+		c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
+			if message.Proposal != nil {
+				return proposalDelay
+			}
+			return 0
+		})
+		assert.Less(t, c.requireBlocks(10, 15*time.Second), 2*time.Second, proposalDelay)
+	}
+}
+
+// The faulty leaders vote, so terms keep timing out during the partition.
+func TestBackoffEndsWhenTheOnlyHonestLeaderReconnects(t *testing.T) {
+	for _, partitionDuration := range []time.Duration{6 * time.Second, 12 * time.Second} {
+		c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+		c.establishLeader(c.nodes[faultyCount])
+		for _, leader := range c.nodes[:faultyCount] {
+			leader.isStuck = true
+		}
+		healedAt := c.Now() + partitionDuration
+		c.dropMessages(func(from, to *testNode, _ *Message) bool {
+			return c.Now() < healedAt && (from.index == faultyCount || to.index == faultyCount)
+		})
+		c.RunFor(partitionDuration)
+		require.Positive(t, c.nodes[24].engine.timing.backoffLevel)
+		c.requireBlocks(1, livenessBound-gatewayAllowance)
+	}
+}

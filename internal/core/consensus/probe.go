@@ -59,8 +59,7 @@ func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
 	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
 		epoch.probers.AddPenalty(now, prober)
 		epoch.proberFenceView = epoch.view + 1
-		// The prober's absence may explain the failed terms, so they are no evidence that the timeout is too short.
-		e.timing.backoffLevel, epoch.timedOutTermCount = 0, 0
+		e.resetBackoff()
 	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
 	if index, isMember := epoch.memberIndexes[prober]; isMember {

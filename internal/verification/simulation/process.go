@@ -62,6 +62,7 @@ func (p *process) restartIfStateIsUnreadable() {
 	failure := recover()
 	if err, _ := failure.(error); errors.Is(err, ledger.ErrUnreadableState) {
 		if p.host.shard.logEvent("%s: %v", p.host, err); !p.isDead {
+			p.host.shard.checkFact(TagRuntime, p.host.disk.wasDamaged, "%s stops although its disk is not damaged: %v", p.host, err)
 			p.host.restartProcess(checkInterval)
 		}
 	} else if failure != nil {
