@@ -1,9 +1,9 @@
 package simulation
 
 import (
-	"context"
 	"flag"
 	"io"
+	"log"
 	"runtime"
 	"testing"
 
@@ -17,15 +17,14 @@ var (
 )
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
 	counts := map[string]int{}
-	err := RunSeeds(ctx, 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) {
-		if result.Violation != nil && ctx.Err() == nil {
-			t.Errorf("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
+	err := RunSeeds(t.Context(), 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Violation != nil {
+			reportFailure := t.Errorf
 			if string(result.Violation.Tag) == *stopTag {
-				cancel()
+				reportFailure = log.Fatalf // A seeded bug can keep another running seed in an infinite loop.
 			}
+			reportFailure("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
 		}
 		for name, count := range result.Counts {
 			counts[name] += count
