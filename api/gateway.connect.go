@@ -77,13 +77,13 @@ const (
 // GatewayServiceClient is a client for the nalora.v1.GatewayService service.
 type GatewayServiceClient interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
-	// receipt for each. The stream ends when all are answered, after 60 s at the latest. Closing it
+	// receipt for each. The stream ends when all have a result, after 60 s at the latest. Closing it
 	// withdraws nothing.
 	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)
 	// WatchCredits streams the credit receipts of cross-shard transfers whose recipients are on this
-	// shard. The stream ends when all are answered.
+	// shard. The stream ends when all have a result.
 	WatchCredits(context.Context, *WatchCreditsRequest) (*connect.ServerStreamForClient[WatchCreditsResponse], error)
 	// GetReceipt returns the sender's receipt of a transaction on its source shard, or the credit
 	// receipt on the destination of a cross-shard transfer.
@@ -331,13 +331,13 @@ func (c *gatewayServiceClient) WatchHeaders(ctx context.Context, req *WatchHeade
 // GatewayServiceHandler is an implementation of the nalora.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
-	// receipt for each. The stream ends when all are answered, after 60 s at the latest. Closing it
+	// receipt for each. The stream ends when all have a result, after 60 s at the latest. Closing it
 	// withdraws nothing.
 	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)
 	// WatchCredits streams the credit receipts of cross-shard transfers whose recipients are on this
-	// shard. The stream ends when all are answered.
+	// shard. The stream ends when all have a result.
 	WatchCredits(context.Context, *WatchCreditsRequest, *connect.ServerStream[WatchCreditsResponse]) error
 	// GetReceipt returns the sender's receipt of a transaction on its source shard, or the credit
 	// receipt on the destination of a cross-shard transfer.

@@ -61,7 +61,7 @@ const (
 	RefusalCode_REFUSAL_CODE_RATE_LIMITED RefusalCode = 17
 	// The gateway has not caught up with its shard, or with the requested height, epoch or key point.
 	RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP RefusalCode = 18
-	// The answer lies in blocks that this gateway has not indexed. Another gateway may have it.
+	// The result is in blocks that this gateway has not indexed. Another gateway may have it.
 	RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE RefusalCode = 19
 	// The read token is missing, invalid, expired, or does not cover the request.
 	RefusalCode_REFUSAL_CODE_INVALID_TOKEN RefusalCode = 20
@@ -249,7 +249,7 @@ type ProvenReceipts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.ReceiptProof.
 	ReceiptProof []byte `protobuf:"bytes,1,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
-	// The answered elements, as indexes into the request's list.
+	// The resolved elements, as indexes into the request's list.
 	Indexes []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// For each of indexes, the position of its receipt in ReceiptProof.Receipts.
 	ReceiptPositions []uint32 `protobuf:"varint,3,rep,packed,name=receipt_positions,json=receiptPositions,proto3" json:"receipt_positions,omitempty"`
@@ -581,7 +581,7 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 type SubmitResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Refusals []*Refusal             `protobuf:"bytes,1,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	// For each answered transaction, the receipt that consumed its payment key, or without one its
+	// For each resolved transaction, the receipt that consumed its payment key, or without one its
 	// nonce: its own, another transaction's (such as another signing of the payment), or a void receipt.
 	Results       []*ProvenReceipts `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -228,9 +228,9 @@ func TestLookups(t *testing.T) {
 			}})
 		}
 		_, err = connected.LookUpID(t.Context(), 0, transaction.ID)
-		require.ErrorContains(t, err, "answer another request")
+		require.ErrorContains(t, err, "match another request")
 		_, err = account.LookUpNonce(t.Context(), 1)
-		require.ErrorContains(t, err, "answer another request")
+		require.ErrorContains(t, err, "match another request")
 	})
 }
 

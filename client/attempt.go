@@ -14,13 +14,13 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-var errStreamEnded = errors.New("stream ended with unanswered transfers")
+var errStreamEnded = errors.New("stream ended with unresolved transfers")
 
 // attempt is one batch on one stream.
 type attempt struct {
 	lane      *lane
 	route     *route
-	batch     []*transfer // An element is nil once it is answered.
+	batch     []*transfer // An element is nil once it is resolved.
 	startedAt time.Time
 	hasResult bool
 }
@@ -41,7 +41,7 @@ func (a *attempt) runAttempt() {
 	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch) {
 		if streamErr == nil {
 			recordFirstMessage()
-			streamErr = a.handleAnswers(ctx, message)
+			streamErr = a.handleResults(ctx, message)
 		}
 		if streamErr != nil {
 			if err = streamErr; ctx.Err() != nil {
@@ -54,7 +54,7 @@ func (a *attempt) runAttempt() {
 	a.finishAttempt(err)
 }
 
-func (a *attempt) handleAnswers(ctx context.Context, message answers) error {
+func (a *attempt) handleResults(ctx context.Context, message resultMessage) error {
 	for _, proven := range message.GetResults() {
 		if err := a.handleReceipts(ctx, proven); err != nil {
 			return err
@@ -117,28 +117,28 @@ func (a *attempt) handleReceipts(ctx context.Context, proven *api.ProvenReceipts
 	if len(indexes) != len(positions) {
 		return fmt.Errorf("%w: %d indexes for %d receipt positions", protocol.ErrInvalidProof, len(indexes), len(positions))
 	}
-	answered := make([]*transfer, 0, len(indexes))
+	resolved := make([]*transfer, 0, len(indexes))
 	receipts := make([]*protocol.Receipt, 0, len(indexes))
 	for position, index := range indexes {
-		receipt := a.findAnswer(index, proof.Receipts, positions[position])
+		receipt := a.findResult(index, proof.Receipts, positions[position])
 		if receipt == nil {
-			err = fmt.Errorf("%w: the receipt for element %d does not answer it", protocol.ErrInvalidProof, index)
+			err = fmt.Errorf("%w: the receipt for element %d does not match it", protocol.ErrInvalidProof, index)
 			break
 		}
-		answered = append(answered, a.batch[index])
+		resolved = append(resolved, a.batch[index])
 		receipts = append(receipts, receipt)
 		a.batch[index] = nil
 	}
-	if len(answered) > 0 {
-		a.recordProgress(len(answered))
-		a.lane.releaseTransfers(answered)
-		client.reportReceipts(answered, receipts)
+	if len(resolved) > 0 {
+		a.recordProgress(len(resolved))
+		a.lane.releaseTransfers(resolved)
+		client.reportReceipts(resolved, receipts)
 	}
 	return err
 }
 
-// findAnswer returns receipts[position] if it answers the unanswered element at index, or else nil.
-func (a *attempt) findAnswer(index uint32, receipts []protocol.Receipt, position uint32) *protocol.Receipt {
+// findResult returns receipts[position] if it matches the unresolved element at index, or else nil.
+func (a *attempt) findResult(index uint32, receipts []protocol.Receipt, position uint32) *protocol.Receipt {
 	// On a 32-bit platform, int(index) can be negative.
 	if index >= uint32(len(a.batch)) || a.batch[index] == nil || position >= uint32(len(receipts)) {
 		return nil
@@ -180,39 +180,39 @@ func (c *Client) reportReceipts(transfers []*transfer, receipts []*protocol.Rece
 	}
 }
 
-// finishAttempt returns the unanswered transfers to the lane. cause says why they are unanswered.
+// finishAttempt returns the unresolved transfers to the lane. cause says why they are unresolved.
 func (a *attempt) finishAttempt(cause error) {
 	l := a.lane
-	unanswered := slices.DeleteFunc(a.batch, func(pending *transfer) bool { return pending == nil })
+	unresolved := slices.DeleteFunc(a.batch, func(pending *transfer) bool { return pending == nil })
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
-	if len(unanswered) > 0 && l.client.ctx.Err() == nil {
+	if len(unresolved) > 0 && l.client.ctx.Err() == nil {
 		a.route.connection.streamErr.Store(&cause)
 	}
 	l.mutex.Lock()
 	l.attemptCount--
 	a.route.attemptCount--
-	a.route.inFlightCount -= len(unanswered)
-	if len(unanswered) > 0 {
+	a.route.inFlightCount -= len(unresolved)
+	if len(unresolved) > 0 {
 		a.recordFailure(time.Now(), cause)
 	}
-	needsSearch := len(unanswered) > 0 && l.client.ctx.Err() == nil && time.Since(l.progressAt) > lightclient.SearchDelay
+	needsSearch := len(unresolved) > 0 && l.client.ctx.Err() == nil && time.Since(l.progressAt) > lightclient.SearchDelay
 	l.mutex.Unlock()
 	if needsSearch {
 		l.client.discovery.startSearch(searchOperatorCount)
 	}
 	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
-		l.releaseTransfers(unanswered)
-		for _, pending := range unanswered {
+		l.releaseTransfers(unresolved)
+		for _, pending := range unresolved {
 			l.client.abandonTransfer(pending, conflict)
 		}
 		return
 	}
-	for _, pending := range unanswered {
+	for _, pending := range unresolved {
 		if isRefusal {
 			pending.refusal = refusal
 		} else {
 			pending.isExposed = true
 		}
 	}
-	l.enqueueTransfers(unanswered, 0)
+	l.enqueueTransfers(unresolved, 0)
 }

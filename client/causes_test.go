@@ -82,7 +82,7 @@ func TestServerWithoutHTTP2IsNamedAsTheCause(t *testing.T) {
 			opened.startMultiplexing()
 			_, err := opened.FetchHeader(t.Context())
 			require.Error(t, err)
-			require.Equal(t, test.isNamed, strings.Contains(err.Error(), "did not answer over HTTP/2"), "%v", err)
+			require.Equal(t, test.isNamed, strings.Contains(err.Error(), "did not respond over HTTP/2"), "%v", err)
 		})
 	}
 }

@@ -19,7 +19,7 @@ const (
 	httpDateLayout    = "Mon, 02 Jan 2006 15:04:05 GMT"
 )
 
-// ClockError means that the local clock differs from that of every gateway that has answered since it was last set.
+// ClockError means that the local clock differs from that of every gateway that has responded since it was last set.
 // Gateways are not trusted, so it only explains other errors, and never changes a result.
 type ClockError struct {
 	Offset time.Duration // Positive if the local clock is ahead.

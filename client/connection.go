@@ -100,7 +100,7 @@ func (n *connection) recordResponse(method, path string, getHeader func(name str
 		n.discovery.recordAnnouncement(n, getHeader(protocol.GatewayListHTTPHeader))
 	}
 	n.respondedAt.Store(time.Now().UnixNano())
-	if method == methodPost { // A cache can answer a GET, with an old date.
+	if method == methodPost { // A cache can respond to a GET, with an old date.
 		n.clockOffset.recordDate(getHeader("Date"), sentAt, time.Now())
 	}
 }

@@ -28,22 +28,22 @@ const mockPageEntries = 7
 type gatewayFault struct {
 	hasExpiredEntries bool                  // A page is only its last entry, with the account in place of a receipt proof.
 	expiredCount      uint64                // Refuses to stream an account's entries up to this sequence number.
-	isPaused          bool                  // Answers nothing.
+	isPaused          bool                  // Sends no response.
 	isWithholding     bool                  // Sends only heartbeats on result streams, and no entries on a feed.
-	refusal           *api.Refusal          // Answers each element of a result stream.
+	refusal           *api.Refusal          // The response to each element of a result stream.
 	resultRefusal     *api.Refusal          // Is a refusal that leaves the reads intact.
-	laggingView       *protocol.AccountView // Answers GetAccount.
+	laggingView       *protocol.AccountView // The response to GetAccount.
 	submitBody        []byte                // Is the whole body of each response to Submit.
 	entryDelay        time.Duration         // Precedes each page, which then has one entry.
 	proofInterval     time.Duration         // Is announced by a feed, and follows each of its proofs.
-	feedRefusal       *api.Refusal          // Answers StreamEntries.
+	feedRefusal       *api.Refusal          // The response to StreamEntries.
 	keyDelay          time.Duration         // Precedes each page of payment keys.
 	dateOffset        time.Duration         // Is added to the Date header.
 	announcement      string                // Replaces the sequence number of the gateway list in each response.
 	replaysList       bool                  // Serves its gateway list whatever the client knows.
 	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
-	lacksKeys         bool                  // Answers ListPaymentKeys with HISTORY_INCOMPLETE.
-	lacksOldBlocks    bool                  // Answers a stale point with HISTORY_INCOMPLETE.
+	lacksKeys         bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
+	lacksOldBlocks    bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
 	alterKeys         func([]byte) []byte
 	alterProof        func(*api.ProvenReceipts)
 	selectEntries     func([]receiptLocation) []receiptLocation
@@ -107,32 +107,32 @@ func (g *mockGateway) runLocked(ctx context.Context, function func()) {
 	_ = g.shard.WaitUntil(ctx, func() bool { function(); return true })
 }
 
-// streamAnswers calls findAnswer for each unanswered element after each block.
-func (g *mockGateway) streamAnswers(ctx context.Context, count int, send func([]*api.Refusal, []*api.ProvenReceipts) error,
-	findAnswer func(index uint32) (receiptLocation, *api.Refusal),
+// streamResults calls findResult for each unresolved element after each block.
+func (g *mockGateway) streamResults(ctx context.Context, count int, send func([]*api.Refusal, []*api.ProvenReceipts) error,
+	findResult func(index uint32) (receiptLocation, *api.Refusal),
 ) error {
 	g.streamCount.Add(1)
 	g.runLocked(ctx, func() { g.streamTimes = append(g.streamTimes, time.Now()) })
 	g.elementCount.Add(int64(count))
-	fault, unanswered := g.getFault(), make([]uint32, count)
-	for index := range unanswered {
-		unanswered[index] = uint32(index)
+	fault, unresolved := g.getFault(), make([]uint32, count)
+	for index := range unresolved {
+		unresolved[index] = uint32(index)
 	}
 	for fault.isWithholding && send(nil, nil) == nil {
 		time.Sleep(100 * time.Millisecond)
 	}
 	if refusal := cmp.Or(fault.refusal, fault.resultRefusal); refusal != nil {
 		return send([]*api.Refusal{
-			{Code: refusal.GetCode(), RetryAfterMs: refusal.GetRetryAfterMs(), Indexes: unanswered},
+			{Code: refusal.GetCode(), RetryAfterMs: refusal.GetRetryAfterMs(), Indexes: unresolved},
 		}, nil)
 	}
-	for len(unanswered) > 0 && !fault.isWithholding {
+	for len(unresolved) > 0 && !fault.isWithholding {
 		var refusals []*api.Refusal
 		var results []*api.ProvenReceipts
 		err := g.shard.WaitUntil(ctx, func() bool {
 			blocks := map[uint64]map[uint64][]uint32{} // Element indexes by height and receipt index.
-			unanswered = slices.DeleteFunc(unanswered, func(index uint32) bool {
-				location, refusal := findAnswer(index)
+			unresolved = slices.DeleteFunc(unresolved, func(index uint32) bool {
+				location, refusal := findResult(index)
 				if refusal != nil {
 					refusal.Indexes, refusals = []uint32{index}, append(refusals, refusal)
 				} else if location.Receipt != nil {
@@ -191,7 +191,7 @@ func (g *mockGateway) submitTransactions(
 	}
 	invalidIndexes := protocol.FindInvalidSignatures(transactions)
 	isPooled := make([]bool, len(transactions))
-	return g.streamAnswers(ctx, len(transactions), send, func(index uint32) (receiptLocation, *api.Refusal) {
+	return g.streamResults(ctx, len(transactions), send, func(index uint32) (receiptLocation, *api.Refusal) {
 		transaction, state := transactions[index], g.shard.Chain.State
 		location := g.shard.findConsumer(transaction)
 		switch err := state.CheckTransaction(transaction, state.Head().Header.Time); {
@@ -223,7 +223,7 @@ func (g *mockGateway) submitTransactions(
 func (g *mockGateway) WatchCredits(
 	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
 ) error {
-	return g.streamAnswers(ctx, len(request.GetCredits()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+	return g.streamResults(ctx, len(request.GetCredits()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
 	}, func(index uint32) (receiptLocation, *api.Refusal) {
 		return g.shard.byID[protocol.Hash(request.GetCredits()[index].GetTransactionId())], nil

@@ -11,7 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 )
 
-// refuseAsIncomplete makes the gateways of shard 0 answer every transaction with HISTORY_INCOMPLETE and retryAfter.
+// refuseAsIncomplete makes the gateways of shard 0 respond to every transaction with HISTORY_INCOMPLETE and retryAfter.
 func (n *mockNetwork) refuseAsIncomplete(retryAfter time.Duration) {
 	refusal := &api.Refusal{Code: api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, RetryAfterMs: uint32(retryAfter.Milliseconds())}
 	for _, gateway := range n.shards[0].gateways {

@@ -126,9 +126,9 @@ func isLocalCredit(receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard == receipt.Account.Shard
 }
 
-// queryReceipt returns the first verified receipt that isAnswer accepts.
+// queryReceipt returns the first verified receipt that isRequested accepts.
 func (c *Client) queryReceipt(ctx context.Context, shard protocol.ShardID,
-	fetchProof func(context.Context, api.GatewayServiceClient) ([]byte, error), isAnswer func(*protocol.Receipt) bool,
+	fetchProof func(context.Context, api.GatewayServiceClient) ([]byte, error), isRequested func(*protocol.Receipt) bool,
 ) (*protocol.Receipt, error) {
 	return lightclient.Query(ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
 		encoded, err := fetchProof(ctx, getService(source))
@@ -140,11 +140,11 @@ func (c *Client) queryReceipt(ctx context.Context, shard protocol.ShardID,
 			return nil, err
 		}
 		for index := range proof.Receipts {
-			if isAnswer(&proof.Receipts[index]) {
+			if isRequested(&proof.Receipts[index]) {
 				return &proof.Receipts[index], nil
 			}
 		}
-		return nil, fmt.Errorf("%w: the receipts answer another request", protocol.ErrInvalidProof)
+		return nil, fmt.Errorf("%w: the receipts match another request", protocol.ErrInvalidProof)
 	})
 }
 

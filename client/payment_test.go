@@ -79,10 +79,10 @@ func TestConcurrentHostsPayEachKeyOnceAndMergeNone(t *testing.T) {
 		}
 		require.NoError(t, group.Wait())
 		ids := map[protocol.Hash]bool{}
-		for _, answers := range results {
-			require.Equal(t, client.StatusSettled, answers[0].Status)
-			require.Equal(t, [3]client.Result{answers[0], answers[0], answers[0]}, answers)
-			ids[answers[0].ID] = true
+		for _, responses := range results {
+			require.Equal(t, client.StatusSettled, responses[0].Status)
+			require.Equal(t, [3]client.Result{responses[0], responses[0], responses[0]}, responses)
+			ids[responses[0].ID] = true
 		}
 		require.Len(t, ids, keyCount)
 		require.EqualValues(t, 10*keyCount, n.readReceivedAmount(0)+n.readReceivedAmount(1))

@@ -18,7 +18,7 @@ const (
 	latencySmoothing   = 8
 	minProgressTimeout = 500 * time.Millisecond
 	maxProgressTimeout = 2 * time.Second
-	// attemptTimeout moves transfers that a gateway leaves unanswered while it answers others.
+	// attemptTimeout moves transfers that a gateway leaves unresolved while it responds to others.
 	attemptTimeout = 6 * time.Second
 	// A silence of all gateways adds to each of these timeouts, up to maxLinkDelay, since the link may be slower than they are.
 	maxLinkDelay = 30 * time.Second
@@ -29,8 +29,8 @@ const (
 )
 
 var (
-	errNoProgress = errors.New("no verified result within the timeout")
-	errUnanswered = errors.New("transfers are unanswered after the attempt timeout")
+	errNoProgress     = errors.New("no verified result within the timeout")
+	errAttemptTimeout = errors.New("transfers are unresolved after the attempt timeout")
 )
 
 // laneProgress tells a silent gateway from a silent shard. The lane's mutex guards it.
@@ -61,7 +61,7 @@ func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseF
 	case remaining <= 0:
 		cancel(errNoProgress)
 	case time.Since(a.startedAt) >= attemptTimeout+linkDelay:
-		cancel(errUnanswered)
+		cancel(errAttemptTimeout)
 	default:
 		time.AfterFunc(min(remaining, minProgressTimeout), func() { a.watchProgress(ctx, cancel) })
 	}
@@ -118,7 +118,7 @@ var errAllGatewaysFailing = &RefusalError{RetryAfter: 500 * time.Millisecond}
 // recordFailure requires the mutex.
 func (a *attempt) recordFailure(now time.Time, cause error) {
 	l := a.lane
-	if errors.Is(cause, errUnanswered) {
+	if errors.Is(cause, errAttemptTimeout) {
 		return
 	}
 	if errors.Is(cause, errNoProgress) && l.progressAt.Before(a.startedAt.Add(now.Sub(a.startedAt)/2)) {

@@ -145,7 +145,7 @@ func (s *singleTransfer) hasUnconnectedAttempt() bool {
 }
 
 // shouldProbe reports whether a request for the gateway list replaces the hedge that is due. Servers that accept a request and
-// never answer look like a stalled shard, in which a phone must send few requests. So every second late hedge is such a probe.
+// never respond look like a stalled shard, in which a phone must send few requests. So every second late hedge is such a probe.
 func (s *singleTransfer) shouldProbe() bool {
 	return s.retryAt.IsZero() && s.hedgeCount%2 == 1 && s.hedgeCount >= min(max(len(s.gateways), minProbeHedge), maxProbeHedge) &&
 		!s.hasUnconnectedAttempt()

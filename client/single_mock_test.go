@@ -11,8 +11,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// storeAnswer returns a sender that copies the answer to a request's only element into message.
-func storeAnswer(ctx context.Context, message *single.Message) func([]*api.Refusal, []*api.ProvenReceipts) error {
+// storeResponse returns a sender that copies the response to a request's only element into message.
+func storeResponse(ctx context.Context, message *single.Message) func([]*api.Refusal, []*api.ProvenReceipts) error {
 	return func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		for _, refusal := range refusals {
 			message.Refusal = &single.Refusal{CodeNumber: uint64(refusal.GetCode()), RetryAfterMillis: uint64(refusal.GetRetryAfterMs())}
@@ -31,7 +31,7 @@ func decodeBody(request *http.Request, value codec.Value) bool {
 
 func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Request) {
 	ctx, content, message := request.Context(), &single.TransferRequest{}, &single.Message{}
-	if !decodeBody(request, content) || g.submitTransactions(ctx, [][]byte{content.Transaction}, storeAnswer(ctx, message)) != nil {
+	if !decodeBody(request, content) || g.submitTransactions(ctx, [][]byte{content.Transaction}, storeResponse(ctx, message)) != nil {
 		return
 	}
 	if message.Refusal != nil && message.Refusal.CodeNumber == uint64(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT) {
@@ -60,7 +60,7 @@ func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Req
 func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, id protocol.Hash) {
 	message := &single.Message{}
 	findCredit := func(uint32) (receiptLocation, *api.Refusal) { return g.shard.byID[id], nil }
-	if g.streamAnswers(ctx, 1, storeAnswer(ctx, message), findCredit) == nil {
+	if g.streamResults(ctx, 1, storeResponse(ctx, message), findCredit) == nil {
 		_ = single.WriteMessage(writer, message)
 	}
 }

@@ -82,14 +82,14 @@ type transfer struct {
 	transferState
 }
 
-// transferState is what the gateways of one shard have answered.
+// transferState is what the gateways of one shard have reported.
 type transferState struct {
 	debit      *protocol.Receipt
 	refusal    *RefusalError // The newest one.
 	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
 	hasWaited  bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
 	deferredBy uint64        // A bit for each gateway that refused it with a retry delay in the current round.
-	isExposed  bool          // A gateway received it and left it unanswered or pending, so it may be in a pool.
+	isExposed  bool          // A gateway received it and left it unresolved or pending, so it may be in a pool.
 }
 
 // newResult returns a result that no receipt of the transfer's own payment proves.

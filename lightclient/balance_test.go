@@ -52,7 +52,7 @@ func TestStalledShardYieldsAnExplicitStaleResult(t *testing.T) {
 	}
 }
 
-func TestFalseAnswersAreRefusedAndReplaced(t *testing.T) {
+func TestFalseResponsesAreRefusedAndReplaced(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
 	shard, fork := f.shards[0], f.newFork(t)
 	belowCheckpoint := f.fetchView(t, shard, f.owner, 0)
@@ -92,12 +92,12 @@ func TestFalseAnswersAreRefusedAndReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, f.store.SaveCheckpoint(checkpoint))
-			liar := &mockProvider{Provider: shard, fetchAccount: func(uint64) (*protocol.AccountView, error) { return test.view, nil }}
-			_, err := f.readBalance(t, liar, liar, liar)
+			faulty := &mockProvider{Provider: shard, fetchAccount: func(uint64) (*protocol.AccountView, error) { return test.view, nil }}
+			_, err := f.readBalance(t, faulty, faulty, faulty)
 			require.ErrorContains(t, err, test.expected)
 			require.Equal(t, checkpoint, f.loadCheckpoint())
 
-			balance, err := f.readBalance(t, liar, liar, shard)
+			balance, err := f.readBalance(t, faulty, faulty, shard)
 			require.NoError(t, err)
 			require.Equal(t, *f.getTip(), balance.Header)
 			require.EqualValues(t, initialBalance, balance.Account.Balance)

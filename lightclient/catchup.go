@@ -70,7 +70,7 @@ func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument
 func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) error {
 	witnessCtx, cancelWitnesses := context.WithCancel(ctx)
 	defer cancelWitnesses()
-	asking := s.newInquiry(source, trusted, lastEpoch-1)
+	asking := s.newWitnessQuery(source, trusted, lastEpoch-1)
 	asking.claimKnown = make(chan struct{})
 	witnessDone := make(chan error, 1)
 	go func() { witnessDone <- asking.gatherWitnesses(witnessCtx) }()

@@ -34,7 +34,7 @@ type Config struct {
 	// Witnesses is the number of other operators that must confirm a new epoch.
 	Witnesses    int
 	MaxHeaderAge time.Duration    // A balance under an older header is stale.
-	HedgeDelay   time.Duration    // A query asks one more gateway after this time without an answer.
+	HedgeDelay   time.Duration    // A query asks one more gateway after this time without a response.
 	QueryTimeout time.Duration    // Bounds one query with its retries.
 	Now          func() time.Time // The default is time.Now.
 	// CheckClock, if not nil, returns an error if Now seems wrong. A failed query includes it. It decides nothing.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// prefetchLead is how long before a boundary the client requests the next document. Gateways hold
-	// such a request until the epoch closes, so the answer arrives with the epoch's first receipts.
+	// such a request until the epoch closes, so the response arrives with the epoch's first receipts.
 	prefetchLead = time.Second
 	// followRetryDelay separates attempts while a shard's epoch is overdue or its gateways fail.
 	followRetryDelay = time.Second

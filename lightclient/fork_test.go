@@ -123,34 +123,34 @@ func (f *forkFixture) requireNothingTrusted(t *testing.T, err error) {
 }
 
 func TestOneHonestWitnessRefutesAForkOfAnyLength(t *testing.T) {
-	listGateways := map[string]func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway{
-		"current witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return newGateways(0, liar, f.shards[0], liar, liar)
+	listGateways := map[string]func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway{
+		"current witness": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, faulty, f.shards[0], faulty, faulty)
 		},
-		"slow witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return newGateways(0, liar, &mockProvider{Provider: f.shards[0], roundTrip: 1400 * time.Millisecond}, liar, liar)
+		"slow witness": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, faulty, &mockProvider{Provider: f.shards[0], roundTrip: 1400 * time.Millisecond}, faulty, faulty)
 		},
-		"lagging witness": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return newGateways(0, liar, laggingGateway{f.shards[0], f.tips[1]}, liar, liar)
+		"lagging witness": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return newGateways(0, faulty, laggingGateway{f.shards[0], f.tips[1]}, faulty, faulty)
 		},
-		"accomplices of another shard": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return append(newGateways(0, liar, f.shards[0], f.shards[0]), newGateways(1, liar, liar)...)
+		"colluding gateways of another shard": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, faulty, f.shards[0], f.shards[0]), newGateways(1, faulty, faulty)...)
 		},
-		"witness of another shard": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, liar)...)
+		"witness of another shard": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, faulty, faulty), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, faulty)...)
 		},
-		"witness of another shard without closing hashes": func(f *forkFixture, liar lightclient.Provider) []*lightclient.Gateway {
-			return append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, liar)...)
+		"witness of another shard without closing hashes": func(f *forkFixture, faulty lightclient.Provider) []*lightclient.Gateway {
+			return append(newGateways(0, faulty, faulty), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, faulty)...)
 		},
 	}
 	for name, listGateways := range listGateways {
 		for epochCount := range trueEpochCount + 3 {
 			runWithHistory(t, fmt.Sprintf("%s/%d epochs", name, epochCount), func(t *testing.T, f *forkFixture) {
-				liar := evasiveGateway{f.newLongFork(t, epochCount), uint64(epochCount)}
-				f.requireNothingTrusted(t, f.verifyTip(t, listGateways(f, liar)))
+				faulty := evasiveGateway{f.newLongFork(t, epochCount), uint64(epochCount)}
+				f.requireNothingTrusted(t, f.verifyTip(t, listGateways(f, faulty)))
 
 				f.store = &memoryStore{}
-				require.NoError(t, f.verifyTip(t, newGateways(0, liar, liar, liar)), "the fork is valid but for the honest witness")
+				require.NoError(t, f.verifyTip(t, newGateways(0, faulty, faulty, faulty)), "the fork is valid but for the honest witness")
 			})
 		}
 	}
@@ -263,7 +263,7 @@ func TestHonestGatewayIsNotForgottenWhenAnotherSourceIsTried(t *testing.T) {
 			}
 			return fork.FetchChain(t.Context(), protocol.ChainHops, firstEpoch, lastEpoch)
 		}
-		// One liar fails at first, so that three witnesses are reached, and the honest one is the last of them.
+		// One Byzantine gateway fails at first, so that three witnesses are reached, and the honest one is the last of them.
 		flaky := &flakyWitness{Provider: fork}
 		gateways := askInOrder(newGateways(0, source, flaky, fork, f.shards[0], fork))
 		client := f.newClient(t, gateways)
@@ -295,16 +295,16 @@ func (f *forkFixture) forgeClosing(t *testing.T, lastEpoch uint64) (*mockProvide
 
 func TestFalseClosingHeaderThatNamesTheTrueDocumentIsRefused(t *testing.T) {
 	runWithHistory(t, "a witness of another shard names another header", func(t *testing.T, f *forkFixture) {
-		liar, closing := f.forgeClosing(t, trueEpochCount)
+		faulty, closing := f.forgeClosing(t, trueEpochCount)
 		f.clockOffset = 5 * time.Second
-		gateways := askInOrder(append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, liar)...))
+		gateways := askInOrder(append(newGateways(0, faulty, faulty), newGateways(1, foreignGateway{f.shards[1], f.shards[0]}, faulty)...))
 		client := f.newClient(t, gateways)
 		require.NoError(t, client.VerifyHeader(t.Context(), gateways[0], f.shards[0].Chain.CertifyTip()))
 		require.ErrorIs(t, client.VerifyHeader(t.Context(), gateways[0], closing), lightclient.ErrRetired)
 	})
 	runWithHistory(t, "a witness of another shard proves a later epoch", func(t *testing.T, f *forkFixture) {
-		liar, closing := f.forgeClosing(t, 1)
-		gateways := askInOrder(append(newGateways(0, liar, liar), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, liar)...))
+		faulty, closing := f.forgeClosing(t, 1)
+		gateways := askInOrder(append(newGateways(0, faulty, faulty), newGateways(1, foreignGateway{f.shards[1], f.shards[1]}, faulty)...))
 		require.ErrorIs(t, f.newClient(t, gateways).VerifyHeader(t.Context(), gateways[0], closing), lightclient.ErrRetired)
 	})
 }
@@ -325,13 +325,13 @@ func TestFalseWitnessDelaysAClientThatIsOnTimeOnlyOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, ledgertest.Options{EpochDuration: 10 * time.Second})
 		var chainCount atomic.Int64
-		liar := &mockProvider{fetchChain: func(uint64, uint64) (*protocol.Chain, error) {
+		faulty := &mockProvider{fetchChain: func(uint64, uint64) (*protocol.Chain, error) {
 			if chainCount.Add(1)%2 == 0 { // The request for its proof.
 				time.Sleep(2 * time.Second)
 			}
 			return &protocol.Chain{Steps: make([]protocol.ChainStep, 1)}, nil
 		}}
-		gateways := append(newGateways(0, f.shards[0], f.shards[0], liar), newGateways(1, f.shards[0])...)
+		gateways := append(newGateways(0, f.shards[0], f.shards[0], faulty), newGateways(1, f.shards[0])...)
 		client, err := lightclient.New(lightclient.Config{Genesis: f.network.Genesis, Gateways: gateways})
 		require.NoError(t, err)
 		for _, expectedDelay := range []time.Duration{2 * time.Second, 0} {
@@ -351,8 +351,8 @@ func TestForkOfTheOwnShardVouchesForNoPeerCommittee(t *testing.T) {
 		peerFork.CloseEpochs(1, clienttest.Turnover{Interval: 1, MemberCount: 4})
 		fork := f.newLongFork(t, trueEpochCount+1)
 		fork.Update(func(chain *ledgertest.Chain) { chain.ReceiveFrom(peerFork.Chain) })
-		liar := evasiveGateway{fork, trueEpochCount + 1}
-		client := f.newClient(t, askInOrder(append(newGateways(0, liar, f.shards[0], liar, liar), newGateways(1, peerFork)...)))
+		faulty := evasiveGateway{fork, trueEpochCount + 1}
+		client := f.newClient(t, askInOrder(append(newGateways(0, faulty, f.shards[0], faulty, faulty), newGateways(1, peerFork)...)))
 		_ = client.AdoptPeerCommittee(t.Context(), 0, 1) // It fails, or adopts what the honest gateway proves.
 		checkpoint, err := client.GetCheckpoint(1)
 		require.NoError(t, err)
@@ -360,7 +360,7 @@ func TestForkOfTheOwnShardVouchesForNoPeerCommittee(t *testing.T) {
 	})
 }
 
-// stallingWitness answers a request for a closing hash at once, and no other request.
+// stallingWitness serves a request for a closing hash at once, and no other request.
 type stallingWitness struct {
 	hash *protocol.Hash // Nil claims that the epoch is open.
 }
@@ -406,8 +406,8 @@ func (g forgingGateway) FetchPeerCommittee(ctx context.Context, peer protocol.Sh
 }
 
 func TestWitnessesWithoutKeysNeitherBlockNorHaltAWallet(t *testing.T) {
-	for name, listLiars := range map[string]func(*forkFixture) (local, foreign []lightclient.Provider){
-		"many that dissent and prove nothing": func(*forkFixture) (local, foreign []lightclient.Provider) {
+	for name, listByzantine := range map[string]func(*forkFixture) (local, foreign []lightclient.Provider){
+		"many that conflict and prove nothing": func(*forkFixture) (local, foreign []lightclient.Provider) {
 			open, closed := stallingWitness{}, stallingWitness{&protocol.Hash{1}}
 			return []lightclient.Provider{open, closed, open, closed, closed}, []lightclient.Provider{open, closed}
 		},
@@ -431,12 +431,12 @@ func TestWitnessesWithoutKeysNeitherBlockNorHaltAWallet(t *testing.T) {
 		},
 	} {
 		runWithHistory(t, name, func(t *testing.T, f *forkFixture) {
-			local, foreign := listLiars(f)
+			local, foreign := listByzantine(f)
 			startedAt := time.Now()
 			require.NoError(t, f.verifyTip(t, append(
 				newGateways(0, append([]lightclient.Provider{f.shards[0]}, local...)...),
 				newGateways(1, append(foreign, f.shards[0], f.shards[0])...)...)))
-			require.LessOrEqual(t, time.Since(startedAt), 3*time.Second, "simulated time: the liars' proofs time out together")
+			require.LessOrEqual(t, time.Since(startedAt), 3*time.Second, "simulated time: the Byzantine gateways' proofs time out together")
 			require.Equal(t, *f.shards[0].GetDocument(trueEpochCount), f.loadCheckpoint().Document)
 		})
 	}

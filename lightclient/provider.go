@@ -33,9 +33,9 @@ type Gateway struct {
 	Shard    protocol.ShardID
 	Provider Provider
 
-	health       failover.Health
-	hasDissented atomic.Bool
-	catchUp      *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
+	health        failover.Health
+	hasConflicted atomic.Bool
+	catchUp       *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
 }
 
 // GetHealth returns the record of the gateway's failed requests.

@@ -13,7 +13,7 @@ type Status string
 
 // Statuses. All but StatusUnknown and StatusRefused are proved by a certificate.
 const (
-	StatusUnknown  Status = "unknown"  // No verified answer. It may still execute.
+	StatusUnknown  Status = "unknown"  // No verified response. It may still execute.
 	StatusRefused  Status = "refused"  // Gateways refused a signing, or it expired. The payment may still execute.
 	StatusDebited  Status = "debited"  // The sender has paid, and the recipient's shard will credit it.
 	StatusSettled  Status = "settled"  // The recipient has the money.

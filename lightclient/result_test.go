@@ -12,7 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-func TestReceiptAnswersOnlyItsOwnQuestion(t *testing.T) {
+func TestReceiptMatchesOnlyItsOwnQuestion(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
 	source, destination := f.shards[0].Chain, f.shards[1].Chain
 	payer := f.owner
@@ -49,7 +49,7 @@ func TestReceiptAnswersOnlyItsOwnQuestion(t *testing.T) {
 	}, proved)
 }
 
-func TestReceiptAnswersEverySigningOfItsPayment(t *testing.T) {
+func TestReceiptMatchesEverySigningOfItsPayment(t *testing.T) {
 	f := newFixture(t, ledgertest.Options{})
 	source := f.shards[0].Chain
 	payee := source.GetAccount(2).Address

@@ -21,8 +21,8 @@ type shardState struct {
 	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
 	// unconfirmedPageCount is the number of verified pages that wait for witnesses.
 	unconfirmedPageCount atomic.Int64
-	// reachedWitnesses holds each *Gateway that has answered during this catch-up. Every inquiry asks them all, so a
-	// source gains nothing by failing until only its accomplices are drawn, or by forking after a true page.
+	// reachedWitnesses holds each *Gateway that has responded during this catch-up. Every query asks them all, so a
+	// source gains nothing by failing until only gateways that collude with it are drawn, or by forking after a true page.
 	reachedWitnesses sync.Map
 
 	mutex         sync.Mutex

@@ -17,7 +17,7 @@ import (
 const (
 	witnessHedgeDelay = 500 * time.Millisecond
 	witnessRetryDelay = 50 * time.Millisecond // Grows linearly with a witness's retries.
-	witnessTimeout    = 10 * time.Second      // From the time at which the answer is known to exist.
+	witnessTimeout    = 10 * time.Second      // From the time at which the response is known to exist.
 	// proofTimeout is the time for a witness that does not confirm to prove its own history. A waking client adds
 	// the time that the source's chain took, which measures its own link.
 	proofTimeout = 3 * time.Second
@@ -25,9 +25,9 @@ const (
 	maxForeignWitnesses = 6
 )
 
-// inquiry asks witnesses whether they agree with source about the end of one epoch. It counts those that do. Every
+// witnessQuery asks witnesses whether they agree with source about the end of one epoch. It counts those that do. Every
 // other one is asked to prove its own history, which shardState.recordPage then holds against the source.
-type inquiry struct {
+type witnessQuery struct {
 	shard   *shardState
 	source  *Gateway
 	trusted *protocol.StakeDocument
@@ -50,16 +50,16 @@ type examination struct {
 	hasHash bool
 }
 
-func (s *shardState) newInquiry(source *Gateway, trusted *protocol.StakeDocument, epoch uint64) *inquiry {
+func (s *shardState) newWitnessQuery(source *Gateway, trusted *protocol.StakeDocument, epoch uint64) *witnessQuery {
 	isOnTime := epoch == trusted.Epoch && !isOverdue(trusted, s.config.Now())
-	return &inquiry{shard: s, source: source, trusted: trusted, epoch: epoch, isOnTime: isOnTime}
+	return &witnessQuery{shard: s, source: source, trusted: trusted, epoch: epoch, isOnTime: isOnTime}
 }
 
 // gatherWitnesses returns nil once enough operators agree with the source, and every witness that it asked has
 // agreed, has had the time to prove another history, or is unreachable. Once the source has proved that the epoch
 // closed, a witness that failed or had not seen that yet is asked again.
 // The witnesses are those of the newest gateway list that any of them, or the source, has announced.
-func (q *inquiry) gatherWitnesses(ctx context.Context) error {
+func (q *witnessQuery) gatherWitnesses(ctx context.Context) error {
 	return q.shard.client.runWithGateways(ctx, func(ctx context.Context, gateways *gatewaySet) error {
 		if !slices.Contains(gateways.all, q.source) { // It could be listed under another operator, and confirm itself.
 			return fmt.Errorf("%w: %s is not in the gateway list", ErrUnconfirmed, q.source)
@@ -72,7 +72,7 @@ func (q *inquiry) gatherWitnesses(ctx context.Context) error {
 	})
 }
 
-func (q *inquiry) gatherListedWitnesses(ctx context.Context, gateways []*Gateway) error {
+func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Gateway) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	awaitClaim := func(ctx context.Context, delay time.Duration) bool {
@@ -86,7 +86,7 @@ func (q *inquiry) gatherListedWitnesses(ctx context.Context, gateways []*Gateway
 	}
 	go func() {
 		awaitClaim(ctx, witnessTimeout)
-		cancel(fmt.Errorf("too few answers within %s", witnessTimeout))
+		cancel(fmt.Errorf("too few responses within %s", witnessTimeout))
 	}()
 	operators := []string{q.source.Operator}
 	witnesses, reachedCount := q.listWitnesses(gateways)
@@ -125,7 +125,7 @@ func (q *inquiry) gatherListedWitnesses(ctx context.Context, gateways []*Gateway
 
 // listWitnesses returns the gateways of other operators than the source's in the order in which to ask them: the
 // reachedCount in shardState.reachedWitnesses, the others of this shard, and up to maxForeignWitnesses of other shards.
-func (q *inquiry) listWitnesses(gateways []*Gateway) (witnesses []*Gateway, reachedCount int) {
+func (q *witnessQuery) listWitnesses(gateways []*Gateway) (witnesses []*Gateway, reachedCount int) {
 	var local, foreign []*Gateway
 	for _, gateway := range gateways {
 		switch _, isReached := q.shard.reachedWitnesses.Load(gateway); {
@@ -143,7 +143,7 @@ func (q *inquiry) listWitnesses(gateways []*Gateway) (witnesses []*Gateway, reac
 }
 
 // isClaimed waits for the source's claim, and reports whether hash equals it. A nil hash says that the epoch is open.
-func (q *inquiry) isClaimed(hash *protocol.Hash) bool {
+func (q *witnessQuery) isClaimed(hash *protocol.Hash) bool {
 	if q.claimKnown == nil {
 		return hash == nil
 	}
@@ -151,9 +151,9 @@ func (q *inquiry) isClaimed(hash *protocol.Hash) bool {
 	return hash != nil && q.closingHash != nil && *hash == *q.closingHash
 }
 
-// askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the inquiry is
-// on time, the request lasts Config.HedgeDelay even if ctx ends, so that fast liars cannot cut an honest witness off.
-func (q *inquiry) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+// askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the query is
+// on time, the request lasts Config.HedgeDelay even if ctx ends, so that fast Byzantine gateways cannot cut an honest witness off.
+func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
 	requestCtx := ctx
 	if !q.isOnTime {
 		var cancel context.CancelFunc
@@ -193,8 +193,8 @@ func extendContext(ctx context.Context, minDuration time.Duration) (context.Cont
 }
 
 // fetchClosingHash takes the hash from a chain of one step if the client is on time, because a gateway holds that
-// request until the epoch closes. It answers a request for the hash at once, which a waking client depends on.
-func (q *inquiry) fetchClosingHash(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+// request until the epoch closes. It responds to a request for the hash at once, which a waking client depends on.
+func (q *witnessQuery) fetchClosingHash(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
 	if !q.isOnTime || witness.Shard != q.shard.id {
 		hash, err := witness.Provider.FetchClosingHash(ctx, q.shard.id, q.epoch)
 		if err != nil {
@@ -213,8 +213,8 @@ func (q *inquiry) fetchClosingHash(ctx context.Context, witness *Gateway) (*prot
 }
 
 // examineWitness has a witness that does not agree with the source prove its own history. A client that is on time
-// waits for each gateway only once, so that a liar does not delay every epoch change.
-func (q *inquiry) examineWitness(witness *Gateway, hasHash bool) {
+// waits for each gateway only once, so that a Byzantine gateway does not delay every epoch change.
+func (q *witnessQuery) examineWitness(witness *Gateway, hasHash bool) {
 	if q.claimKnown != nil {
 		if <-q.claimKnown; q.closingHash == nil {
 			return
@@ -236,7 +236,7 @@ func (q *inquiry) examineWitness(witness *Gateway, hasHash bool) {
 		}
 		q.shard.requestProof(witness, proofTimeout+q.claimDelay, fetchProof)
 	case witness.Shard != q.shard.id:
-	case witness.hasDissented.Swap(true):
+	case witness.hasConflicted.Swap(true):
 		go q.shard.requestProof(witness, proofTimeout, fetchProof)
 	default:
 		q.shard.requestProof(witness, proofTimeout, fetchProof)
@@ -250,7 +250,7 @@ func (s *shardState) confirmOpenEpoch(ctx context.Context, source *Gateway, epoc
 	if trusted.Epoch != epoch {
 		return nil // The caller's next round refuses the header.
 	}
-	asking := s.newInquiry(source, trusted, epoch)
+	asking := s.newWitnessQuery(source, trusted, epoch)
 	asking.isOnTime = false // Even if the clock has been set back since the caller read it.
 	err := asking.gatherWitnesses(ctx)
 	s.mutex.Lock()

@@ -65,8 +65,8 @@ func TestFalseEpochClaimDoesNotBlockHonestGateways(t *testing.T) {
 	runAfterSleep(t, func(t *testing.T, f *fixture) {
 		view := f.fetchView(t, f.shards[0], f.owner, 0)
 		view.Header.Header.Epoch = 1 << 60
-		liar := &mockProvider{Provider: f.shards[0], fetchAccount: func(uint64) (*protocol.AccountView, error) { return view, nil }}
-		balance, err := f.readBalance(t, liar, f.shards[0], f.shards[0])
+		faulty := &mockProvider{Provider: f.shards[0], fetchAccount: func(uint64) (*protocol.AccountView, error) { return view, nil }}
+		balance, err := f.readBalance(t, faulty, f.shards[0], f.shards[0])
 		require.NoError(t, err)
 		require.EqualValues(t, 3, balance.Header.Epoch)
 	})

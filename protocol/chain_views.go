@@ -11,7 +11,7 @@ var (
 	tagPeerCommittee = codec.Tag{Domain: "PC", Version: 1}
 )
 
-// AccountView is a gateway's answer to a balance request.
+// AccountView is a gateway's response to a balance request.
 type AccountView struct {
 	Header CertifiedHeader
 	// History proves the client's checkpoint in Header.Header.History. It is empty if the checkpoint's

@@ -70,7 +70,7 @@ func (g historyGateway) servePage(t *testing.T) (pageURL string) {
 	for index := range 3 {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
-			request.Header.Set("Content-Type", request.URL.Query().Get("content_type")) // It answers no CORS preflight.
+			request.Header.Set("Content-Type", request.URL.Query().Get("content_type")) // It responds to no CORS preflight.
 			mux.ServeHTTP(writer, request)
 		}))
 		t.Cleanup(server.Close)
@@ -98,10 +98,10 @@ func TestExternalPageWakesAfterEighteenMonths(t *testing.T) {
 	honestURL := historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
 	require.Contains(t, readVerdict(honestURL), "has no account yet at epoch 548")
 	require.Contains(t, readVerdict(honestURL+"?strict"), "has no account yet at epoch 548")
-	lyingURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) {
+	byzantineURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) {
 		view.Header.Certificate.Signatures[0][0]++
 	}}.servePage(t)
-	require.Regexp(t, "(?s)^Not verified. The network gives no valid answer.*invalid signature", readVerdict(lyingURL))
+	require.Regexp(t, "(?s)^Not verified. The network gives no valid answer.*invalid signature", readVerdict(byzantineURL))
 }
 
 func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {

@@ -90,7 +90,7 @@ func (r *Refusal) Code(c *codec.Codec) {
 	c.Varint(&r.RetryAfterMillis)
 }
 
-// Message answers one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.
+// Message responds to one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.
 type Message struct {
 	Index uint64 // In CreditsRequest.Queries, or else 0.
 	// Receipt is the encoding of a protocol.ReceiptProof of one receipt, so it discloses no other client's transfer.

@@ -71,7 +71,7 @@ func (p *connectionPool) callAgent(ctx context.Context, sendRequest func(agent.A
 	}
 }
 
-// exchangeMessages disconnects after an I/O error, and when ctx ends, because a late reply would answer the next request.
+// exchangeMessages disconnects after an I/O error, and when ctx ends, because a late reply would be taken for that of the next request.
 func (c *connection) exchangeMessages(ctx context.Context, sendRequest func(agent.Agent) error) error {
 	socket := c.socket
 	stopWatching := context.AfterFunc(ctx, func() { _ = socket.Close() })

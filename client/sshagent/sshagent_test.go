@@ -84,7 +84,7 @@ func TestSignerRefusesWrongSignature(t *testing.T) {
 	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
 }
 
-func TestLateReplyAnswersNoOtherRequest(t *testing.T) {
+func TestLateReplyMatchesNoOtherRequest(t *testing.T) {
 	isReleased := make(chan struct{})
 	server := agenttest.Serve(t, agenttest.NewSocketPath(t), faultyAgent{agent.NewKeyring(), func(message []byte) []byte {
 		<-isReleased

@@ -170,25 +170,25 @@ func TestByzantineProcessesActOnlyWithinTheirRoles(t *testing.T) {
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 }
 
-// runWakeWithLies lets the named gateways of shard 1 lie to wallets that slept through 70 epochs.
-func runWakeWithLies(t *testing.T, gateways, modes string) (*report.Report, error) {
+// runWakeWithByzantineGateways lets the named gateways of shard 1 send false responses to wallets that slept through 70 epochs.
+func runWakeWithByzantineGateways(t *testing.T, gateways, modes string) (*report.Report, error) {
 	directory, err := tryScenario(t, "network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
 		"network.gateways_per_shard=3", `wake=[{at="1s", wallets=30, min_sleep_epochs=60, max_sleep_epochs=70}]`,
 		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[1], gateways=%s, modes=%s}]`, gateways, modes))
 	return readReport(t, directory), err
 }
 
-func TestWalletsOvercomeALyingGateway(t *testing.T) {
+func TestWalletsOvercomeAByzantineGateway(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithLies(t, "[0]", "[]")
+	result, err := runWakeWithByzantineGateways(t, "[0]", "[]")
 	require.NoError(t, err)
 	assert.Equal(t, 30, result.Wakes[0].Verified)
-	assert.NotEmpty(t, result.Lies)
+	assert.NotEmpty(t, result.FalsifiedCounts)
 }
 
 func TestOneHonestWitnessExposesARetiredQuorum(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithLies(t, "[0, 1]", `["retired_fork"]`)
+	result, err := runWakeWithByzantineGateways(t, "[0, 1]", `["retired_fork"]`)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]int64{"halted_with_evidence": int64(30 - result.Wakes[0].Verified)}, result.Wakes[0].Failures)
 }
@@ -196,7 +196,7 @@ func TestOneHonestWitnessExposesARetiredQuorum(t *testing.T) {
 // A retired quorum whose fork every witness confirms is outside the trust assumption, so wallets accept it.
 func TestRunFailsWhenWalletsAcceptAFork(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithLies(t, "[0, 1, 2]", `["retired_fork"]`)
+	result, err := runWakeWithByzantineGateways(t, "[0, 1, 2]", `["retired_fork"]`)
 	require.ErrorContains(t, err, "the run failed")
 	assert.False(t, result.Promises[check.LightClient].Held)
 }

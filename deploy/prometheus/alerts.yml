@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not answer scrapes"
+          summary: "{{ $labels.instance }} does not respond to scrapes"
       - alert: NaloraNoRecentBlock
         expr: nalora_chain_tip_age_seconds > 10
         for: 15s

@@ -10,7 +10,7 @@ tests:
         alertname: NaloraNodeDown
         exp_alerts:
           - exp_labels: {severity: critical, instance: failing, job: nalora}
-            exp_annotations: {summary: "failing does not answer scrapes"}
+            exp_annotations: {summary: "failing does not respond to scrapes"}
   - interval: 1m
     input_series:
       - {series: 'nalora_chain_tip_age_seconds{instance="failing"}', values: 0+60x30}

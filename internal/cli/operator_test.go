@@ -28,7 +28,7 @@ func reserveAddress(t testing.TB) string {
 	return fmt.Sprint("127.0.0.1:", port)
 }
 
-// waitForStatus waits until the validator of configPath answers with a status that isExpected accepts.
+// waitForStatus waits until the validator of configPath responds with a status that isExpected accepts.
 func (s *terminal) waitForStatus(configPath, description string, isExpected func(validator.Status) bool) {
 	s.t.Helper()
 	s.waitUntil(description, func() bool {
@@ -88,7 +88,7 @@ func TestCeremonyStartsWorkingNetwork(t *testing.T) {
 	user.requireFailure("run it with 'nalora gateway'", "node", "--config", "network/public/config.toml")
 	user.requireFailure("run it with 'nalora node'", "gateway", "--config", "network/first/config.toml")
 	user.environment = []string{"NALORA_NETWORK=network/network.toml"}
-	user.waitUntil("the gateway answers", func() bool {
+	user.waitUntil("the gateway responds", func() bool {
 		_, _, err := user.tryCommand("wallet", "balance", "--wallet", "owner.key")
 		return err == nil
 	})

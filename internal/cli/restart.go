@@ -62,7 +62,7 @@ func waitForLostVoteLogs(ctx context.Context, adminListen string) (*validator.St
 	for deadline := time.Now().Add(lostVoteLogsTimeout); ; time.Sleep(lostVoteLogsPollInterval) {
 		status, err := fetchStatus(ctx, adminListen)
 		if err != nil {
-			return nil, fmt.Errorf("no validator answers at admin_listen %s: %w", adminListen, err)
+			return nil, fmt.Errorf("no validator responds at admin_listen %s: %w", adminListen, err)
 		}
 		if status.Phase == consensus.PhaseActive.String() || status.Phase == consensus.PhaseRecovered.String() {
 			return nil, errors.New("this validator is voting; propose the restart on one that reports vote_logs_lost")

@@ -34,7 +34,7 @@ func newValidatorStatusCommand() *cobra.Command {
 			status, err = waitForNewVotes(command.Context(), settings.AdminListen, status)
 		}
 		if err != nil {
-			return fmt.Errorf("no validator answers at admin_listen %s: %w", settings.AdminListen, err)
+			return fmt.Errorf("no validator responds at admin_listen %s: %w", settings.AdminListen, err)
 		}
 		if err := printResult(command, status, "%s", formatStatus(status)); err != nil {
 			return err

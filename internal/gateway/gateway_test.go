@@ -53,7 +53,7 @@ func TestSecondTierSettlesWithoutValidatorsKnowingItAndFailsOver(t *testing.T) {
 	c.settlePayment(account)
 }
 
-func TestGatewayThatReachesNoLeaderAnswersPendingAndAnotherSettles(t *testing.T) {
+func TestGatewayThatReachesNoLeaderReportsPendingAndAnotherSettles(t *testing.T) {
 	c := newCluster(t, func(c *cluster) {
 		cutKey := c.gateways[0].Keys.Node.PublicKey()
 		// With equal stakes, the first two of the four validators lead. They would fetch a batch that both others list.

@@ -31,7 +31,7 @@ export async function inspectShards<T>(network: Network, keys: CryptoKeyPair, in
   return inspect(wallets).finally(() => Promise.all(wallets.map((wallet) => wallet.close())));
 }
 
-/** Returns the accounts of wallets that exist, the highest balance first. It fails if any shard does not answer. */
+/** Returns the accounts of wallets that exist, the highest balance first. It fails if any shard does not respond. */
 export async function findAccounts(wallets: Wallet[]): Promise<{ shard: number; address: string }[]> {
   const accounts = await Promise.all(wallets.map(async (wallet, shard) => ({ shard, address: wallet.address, ...(await wallet.getBalance()) })));
   return accounts.filter(({ exists }) => exists).sort((first, second) => Number(second.amount - first.amount));

@@ -77,7 +77,7 @@ void describe("payment intents", { concurrency: 3 }, () => {
   testWithLatency("a new payment never shows the result of the previous one", async (page, payee) => {
     await sendPayment(page, payee.address, "1");
     await waitForText(page, "result", /^Paid: 1\.00 EUR.*The fee of 0\.10 EUR was charged/);
-    await page.route(isGatewayUrl, () => {}); // No request is answered.
+    await page.route(isGatewayUrl, () => {}); // No request gets a response.
     await fillPayment(page, payee.address, "2");
     assert.equal(await page.textContent("#result"), "");
     await page.click("#send");

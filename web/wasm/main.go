@@ -86,7 +86,7 @@ func exportFunction(function func(arguments []js.Value) (any, error)) js.Func {
 
 var (
 	errInvalidInput = errors.New("invalid input")
-	errTimeout      = fmt.Errorf("no final answer within %d s", callTimeout/time.Second)
+	errTimeout      = fmt.Errorf("no final response within %d s", callTimeout/time.Second)
 )
 
 // classifyError returns an ErrorCode of web/src/types.ts.

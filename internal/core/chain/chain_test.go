@@ -15,7 +15,7 @@ import (
 )
 
 // smallLimits make a short chain span many segments, checkpoints and spilled outbox pages.
-var smallLimits = chain.Limits{SegmentBytes: 16 << 10, CheckpointBlocks: 4, ResidentOutboxPages: 1, SnapshotAnswerBytes: 1}
+var smallLimits = chain.Limits{SegmentBytes: 16 << 10, CheckpointBlocks: 4, ResidentOutboxPages: 1, SnapshotResponseBytes: 1}
 
 func newReference(t testing.TB) *ledgertest.Chain {
 	return ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}).NewChain(t, 0)

@@ -73,8 +73,8 @@ type Limits struct {
 	MaxFallbackBytes uint64
 	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
 	ResidentOutboxPages int
-	// SnapshotAnswerBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
-	SnapshotAnswerBytes uint64
+	// SnapshotResponseBytes is how much of a snapshot one request asks for; 1 MiB, which is also the maximum.
+	SnapshotResponseBytes uint64
 	// ScrubPause precedes each pass of the scrubber; 10 s.
 	ScrubPause time.Duration
 }
@@ -82,16 +82,16 @@ type Limits struct {
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Limits = Limits{
-		SegmentBytes:        cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
-		MirrorBytes:         cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
-		CheckpointBlocks:    cmp.Or(c.Limits.CheckpointBlocks, 4096),
-		ResidentAccounts:    cmp.Or(c.Limits.ResidentAccounts, 1<<21),
-		IncrementBytes:      cmp.Or(c.Limits.IncrementBytes, 1<<20),
-		CheckpointBytes:     cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
-		MaxFallbackBytes:    cmp.Or(c.Limits.MaxFallbackBytes, math.MaxUint64),
-		ResidentOutboxPages: cmp.Or(c.Limits.ResidentOutboxPages, 32),
-		SnapshotAnswerBytes: cmp.Or(c.Limits.SnapshotAnswerBytes, maxSnapshotAnswerBytes),
-		ScrubPause:          cmp.Or(c.Limits.ScrubPause, 10*time.Second),
+		SegmentBytes:          cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
+		MirrorBytes:           cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
+		CheckpointBlocks:      cmp.Or(c.Limits.CheckpointBlocks, 4096),
+		ResidentAccounts:      cmp.Or(c.Limits.ResidentAccounts, 1<<21),
+		IncrementBytes:        cmp.Or(c.Limits.IncrementBytes, 1<<20),
+		CheckpointBytes:       cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
+		MaxFallbackBytes:      cmp.Or(c.Limits.MaxFallbackBytes, math.MaxUint64),
+		ResidentOutboxPages:   cmp.Or(c.Limits.ResidentOutboxPages, 32),
+		SnapshotResponseBytes: cmp.Or(c.Limits.SnapshotResponseBytes, maxSnapshotResponseBytes),
+		ScrubPause:            cmp.Or(c.Limits.ScrubPause, 10*time.Second),
 	}
 	return c
 }

@@ -141,9 +141,9 @@ func (c *Chain) GetHealth() store.Health {
 		DamagedRecords: state.damaged.CountMembers(), MissingRecords: state.missing.CountMembers(),
 		RepairedRecords: state.repairedCount, FailedWrites: c.failedWriteCount.Load(),
 	}
-	if c.stranded.lostHeight.Load() != 0 {
+	if c.unlinked.lostHeight.Load() != 0 {
 		health.DamagedRecords++
-		if c.stranded.isMissing.Load() {
+		if c.unlinked.isMissing.Load() {
 			health.MissingRecords++
 		}
 	}

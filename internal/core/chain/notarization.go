@@ -82,7 +82,7 @@ func (c *Chain) recoverNotarization(position store.Position, encoded []byte) err
 		return nil
 	}
 	// A scan that continues after damage can mistake the content of a block for records.
-	if !c.stranded.isLogDamaged || record.certificate.Verify(c.network, &c.state.Committed().Committee.Document) == nil {
+	if !c.unlinked.isLogDamaged || record.certificate.Verify(c.network, &c.state.Committed().Committee.Document) == nil {
 		state.highest, state.position = record.certificate, position
 	}
 	return nil

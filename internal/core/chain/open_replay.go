@@ -23,7 +23,7 @@ func (c *Chain) replayLogs(position store.Position) error {
 	err := c.files.blocks.Recover(position, store.Visitor{
 		VisitRecord: c.recoverRecord,
 		VisitDamage: func(store.Range) error {
-			c.stranded.isLogDamaged = true
+			c.unlinked.isLogDamaged = true
 			return nil
 		},
 	})
@@ -37,8 +37,8 @@ func (c *Chain) replayLogs(position store.Position) error {
 	if err == nil {
 		err = c.moveBackfilledBlocks()
 	}
-	if c.findStrandedCommit(time.Time{}); c.stranded.lostHeight.Load() != 0 {
-		c.config.Logger.Error("stored data is damaged; fetching the block from peers", "height", c.stranded.lostHeight.Load())
+	if c.findUnlinkedCommit(time.Time{}); c.unlinked.lostHeight.Load() != 0 {
+		c.config.Logger.Error("stored data is damaged; fetching the block from peers", "height", c.unlinked.lostHeight.Load())
 	}
 	return errors.Join(err, c.files.heightIndex.Close()) // The next read follows the path again.
 }
@@ -55,7 +55,7 @@ func (c *Chain) recoverRecord(position store.Position, record []byte) error {
 	if err := codec.Decode(record, block); err != nil {
 		return fmt.Errorf("read the block at position %d: %w", position, err)
 	}
-	if block.Header.Height > c.state.Committed().Header.Height && (len(c.stranded.commits) == 0 || len(c.pending) < maxStrandedBlocks) {
+	if block.Header.Height > c.state.Committed().Header.Height && (len(c.unlinked.commits) == 0 || len(c.pending) < maxUnlinkedBlocks) {
 		c.addPending(protocol.HashValue(&block.Header), block, position)
 	}
 	return c.checkOrigin(&block.Header)
@@ -68,7 +68,7 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 	}
 	hash := protocol.HashValue(&record.header)
 	pending := c.pending[hash]
-	if pending == nil && !c.stranded.isLogDamaged {
+	if pending == nil && !c.unlinked.isLogDamaged {
 		return nil // The checkpoint covers the block.
 	}
 	if pending != nil {
@@ -80,13 +80,13 @@ func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
 	}
 	certified := &protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
 	isFinal, err := c.replayFinalization(certified)
-	if err == nil && !isFinal && len(c.stranded.commits) == 0 {
+	if err == nil && !isFinal && len(c.unlinked.commits) == 0 {
 		if err = c.replayBackfill(record.header.Height); err == nil {
 			isFinal, err = c.replayFinalization(certified)
 		}
 	}
-	if !isFinal && len(c.stranded.commits) < maxStrandedBlocks {
-		c.stranded.commits = append(c.stranded.commits, certified)
+	if !isFinal && len(c.unlinked.commits) < maxUnlinkedBlocks {
+		c.unlinked.commits = append(c.unlinked.commits, certified)
 	}
 	return err
 }

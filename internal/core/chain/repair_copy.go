@@ -44,7 +44,7 @@ func (n *nodeCopy) Code(c *codec.Codec) {
 	n.proof.after.Code(c)
 }
 
-// ReadCopies answers request. It is safe off the loop.
+// ReadCopies serves request. It is safe off the loop.
 func (c *Chain) ReadCopies(request RecordRequest) *PartList {
 	var copies PartList
 	for byteCount := 0; uint64(len(copies)) < request.Count && byteCount < targetCopyBytes; {

@@ -90,9 +90,9 @@ func (c *Chain) recomputeRecord(id RecordID) error {
 		}
 		return err
 	case kindEpoch:
-		return c.salvageEpochRecord(id.getIndex())
+		return c.recoverEpochRecord(id.getIndex())
 	case kindBlock:
-		return c.salvageBlock(id.getIndex())
+		return c.recoverBlock(id.getIndex())
 	default: // isCheckpointDue replaces a checkpoint.
 		return ErrUnavailable
 	}
@@ -138,9 +138,9 @@ func (c *Chain) recomputeNode(id RecordID) (protocol.Hash, error) {
 	}
 }
 
-// salvageEpochRecord rebuilds the record from the state while its closing block is the tip. Otherwise, once no peer has
+// recoverEpochRecord rebuilds the record from the state while its closing block is the tip. Otherwise, once no peer has
 // a copy, it searches the whole log, because only the record's row may be damaged.
-func (c *Chain) salvageEpochRecord(epoch uint64) error {
+func (c *Chain) recoverEpochRecord(epoch uint64) error {
 	if current := c.view.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == epoch {
 		return c.appendEpochRecord(current.buildEpochRecord())
 	}
@@ -163,9 +163,9 @@ func (c *Chain) salvageEpochRecord(epoch uint64) error {
 	return cmp.Or(err, ErrUnavailable)
 }
 
-// salvageBlock searches the log from the block of the previous height on. If the block at height and its commit record
+// recoverBlock searches the log from the block of the previous height on. If the block at height and its commit record
 // are intact, it restores their row. If only the block is, and no peer has a copy, it commits that without a certificate.
-func (c *Chain) salvageBlock(height uint64) error {
+func (c *Chain) recoverBlock(height uint64) error {
 	var found location
 	if height > 1 {
 		previous, log, err := c.readCommitRecord(height - 1)

@@ -184,7 +184,7 @@ func (c *Chain) Scrub(ctx context.Context) (firstIDs []RecordID, err error) {
 	for _, damaged := range c.damage.state.Load().damaged {
 		firstIDs = append(firstIDs, RecordID(damaged.Begin))
 	}
-	if height := c.stranded.lostHeight.Load(); height != 0 {
+	if height := c.unlinked.lostHeight.Load(); height != 0 {
 		firstIDs = append(firstIDs, kindBlock+RecordID(height))
 	}
 	return firstIDs, nil

@@ -8,10 +8,10 @@ import (
 
 const (
 	outboxEntriesPerPart = 32 * outboxPageEntries
-	// maxSnapshotAnswerBytes is the largest PartRequest.MinBytes. The last part of an answer can exceed it.
-	maxSnapshotAnswerBytes = 1 << 20
-	// maxAnswerParts exceeds the number of epoch records that fit maxSnapshotAnswerBytes, plus one outbox per shard.
-	maxAnswerParts = 1 << 14
+	// maxSnapshotResponseBytes is the largest PartRequest.MinBytes. The last part of a response can exceed it.
+	maxSnapshotResponseBytes = 1 << 20
+	// maxResponseParts exceeds the number of epoch records that fit maxSnapshotResponseBytes, plus one outbox per shard.
+	maxResponseParts = 1 << 14
 )
 
 // PartKind is one stage of a snapshot. Each is verified against those before it.
@@ -39,7 +39,7 @@ type PartID struct {
 func (id PartID) IsInterchangeable() bool { return id.Kind >= PartChunk }
 
 // PartRequest asks for consecutive parts from PartID on, until they hold MinBytes or the snapshot ends. So
-// small parts cost no round trip of their own, and a source cannot prolong a download with short answers.
+// small parts cost no round trip of their own, and a source cannot prolong a download with short responses.
 type PartRequest struct {
 	PartID
 	MinBytes uint64
@@ -55,17 +55,17 @@ func (r *PartRequest) Code(c *codec.Codec) {
 	r.Destination.Code(c)
 	c.Varint(&r.Index)
 	c.Varint(&r.MinBytes)
-	if r.MinBytes == 0 || r.MinBytes > maxSnapshotAnswerBytes {
-		c.Failf("request for %d bytes of a snapshot, expected 1 to %d", r.MinBytes, maxSnapshotAnswerBytes)
+	if r.MinBytes == 0 || r.MinBytes > maxSnapshotResponseBytes {
+		c.Failf("request for %d bytes of a snapshot, expected 1 to %d", r.MinBytes, maxSnapshotResponseBytes)
 	}
 }
 
-// PartList is the answer to a PartRequest.
+// PartList is the response to a PartRequest.
 type PartList [][]byte
 
 // Code implements codec.Value.
 func (l *PartList) Code(c *codec.Codec) {
-	codec.List(c, (*[][]byte)(l), maxAnswerParts, func(part *[]byte, c *codec.Codec) { c.Bytes(part, peer.MaxPayloadBytes) })
+	codec.List(c, (*[][]byte)(l), maxResponseParts, func(part *[]byte, c *codec.Codec) { c.Bytes(part, peer.MaxPayloadBytes) })
 }
 
 // snapshotLayout determines the order of the parts. A receiver learns each field before it needs it.

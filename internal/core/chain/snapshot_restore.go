@@ -11,7 +11,7 @@ import (
 )
 
 // Restore verifies a snapshot from untrusted sources part by part, stores it as a checkpoint, and
-// installs it. Until the certificate is verified it holds only the header and one answer.
+// installs it. Until the certificate is verified it holds only the header and one response.
 type Restore struct {
 	chain  *Chain
 	id     uint64
@@ -39,21 +39,21 @@ func (c *Chain) BeginRestore() *Restore {
 	}
 }
 
-// GetNextRequest returns the request whose answer AddParts expects.
+// GetNextRequest returns the request whose response AddParts expects.
 func (r *Restore) GetNextRequest() PartRequest {
-	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotAnswerBytes}
+	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotResponseBytes}
 }
 
 // AddParts verifies and stores an encoded PartList off the loop, and then calls done. No other method may be
-// called in between. The Restore has ended if done receives isFinished. An error without it means that the answer to
-// an interchangeable request was invalid, and that another source may answer the next request.
-func (r *Restore) AddParts(answer []byte, done func(now time.Time, isFinished bool, err error)) {
-	var answerErr error
+// called in between. The Restore has ended if done receives isFinished. An error without it means that the response to
+// an interchangeable request was invalid, and that another source may respond to the next request.
+func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished bool, err error)) {
+	var responseErr error
 	r.chain.startJob(func() error {
 		wasInterchangeable := r.next.IsInterchangeable()
-		err := r.addAnswer(answer)
+		err := r.addResponse(response)
 		if wasInterchangeable && r.next.IsInterchangeable() && errors.Is(err, ledger.ErrInvalidSnapshot) {
-			answerErr, err = err, nil
+			responseErr, err = err, nil
 		}
 		if r.writer.segments != nil {
 			err = errors.Join(err, r.writer.segments.Close()) // The next write reopens it.
@@ -66,7 +66,7 @@ func (r *Restore) AddParts(answer []byte, done func(now time.Time, isFinished bo
 		} else if r.state != nil {
 			r.installSnapshot(now)
 		}
-		if err = errors.Join(answerErr, err); err != nil {
+		if err = errors.Join(responseErr, err); err != nil {
 			err = fmt.Errorf("snapshot at height %d: %w", r.tip.Header.Height, err)
 		}
 		done(now, isFinished, err)
@@ -81,9 +81,9 @@ func (r *Restore) Abort() {
 	}
 }
 
-func (r *Restore) addAnswer(answer []byte) error {
+func (r *Restore) addResponse(response []byte) error {
 	var parts PartList
-	if err := codec.Decode(answer, &parts); err != nil {
+	if err := codec.Decode(response, &parts); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
 	}
 	request, byteCount, hasNextPart := r.GetNextRequest(), uint64(0), true
@@ -91,7 +91,7 @@ func (r *Restore) addAnswer(answer []byte) error {
 		// The last part is refused before it is added, so that another source can still send it.
 		_, hasLaterPart := r.layout.findNextPart(r.next)
 		if !hasNextPart || (r.next.IsInterchangeable() && !hasLaterPart && index+1 < len(parts)) {
-			return fmt.Errorf("%w: the answer continues after the last part", ledger.ErrInvalidSnapshot)
+			return fmt.Errorf("%w: the response continues after the last part", ledger.ErrInvalidSnapshot)
 		}
 		if err := r.addPart(part); err != nil {
 			return err
@@ -108,7 +108,7 @@ func (r *Restore) addAnswer(answer []byte) error {
 		return r.finishState()
 	}
 	if byteCount < request.MinBytes {
-		return fmt.Errorf("%w: an answer of %d bytes, expected at least %d", ledger.ErrInvalidSnapshot, byteCount, request.MinBytes)
+		return fmt.Errorf("%w: a response of %d bytes, expected at least %d", ledger.ErrInvalidSnapshot, byteCount, request.MinBytes)
 	}
 	return nil
 }

@@ -32,11 +32,11 @@ func readPart(t testing.TB, source *chaintest.Node, id chain.PartID) []byte {
 	return readParts(t, source, chain.PartRequest{PartID: id, MinBytes: 1})[0]
 }
 
-// restoreAnswers runs a whole restore on node with the answers that getAnswer returns.
-func restoreAnswers(node *chaintest.Node, getAnswer func(chain.PartRequest) chain.PartList) (err error) {
+// restoreResponses runs a whole restore on node with the responses that getResponse returns.
+func restoreResponses(node *chaintest.Node, getResponse func(chain.PartRequest) chain.PartList) (err error) {
 	restore := node.BeginRestore()
 	for isFinished := false; !isFinished; {
-		restore.AddParts(codec.Encode(new(getAnswer(restore.GetNextRequest()))), func(_ time.Time, hasEnded bool, partErr error) {
+		restore.AddParts(codec.Encode(new(getResponse(restore.GetNextRequest()))), func(_ time.Time, hasEnded bool, partErr error) {
 			isFinished, err = hasEnded, partErr
 		})
 		node.Executor.RunAll(node.Now)
@@ -49,17 +49,17 @@ func restoreAnswers(node *chaintest.Node, getAnswer func(chain.PartRequest) chai
 }
 
 // singlePartConfig makes a node request one part at a time.
-var singlePartConfig = chain.Config{Limits: chain.Limits{SnapshotAnswerBytes: 1}}
+var singlePartConfig = chain.Config{Limits: chain.Limits{SnapshotResponseBytes: 1}}
 
-// restoreParts is restoreAnswers for a node with singlePartConfig.
+// restoreParts is restoreResponses for a node with singlePartConfig.
 func restoreParts(node *chaintest.Node, getPart func(chain.PartID) []byte) error {
-	return restoreAnswers(node, func(request chain.PartRequest) chain.PartList { return chain.PartList{getPart(request.PartID)} })
+	return restoreResponses(node, func(request chain.PartRequest) chain.PartList { return chain.PartList{getPart(request.PartID)} })
 }
 
 func restoreFrom(t testing.TB, node, source *chaintest.Node) error {
 	source.Now = source.Now.Add(time.Minute) // Earlier snapshots expire.
 	source.RunJobs()
-	return restoreAnswers(node, func(request chain.PartRequest) chain.PartList { return readParts(t, source, request) })
+	return restoreResponses(node, func(request chain.PartRequest) chain.PartList { return readParts(t, source, request) })
 }
 
 // backfillOnce fetches one run of the oldest gap.
@@ -189,7 +189,7 @@ func TestRestoreRefusesUncertifiedHeaderThatClosesTheLargestEpoch(t *testing.T) 
 	forged := *source.Tip()
 	forged.Header.Epoch, forged.Header.NextDocumentHash = math.MaxUint64, protocol.Hash{1}
 	trueHash, forgedHash := protocol.HashValue(&source.Tip().Header), protocol.HashValue(&forged.Header)
-	require.ErrorContains(t, restoreAnswers(node, func(request chain.PartRequest) chain.PartList {
+	require.ErrorContains(t, restoreResponses(node, func(request chain.PartRequest) chain.PartList {
 		parts := readParts(t, source, request)
 		parts[0], parts[1] = codec.Encode(&forged), bytes.Replace(parts[1], trueHash[:], forgedHash[:], 1)
 		return parts
@@ -203,64 +203,65 @@ func TestRestoreRefusesCertifiedHeaderWithOtherStakeDocuments(t *testing.T) {
 	source.AdvanceToTip()
 	header := source.Tip().Header
 	header.Documents.Root[0] ^= 1
-	require.ErrorContains(t, restoreAnswers(node, func(request chain.PartRequest) chain.PartList {
+	require.ErrorContains(t, restoreResponses(node, func(request chain.PartRequest) chain.PartList {
 		parts := readParts(t, source, request)
 		parts[0] = codec.Encode(reference.Network.CertifyHeader(&header, &source.GetCommitted().Committee.Document))
 		return parts
 	}), "other stake documents")
 }
 
-func TestRestoreRefusesShortAndOverlongAnswers(t *testing.T) {
+func TestRestoreRefusesShortAndOverlongResponses(t *testing.T) {
 	reference := buildReference(t, 2, 2)
 	source, node := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
 	source.AdvanceToTip()
 	var parts chain.PartList
-	require.NoError(t, restoreAnswers(chaintest.NewNode(t, reference, chain.Config{}), func(request chain.PartRequest) chain.PartList {
-		require.Empty(t, parts, "a small snapshot is one answer")
+	require.NoError(t, restoreResponses(chaintest.NewNode(t, reference, chain.Config{}), func(request chain.PartRequest) chain.PartList {
+		require.Empty(t, parts, "a small snapshot is one response")
 		parts = readParts(t, source, request)
 		return parts
 	}))
 	for count := range parts {
-		require.ErrorContains(t, restoreAnswers(node, func(chain.PartRequest) chain.PartList { return parts[:count] }), "expected at least")
+		err := restoreResponses(node, func(chain.PartRequest) chain.PartList { return parts[:count] })
+		require.ErrorContains(t, err, "expected at least")
 	}
-	require.ErrorContains(t, restoreAnswers(node, func(chain.PartRequest) chain.PartList { return append(parts, parts[0]) }), "last part")
+	require.ErrorContains(t, restoreResponses(node, func(chain.PartRequest) chain.PartList { return append(parts, parts[0]) }), "last part")
 	require.Zero(t, node.GetHeight())
 }
 
-func TestRestoreContinuesFromAnotherSourceAfterInvalidAnswers(t *testing.T) {
+func TestRestoreContinuesFromAnotherSourceAfterInvalidResponses(t *testing.T) {
 	reference := buildReference(t, 1, 3000) // More than one part of the outbox.
 	first, second := chaintest.NewNode(t, reference, chain.Config{}), chaintest.NewNode(t, reference, chain.Config{})
 	first.AdvanceToTip()
 	second.AdvanceToTip()
 	node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits})
 	restore, isFinished := node.BeginRestore(), false
-	addAnswer := func(answer []byte) (err error) {
-		restore.AddParts(answer, func(_ time.Time, hasEnded bool, partErr error) { isFinished, err = hasEnded, partErr })
+	addResponse := func(response []byte) (err error) {
+		restore.AddParts(response, func(_ time.Time, hasEnded bool, partErr error) { isFinished, err = hasEnded, partErr })
 		node.Executor.RunAll(node.Now)
 		return err
 	}
 	for !isFinished {
 		request := restore.GetNextRequest()
 		if !request.IsInterchangeable() {
-			require.NoError(t, addAnswer(codec.Encode(new(readParts(t, first, request)))))
+			require.NoError(t, addResponse(codec.Encode(new(readParts(t, first, request)))))
 			continue
 		}
 		part := readParts(t, second, request)[0]
-		invalidAnswers := [][]byte{nil, codec.Encode(&chain.PartList{}), codec.Encode(&chain.PartList{part[:len(part)-1]})}
+		invalidResponses := [][]byte{nil, codec.Encode(&chain.PartList{}), codec.Encode(&chain.PartList{part[:len(part)-1]})}
 		for _, offset := range []int{0, len(part) / 2, len(part) - 1} {
 			altered := slices.Clone(part)
 			altered[offset] ^= 1
-			invalidAnswers = append(invalidAnswers, codec.Encode(&chain.PartList{altered}))
+			invalidResponses = append(invalidResponses, codec.Encode(&chain.PartList{altered}))
 		}
 		if len(readParts(t, second, chain.PartRequest{PartID: request.PartID, MinBytes: 1 << 20})) == 1 {
-			invalidAnswers = append(invalidAnswers, codec.Encode(&chain.PartList{part, part}))
+			invalidResponses = append(invalidResponses, codec.Encode(&chain.PartList{part, part}))
 		}
-		for index, answer := range invalidAnswers {
-			require.ErrorIs(t, addAnswer(answer), ledger.ErrInvalidSnapshot, "answer %d for %+v", index, request)
+		for index, response := range invalidResponses {
+			require.ErrorIs(t, addResponse(response), ledger.ErrInvalidSnapshot, "response %d for %+v", index, request)
 			require.False(t, isFinished)
 			require.Equal(t, request, restore.GetNextRequest())
 		}
-		require.NoError(t, addAnswer(codec.Encode(&chain.PartList{part})))
+		require.NoError(t, addResponse(codec.Encode(&chain.PartList{part})))
 	}
 	restored := node.LosePower()
 	require.Equal(t, first.GetCommitted().Hash, restored.GetCommitted().Hash)

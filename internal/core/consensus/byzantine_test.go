@@ -181,7 +181,7 @@ func TestProbesForceFewEmptyBlocksAndReplies(t *testing.T) {
 	assert.LessOrEqual(t, replyCount, int(15*time.Second/(periodicInterval/2)))
 }
 
-func TestCertificateRequestsAreAnsweredAtALimitedRate(t *testing.T) {
+func TestCertificateRequestsAreAXrespondedAtALimitedRate(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.messageCount = 0
 	status := c.nodes[6].engine.getSenderStatus()

@@ -81,12 +81,12 @@ func (e *Engine) getPingTime(now time.Time) uint64 {
 	return uint64(now.Sub(e.startedAt).Microseconds()) + 1
 }
 
-func (e *Engine) answerPing(to peer.ID, pingTime uint64) {
+func (e *Engine) respondToPing(to peer.ID, pingTime uint64) {
 	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
 }
 
 // recordPong updates the round trip of a member. A rise counts only after a second ping has confirmed it, because a member that
-// was paused answers late once.
+// was paused responds late once.
 func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
 	member, pingTime := e.detector.links[from], e.getPingTime(now)
 	limit := uint64(livenessBound.Microseconds())

@@ -27,7 +27,7 @@
 //     So no nullification covers a finalized view: the first such finalization would share an honest signer with it.
 //   - It votes notarize only with a notarization of the parent and nullifications that cover every view in between.
 //   - The fence covers every view in which an earlier process of this validator has signed or is locked. Up to it, the
-//     validator nullifies only after a third of the stake, or after a cold probe with a complete log.
+//     validator nullifies only after a third of the stake, or with a complete log after its probe found the shard stopped.
 //   - A log is complete only if it holds every vote above the newest finalization, and a validator is active in a
 //     later epoch without probing only once it has committed an ordinary block above the probed view.
 //

@@ -92,7 +92,7 @@ func (e *Engine) challengeHolder(now time.Time, id peer.ID, sender *peerInstance
 		sender.challengedSince = now
 	}
 	sender.challengerID = challengerID
-	if !isAnsweredRecently(now, sender.challengeSentAt) {
+	if !hasRespondedRecently(now, sender.challengeSentAt) {
 		sender.challengeSentAt = now
 		e.sendMessage(id, &Message{IsChallenge: true})
 	}

@@ -44,7 +44,7 @@ func TestClosedConnectionEndsTheClaimAtOnce(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	for _, node := range c.nodes {
 		c.RunFor(time.Second)
-		assert.Less(t, c.measureRestart(node), BaseGracePeriod, "the first probe is answered")
+		assert.Less(t, c.measureRestart(node), BaseGracePeriod, "the first probe gets a reply")
 		assert.True(t, node.getStatus().IsLogComplete)
 	}
 }

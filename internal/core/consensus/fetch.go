@@ -93,14 +93,14 @@ func (e *Engine) isStuckBehind(now time.Time, status *SenderStatus) bool {
 	return status.View < e.epoch.view && now.Sub(e.epoch.round.enteredAt) > periodicInterval+e.timing.roundTrip
 }
 
-// isAnsweredRecently limits a requester to twice the rate of an honest one, because responses are much larger than requests.
-func isAnsweredRecently(now, answeredAt time.Time) bool {
-	return now.Sub(answeredAt) < periodicInterval/2
+// hasRespondedRecently limits a requester to twice the rate of an honest one, because responses are much larger than requests.
+func hasRespondedRecently(now, respondedAt time.Time) bool {
+	return now.Sub(respondedAt) < periodicInterval/2
 }
 
-func (e *Engine) answerRequest(now time.Time, requester *memberState, highestView uint64) {
+func (e *Engine) respondToRequest(now time.Time, requester *memberState, highestView uint64) {
 	epoch := e.epoch
-	if isAnsweredRecently(now, requester.answeredAt) {
+	if hasRespondedRecently(now, requester.respondedAt) {
 		return
 	}
 	var response Message
@@ -114,7 +114,7 @@ func (e *Engine) answerRequest(now time.Time, requester *memberState, highestVie
 		}
 	}
 	if len(response.Certificates) > 0 {
-		requester.answeredAt = now
+		requester.respondedAt = now
 		e.sendMessage(requester.id, &response)
 	}
 }

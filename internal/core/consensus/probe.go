@@ -18,13 +18,13 @@ const (
 
 // probeRound collects the replies to one nonce. A member's later reply replaces its earlier one.
 type probeRound struct {
-	nonce       uint64
-	responders  []responderState  // By member index.
-	replyViews  []uint64          // The view of each reply, by member index.
-	instanceIDs []peer.InstanceID // The instance that sent each reply, by member index.
-	isCounted   []bool            // By member index. See repeatProbeForLostLogs.
-	sentAt      time.Time
-	coldSince   time.Time // Zero unless the replies so far satisfy the cold condition.
+	nonce        uint64
+	responders   []responderState  // By member index.
+	replyViews   []uint64          // The view of each reply, by member index.
+	instanceIDs  []peer.InstanceID // The instance that sent each reply, by member index.
+	isCounted    []bool            // By member index. See repeatProbeForLostLogs.
+	sentAt       time.Time
+	stoppedSince time.Time // Zero unless the replies so far show a stopped shard.
 }
 
 func (e *Engine) sendProbe(now time.Time) {
@@ -50,12 +50,12 @@ func (e *Engine) sendProbe(now time.Time) {
 	}
 }
 
-func (e *Engine) answerProbe(now time.Time, prober peer.ID, nonce uint64) {
+func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 	epoch := e.epoch
-	if !epoch.isMember() || e.log.isAheadOf(epoch.number) || isAnsweredRecently(now, epoch.probeAnsweredAt[prober]) {
+	if !epoch.isMember() || e.log.isAheadOf(epoch.number) || hasRespondedRecently(now, epoch.probeRespondedAt[prober]) {
 		return
 	}
-	epoch.probeAnsweredAt[prober] = now
+	epoch.probeRespondedAt[prober] = now
 	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
 		epoch.probers.AddPenalty(now, prober)
 		epoch.proberFenceView = epoch.view + 1
@@ -114,7 +114,7 @@ func (e *Engine) repeatProbeForLostLogs(now time.Time) bool {
 	if protocol.IsQuorum(countedStake, epoch.totalStake) {
 		return false
 	}
-	if e.pollDeadline(now, probe.sentAt.Add(periodicInterval)) { // A member answers at a limited rate.
+	if e.pollDeadline(now, probe.sentAt.Add(periodicInterval)) { // A member responds at a limited rate.
 		e.endProbeRound(now)
 		e.nextTickAt = now
 	}
@@ -134,12 +134,12 @@ func (e *Engine) discountOldLogs() {
 }
 
 // detectWithheldNullify reports whether a member that claims to be active has let a view outlast its timeout
-// without a nullify vote, which a probe reply would carry. Counting it as active would keep every probe warm,
+// without a nullify vote, which a probe reply would carry. Counting it as active would make every probe find the shard running,
 // and the fenced validators waiting for ever.
 func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
 	epoch, member := e.epoch, &e.epoch.members[memberIndex]
 	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
-	timeout := warmWait // Without an active quorum, an active member nullifies at once.
+	timeout := activeReplyTimeout // Without an active quorum, an active member nullifies at once.
 	if !e.isShortOfActiveStake(now) {
 		timeout = IdleInterval + e.timing.getTermTimeout()
 	}

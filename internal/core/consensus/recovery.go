@@ -14,13 +14,13 @@ const fenceTerms = 2
 
 // recoveryState starts anew in every epoch until it reaches PhaseRecovered.
 type recoveryState struct {
-	phase       Phase
-	fence       uint64
-	probedView  uint64 // The view that the probe's highest certificate opens.
-	catchUpView uint64 // The finalized view at the time when the fence was set.
-	hasCaughtUp bool   // The tip has reached catchUpView.
-	caughtUpAt  time.Time
-	isCold      bool // The outcome of the newest probe.
+	phase          Phase
+	fence          uint64
+	probedView     uint64 // The view that the probe's highest certificate opens.
+	catchUpView    uint64 // The finalized view at the time when the fence was set.
+	hasCaughtUp    bool   // The tip has reached catchUpView.
+	caughtUpAt     time.Time
+	isShardStopped bool // The outcome of the newest probe.
 	// lacksCompleteLogs means that a quorum has replied to the current probe, with complete logs below a third of the stake.
 	lacksCompleteLogs bool
 	incompleteSince   time.Time
@@ -51,7 +51,7 @@ func (e *Engine) advanceRecovery(now time.Time) {
 			e.fetchParent(now) // The first vote above the fence will probably need that block.
 		}
 		if epoch.view > recovery.fence {
-			recovery.isCold, recovery.probe = false, nil
+			recovery.isShardStopped, recovery.probe = false, nil
 			e.setPhase(PhaseActive)
 		}
 	}
@@ -60,21 +60,21 @@ func (e *Engine) advanceRecovery(now time.Time) {
 func (e *Engine) setPhase(phase Phase) {
 	e.recovery.phase = phase
 	if phase >= PhaseActive {
-		e.audibleSince = time.Time{} // Nobody is being probed.
+		e.quorumReachableSince = time.Time{} // Nobody is being probed.
 	}
 	e.config.Logger.Info("recovery advanced", "phase", phase.String(), "epoch", e.epoch.number, "view", e.epoch.view,
-		"fence", e.recovery.fence, "is_cold", e.recovery.isCold, "is_log_complete", e.log.signer.IsComplete)
+		"fence", e.recovery.fence, "is_shard_stopped", e.recovery.isShardStopped, "is_log_complete", e.log.signer.IsComplete)
 }
 
-// evaluateProbe ends the probe round if it is warm or cold. The first such round sets the fence.
+// evaluateProbe ends the probe round once it finds the shard running or stopped. The first such round sets the fence.
 func (e *Engine) evaluateProbe(now time.Time) {
 	recovery, epoch, probe := &e.recovery, e.epoch, e.recovery.probe
 	if probe == nil || e.instances.isDuplicate {
 		return
 	}
-	e.updateAudibleSince(now)
+	e.updateQuorumReachableSince(now)
 	if e.log.isAheadOf(epoch.number) {
-		e.config.Application.InquireWitnesses() // If no member has the blocks either, a gateway may.
+		e.config.Application.QueryWitnesses() // If no member has the blocks either, a gateway may.
 		recovery.incompleteSince = time.Time{}
 		return
 	}
@@ -93,26 +93,26 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	if hasQuorum && e.repeatProbeForLostLogs(now) {
 		return
 	}
-	isWarm := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
+	isShardRunning := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
 	hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) && !epoch.hasSuccessor
-	if !hasQuorum || isWarm || hasCompleteThird || recovery.incompleteSince.IsZero() {
+	if !hasQuorum || isShardRunning || hasCompleteThird || recovery.incompleteSince.IsZero() {
 		recovery.incompleteSince = now
 	}
-	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= warmWait // Outdated replies have been replaced by then.
-	if !isWarm {
+	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= activeReplyTimeout // Outdated replies have been replaced by then.
+	if !isShardRunning {
 		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
 		if !hasQuorum || !hasCompleteThird {
-			probe.coldSince = time.Time{}
+			probe.stoppedSince = time.Time{}
 			return
 		}
-		if probe.coldSince.IsZero() {
-			probe.coldSince = now
+		if probe.stoppedSince.IsZero() {
+			probe.stoppedSince = now
 		}
-		if !recovery.isWitnessed || (e.canTurnWarm(now) && !e.pollDeadline(now, probe.coldSince.Add(warmWait))) {
+		if !recovery.isWitnessed || (e.mayFindShardRunning(now) && !e.pollDeadline(now, probe.stoppedSince.Add(activeReplyTimeout))) {
 			return
 		}
 	}
-	recovery.isCold = !isWarm
+	recovery.isShardStopped = !isShardRunning
 	recovery.incompleteSince = time.Time{}
 	e.endProbeRound(now.Add(e.timing.getGracePeriod()))
 	if recovery.phase == PhaseProbing {
@@ -142,8 +142,8 @@ func (e *Engine) lowerFence() {
 	}
 }
 
-// canTurnWarm reports whether the active responders, and the members that may still reply as active, hold a third of the stake.
-func (e *Engine) canTurnWarm(now time.Time) bool {
+// mayFindShardRunning reports whether the active responders, and the members that may still reply as active, hold a third of the stake.
+func (e *Engine) mayFindShardRunning(now time.Time) bool {
 	epoch, responders := e.epoch, e.recovery.probe.responders
 	return protocol.IntersectsQuorums(epoch.sumStake(func(index int) bool {
 		isAwaited := responders[index] == responderSilent && epoch.members[index].status.isActiveIn(epoch.view)
@@ -151,22 +151,23 @@ func (e *Engine) canTurnWarm(now time.Time) bool {
 	}), epoch.totalStake)
 }
 
-// updateAudibleSince runs in every Tick of a probe round. Silence counts only while a quorum is audible, because
+// updateQuorumReachableSince runs in every Tick of a probe round. Silence counts only while a quorum is reachable, because
 // otherwise this validator's own connections may be the cause.
-func (e *Engine) updateAudibleSince(now time.Time) {
+func (e *Engine) updateQuorumReachableSince(now time.Time) {
 	epoch, oldest := e.epoch, now.Add(-2*e.timing.getGracePeriod())
-	audibleStake := epoch.sumStake(func(index int) bool {
+	reachableStake := epoch.sumStake(func(index int) bool {
 		return index == epoch.selfIndex || e.detector.links[epoch.members[index].id].heardAt.After(oldest)
 	})
-	if e.audibleSince.IsZero() || !protocol.IsQuorum(audibleStake, epoch.totalStake) {
-		e.audibleSince = now
+	if e.quorumReachableSince.IsZero() || !protocol.IsQuorum(reachableStake, epoch.totalStake) {
+		e.quorumReachableSince = now
 	}
 }
 
-// hasIgnoredProbes reports whether the member at memberIndex has been silent for warmWait while it was being probed. That
+// hasIgnoredProbes reports whether the member at memberIndex has been silent for activeReplyTimeout while it was being probed. That
 // time spans probe rounds and epochs, so the wait for active responders runs while this validator, or another, is catching up.
 func (e *Engine) hasIgnoredProbes(now time.Time, memberIndex int) bool {
-	return now.Sub(peer.PickLatest(e.detector.getSilenceStart(e.epoch.members[memberIndex].id), e.audibleSince)) >= warmWait
+	silentSince := e.detector.getSilenceStart(e.epoch.members[memberIndex].id)
+	return now.Sub(peer.PickLatest(silentSince, e.quorumReachableSince)) >= activeReplyTimeout
 }
 
 // confirmRecovery runs when the tip has advanced to a block that does not close the current epoch. If its

@@ -121,18 +121,18 @@ func TestNoProbeSucceedsWithoutAThirdOfCompleteLogs(t *testing.T) {
 	}
 }
 
-func TestColdProbeWaitsForActiveResponders(t *testing.T) {
+func TestProbeOfAStoppedShardWaitsForActiveResponders(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.killNodes(c.nodes[:5]...)
 	c.RunFor(time.Second)
 	c.startNodes(c.nodes[:3]...) // 48% restarted and 26% active.
-	c.RunFor(warmWait - 50*time.Millisecond)
+	c.RunFor(activeReplyTimeout - 50*time.Millisecond)
 	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
 	c.requireBlocks(1, time.Second)
 }
 
-// startColdProbeBehindLaggard leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
-func startColdProbeBehindLaggard(t *testing.T) *testCluster {
+// stopShardBehindLaggard leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
+func stopShardBehindLaggard(t *testing.T) *testCluster {
 	c := newTestCluster(t, []uint64{1, 1, 1, 1})
 	c.epochDuration = 2 * time.Second
 	c.startNodes(c.nodes...)
@@ -146,25 +146,25 @@ func startColdProbeBehindLaggard(t *testing.T) *testCluster {
 }
 
 func TestWaitForActiveRespondersOverlapsCatchingUp(t *testing.T) {
-	c := startColdProbeBehindLaggard(t)
-	c.requireStall(2 * warmWait)
+	c := stopShardBehindLaggard(t)
+	c.requireStall(2 * activeReplyTimeout)
 	c.nodes[0].isFetching = false
-	c.requireBlocks(1, warmWait/2)
+	c.requireBlocks(1, activeReplyTimeout/2)
 }
 
 func TestSilenceDuringAPartitionDoesNotShortenTheWaitForActiveResponders(t *testing.T) {
-	c := startColdProbeBehindLaggard(t)
-	c.requireStall(2 * warmWait)
+	c := stopShardBehindLaggard(t)
+	c.requireStall(2 * activeReplyTimeout)
 	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return true })
-	c.requireStall(warmWait)
+	c.requireStall(activeReplyTimeout)
 	c.nodes[0].isFetching, c.getDelay = false, fixDelay(time.Millisecond)
-	c.RunFor(warmWait - 50*time.Millisecond)
+	c.RunFor(activeReplyTimeout - 50*time.Millisecond)
 	assert.Equal(t, PhaseProbing, c.nodes[0].getStatus().Phase)
 	assert.Equal(t, PhaseProbing, c.nodes[1].getStatus().Phase)
 	c.requireBlocks(1, time.Second)
 }
 
-func TestResponderThatWithholdsItsVotesCannotKeepProbesWarm(t *testing.T) {
+func TestResponderThatWithholdsItsVotesCannotMakeTheShardLookRunning(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.nodes[0].withholdsVotes = true
 	c.startNodes(c.nodes[2:]...) // Node 1 is active with 15%, and node 0 claims another 20%.
@@ -242,20 +242,20 @@ func TestFencedMemberFetchesTheNextParent(t *testing.T) {
 	assert.Equal(t, PhaseFenced, node.getStatus().Phase)
 }
 
-func TestSilentWitnessDelaysAColdStartOnce(t *testing.T) {
+func TestSilentWitnessDelaysAStoppedShardOnce(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.hasSilentWitness = true
 	c.killNodes(c.nodes...)
 	c.startNodes(c.nodes...)
-	c.requireStall(warmWait - 150*time.Millisecond)
+	c.requireStall(activeReplyTimeout - 150*time.Millisecond)
 	c.requireBlocks(1, 500*time.Millisecond)
 }
 
-func TestSilentWitnessDoesNotDelayAWarmStart(t *testing.T) {
+func TestSilentWitnessDoesNotDelayARestartIntoARunningShard(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.hasSilentWitness = true
 	c.startNodes(c.nodes[6])
-	c.requireRecovery(warmWait/2, c.nodes[6])
+	c.requireRecovery(activeReplyTimeout/2, c.nodes[6])
 }
 
 func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
@@ -272,7 +272,7 @@ func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
 	}
 	c.hasSilentWitness = true
 	c.startNodes(c.nodes...)
-	c.RunFor(warmWait / 4)
+	c.RunFor(activeReplyTimeout / 4)
 	c.nodes[6].engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
 	c.requireStall(10 * time.Second)
 	for _, node := range c.nodes {

@@ -52,7 +52,8 @@ func TestLargeFirstBlockMayUseTheTimeThatEarlierTermsHaveLeft(t *testing.T) {
 func TestTermBudgetsAddUpToLessThanTheBound(t *testing.T) {
 	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
 		intervals := timing{roundTrip: 20 * time.Millisecond}
-		total := intervals.computeWorstWait(0) + intervals.getSpareTime(leaderCount) + time.Duration(leaderCount)*intervals.getTermBudget(leaderCount)
+		total := intervals.computeWorstWait(0) + intervals.getSpareTime(leaderCount) +
+			time.Duration(leaderCount)*intervals.getTermBudget(leaderCount)
 		assert.Less(t, total+BaseGracePeriod, livenessBound)
 	}
 }

@@ -37,6 +37,6 @@ func TestIntervalsKeepTheirRelations(t *testing.T) {
 			"one heartbeat may be lost")
 	}
 	assert.Less(t, periodicInterval, leaderHeartbeatInterval, "a pause that could look like silence delays the periodic work")
-	assert.Less(t, BaseGracePeriod+promisedRoundTrip, warmWait/2, "a probe is repeated within the wait for active responders")
+	assert.Less(t, BaseGracePeriod+promisedRoundTrip, activeReplyTimeout/2, "a probe is repeated within the wait for active responders")
 	assert.Less(t, BaseGracePeriod, IdleInterval)
 }

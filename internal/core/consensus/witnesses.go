@@ -34,13 +34,13 @@ func (e *Engine) InspectLaterCertificate(certificate *protocol.Certificate) {
 	}
 }
 
-// awaitWitnesses reports whether all witnesses have responded, or have had warmWait to do so. A process waits once, and
+// awaitWitnesses reports whether all witnesses have responded, or have had activeReplyTimeout to do so. A process waits once, and
 // again only after an epoch in which a witness knew more than the committee.
 func (e *Engine) awaitWitnesses(now time.Time) (isDone bool) {
 	if e.witnessDeadline.IsZero() {
-		e.witnessDeadline = now.Add(warmWait)
+		e.witnessDeadline = now.Add(activeReplyTimeout)
 	}
-	return e.config.Application.InquireWitnesses() || e.pollDeadline(now, e.witnessDeadline)
+	return e.config.Application.QueryWitnesses() || e.pollDeadline(now, e.witnessDeadline)
 }
 
 // detectForgottenVote examines a valid certificate for a signature of this validator that its log lacks.

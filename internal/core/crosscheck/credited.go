@@ -56,7 +56,7 @@ func (w *Witness) loadCreditedHeaders() {
 		for height := tipHeight; len(missingShards) > 0 && height > 0 && tipHeight-height < maxScannedBlocks; height-- {
 			block, err := w.config.Chain.ReadBlock(height)
 			if err != nil {
-				return // Older blocks are deleted or not backfilled, and other members answer too.
+				return // Older blocks are deleted or not backfilled, and other members respond too.
 			}
 			found.addSlices(block.Body.Slices)
 			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found[shard] != nil })

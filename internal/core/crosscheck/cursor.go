@@ -6,26 +6,26 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// RequireCursors makes the inquiry go on until each other shard has proved its channel in a block from since[shard] or later.
+// RequireCursors makes the query go on until each other shard has proved its channel in a block from since[shard] or later.
 func (w *Witness) RequireCursors(since []protocol.Timestamp) { w.cursorsSince = since }
 
 // GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until a quorum of that
 // shard has responded, which includes a holder of each of its final blocks. See RequireCursors.
 func (w *Witness) GetCursor(shard protocol.ShardID) *protocol.Channel {
-	i, committee := &w.inquiry, w.config.Directory.GetCommittee(shard)
-	if !i.isStarted || i.cursors[shard] == nil {
+	q, committee := &w.query, w.config.Directory.GetCommittee(shard)
+	if !q.isStarted || q.cursors[shard] == nil {
 		return nil
 	}
 	var stake uint64
 	for index, id := range committee.Directory.NodeKeys {
-		if slices.Contains(i.responders, id) {
+		if slices.Contains(q.responders, id) {
 			stake += committee.Document.Members[index].Stake
 		}
 	}
 	if !protocol.IsQuorum(stake, committee.Document.SumStake()) {
 		return nil
 	}
-	return &i.cursors[shard].Channel.Channel
+	return &q.cursors[shard].Channel.Channel
 }
 
 // recordCursor ignores a cursor, which may be nil, that is too old or whose committee is unknown.
@@ -33,7 +33,7 @@ func (w *Witness) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
 	if w.cursorsSince == nil || cursor == nil || shard == w.shard {
 		return nil
 	}
-	known, header := w.inquiry.cursors[shard], &cursor.Tip.Header
+	known, header := w.query.cursors[shard], &cursor.Tip.Header
 	if header.Time < w.cursorsSince[shard] || (known != nil && known.Tip.Header.Height >= header.Height) {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (w *Witness) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
 	}
 	err := cursor.Channel.Verify(header, w.shard)
 	if err == nil {
-		w.inquiry.cursors[shard] = cursor
+		w.query.cursors[shard] = cursor
 	}
 	return err
 }

@@ -48,14 +48,14 @@ type Config struct {
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
 }
 
-// Witness answers requests for certified headers, sends its own, and detects forks.
+// Witness serves requests for certified headers, sends its own, and detects forks.
 type Witness struct {
 	config  Config
 	shard   protocol.ShardID
 	network protocol.NetworkID
 
 	credited     creditedHeaders
-	inquiry      inquiry
+	query        witnessQuery
 	cursorsSince []protocol.Timestamp // See RequireCursors. It is nil if no cursors are needed.
 	busyPeers    map[peer.ID]bool     // Their previous message is still in progress.
 	offenders    retry.Penalties
@@ -120,9 +120,9 @@ func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
 	case !received.isRequest:
 		err = w.handleResponse(now, from, shard, received)
 	case shard != w.shard:
-		w.answerOtherShard(from, shard, received.epoch)
+		w.respondToOtherShard(from, shard, received.epoch)
 	default:
-		w.answerOwnShard(from, received)
+		w.respondToOwnShard(from, received)
 	}
 	if err != nil {
 		w.offenders.AddPenalty(now, from)
@@ -131,7 +131,7 @@ func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
 	return nil
 }
 
-func (w *Witness) answerOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
+func (w *Witness) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
 	response := &message{epoch: epoch, header: w.findCreditedHeader(shard)}
 	if getBufferedHeader := w.config.GetBufferedHeader; getBufferedHeader != nil {
 		response.header = pickHigher(response.header, getBufferedHeader(shard))
@@ -145,7 +145,7 @@ func (w *Witness) answerOtherShard(requester peer.ID, shard protocol.ShardID, ep
 	w.sendMessage(requester, response)
 }
 
-func (w *Witness) answerOwnShard(requester peer.ID, request *message) {
+func (w *Witness) respondToOwnShard(requester peer.ID, request *message) {
 	response := &message{epoch: request.epoch, header: w.config.Chain.Tip()}
 	if request.epoch >= w.getDocument().Epoch {
 		w.sendMessage(requester, response)
@@ -187,7 +187,7 @@ func (w *Witness) Tick(now time.Time) time.Time {
 			w.sendRequest(peers[w.config.Random.IntN(len(peers))])
 		}
 	}
-	return peer.PickEarliest(w.exchangeAt, w.tickInquiry(now))
+	return peer.PickEarliest(w.exchangeAt, w.tickQuery(now))
 }
 
 func (w *Witness) sendRequest(to peer.ID) {

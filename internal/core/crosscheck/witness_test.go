@@ -77,13 +77,13 @@ func corruptSignature(certified *protocol.CertifiedHeader) *protocol.CertifiedHe
 
 func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 	f := newFixture(t, 1)
-	require.False(t, f.witness.Inquire())
+	require.False(t, f.witness.QueryWitnesses())
 	require.NoError(t, f.receiveMessage(peer.ID{2}, &message{header: f.Reference.CertifyHeight(6)}))
 	err := f.receiveMessage(gatewayID, &message{header: corruptSignature(f.Reference.CertifyHeight(6))})
 	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
-	require.False(t, f.witness.Inquire())
+	require.False(t, f.witness.QueryWitnesses())
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.Reference.CertifyHeight(5)}))
-	assert.True(t, f.witness.Inquire())
+	assert.True(t, f.witness.QueryWitnesses())
 	assert.Equal(t, []uint64{5}, f.observedHeights)
 }
 
@@ -108,7 +108,7 @@ func TestOnlyValidEvidenceHalts(t *testing.T) {
 
 func TestHigherHeaderOfAnotherBranchHaltsOnceTheTipReachesIt(t *testing.T) {
 	f := newFixture(t, 1)
-	f.witness.Inquire()
+	f.witness.QueryWitnesses()
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.branch.CertifyHeight(5)}))
 	require.False(t, f.witness.IsHalted())
 	f.AdvanceToTip()
@@ -129,18 +129,18 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 	assert.False(t, f.witness.IsHalted())
 }
 
-func TestUnrequestedResponsesOfAnotherShardDoNotEndTheInquiry(t *testing.T) {
+func TestUnrequestedResponsesOfAnotherShardDoNotEndTheQuery(t *testing.T) {
 	f := newFixture(t, 2)
-	f.witness.Inquire()
+	f.witness.QueryWitnesses()
 	f.witness.Tick(f.Now)
 	require.NoError(t, f.receiveMessage(gatewayID, &message{}))
 	members := f.GetCommittee(1).Directory.NodeKeys
 	for _, id := range members[responsesPerShard:] {
 		require.NoError(t, f.receiveMessage(id, &message{}))
 	}
-	require.False(t, f.witness.Inquire())
+	require.False(t, f.witness.QueryWitnesses())
 	for _, id := range members[:responsesPerShard] {
 		require.NoError(t, f.receiveMessage(id, &message{}))
 	}
-	assert.True(t, f.witness.Inquire())
+	assert.True(t, f.witness.QueryWitnesses())
 }

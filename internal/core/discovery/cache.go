@@ -118,7 +118,7 @@ func (d *Directory) saveFile(now time.Time) time.Time {
 	return time.Time{}
 }
 
-// writeCache replaces the file atomically and durably: after a power loss, a cold start needs it to find its witnesses.
+// writeCache replaces the file atomically and durably: after a power loss, a restarted shard needs it to find its witnesses.
 func writeCache(fileSystem vfs.FS, path string, saved *cache) error {
 	return store.ReplaceFile(fileSystem, path, codec.AppendChecksum(codec.Encode(saved)))
 }

@@ -62,7 +62,7 @@ func TestPagedStateEqualsAResidentOne(t *testing.T) {
 	}
 }
 
-func TestDamagedStorageGivesNoWrongAnswer(t *testing.T) {
+func TestDamagedStorageGivesNoWrongResponse(t *testing.T) {
 	w := newWorkload(workloadOptions{accountCount: 200, blockSize: 10})
 	builder, expected := buildCheckpoint(t, w, 2)
 	expectedParts, storage := listSnapshotParts(expected.Snapshot()), builder.storage

@@ -72,7 +72,7 @@ type keyChange struct {
 	forgottenCount int
 }
 
-// recentKeys answers queries about the keyQueue of Head, and about the keys that the executing block has added.
+// recentKeys serves queries about the keyQueue of Head, and about the keys that the executing block has added.
 type recentKeys struct {
 	segmentLength, segmentCount int
 	queue                       keyQueue

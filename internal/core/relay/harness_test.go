@@ -58,7 +58,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{
 		t:             t,
 		now:           network.Genesis.Time.Time(),
-		leaderCount:   carrierCount,
+		leaderCount:   relayerCount,
 		relays:        map[peer.ID]*Relay{},
 		filterMessage: func(*peertest.Message) bool { return true },
 	}

@@ -23,9 +23,9 @@ type importer struct {
 	config  *Config
 	fetcher *retry.Fetcher
 
-	carriesUntil time.Time
-	offersUntil  time.Time // Later than carriesUntil after a standby subscription has delivered.
-	// member serves the subscription of a carrier. The next member of the committee serves the standby subscription.
+	relaysUntil time.Time
+	offersUntil time.Time // Later than relaysUntil after a standby subscription has delivered.
+	// member serves the subscription of a relayer. The next member of the committee serves the standby subscription.
 	member  peer.ID
 	movedAt time.Time
 	sentAt  time.Time
@@ -41,7 +41,7 @@ type importer struct {
 	isQuiet    bool
 
 	wait           channelWait
-	isFirstCarrier bool
+	isFirstRelayer bool
 	heavyUntil     time.Time
 }
 
@@ -50,7 +50,7 @@ func (m *importer) listMembers() []peer.ID {
 }
 
 // getMember returns the source member at offset from the current one. Without a current one it counts
-// from an index that differs between the members of this shard, so that two carriers do not share a member.
+// from an index that differs between the members of this shard, so that two relayers do not share a member.
 func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
 	nodeKeys := m.listMembers()
 	index := slices.Index(nodeKeys, m.member)
@@ -61,21 +61,21 @@ func (m *importer) getMember(offset int, head *ledger.Version) peer.ID {
 }
 
 // updateSubscriptions opens, renews or moves the subscriptions of this validator.
-func (m *importer) updateSubscriptions(now time.Time, isLeader, isCarrier bool, committed, head *ledger.Version) {
-	wasSubscribed := now.Before(m.carriesUntil)
-	if isCarrier {
-		m.carriesUntil = now.Add(leaseDuration) // A former carrier stays subscribed until its successor's stream runs.
+func (m *importer) updateSubscriptions(now time.Time, isLeader, isRelayer bool, committed, head *ledger.Version) {
+	wasSubscribed := now.Before(m.relaysUntil)
+	if isRelayer {
+		m.relaysUntil = now.Add(leaseDuration) // A former relayer stays subscribed until its successor's stream runs.
 	}
 	switch {
 	case m.movedAt.IsZero():
 		m.moveToMember(now, m.getMember(0, head))
-	case (isCarrier && !wasSubscribed) || now.Sub(m.movedAt) >= carrierTerm: // So no pair of faulty members serves for long.
+	case (isRelayer && !wasSubscribed) || now.Sub(m.movedAt) >= relayerTerm: // So no pair of faulty members serves for long.
 		if m.isQuiet && !wasSubscribed {
 			m.sendSubscription(m.member, standbyCancellation)
 		}
 		m.moveToMember(now, m.getMember(1, head))
 	}
-	if now.Before(m.carriesUntil) {
+	if now.Before(m.relaysUntil) {
 		m.renewSubscription(now, committed, head)
 	} else {
 		m.probe = retry.Request{}
@@ -145,7 +145,7 @@ func (m *importer) renewStandby(now time.Time, head *ledger.Version) {
 // would otherwise depend on a single member of the source.
 func (m *importer) listStandbyMembers(now time.Time, head *ledger.Version) []peer.ID {
 	members := slices.Compact([]peer.ID{m.getMember(1, head), m.getMember(0, head)})
-	if now.Before(m.carriesUntil) {
+	if now.Before(m.relaysUntil) {
 		return members[:1]
 	}
 	return members
@@ -179,7 +179,7 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Deliver
 	if received.StreamID != m.sent.StreamID {
 		if previousEnd.isBefore(m.getEnd()) && slices.Contains(m.listStandbyMembers(now, head), from) {
 			m.offersUntil = now.Add(leaseDuration)
-			if now.Before(m.carriesUntil) {
+			if now.Before(m.relaysUntil) {
 				m.moveToMember(now, from) // It has delivered what member had not.
 			}
 		}
@@ -200,5 +200,5 @@ func (m *importer) handleDelivery(now time.Time, from peer.ID, received *Deliver
 
 // isOffering reports whether this validator offers the channel's entries to proposers.
 func (m *importer) isOffering(now time.Time) bool {
-	return now.Before(m.carriesUntil) || now.Before(m.offersUntil)
+	return now.Before(m.relaysUntil) || now.Before(m.offersUntil)
 }

@@ -11,12 +11,12 @@ import (
 )
 
 // The entries of a light channel go to the proposer, which sends them with its proposal. For a heavy channel that upload would
-// take much of a proposer's core, so one carrier broadcasts them ahead, and the proposal only names them.
+// take much of a proposer's core, so one relayer broadcasts them ahead, and the proposal only names them.
 
 const (
 	// heavySliceEntries is the size of a delivery that makes its channel heavy for leaseDuration.
 	heavySliceEntries = 128
-	// broadcastCreditLimit bounds what a carrier broadcasts beyond its head, which lags while it uploads.
+	// broadcastCreditLimit bounds what a relayer broadcasts beyond its head, which lags while it uploads.
 	broadcastCreditLimit = windowEntries
 )
 
@@ -30,7 +30,7 @@ func (m *importer) recordGrowth(now time.Time, previousEnd Position) {
 	}
 }
 
-// isLate reports whether the oldest entry has waited so long that the first carrier may have failed, or be too slow.
+// isLate reports whether the oldest entry has waited so long that the first relayer may have failed, or be too slow.
 func (m *importer) isLate(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
 }
@@ -41,7 +41,7 @@ func (m *importer) isStarved(now time.Time) bool {
 }
 
 // sendOffers sends the proposer the light and the starved channels, each entry once per head. It broadcasts the entries of a heavy
-// channel that no broadcast has had, if this validator is its first carrier or the channel is late.
+// channel that no broadcast has had, if this validator is its first relayer or the channel is late.
 func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
 	if r.offeredTo != proposer || r.offeredOn != head {
 		r.offeredTo, r.offeredOn = proposer, head
@@ -53,12 +53,12 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 	if !slices.ContainsFunc(r.importers, func(channel *importer) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}
 	}
-	// A message costs as much as a thousand entries, so the heavy channels of one carrier share one.
+	// A message costs as much as a thousand entries, so the heavy channels of one relayer share one.
 	if dueAt := r.broadcastAt.Add(deliveryInterval / 2); now.Before(dueAt) {
 		return dueAt
 	}
 	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *importer) bool {
-		return channel.isOffering(now) && channel.isHeavy(now) && (channel.isFirstCarrier || channel.isLate(now))
+		return channel.isOffering(now) && channel.isHeavy(now) && (channel.isFirstRelayer || channel.isLate(now))
 	})
 	if len(offer) > 0 {
 		r.broadcastAt = now

@@ -43,8 +43,8 @@ func TestReplacesSilentSourceMembers(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
 	var silentIDs []peer.ID
-	for _, carrier := range h.listMembers(destinationShard)[:2] {
-		silentIDs = append(silentIDs, h.getRelay(carrier).importers[sourceShard].member)
+	for _, relayer := range h.listMembers(destinationShard)[:2] {
+		silentIDs = append(silentIDs, h.getRelay(relayer).importers[sourceShard].member)
 	}
 	h.filterMessage = func(sent *peertest.Message) bool { return !slices.Contains(silentIDs, sent.From) }
 	h.sendTransfers(5)
@@ -82,8 +82,8 @@ func TestBuffersOneWindowOfABacklog(t *testing.T) {
 	h.sendTransfers(backlog / 2)
 	h.sendTransfers(backlog / 2)
 	h.runFor(windowDuration)
-	carrier := h.getRelay(h.listMembers(destinationShard)[0]).importers[sourceShard]
-	require.EqualValues(t, windowEntries, carrier.frontier.Size)
+	relayer := h.getRelay(h.listMembers(destinationShard)[0]).importers[sourceShard]
+	require.EqualValues(t, windowEntries, relayer.frontier.Size)
 	h.isDestinationStalled = false
 	h.runFor(windowDuration)
 	require.Equal(t, backlog, h.getCreditedAmount())
@@ -110,7 +110,7 @@ func TestOffersEachEntryOnceDuringAStall(t *testing.T) {
 		h.step()
 	}
 	h.runFor(time.Second)
-	require.Equal(t, carrierCount*1000, offeredCount)
+	require.Equal(t, relayerCount*1000, offeredCount)
 	h.isDestinationStalled = false
 	h.step()
 	require.Equal(t, 1000, h.getCreditedAmount())
@@ -165,42 +165,42 @@ func FuzzMessage(f *testing.F) {
 		&Message{Delivery: &Delivery{Slice: &slice}}, &Message{Offer: []protocol.Slice{slice}})
 }
 
-func TestCarriersKeepTheirMembersOnAnIdleChannel(t *testing.T) {
+func TestRelayersKeepTheirMembersOnAnIdleChannel(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
-	carrier := h.listCarriers()[0]
-	member := carrier.member
+	relayer := h.listRelayers()[0]
+	member := relayer.member
 	for range 4 * leaseDuration / stepDuration {
 		h.step()
-		require.Equal(t, member, carrier.member)
+		require.Equal(t, member, relayer.member)
 	}
 }
 
 func TestWindowAdvancesBeforeTheNextRenewal(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
-	carrier := h.listCarriers()[0]
+	relayer := h.listRelayers()[0]
 	h.sendTransfers(windowEntries)
 	for h.getCreditedAmount() < windowEntries {
 		h.step()
-		require.Greater(t, int(carrier.sent.IndexLimit)-h.getCreditedAmount(), windowEntries/2)
+		require.Greater(t, int(relayer.sent.IndexLimit)-h.getCreditedAmount(), windowEntries/2)
 	}
 }
 
 func TestEveryLeaderCarriesTheChannelInTurn(t *testing.T) {
 	h := newHarness(t)
 	h.leaderCount = 3
-	carrierIDs := map[peer.ID]bool{}
+	relayerIDs := map[peer.ID]bool{}
 	for range 2 {
-		h.runFor(carrierTerm / carrierCount)
-		for _, carrier := range h.listCarriers() {
-			carrierIDs[carrier.config.Self] = true
+		h.runFor(relayerTerm / relayerCount)
+		for _, relayer := range h.listRelayers() {
+			relayerIDs[relayer.config.Self] = true
 		}
 	}
-	require.Len(t, carrierIDs, 3)
+	require.Len(t, relayerIDs, 3)
 }
 
-func TestFormerCarrierRelaysUntilItsSuccessorsStart(t *testing.T) {
+func TestFormerRelayerRelaysUntilItsSuccessorsStart(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
 	h.leaderCount = 0
@@ -222,7 +222,7 @@ func TestStalledShardGetsOneSegmentPerStandbySubscription(t *testing.T) {
 	})
 	h.sendTransfers(2 * segmentEntries)
 	h.runFor(5 * time.Second)
-	require.Len(t, standbyEntryCounts, 2, "the leader that is no carrier has two standby members")
+	require.Len(t, standbyEntryCounts, 2, "the leader that is no relayer has two standby members")
 	for _, entryCount := range standbyEntryCounts {
 		require.Equal(t, segmentEntries, entryCount)
 	}

@@ -31,7 +31,7 @@ func (e *MissingEntriesError) Error() string {
 	return fmt.Sprintf("%d ranges of outbox entries are missing", len(e.Ranges))
 }
 
-// OmitBroadcastEntries removes from a result of CollectSlices the entries that a carrier has broadcast, and returns their ranges.
+// OmitBroadcastEntries removes from a result of CollectSlices the entries that a relayer has broadcast, and returns their ranges.
 func (r *Relay) OmitBroadcastEntries(collected []protocol.Slice) (omitted []EntryRange) {
 	for index := range collected {
 		slice := &collected[index]

@@ -23,7 +23,7 @@ func startHeavyChannel(t *testing.T, entryCount int, filter func(*peertest.Messa
 	return h
 }
 
-func TestProposalOmitsTheEntriesThatOneCarrierHasBroadcast(t *testing.T) {
+func TestProposalOmitsTheEntriesThatOneRelayerHasBroadcast(t *testing.T) {
 	const entryCount = 3000
 	offeredCounts := map[peer.ID]int{}
 	h := startHeavyChannel(t, entryCount, func(sent *peertest.Message, decoded *Message) bool {
@@ -80,13 +80,13 @@ func TestMemberThatMissedABroadcastRestoresTheEntriesFromTheProposer(t *testing.
 	require.Equal(t, proposer.CollectSlices(MaxCreditLimit), restored)
 }
 
-func TestSecondCarrierReplacesAFirstThatDoesNotBroadcast(t *testing.T) {
-	var firstCarrier *peer.ID
+func TestSecondRelayerReplacesAFirstThatDoesNotBroadcast(t *testing.T) {
+	var firstRelayer *peer.ID
 	h := startHeavyChannel(t, 500, func(sent *peertest.Message, decoded *Message) bool {
-		if decoded.IsBroadcast && firstCarrier == nil {
-			firstCarrier = &sent.From
+		if decoded.IsBroadcast && firstRelayer == nil {
+			firstRelayer = &sent.From
 		}
-		return firstCarrier == nil || sent.From != *firstCarrier
+		return firstRelayer == nil || sent.From != *firstRelayer
 	})
 	member := h.getRelay(h.listMembers(destinationShard)[2]).importers[sourceShard]
 	require.Zero(t, member.frontier.Size)

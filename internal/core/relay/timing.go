@@ -8,12 +8,12 @@ const (
 	deliveryInterval = 120 * time.Millisecond
 	// keepAliveInterval fits twice into renewalInterval, so one lost keep-alive is not taken for silence.
 	keepAliveInterval = 200 * time.Millisecond
-	// renewalInterval spaces subscriptions, and slices that only acknowledge. A carrier that has heard nothing for that long
+	// renewalInterval spaces subscriptions, and slices that only acknowledge. A relayer that has heard nothing for that long
 	// also asks other members. On a channel that has not advanced for that long, an entry of that age is overdue.
 	renewalInterval = 500 * time.Millisecond
-	// leaseDuration is how long a stream outlives its last renewal, and a carrier's subscription its term. On any
+	// leaseDuration is how long a stream outlives its last renewal, and a relayer's subscription its term. On any
 	// channel, an entry that has been final for that long is overdue.
 	leaseDuration = 1200 * time.Millisecond
-	// carrierTerm is how long one leader carries a channel. The carriers' terms are staggered.
-	carrierTerm = 20 * time.Second
+	// relayerTerm is how long one leader relays a channel. The relayers' terms are staggered.
+	relayerTerm = 20 * time.Second
 )

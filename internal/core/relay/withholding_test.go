@@ -14,8 +14,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// One source member answers every subscription with an empty slice that is never verified. With two leaders
-// both are carriers without interruption, and with three they take turns.
+// One source member responds to every subscription with an empty slice that is never verified. With two leaders
+// both are relayers without interruption, and with three they take turns.
 func TestReplacesSourceMemberThatWithholdsEntries(t *testing.T) {
 	for _, leaderCount := range []int{2, 3} {
 		t.Run(fmt.Sprint(leaderCount, " leaders"), func(t *testing.T) {
@@ -38,9 +38,9 @@ func TestReplacesSourceMemberThatWithholdsEntries(t *testing.T) {
 			}
 			h.runFor(2 * time.Second)
 			areOthersSilent = false
-			h.runFor(2 * carrierTerm)
+			h.runFor(2 * relayerTerm)
 			h.sendTransfers(5)
-			h.runFor(3 * carrierTerm)
+			h.runFor(3 * relayerTerm)
 			require.Equal(t, 5, h.getCreditedAmount())
 		})
 	}
@@ -57,13 +57,13 @@ func (h *harness) filterDecoded(filter func(sent *peertest.Message, decoded *Mes
 	}
 }
 
-func (h *harness) listCarriers() (carriers []*importer) {
+func (h *harness) listRelayers() (relayers []*importer) {
 	for _, id := range h.listMembers(destinationShard) {
-		if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.carriesUntil) {
-			carriers = append(carriers, channel)
+		if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.relaysUntil) {
+			relayers = append(relayers, channel)
 		}
 	}
-	return carriers
+	return relayers
 }
 
 // withholdEntries makes members send only keep-alives.
@@ -76,39 +76,39 @@ func (h *harness) withholdEntries(members ...peer.ID) {
 	})
 }
 
-func TestCarriersLeaveMembersThatSendOnlyKeepAlives(t *testing.T) {
+func TestRelayersLeaveMembersThatSendOnlyKeepAlives(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
-	carriers := h.listCarriers()
-	h.withholdEntries(carriers[0].member, carriers[1].member)
+	relayers := h.listRelayers()
+	h.withholdEntries(relayers[0].member, relayers[1].member)
 	h.sendTransfers(5)
 	h.runFor(2 * time.Second)
 	require.Equal(t, 5, h.getCreditedAmount())
 	h.runFor(2 * leaseDuration)
 	h.sendTransfers(5)
 	h.runFor(4 * stepDuration)
-	require.Equal(t, 10, h.getCreditedAmount(), "a carrier has moved to an honest member")
+	require.Equal(t, 10, h.getCreditedAmount(), "a relayer has moved to an honest member")
 }
 
-func TestCarrierLeavesAPairOfWithholdingMembersWithinATerm(t *testing.T) {
+func TestRelayerLeavesAPairOfWithholdingMembersWithinATerm(t *testing.T) {
 	h := newHarness(t)
 	h.leaderCount = 1
 	h.runFor(time.Second)
-	carrier := h.listCarriers()[0]
-	h.withholdEntries(carrier.member, carrier.getMember(1, h.chains[destinationShard].State.Head()))
+	relayer := h.listRelayers()[0]
+	h.withholdEntries(relayer.member, relayer.getMember(1, h.chains[destinationShard].State.Head()))
 	h.sendTransfers(5)
-	h.runFor(carrierTerm + time.Second)
+	h.runFor(relayerTerm + time.Second)
 	require.Equal(t, 5, h.getCreditedAmount())
 }
 
-func TestOtherLeadersRelayWhatBothCarriersWithhold(t *testing.T) {
+func TestOtherLeadersRelayWhatBothRelayersWithhold(t *testing.T) {
 	h := newHarness(t)
 	h.leaderCount = 3
 	h.runFor(time.Second)
-	carriers := h.listCarriers()
-	require.Len(t, carriers, carrierCount)
+	relayers := h.listRelayers()
+	require.Len(t, relayers, relayerCount)
 	h.filterMessage = func(sent *peertest.Message) bool {
-		return sent.From != carriers[0].config.Self && sent.From != carriers[1].config.Self
+		return sent.From != relayers[0].config.Self && sent.From != relayers[1].config.Self
 	}
 	h.sendTransfers(5)
 	h.runFor(2 * time.Second)
@@ -120,9 +120,9 @@ func TestQuietChannelDelaysAWithheldEntryByOneRenewalInterval(t *testing.T) {
 		h := newHarness(t)
 		h.leaderCount = 3
 		h.runFor(2*time.Second + phase)
-		carriers := h.listCarriers()
+		relayers := h.listRelayers()
 		h.filterMessage = func(sent *peertest.Message) bool {
-			return sent.From != carriers[0].config.Self && sent.From != carriers[1].config.Self
+			return sent.From != relayers[0].config.Self && sent.From != relayers[1].config.Self
 		}
 		h.sendTransfers(5)
 		h.runFor(renewalInterval + 3*stepDuration) // One step each for the delivery, the offer and the block.
@@ -202,7 +202,7 @@ func TestOnlyHonestLeaderRelaysAlthoughOneOfItsSourceMembersWithholds(t *testing
 		h.runFor(2 * time.Second)
 		var faulty []peer.ID
 		for _, id := range h.listMembers(destinationShard)[:h.leaderCount] {
-			if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.carriesUntil) {
+			if channel := h.getRelay(id).importers[sourceShard]; h.now.Before(channel.relaysUntil) {
 				faulty = append(faulty, id)
 			} else {
 				faulty = append(faulty, channel.getMember(offset, h.chains[destinationShard].State.Head()))

@@ -60,7 +60,7 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 			s.beginBackfillRound(gaps, wasStarted)
 		}
 		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
-		b.unanswered[source] = b.requestID
+		b.outstanding[source] = b.requestID
 		if b.gap.NextHash < b.gap.End {
 			s.sendMessage(source, KindGetHashes, b.requestID, &RangeRequest{b.gap.NextHash, b.gap.End})
 		} else {

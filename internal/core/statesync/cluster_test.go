@@ -67,7 +67,7 @@ func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountC
 	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40, AccountCount: accountCount}).NewChain(t, 0)
 	c := &cluster{t: t, now: reference.Network.Genesis.Time.Time(), reference: reference, random: rand.New(rand.NewPCG(seed, 0))}
 	c.sentCounts = map[peer.ID]map[Kind]int{}
-	c.limits.SnapshotAnswerBytes = 1 // Each part is one answer, so that a fault can interrupt a small snapshot.
+	c.limits.SnapshotResponseBytes = 1 // Each part is one response, so that a fault can interrupt a small snapshot.
 	for range sourceCount {
 		c.sources = append(c.sources, c.addNode(Config{}))
 	}

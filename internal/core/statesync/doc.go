@@ -8,7 +8,7 @@
 // Invariants:
 //   - Everything that changes the chain is verified against the committee that the local chain names, before any
 //     block is decoded. A claim or an offer only decides whom to ask.
-//   - Each source has its own claim, offer, unanswered request and served snapshot. No message of one source removes or
+//   - Each source has its own claim, offer, outstanding request and served snapshot. No message of one source removes or
 //     delays those of another.
 //   - Claimants are asked in turn, so f faulty ones delay a run by at most f timeouts of package fetch.
 //   - A node reports that it lags, and suspends other work, only while verified data arrives. A claim does neither.

@@ -14,7 +14,7 @@ import (
 const claimGracePeriod = 50 * time.Millisecond
 
 var (
-	errTimeout    = errors.New("the source did not answer in time")
+	errTimeout    = errors.New("the source did not respond in time")
 	errRefused    = errors.New("the source does not have the data")
 	errNoProgress = errors.New("the source did not send the requested blocks")
 )

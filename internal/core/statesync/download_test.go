@@ -46,12 +46,12 @@ func TestCatchUpCrossesManyEpochsInOneRequest(t *testing.T) {
 	require.Equal(t, 1, requestCount)
 }
 
-func TestInvalidRunInTheMiddleOfAnAnswerPenalizesItsSource(t *testing.T) {
+func TestInvalidRunInTheMiddleOfAResponsePenalizesItsSource(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(3)
-	member, liar := c.addNode(Config{}), c.sources[0]
+	member, byzantine := c.addNode(Config{}), c.sources[0]
 	c.filterMessage = func(message *peertest.Message, header Envelope) bool {
-		if header.Kind == KindData && message.From == liar.id {
+		if header.Kind == KindData && message.From == byzantine.id {
 			var runs RunList
 			require.NoError(t, codec.Decode(message.Payload[envelopeBytes:], &runs))
 			runs[1].Last.Certified.Header.Time++
@@ -59,9 +59,9 @@ func TestInvalidRunInTheMiddleOfAnAnswerPenalizesItsSource(t *testing.T) {
 		}
 		return true
 	}
-	member.CatchUp(c.now, liar.id)
+	member.CatchUp(c.now, byzantine.id)
 	c.waitForTip(member, time.Second)
-	require.True(t, member.download.IsIgnored(c.now, liar.id))
+	require.True(t, member.download.IsIgnored(c.now, byzantine.id))
 }
 
 func TestCatchUpResumesSoonAfterLongPartition(t *testing.T) {
@@ -113,7 +113,7 @@ func TestEmptyMemberSkipsDeadSourcesQuickly(t *testing.T) {
 	}
 }
 
-func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
+func TestCatchUpProgressesWhenEveryResponseIsLate(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.appendEpochs(2 * maxMessageRuns)
 	follower := c.addFollower(Config{})
@@ -124,7 +124,7 @@ func TestCatchUpProgressesWhenEveryAnswerIsLate(t *testing.T) {
 		}
 		return header.Kind != KindData
 	}
-	for range 3 { // An answer spans at most maxMessageRuns epochs.
+	for range 3 { // A response spans at most maxMessageRuns epochs.
 		c.runFor(3 * retry.MaxTimeout)
 		require.NoError(t, follower.Handle(c.now, delayed[1].From, delayed[1].Topic, delayed[1].Payload))
 		follower.RunJobs()
@@ -163,13 +163,13 @@ func setClaimedHeight(message *peertest.Message, height uint64) {
 }
 
 func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
-	faults := map[string]func(message *peertest.Message, header Envelope, answerCount int) bool{
+	faults := map[string]func(message *peertest.Message, header Envelope, responseCount int) bool{
 		"absent": func(*peertest.Message, Envelope, int) bool { return false },
-		"stopping midway": func(_ *peertest.Message, header Envelope, answerCount int) bool {
-			return header.Kind != KindData || answerCount%3 != 0
+		"stopping midway": func(_ *peertest.Message, header Envelope, responseCount int) bool {
+			return header.Kind != KindData || responseCount%3 != 0
 		},
-		"altering": func(message *peertest.Message, header Envelope, answerCount int) bool {
-			if header.Kind == KindData && answerCount%3 == 0 {
+		"altering": func(message *peertest.Message, header Envelope, responseCount int) bool {
+			if header.Kind == KindData && responseCount%3 == 0 {
 				flipLastBit(message)
 			}
 			return true
@@ -192,15 +192,15 @@ func TestJoinerFinishesDespiteFaultySources(t *testing.T) {
 			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
 				c := newCluster(t, 4, seed)
 				c.appendEpochs(3)
-				joiner, answerCount := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), 0
+				joiner, responseCount := c.addFollower(Config{MaxCatchUpBytes: snapshotLag}), 0
 				c.filterMessage = func(message *peertest.Message, header Envelope) bool {
 					if message.To != joiner.id || message.From[0] > 2 {
 						return true
 					}
 					if header.Kind == KindData {
-						answerCount++
+						responseCount++
 					}
-					return applyFault(message, header, answerCount)
+					return applyFault(message, header, responseCount)
 				}
 				c.runUntil(20*time.Second, func() bool { return joiner.IsCaughtUp(c.now) && joiner.IsHistoryComplete() })
 				require.Equal(t, c.getTipHeight(), joiner.GetHeight())

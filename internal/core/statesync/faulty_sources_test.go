@@ -17,7 +17,7 @@ import (
 const falseHeight = 1 << 40
 
 // faultySources replaces the first sources of a cluster, as seen by target. They claim falseHeight in every step,
-// and answer each request after delay.
+// and respond to each request after delay.
 type faultySources struct {
 	*cluster
 	target       *testNode
@@ -30,7 +30,7 @@ type faultySources struct {
 
 func refuseRequest(*testNode, Kind, []byte) (Kind, codec.Value) { return KindRefusal, nil }
 
-// sendOneBlock answers requests for blocks with the least data that is valid.
+// sendOneBlock responds to requests for blocks with the least data that is valid.
 func (f *faultySources) sendOneBlock(source *testNode, kind Kind, body []byte) (Kind, codec.Value) {
 	var query RangeRequest
 	if (kind == KindGetBlocks || kind == KindGetBackfill) && codec.Decode(body, &query) == nil {

@@ -14,19 +14,19 @@ type requester struct {
 	*retry.Fetcher
 	request retry.Request
 	// requestID stays the same for all attempts at one item, so that a slow link's late response still counts.
-	requestID  uint64
-	unanswered map[peer.ID]uint64 // The ID of the newest request to each source.
+	requestID   uint64
+	outstanding map[peer.ID]uint64 // The ID of the newest request to each source.
 }
 
 func newRequester(random *rand.Rand, fanout int) requester {
-	return requester{Fetcher: retry.New(random, fanout), requestID: random.Uint64(), unanswered: map[peer.ID]uint64{}}
+	return requester{Fetcher: retry.New(random, fanout), requestID: random.Uint64(), outstanding: map[peer.ID]uint64{}}
 }
 
 // sendRequests makes the attempt of r that is due, if any, and returns the sources that it has asked.
 func (s *Syncer) sendRequests(now time.Time, r *requester, preferred peer.ID, sources []peer.ID, kind Kind, body codec.Value) []peer.ID {
 	selected := r.SelectSources(now, &r.request, preferred, sources)
 	for _, source := range selected {
-		r.unanswered[source] = r.requestID
+		r.outstanding[source] = r.requestID
 		s.sendMessage(source, kind, r.requestID, body)
 	}
 	return selected
@@ -34,9 +34,9 @@ func (s *Syncer) sendRequests(now time.Time, r *requester, preferred peer.ID, so
 
 // acceptResponse reports whether header responds to the newest request to source, for the first time.
 func (r *requester) acceptResponse(source peer.ID, header Envelope) bool {
-	if requestID, isAsked := r.unanswered[source]; !isAsked || requestID != header.RequestID {
+	if requestID, isAsked := r.outstanding[source]; !isAsked || requestID != header.RequestID {
 		return false
 	}
-	delete(r.unanswered, source)
+	delete(r.outstanding, source)
 	return true
 }

@@ -20,7 +20,7 @@ func TestShardReachesItsTipSoonAfterAllNodesRestartWithDamagedBlocks(t *testing.
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(test, seed), func(t *testing.T) {
 				c := newCluster(t, 0, seed)
-				c.limits.SegmentBytes, c.limits.SnapshotAnswerBytes = 1, 0
+				c.limits.SegmentBytes, c.limits.SnapshotResponseBytes = 1, 0
 				for range test.nodeCount {
 					c.sources = append(c.sources, c.addNode(Config{MaxCatchUpBytes: test.maxCatchUpBytes}))
 				}

@@ -35,7 +35,7 @@ func TestServerIgnoresFormerMemberWithoutAnError(t *testing.T) {
 	require.Empty(t, c.mailbox.TakeAll())
 }
 
-func TestServerAnswersEveryRequesterDespiteFloods(t *testing.T) {
+func TestServerRespondsToEveryRequesterDespiteFloods(t *testing.T) {
 	const requesterCount = 20
 	c := newCluster(t, 1, 1)
 	c.appendBlocks(1)
@@ -51,15 +51,15 @@ func TestServerAnswersEveryRequesterDespiteFloods(t *testing.T) {
 			require.Equal(t, index < maxRunningJobs, queued.isRunning)
 		}
 		source.RunJobs()
-		answeredIDs := map[peer.ID][]uint64{}
+		respondedIDs := map[peer.ID][]uint64{}
 		for _, message := range c.mailbox.TakeAll() {
 			header, _, err := DecodeMessage(message.Topic, message.Payload)
 			require.NoError(t, err)
 			require.Equal(t, KindData, header.Kind)
-			answeredIDs[message.To] = append(answeredIDs[message.To], header.RequestID)
+			respondedIDs[message.To] = append(respondedIDs[message.To], header.RequestID)
 		}
 		for peerIndex := range byte(requesterCount) {
-			require.ElementsMatch(t, []uint64{0, 1, 2}, answeredIDs[peer.ID{peerIndex + 2}])
+			require.ElementsMatch(t, []uint64{0, 1, 2}, respondedIDs[peer.ID{peerIndex + 2}])
 		}
 	}
 }

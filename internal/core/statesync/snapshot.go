@@ -116,7 +116,7 @@ func (s *Syncer) requestParts(now time.Time) {
 		d.alternates = append(d.alternates[1:], d.alternates[0])
 	}
 	for _, recipient := range recipients {
-		d.unanswered[recipient] = d.requestID
+		d.outstanding[recipient] = d.requestID
 		s.sendMessage(recipient, KindGetParts, d.requestID, new(d.restore.GetNextRequest()))
 	}
 	d.resendAt, d.needsComparison = now.Add(time.Duration(d.timeoutCount+1)*pollInterval), true

@@ -37,7 +37,7 @@ type Match struct {
 // IsAnchor reports whether the receipt has expired, so that only the hash in its successor or its account proves it.
 func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
 
-// Reader answers the lookups of one request as of one height. It keeps every chunk that it reads, and
+// Reader serves the lookups of one request as of one height. It keeps every chunk that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
 	archive  *Archive

@@ -18,8 +18,8 @@ const (
 // recordDelivery runs at the end of each commit. consumedCount is the number of transactions in the batches that it consumed.
 func (p *Pool) recordDelivery(consumedCount int) {
 	// An upstream splits and queues forwarded batches, so under overload only single receipts show that it delivers.
-	isDelivering := consumedCount > 0 || (p.isForwarding() && p.answeredCount > p.answeredCountAtCommit)
-	p.answeredCountAtCommit = p.answeredCount
+	isDelivering := consumedCount > 0 || (p.isForwarding() && p.resolvedCount > p.resolvedCountAtCommit)
+	p.resolvedCountAtCommit = p.resolvedCount
 	if isDelivering || len(p.batches) == 0 {
 		p.undeliveredDuration = 0
 	} else {

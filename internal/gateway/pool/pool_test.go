@@ -103,7 +103,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 			continue
 		}
 		if mempool.IsInventory(message.Payload) {
-			f.answerInventory(message.Payload)
+			f.respondToInventory(message.Payload)
 		} else {
 			f.receiveBatch(message.Payload)
 		}
@@ -123,7 +123,7 @@ func (f *fixture) receiveBatch(payload []byte) {
 	}
 }
 
-func (f *fixture) answerInventory(payload []byte) {
+func (f *fixture) respondToInventory(payload []byte) {
 	var inventory mempool.Inventory
 	require.NoError(f.t, codec.Decode(payload, &inventory))
 	inventory.IDs = slices.DeleteFunc(inventory.IDs, f.isKnown)
@@ -313,7 +313,7 @@ func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 	f.submitVerified(0, 1, windowTransactions)
 	f.advanceTime(0)
 	firm, walletCount, executedCount := f.submitVerified(1, 1, firmCount), 0, 0
-	for answeredCount := 0; answeredCount < firmCount; answeredCount += len(firm.TakeOutcomes()) {
+	for resolvedCount := 0; resolvedCount < firmCount; resolvedCount += len(firm.TakeOutcomes()) {
 		for range blockTransactions {
 			walletCount++
 			f.submitVerified(1+walletCount, 1, 1)
@@ -355,7 +355,7 @@ func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(capacity, 1, 1).TakeOutcomes())
 }
 
-// Random expiry, conflicts, resubmission, lost batches and snapshots strand no transaction, and leak nothing.
+// Random expiry, conflicts, resubmission, lost batches and snapshots leave no transaction without a result, and leak nothing.
 func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t)

@@ -55,7 +55,7 @@ func (p *Pool) ResendMissing(now time.Time, member peer.ID, payload []byte) erro
 	return nil
 }
 
-// releaseForwarded queues unanswered transactions for the next upstream, because an upstream forms its own
+// releaseForwarded queues unresolved transactions for the next upstream, because an upstream forms its own
 // batches and reports nothing.
 func (p *Pool) releaseForwarded(now time.Time) {
 	p.releaseBatches(func(outstanding *batch) bool {

@@ -51,7 +51,7 @@ func TestPaidKeyIsNotCalledUnusedWhileItsReceiptIsMissing(t *testing.T) {
 
 			// The missing block cannot affect a transaction whose point is after it.
 			lowFee := f.signPayment("unused", func(c *content) { c.MaxFee = testFee - 1 })
-			require.Equal(t, []elementAnswer{{refusal: "STALE_POINT"}, {refusal: "FEE_ABOVE_LIMIT"}}, f.submit(laterPoint, lowFee)())
+			require.Equal(t, []elementResponse{{refusal: "STALE_POINT"}, {refusal: "FEE_ABOVE_LIMIT"}}, f.submit(laterPoint, lowFee)())
 		})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 const immutableCacheControl = "public, max-age=31536000, immutable"
 
-// errEpochNotClosed is answered with status 404 and a refusal.
+// errEpochNotClosed gets status 404 and a refusal.
 var errEpochNotClosed = errors.New("the epoch has not closed")
 
 // openEpochError is a witness's statement. Its text is the body of the response.
@@ -31,7 +31,7 @@ func (s *Service) registerChainHandlers(mux *http.ServeMux) {
 	mux.Handle(prefix+"/closing/{epoch}", s.serveCacheable("GetClosingHash", s.getClosingHash))
 }
 
-// serveCacheable answers with the result of getBody, which never changes for one path of one network.
+// serveCacheable responds with the result of getBody, which never changes for one path of one network.
 func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byte, error)) http.Handler {
 	network := s.network.String()
 	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -74,7 +74,7 @@ func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credi
 	return credits, nil
 }
 
-// findCredits answers the elements of outcomes, whose channel entries were credited before the request.
+// findCredits resolves the elements of outcomes, whose channel entries were credited before the request.
 func (s *Service) findCredits(
 	ctx context.Context, reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome,
 ) error {

@@ -239,8 +239,8 @@ func (f *fixture) verifyAccount(encoded []byte, address protocol.Address) (*prot
 	return view, account
 }
 
-// elementAnswer is a verified receipt, or the name of a refusal code without its prefix.
-type elementAnswer struct {
+// elementResponse is a verified receipt, or the name of a refusal code without its prefix.
+type elementResponse struct {
 	receipt protocol.Receipt
 	refusal string
 }
@@ -260,11 +260,11 @@ func requireRefusal(t *testing.T, expected string, err error) {
 }
 
 // startCollecting makes a streaming call in the background. The result waits for its end, and checks that
-// each of count elements has one answer.
+// each of count elements has one response.
 func startCollecting[T any, P interface {
 	*T
 	reply
-}](f *fixture, count int, call func() (*connect.ServerStreamForClient[T], error)) (waitForAnswers func() []elementAnswer) {
+}](f *fixture, count int, call func() (*connect.ServerStreamForClient[T], error)) (waitForResponses func() []elementResponse) {
 	var messages []P
 	finished := make(chan error, 1)
 	go func() {
@@ -277,37 +277,37 @@ func startCollecting[T any, P interface {
 		}
 		finished <- err
 	}()
-	return func() []elementAnswer {
+	return func() []elementResponse {
 		require.NoError(f.t, <-finished)
-		answers, answerCount := make([]elementAnswer, count), 0
+		responses, responseCount := make([]elementResponse, count), 0
 		for _, message := range messages {
 			for _, refusal := range message.GetRefusals() {
 				for _, index := range refusal.GetIndexes() {
-					answers[index].refusal = nameRefusal(refusal)
-					answerCount++
+					responses[index].refusal = nameRefusal(refusal)
+					responseCount++
 				}
 			}
 			for _, result := range message.GetResults() {
 				receipts := f.verifyReceipts(result.GetReceiptProof())
 				for position, index := range result.GetIndexes() {
-					answers[index].receipt = receipts[result.GetReceiptPositions()[position]]
-					answerCount++
+					responses[index].receipt = receipts[result.GetReceiptPositions()[position]]
+					responseCount++
 				}
 			}
 		}
-		require.Equal(f.t, count, answerCount)
-		require.NotContains(f.t, answers, elementAnswer{})
-		return answers
+		require.Equal(f.t, count, responseCount)
+		require.NotContains(f.t, responses, elementResponse{})
+		return responses
 	}
 }
 
-func (f *fixture) submitBytes(encoded ...[]byte) (waitForAnswers func() []elementAnswer) {
+func (f *fixture) submitBytes(encoded ...[]byte) (waitForResponses func() []elementResponse) {
 	return startCollecting(f, len(encoded), func() (*connect.ServerStreamForClient[api.SubmitResponse], error) {
 		return f.Submit(f.ctx, &api.SubmitRequest{Transactions: encoded})
 	})
 }
 
-func (f *fixture) submit(transactions ...*protocol.Transaction) (waitForAnswers func() []elementAnswer) {
+func (f *fixture) submit(transactions ...*protocol.Transaction) (waitForResponses func() []elementResponse) {
 	var encoded [][]byte
 	for _, transaction := range transactions {
 		encoded = append(encoded, transaction.Bytes())

@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "nalora_gateway_refusals_total", Help: "Refused requests and refused elements of requests.",
 		}, []string{"code"}),
 		receipts: factory.NewCounter(prometheus.CounterOpts{
-			Name: "nalora_gateway_results_total", Help: "Submitted transactions and watched credits that were answered with a receipt.",
+			Name: "nalora_gateway_results_total", Help: "Submitted transactions and watched credits that got a receipt.",
 		}),
 	}
 }

@@ -60,7 +60,7 @@ func resetPoint(c *content) { c.KeyPoint = 0 }
 func TestConcurrentSigningsOfOnePaymentGetOneReceipt(t *testing.T) {
 	f := newKeyFixture(t)
 	var signings []*protocol.Transaction
-	var waits []func() []elementAnswer
+	var waits []func() []elementResponse
 	for host := range protocol.Timestamp(3) {
 		signings = append(signings, f.signPayment("invoice", func(c *content) { c.ValidUntil += host }))
 		waits = append(waits, f.submit(signings[host]))
@@ -68,8 +68,8 @@ func TestConcurrentSigningsOfOnePaymentGetOneReceipt(t *testing.T) {
 	f.source.AppendBlock(f.receiveBatches(1))
 	f.deliverBlocks()
 	receipt := f.source.Results[f.appliedHeight].Receipts[0]
-	for host, waitForAnswers := range waits {
-		require.Equal(t, []elementAnswer{{receipt: receipt}}, waitForAnswers())
+	for host, waitForResponses := range waits {
+		require.Equal(t, []elementResponse{{receipt: receipt}}, waitForResponses())
 		response, err := f.SubmitOne(f.ctx, &api.SubmitOneRequest{Transaction: signings[host].Bytes()})
 		require.NoError(t, err)
 		require.Equal(t, "settled", response.GetResult())
@@ -82,10 +82,10 @@ func TestConcurrentSigningsOfOnePaymentGetOneReceipt(t *testing.T) {
 	require.Empty(t, f.batches)
 }
 
-func TestUsedKeyIsAnsweredWithItsReceiptAtAnyAgeAndBeforeAnyRefusal(t *testing.T) {
+func TestUsedKeyGetsItsReceiptAtAnyAgeAndBeforeAnyRefusal(t *testing.T) {
 	f := newKeyFixture(t)
 	first := f.signPayment("invoice")
-	expected := []elementAnswer{{receipt: f.commitTransactions(first).Receipts[0]}}
+	expected := []elementResponse{{receipt: f.commitTransactions(first).Receipts[0]}}
 	for range 2 {
 		require.Equal(t, expected, f.submit(first)())
 		for _, change := range []func(*content){
@@ -113,7 +113,7 @@ func TestUnusedKeyGetsTheRefusalOfItsCause(t *testing.T) {
 		"INVALID_NONCE":   func(c *content) { c.Nonce = 1 },
 		"INVALID_PAYLOAD": func(c *content) { c.Kind, c.Nonce, c.PaymentKey = protocol.KindImport, 1, protocol.PaymentKey{} },
 	} {
-		require.Equal(t, []elementAnswer{{refusal: expected}}, f.submit(f.signPayment("invoice", change))())
+		require.Equal(t, []elementResponse{{refusal: expected}}, f.submit(f.signPayment("invoice", change))())
 	}
 	require.Empty(t, f.batches)
 }
@@ -125,16 +125,16 @@ func TestOnlyTheCurrentSigningKeyLearnsWhetherAPaymentKeyIsUsed(t *testing.T) {
 	f.forgetKeys()
 	recentReceipt := f.commitTransactions(f.signPayment("recent")).Receipts[0]
 	nextKey := f.rotateKey()
-	for name, expected := range map[string]elementAnswer{
+	for name, expected := range map[string]elementResponse{
 		"old": {receipt: oldReceipt}, "recent": {receipt: recentReceipt}, "unused": {refusal: "STALE_POINT"},
 	} {
 		payment := f.newPayment(name, resetPoint)
-		answers := f.submit(forgeSignature(payment.Sign(nextKey)), payment.Sign(f.source.GetAccount(2).Key),
+		responses := f.submit(forgeSignature(payment.Sign(nextKey)), payment.Sign(f.source.GetAccount(2).Key),
 			payment.Sign(f.source.GetAccount(1).Key), payment.Sign(nextKey))()
-		wrongKey := elementAnswer{refusal: "WRONG_KEY"}
-		require.Equal(t, []elementAnswer{{refusal: "INVALID_SIGNATURE"}, wrongKey, wrongKey, expected}, answers, name)
+		wrongKey := elementResponse{refusal: "WRONG_KEY"}
+		require.Equal(t, []elementResponse{{refusal: "INVALID_SIGNATURE"}, wrongKey, wrongKey, expected}, responses, name)
 	}
-	require.Equal(t, []elementAnswer{{receipt: oldReceipt}}, f.submit(old)(), "the executed bytes prove their ID")
+	require.Equal(t, []elementResponse{{receipt: oldReceipt}}, f.submit(old)(), "the executed bytes prove their ID")
 	_, err := f.GetKeyReceipt(f.ctx, &api.GetKeyReceiptRequest{Token: f.newToken(1), PaymentKey: old.PaymentKey.String()})
 	requireRefusal(t, "INVALID_TOKEN", err)
 	_, err = f.ListPaymentKeys(f.ctx, &api.ListPaymentKeysRequest{Token: f.newToken(1), Count: 1})
@@ -143,11 +143,11 @@ func TestOnlyTheCurrentSigningKeyLearnsWhetherAPaymentKeyIsUsed(t *testing.T) {
 
 func TestPendingSigningOfARevokedKeyGetsNoReceipt(t *testing.T) {
 	f := newKeyFixture(t)
-	waitForAnswers := f.submit(f.signPayment("invoice"))
+	waitForResponses := f.submit(f.signPayment("invoice"))
 	f.receiveBatches(1)
 	nextKey := f.rotateKey()
 	require.NotEmpty(t, f.commitTransactions(f.newPayment("invoice").Sign(nextKey)).Receipts)
-	require.Equal(t, []elementAnswer{{refusal: "WRONG_KEY"}}, waitForAnswers())
+	require.Equal(t, []elementResponse{{refusal: "WRONG_KEY"}}, waitForResponses())
 }
 
 func TestKeyedReceiptIsFoundByKeyAndByItsAssignedNonce(t *testing.T) {

@@ -12,32 +12,32 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// answer pairs an element of a request with a receipt.
-type answer struct {
+// receiptReference pairs an element of a request with a receipt.
+type receiptReference struct {
 	elementIndex uint32
 	receiptIndex uint64
 	receipt      *protocol.Receipt
 }
 
-// blockAnswers are answers whose receipts are in one block.
-type blockAnswers struct {
-	header   protocol.HeaderProof
-	treeSize uint64
-	readNode protocol.NodeReader
-	answers  []answer
+// blockReferences are references whose receipts are in one block.
+type blockReferences struct {
+	header     protocol.HeaderProof
+	treeSize   uint64
+	readNode   protocol.NodeReader
+	references []receiptReference
 }
 
 // receiptBuffers holds *[]protocol.Receipt, because a proof needs a copy of its receipts only until it is encoded.
 var receiptBuffers = sync.Pool{New: func() any { return new([]protocol.Receipt) }}
 
-func proveAnswers(block *blockAnswers) *api.ProvenReceipts {
-	slices.SortFunc(block.answers, func(left, right answer) int { return cmp.Compare(left.receiptIndex, right.receiptIndex) })
-	count := len(block.answers)
+func proveReferences(block *blockReferences) *api.ProvenReceipts {
+	slices.SortFunc(block.references, func(left, right receiptReference) int { return cmp.Compare(left.receiptIndex, right.receiptIndex) })
+	count := len(block.references)
 	receiptBuffer, _ := receiptBuffers.Get().(*[]protocol.Receipt)
 	proof := protocol.ReceiptProof{Header: block.header, Indexes: make([]uint64, 0, count), Receipts: slices.Grow(*receiptBuffer, count)}
 	proven := &api.ProvenReceipts{Indexes: make([]uint32, count), ReceiptPositions: make([]uint32, count)}
-	for index, next := range block.answers {
-		if index == 0 || next.receiptIndex != block.answers[index-1].receiptIndex {
+	for index, next := range block.references {
+		if index == 0 || next.receiptIndex != block.references[index-1].receiptIndex {
 			proof.Indexes = append(proof.Indexes, next.receiptIndex)
 			proof.Receipts = append(proof.Receipts, *next.receipt)
 		}
@@ -54,11 +54,11 @@ func proveAnswers(block *blockAnswers) *api.ProvenReceipts {
 	return proven
 }
 
-// proveMatches proves archived receipts of one block, which answer the elements at elementIndexes.
+// proveMatches proves archived receipts of one block, which resolve the elements at elementIndexes.
 func (s *Service) proveMatches(
 	view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32,
 ) (_ *api.ProvenReceipts, err error) {
-	var block blockAnswers
+	var block blockReferences
 	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
 		return nil, err
 	}
@@ -66,13 +66,13 @@ func (s *Service) proveMatches(
 		return nil, err
 	}
 	for index, match := range matches {
-		block.answers = append(block.answers, answer{
+		block.references = append(block.references, receiptReference{
 			elementIndex: elementIndexes[index],
 			receiptIndex: match.Index,
 			receipt:      match.Receipt,
 		})
 	}
-	return proveAnswers(&block), nil
+	return proveReferences(&block), nil
 }
 
 // proveMatch returns the encoded protocol.ReceiptProof of one archived receipt.

@@ -26,7 +26,7 @@ func (f *fixture) getPath(path string) (statusCode int, cacheControl string, bod
 	return response.StatusCode, response.Header.Get("Cache-Control"), body
 }
 
-func TestGatewayAnswersNothingUntilItHasCaughtUp(t *testing.T) {
+func TestGatewayServesNothingUntilItHasCaughtUp(t *testing.T) {
 	f := newLaggingFixture(t)
 	f.source.CloseEpoch()
 	f.deliverBlocks()
@@ -45,7 +45,7 @@ func TestGatewayAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	f.runOnLoop(func(time.Time) {})
 	f.isCaughtUp.Store(false)
 	status, err := f.GetStatus(f.ctx, &api.GetStatusRequest{})
-	require.NoError(t, err, "afterwards it answers with its newest header, however old")
+	require.NoError(t, err, "afterwards it responds with its newest header, however old")
 	require.Equal(t, uint64(1), status.GetHeader().GetHeight())
 }
 
@@ -326,9 +326,9 @@ func TestReadsAreShedWhileTransfersStillSettle(t *testing.T) {
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "OVERLOADED", err)
 	transfer := f.signTransfer(1, 1)
-	waitForAnswers := f.submit(transfer)
+	waitForResponses := f.submit(transfer)
 	f.commitBatches(1)
-	require.Equal(t, transfer.ID, waitForAnswers()[0].receipt.TransactionID)
+	require.Equal(t, transfer.ID, waitForResponses()[0].receipt.TransactionID)
 	require.Equal(t, transfer.ID, f.submit(transfer)()[0].receipt.TransactionID, "a retry is not a read")
 }
 

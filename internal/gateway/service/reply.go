@@ -23,33 +23,33 @@ const (
 // messageSender sends one message, which is a heartbeat if both lists are empty.
 type messageSender func(refusals []*api.Refusal, results []*api.ProvenReceipts) error
 
-// replyStream answers each element of one Submit or WatchCredits request exactly once.
+// replyStream resolves each element of one Submit or WatchCredits request exactly once.
 type replyStream struct {
 	service     *Service
 	sendMessage messageSender
-	// needsExamination reports whether examine must answer an element whose wait ended with err.
+	// needsExamination reports whether examine must resolve an element whose wait ended with err.
 	needsExamination func(err error) bool
 	examine          func(ctx context.Context, outcomes []subscription.Outcome) error
 	// hasSeparateProofs gives each element its own result, because the elements belong to different clients.
 	hasSeparateProofs bool
 
-	isAnswered      []bool
-	unansweredCount int
+	isResolved      []bool
+	unresolvedCount int
 	refusals        map[error]*api.Refusal // Of the next message.
 	results         []*api.ProvenReceipts
 	observeRefusals func([]*api.Refusal)
 }
 
 func (s *Service) newReplyStream(elementCount int, sendMessage messageSender) *replyStream {
-	return &replyStream{service: s, sendMessage: sendMessage, isAnswered: make([]bool, elementCount), unansweredCount: elementCount}
+	return &replyStream{service: s, sendMessage: sendMessage, isResolved: make([]bool, elementCount), unresolvedCount: elementCount}
 }
 
-func (r *replyStream) markAnswered(index uint32) {
-	r.isAnswered[index] = true
-	r.unansweredCount--
+func (r *replyStream) markResolved(index uint32) {
+	r.isResolved[index] = true
+	r.unresolvedCount--
 }
 
-// refuseElement answers with err. Elements that fail with the same error value share one refusal.
+// refuseElement responds with err. Elements that fail with the same error value share one refusal.
 func (r *replyStream) refuseElement(index uint32, err error) {
 	refusal := r.refusals[err]
 	if refusal == nil {
@@ -60,16 +60,16 @@ func (r *replyStream) refuseElement(index uint32, err error) {
 		r.refusals[err] = refusal
 	}
 	refusal.Indexes = append(refusal.Indexes, index)
-	r.markAnswered(index)
+	r.markResolved(index)
 }
 
-// addResult answers the elements at indexes with proven, or with err if that is not nil.
+// addResult resolves the elements at indexes with proven, or with err if that is not nil.
 func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, err error) {
 	for _, index := range indexes {
 		if err != nil {
 			r.refuseElement(index, err)
 		} else {
-			r.markAnswered(index)
+			r.markResolved(index)
 		}
 	}
 	if err == nil {
@@ -77,7 +77,7 @@ func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, er
 	}
 }
 
-// addMatches answers elements with the archived receipts that matches holds for their indexes.
+// addMatches resolves elements with the archived receipts that matches holds for their indexes.
 func (r *replyStream) addMatches(ctx context.Context, view *follower.View, matches map[uint32]archive.Match) error {
 	indexesByHeight := map[uint64][]uint32{}
 	for index, match := range matches {
@@ -102,20 +102,20 @@ func (r *replyStream) getMaxProofElements() int {
 	if r.hasSeparateProofs {
 		return 1
 	}
-	return len(r.isAnswered)
+	return len(r.isResolved)
 }
 
-// addReceipts answers with the receipts of outcomes, which all name the same block.
+// addReceipts responds with the receipts of outcomes, which all name the same block.
 func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	source := outcomes[0].Block
-	block := blockAnswers{
-		treeSize: uint64(len(source.Receipts)),
-		readNode: source.ReadNode,
-		answers:  make([]answer, len(outcomes)),
+	block := blockReferences{
+		treeSize:   uint64(len(source.Receipts)),
+		readNode:   source.ReadNode,
+		references: make([]receiptReference, len(outcomes)),
 	}
 	indexes := make([]uint32, len(outcomes))
 	for position, outcome := range outcomes {
-		block.answers[position] = answer{
+		block.references[position] = receiptReference{
 			elementIndex: outcome.Index,
 			receiptIndex: uint64(outcome.ReceiptIndex),
 			receipt:      &source.Receipts[outcome.ReceiptIndex],
@@ -125,7 +125,7 @@ func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	var proven *api.ProvenReceipts
 	var err error
 	if block.header, err = r.service.config.Chain.ProveHeader(source.Height, r.service.config.Follower.GetView().Tip); err == nil {
-		proven = proveAnswers(&block)
+		proven = proveReferences(&block)
 	}
 	r.addResult(indexes, proven, err)
 }
@@ -140,8 +140,8 @@ func countDistinctReceipts(outcomes []subscription.Outcome) (count int) {
 	return count
 }
 
-// flushAnswers sends the answers since the last call, if there are any.
-func (r *replyStream) flushAnswers() error {
+// flushResponses sends the responses since the last call, if there are any.
+func (r *replyStream) flushResponses() error {
 	if len(r.refusals)+len(r.results) == 0 {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 		}
 		outcomes = outcomes[count:]
 	}
-	err := r.flushAnswers()
+	err := r.flushResponses()
 	var examineErr error
 	for group := range slices.Chunk(examined, examinedPerMessage) {
 		if err != nil {
@@ -192,21 +192,21 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 			examineErr = r.examine(ctx, group)
 		}
 		for _, outcome := range group {
-			if !r.isAnswered[outcome.Index] {
+			if !r.isResolved[outcome.Index] {
 				r.refuseElement(outcome.Index, examineErr)
 			}
 		}
-		err = r.flushAnswers()
+		err = r.flushResponses()
 	}
 	return err
 }
 
-// streamOutcomes sends answers until every element has one. After lifetime it refuses the rest as pending.
+// streamOutcomes sends responses until every element has one. After lifetime it refuses the rest as pending.
 func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.Subscription, lifetime time.Duration) error {
-	err, deadline := r.flushAnswers(), time.Now().Add(lifetime)
+	err, deadline := r.flushResponses(), time.Now().Add(lifetime)
 	heartbeat := time.NewTimer(api.HeartbeatInterval)
 	defer heartbeat.Stop()
-	for err == nil && r.unansweredCount > 0 && time.Now().Before(deadline) {
+	for err == nil && r.unresolvedCount > 0 && time.Now().Before(deadline) {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -222,10 +222,10 @@ func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.S
 	if err != nil {
 		return err
 	}
-	for index, isAnswered := range r.isAnswered {
-		if !isAnswered {
+	for index, isResolved := range r.isResolved {
+		if !isResolved {
 			r.refuseElement(uint32(index), errPending)
 		}
 	}
-	return r.flushAnswers()
+	return r.flushResponses()
 }

@@ -161,7 +161,7 @@ func (s *Service) checkFollowing() error {
 	return nil
 }
 
-// WriteRefusal answers request with refusal, in the protocol of the request.
+// WriteRefusal responds to request with refusal, in the protocol of the request.
 func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
 	s.metrics.countRefusal(refusal.GetCode(), 1)
 	if isSingleRequest(request) {

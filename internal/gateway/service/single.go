@@ -29,7 +29,7 @@ func isSingleRequest(request *http.Request) bool {
 	return request.URL.Path == single.TransferPath || request.URL.Path == single.CreditsPath
 }
 
-// newSingleHandler decodes the request for serve, and answers an error of serve with a refusal.
+// newSingleHandler decodes the request for serve, and responds to an error of serve with a refusal.
 func newSingleHandler[T any, P interface {
 	*T
 	codec.Value
@@ -142,7 +142,7 @@ func (s *Service) serveCredits(ctx context.Context, writer http.ResponseWriter, 
 			message := &single.Message{Index: uint64(result.GetIndexes()[0]), Receipt: result.GetReceiptProof()}
 			err = errors.Join(err, single.WriteMessage(writer, message))
 		}
-		if err == nil && len(refusals)+len(results) > 0 && reply.unansweredCount > 0 {
+		if err == nil && len(refusals)+len(results) > 0 && reply.unresolvedCount > 0 {
 			err = http.NewResponseController(writer).Flush()
 		}
 		return err

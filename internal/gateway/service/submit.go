@@ -38,7 +38,7 @@ func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream
 // SubmitOne implements api.GatewayServiceHandler.
 func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) (*api.SubmitOneResponse, error) {
 	response := &api.SubmitOneResponse{}
-	storeAnswer := func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+	storeResponse := func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		if len(refusals) > 0 {
 			refusals[0].Indexes = nil
 			return refusals[0].BuildError()
@@ -48,7 +48,7 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 		}
 		return nil
 	}
-	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, storeAnswer); err != nil {
+	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, storeResponse); err != nil {
 		return nil, err
 	}
 	var transaction protocol.Transaction
@@ -164,8 +164,8 @@ func dependsOnState(err error) bool {
 		!errors.Is(err, pool.ErrDiskBudget) && !errors.Is(err, protocol.ErrInvalidSignature)
 }
 
-// examineOutcomes answers transactions that the state does not admit. A retry of executed bytes gets its
-// receipt without a signature check, because its ID covers the signature. Every other answer goes only to a
+// examineOutcomes resolves transactions that the state does not admit. A retry of executed bytes gets its
+// receipt without a signature check, because its ID covers the signature. Every other response goes only to a
 // transaction that the sender's key signed.
 func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
 	s := r.service
@@ -193,11 +193,11 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	}); err != nil {
 		return err
 	}
-	unproven = slices.DeleteFunc(unproven, func(index uint32) bool { return r.isAnswered[index] })
+	unproven = slices.DeleteFunc(unproven, func(index uint32) bool { return r.isResolved[index] })
 	if err := r.refuseUnproven(ctx, unproven, causes); err != nil {
 		return err
 	}
-	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isAnswered[index] })
+	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isResolved[index] })
 	return r.addMatches(ctx, view, matches)
 }
 

@@ -27,21 +27,21 @@ func TestRetryReturnsTheFirstResultAlsoInALaterEpoch(t *testing.T) {
 		transfer, f.signTransfer(1, 2, func(c *content) { c.Amount = protocol.MaxAmount }),
 		f.signTransfer(2, 1, func(c *content) { c.Recipient.Shard = 1 }), transfer,
 	}
-	waitForAnswers := f.submit(transactions...)
+	waitForResponses := f.submit(transactions...)
 	f.source.AppendBlock(f.receiveBatches(3))
 	f.commitTransactions() // The receipts' block has no certificate of its own.
-	answers := waitForAnswers()
+	responses := waitForResponses()
 	for index, expected := range []string{"settled", "rejected", "debited", "settled"} {
-		require.Equal(t, expected, string(lightclient.ClassifyReceipt(transactions[index], &answers[index].receipt)))
+		require.Equal(t, expected, string(lightclient.ClassifyReceipt(transactions[index], &responses[index].receipt)))
 	}
 	f.source.CloseEpoch()
 	f.commitTransactions()
-	require.Equal(t, answers, f.submit(transactions...)())
+	require.Equal(t, responses, f.submit(transactions...)())
 	require.Empty(t, f.batches)
 
 	response, err := f.SubmitOne(f.ctx, &api.SubmitOneRequest{Transaction: transactions[1].Bytes()})
 	require.NoError(t, err)
-	require.Equal(t, []protocol.Receipt{answers[1].receipt}, f.verifyReceipts(response.GetReceiptProof()))
+	require.Equal(t, []protocol.Receipt{responses[1].receipt}, f.verifyReceipts(response.GetReceiptProof()))
 	require.Equal(t, [2]string{"rejected", "insufficient_funds"}, [2]string{response.GetResult(), response.GetReceipt().GetReason()})
 }
 
@@ -79,8 +79,8 @@ func TestEachCauseHasItsOwnRefusalCode(t *testing.T) {
 		_, err := f.SubmitOne(f.ctx, &api.SubmitOneRequest{Transaction: next.encoded})
 		requireRefusal(t, next.expected, err)
 	}
-	for index, answer := range f.submitBytes(encoded...)() {
-		require.Equal(t, cases[index].expected, answer.refusal)
+	for index, response := range f.submitBytes(encoded...)() {
+		require.Equal(t, cases[index].expected, response.refusal)
 	}
 	require.Empty(t, f.batches)
 }
@@ -94,8 +94,8 @@ func TestRefusalsDiscloseNothingWithoutTheSendersKey(t *testing.T) {
 		probes = append(probes, forgeSignature(victim), f.signTransfer(2, victim.Nonce, func(c *content) { c.Sender = victim.Sender }),
 			f.signTransfer(2, victim.Nonce, func(c *content) { c.Sender, c.ValidUntil = victim.Sender, 1 }))
 	}
-	for index, answer := range f.submit(probes...)() {
-		require.Equal(t, elementAnswer{refusal: []string{"INVALID_SIGNATURE", "WRONG_KEY", "WRONG_KEY"}[index%3]}, answer,
+	for index, response := range f.submit(probes...)() {
+		require.Equal(t, elementResponse{refusal: []string{"INVALID_SIGNATURE", "WRONG_KEY", "WRONG_KEY"}[index%3]}, response,
 			"probe %d", index)
 	}
 }
@@ -106,8 +106,8 @@ func TestForgedVariantsDoNotDiscloseThatANonceIsUnused(t *testing.T) {
 	for amount := range uint64(10) {
 		probes = append(probes, forgeSignature(f.signTransfer(1, 1, func(c *content) { c.Amount += amount })))
 	}
-	for index, answer := range f.submit(probes...)() {
-		require.Equal(t, "INVALID_SIGNATURE", answer.refusal, "probe %d", index)
+	for index, response := range f.submit(probes...)() {
+		require.Equal(t, "INVALID_SIGNATURE", response.refusal, "probe %d", index)
 	}
 }
 
@@ -117,18 +117,18 @@ func TestPendingTransfersThatCannotExecuteGetTheirProofs(t *testing.T) {
 	conflicting := f.signTransfer(1, 1)
 	voided := f.signTransfer(2, 1)
 	expiring := f.signTransfer(3, 1, func(c *content) { c.ValidUntil = deadline })
-	waitForAnswers := f.submit(conflicting, voided, expiring)
+	waitForResponses := f.submit(conflicting, voided, expiring)
 	body := f.receiveBatches(3)
 	winner := f.signTransfer(1, 1, func(c *content) { c.Amount++ })
 	f.commitTransactions(winner, f.signTransfer(2, 2), f.signTransfer(2, protocol.NonceWindow+2))
 	f.source.AppendBlockAt(deadline+1, body)
 	f.deliverBlocks()
 
-	answers := waitForAnswers()
-	require.Equal(t, winner.ID, answers[0].receipt.TransactionID)
-	require.True(t, answers[1].receipt.Voided.Contains(1))
-	require.Equal(t, "EXPIRED", answers[2].refusal)
-	require.Equal(t, answers, f.submit(conflicting, voided, expiring)())
+	responses := waitForResponses()
+	require.Equal(t, winner.ID, responses[0].receipt.TransactionID)
+	require.True(t, responses[1].receipt.Voided.Contains(1))
+	require.Equal(t, "EXPIRED", responses[2].refusal)
+	require.Equal(t, responses, f.submit(conflicting, voided, expiring)())
 	response, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(3)})
 	require.NoError(t, err)
 	view, account := f.verifyAccount(response.GetAccountView(), expiring.Sender)
@@ -139,11 +139,11 @@ func TestKeyRotationFlowsThroughSubmitAndKeepsOldResults(t *testing.T) {
 	f := newFixture(t)
 	account, nextKey := f.source.GetAccount(1), f.network.DeriveKey("next")
 	rotation := f.source.SignOperation(account, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: nextKey.PublicKey()}))
-	waitForAnswers := f.submit(rotation)
+	waitForResponses := f.submit(rotation)
 	f.commitBatches(1)
-	answers := waitForAnswers()
-	require.Equal(t, "settled", string(lightclient.ClassifyReceipt(rotation, &answers[0].receipt)))
-	require.Equal(t, []elementAnswer{answers[0], {refusal: "WRONG_KEY"}}, f.submit(rotation, f.signTransfer(1, 1))())
+	responses := waitForResponses()
+	require.Equal(t, "settled", string(lightclient.ClassifyReceipt(rotation, &responses[0].receipt)))
+	require.Equal(t, []elementResponse{responses[0], {refusal: "WRONG_KEY"}}, f.submit(rotation, f.signTransfer(1, 1))())
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "INVALID_TOKEN", err)
 }
@@ -166,15 +166,15 @@ func TestForgeriesNeitherEnterThePoolNorExcludeTheirAddress(t *testing.T) {
 	}
 	isReleased := make(chan struct{})
 	f.loop.Post(func(time.Time) { <-isReleased }) // The pool runs on the loop.
-	answers := f.submit(forged...)()
+	responses := f.submit(forged...)()
 	close(isReleased)
-	require.Equal(t, "INVALID_SIGNATURE", answers[1023].refusal)
+	require.Equal(t, "INVALID_SIGNATURE", responses[1023].refusal)
 
-	waitForAnswers := f.submit(forged[0], f.signTransfer(1, 1))
+	waitForResponses := f.submit(forged[0], f.signTransfer(1, 1))
 	f.commitBatches(1)
-	answers = waitForAnswers()
-	require.Equal(t, "INVALID_SIGNATURE", answers[0].refusal)
-	require.Equal(t, protocol.ReceiptDebit, answers[1].receipt.Kind)
+	responses = waitForResponses()
+	require.Equal(t, "INVALID_SIGNATURE", responses[0].refusal)
+	require.Equal(t, protocol.ReceiptDebit, responses[1].receipt.Kind)
 }
 
 func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
@@ -194,15 +194,15 @@ func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, stream.Receive())
 	require.Empty(t, stream.Msg().GetResults(), "while the shard is stalled the stream sends heartbeats")
-	waitForAnswers := startCollecting(f, len(queries),
+	waitForResponses := startCollecting(f, len(queries),
 		func() (*connect.ServerStreamForClient[api.WatchCreditsResponse], error) { return stream, nil })
 	f.source.ReceiveFrom(remote)
 	f.deliverBlocks()
 
-	answers := waitForAnswers()
-	require.Equal(t, [2]uint64{5, 6}, [2]uint64{answers[0].receipt.Amount, answers[1].receipt.Amount})
-	require.Equal(t, "NOT_FOUND", answers[2].refusal, "an outbox index discloses nothing without its ID")
-	require.Equal(t, answers, startCollecting(f, len(queries), watch)())
+	responses := waitForResponses()
+	require.Equal(t, [2]uint64{5, 6}, [2]uint64{responses[0].receipt.Amount, responses[1].receipt.Amount})
+	require.Equal(t, "NOT_FOUND", responses[2].refusal, "an outbox index discloses nothing without its ID")
+	require.Equal(t, responses, startCollecting(f, len(queries), watch)())
 
 	for expected, query := range map[string]*api.CreditQuery{
 		"UNKNOWN_SHARD": {SourceShard: 1<<16 + 1},
@@ -234,8 +234,8 @@ func TestStuckReaderDelaysNeitherBlocksNorOtherClients(t *testing.T) {
 	body := f.receiveBatches(2)
 	f.commitTransactions(transactions[0])
 	<-isBlocked
-	waitForAnswers := f.submit(transactions[1])
+	waitForResponses := f.submit(transactions[1])
 	f.source.AppendBlock(body)
 	f.deliverBlocks()
-	require.Equal(t, transactions[1].ID, waitForAnswers()[0].receipt.TransactionID)
+	require.Equal(t, transactions[1].ID, waitForResponses()[0].receipt.TransactionID)
 }

@@ -115,7 +115,7 @@ func (w *CreditWatcher) resolveEntry(entry channelEntry, getOutcome func(*Credit
 	}
 }
 
-// ResolveReceipt answers the waiters for the cross-shard credit at receiptIndex of block.
+// ResolveReceipt resolves the waiters for the cross-shard credit at receiptIndex of block.
 func (w *CreditWatcher) ResolveReceipt(block *Block, receiptIndex int) {
 	receipt := &block.Receipts[receiptIndex]
 	w.resolveEntry(channelEntry{uint64(receipt.Counterparty.Shard), receipt.OutboxIndex}, func(credit *Credit) Outcome {
@@ -126,7 +126,7 @@ func (w *CreditWatcher) ResolveReceipt(block *Block, receiptIndex int) {
 	})
 }
 
-// ResolveSkipped answers the waiters for entries that were credited in blocks that a snapshot skipped.
+// ResolveSkipped resolves the waiters for entries that were credited in blocks that a snapshot skipped.
 func (w *CreditWatcher) ResolveSkipped(channels []protocol.Channel) {
 	for entry := range w.heads {
 		if entry.isCredited(channels) {

@@ -13,7 +13,7 @@ type Plan[E Endpoint, T any] struct {
 	RequiredCount int           // Of accepted responses.
 	MinAskedCount int           // This many endpoints are asked at once, even if RequiredCount is lower.
 	HedgeDelay    time.Duration // After this time without a response, one more endpoint is asked.
-	// FirstHedgeDelay, if not 0, replaces HedgeDelay until a response is accepted. When no endpoint answers
+	// FirstHedgeDelay, if not 0, replaces HedgeDelay until a response is accepted. When no endpoint responds
 	// they are probably all overloaded, and a hedge adds to that.
 	FirstHedgeDelay time.Duration
 	// IsProgressing, if not nil, suppresses a hedge while it returns true.

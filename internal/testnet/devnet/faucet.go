@@ -19,7 +19,7 @@ const (
 )
 
 // Faucet pays anyone from the first account of the recipient's shard. As an http.Handler it takes the
-// JSON {"address", "amount"} and answers {"id", "result"}, or an error status and {"error"}.
+// JSON {"address", "amount"} and responds with {"id", "result"}, or an error status and {"error"}.
 type Faucet struct {
 	accounts []*client.Account // By shard.
 }

@@ -18,7 +18,7 @@ import (
 
 const (
 	inventoryVersion = 1
-	// PortsPerNode is the number of consecutive ports of a node: peer links, admin, API, and the proxy of a lie fault.
+	// PortsPerNode is the number of consecutive ports of a node: peer links, admin, API, and the proxy of a FaultFalsify.
 	PortsPerNode     = 4
 	maxLoadProcesses = 1 << 16
 )

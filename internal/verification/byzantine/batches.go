@@ -93,7 +93,7 @@ func (b *bypassLeader) sendFlood(n *Node) {
 }
 
 // falseLists lists the waiting batches only to a minority, so that a block is due there first. To every member it also lists
-// batches that do not exist, the same ones as its accomplices.
+// batches that do not exist, the same ones as the colluding nodes.
 type falseLists struct{ waiting mempool.WaitingList }
 
 func (b *falseLists) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {

@@ -26,11 +26,11 @@ type Config struct {
 	Network peer.Network
 	NodeKey *protocol.PrivateKey
 	Address string // The node's own peer address.
-	// Accomplices are the node keys of the shard's Byzantine nodes, which help each other.
-	Accomplices []peer.ID
-	Flood       Flood
-	Random      *rand.Rand
-	GetTime     func() time.Time
+	// ColludingNodes are the node keys of the shard's Byzantine nodes, which help each other.
+	ColludingNodes []peer.ID
+	Flood          Flood
+	Random         *rand.Rand
+	GetTime        func() time.Time
 	// GetBehavior returns the behavior at a time, which is not All.
 	GetBehavior func(now time.Time) Name
 	// GetCommitted returns the state after the node's newest finalized block.
@@ -182,14 +182,14 @@ func (n *Node) getLeader(view uint64) peer.ID {
 	return committee.Directory.NodeKeys[leaderIndexes[consensus.GetTerm(max(view, 1))%uint64(len(leaderIndexes))]]
 }
 
-func (n *Node) isHonest(id peer.ID) bool { return !slices.Contains(n.config.Accomplices, id) }
+func (n *Node) isHonest(id peer.ID) bool { return !slices.Contains(n.config.ColludingNodes, id) }
 
 func (n *Node) listHonestMembers() []peer.ID {
 	return slices.DeleteFunc(slices.Clone(n.getCommittee().Directory.NodeKeys), func(id peer.ID) bool { return !n.isHonest(id) })
 }
 
 // isInMinority reports whether id is one of the first honest members that together hold less than a third of the
-// stake. The others can form a quorum, and this minority with the accomplices cannot.
+// stake. The others can form a quorum, and this minority with the colluding nodes cannot.
 func (n *Node) isInMinority(id peer.ID) bool {
 	committee := n.getCommittee()
 	var stake uint64

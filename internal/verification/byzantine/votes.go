@@ -13,7 +13,7 @@ import (
 // falseLead is the number of views or blocks by which a behavior overstates its progress.
 const falseLead = 1000
 
-// withholdVotes looks online, and votes only towards its accomplices.
+// withholdVotes looks online, and votes only towards the colluding nodes.
 type withholdVotes struct{}
 
 func (withholdVotes) rewriteConsensus(n *Node, to peer.ID, message *consensus.Message) time.Duration {
@@ -74,12 +74,12 @@ func (falseStatus) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Messa
 	return 0
 }
 
-// falseFence has every second accomplice claim to be recovering, which would excuse the late blocks of the others.
+// falseFence has every second colluding node claim to be recovering, which would excuse the late blocks of the others.
 type falseFence struct{ lateBlocks }
 
 func (b *falseFence) rewriteConsensus(n *Node, to peer.ID, message *consensus.Message) time.Duration {
-	accomplices := slices.DeleteFunc(slices.Clone(n.getCommittee().Directory.NodeKeys), n.isHonest)
-	if slices.Index(accomplices, n.config.NodeKey.PublicKey())%2 == 0 {
+	colludingNodes := slices.DeleteFunc(slices.Clone(n.getCommittee().Directory.NodeKeys), n.isHonest)
+	if slices.Index(colludingNodes, n.config.NodeKey.PublicKey())%2 == 0 {
 		message.Sender.FirstActiveView = message.Sender.View + 2
 		return 0
 	}
@@ -95,7 +95,7 @@ func (probeFlood) sendFlood(n *Node) {
 	n.sendToHonestMembers(peer.TopicConsensus, codec.Encode(message), n.config.Flood.MessageCount)
 }
 
-// falseComplaints complains about every honest leader, and never about an accomplice.
+// falseComplaints complains about every honest leader, and never about a colluding node.
 type falseComplaints struct{}
 
 func (falseComplaints) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {

@@ -33,15 +33,15 @@ func (p *process) newByzantineNode() *byzantine.Node {
 	if h.isGateway() {
 		role = byzantine.RoleGateway
 	}
-	var accomplices []peer.ID
+	var colludingNodes []peer.ID
 	for _, other := range slices.Concat(s.validators, s.gateways) {
 		if other.isByzantine() {
-			accomplices = append(accomplices, other.id)
+			colludingNodes = append(colludingNodes, other.id)
 		}
 	}
 	return byzantine.NewNode(byzantine.Config{
 		Network: link{p}, NodeKey: h.nodeKey, Address: h.getAddress(),
-		Accomplices: accomplices, Flood: flood, Random: s.random, GetTime: h.getTime,
+		ColludingNodes: colludingNodes, Flood: flood, Random: s.random, GetTime: h.getTime,
 		GetBehavior: func(time.Time) byzantine.Name {
 			if p.replica == nil || !s.isFaultPeriod() {
 				return ""

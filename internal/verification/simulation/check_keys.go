@@ -29,8 +29,8 @@ func (s *shard) forgetKeys() {
 	}
 }
 
-// checkAnswer compares what a payer is told about content with the one transaction that executed under its key.
-func (s *shard) checkAnswer(content *protocol.TransactionContent, status lightclient.Status) {
+// checkResponse compares what a payer is told about content with the one transaction that executed under its key.
+func (s *shard) checkResponse(content *protocol.TransactionContent, status lightclient.Status) {
 	executed := s.ledger.consumptions[newIdentity(content)].submitted
 	expected := lightclient.StatusSettled
 	switch {
@@ -43,7 +43,7 @@ func (s *shard) checkAnswer(content *protocol.TransactionContent, status lightcl
 	case executed.Recipient.Shard != s.id:
 		expected = lightclient.StatusDebited
 	}
-	s.countEvent("key answered " + string(status))
+	s.countEvent("key resolved " + string(status))
 	s.checkFact(TagExactlyOnce, status == expected,
 		"a payer is told %s about the key %s, expected %s", status, content.PaymentKey, expected)
 }

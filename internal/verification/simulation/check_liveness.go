@@ -57,7 +57,7 @@ func (s *shard) checkTransferWaits() {
 	s.progress.waits = slices.DeleteFunc(s.progress.waits, func(wait *transferWait) bool {
 		destination := s.shards[wait.submitted.Recipient.Shard]
 		switch {
-		case !wait.request.isAnswered:
+		case !wait.request.isResolved:
 			s.checkFact(TagLiveness, !s.isOverdue(wait.since),
 				"shard %d has had a connected quorum for %s, but %s has waited since %s (debited=%t)",
 				s.id, s.computeBound(), wait.submitted.ID, wait.since, wait.submitted.isDebited)
@@ -135,9 +135,9 @@ func (s *shard) needsToFollow(h *host) bool {
 
 // findUnconverged describes something that is still to happen after the faults, or returns an empty reason.
 func (w *world) findUnconverged() (tag Tag, reason string) {
-	isUnanswered := func(wait *transferWait) bool { return !wait.request.isAnswered }
+	isUnresolved := func(wait *transferWait) bool { return !wait.request.isResolved }
 	for _, s := range w.shards {
-		if slices.ContainsFunc(s.progress.waits, isUnanswered) || s.progress.committedAt < w.plan.faultPeriod {
+		if slices.ContainsFunc(s.progress.waits, isUnresolved) || s.progress.committedAt < w.plan.faultPeriod {
 			return TagLiveness, fmt.Sprintf("shard %d has %d waiting transactions, and its last block is from %s",
 				s.id, len(s.progress.waits), s.progress.committedAt)
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/nalora/nalora/internal/verification/byzantine"
 )
 
-// Eight of nine leaders hide the credits of an idle shard, at the longest promised round trip. They are mostly the carriers too.
-func TestCensoringCarriersAndLeadersTogetherKeepTheBound(t *testing.T) {
+// Eight of nine leaders hide the credits of an idle shard, at the longest promised round trip. They are mostly the relayers too.
+func TestCensoringRelayersAndLeadersTogetherKeepTheBound(t *testing.T) {
 	t.Parallel()
 	const censorCount, memberCount = 8, 25
 	p := drawPlan(behaviorTestSeed)

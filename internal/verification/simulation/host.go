@@ -197,7 +197,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Limits: chain.Limits{
 				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
 				CheckpointBlocks: s.plan.checkpointBlocks, IncrementBytes: s.plan.getIncrementBytes(), ResidentOutboxPages: 1,
-				SnapshotAnswerBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
+				SnapshotResponseBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
 		},
 		Directory: discovery.Config{

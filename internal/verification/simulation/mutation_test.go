@@ -60,7 +60,7 @@ var mutations = []mutation{
 	},
 	{
 		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",
-		"return e.recovery.isCold && e.log.signer.IsComplete", "return true",
+		"return e.recovery.isShardStopped && e.log.signer.IsComplete", "return true",
 	},
 	{
 		"parent without nullifications", TagFinality, "internal/core/consensus/proposal.go",

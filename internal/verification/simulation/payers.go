@@ -18,7 +18,7 @@ type payer struct {
 	index, backup []protocol.PaymentKey
 }
 
-// attempt is one payer's request to pay or cancel, until it has a final answer.
+// attempt is one payer's request to pay or cancel, until it has a final response.
 type attempt struct {
 	payer   *payer
 	content protocol.TransactionContent
@@ -96,7 +96,7 @@ func (s *shard) drawPayment(sender *account) protocol.TransactionContent {
 	return content
 }
 
-// advanceAttempt signs, signs again after a stale point, and reports whether the attempt has its final answer.
+// advanceAttempt signs, signs again after a stale point, and reports whether the attempt has its final response.
 func (s *shard) advanceAttempt(a *attempt) (isFinished bool) {
 	if a.signing != nil {
 		if !s.ledger.isFinal(a.signing) {
@@ -108,7 +108,7 @@ func (s *shard) advanceAttempt(a *attempt) (isFinished bool) {
 	a.content.ValidUntil += protocol.Timestamp(s.random.IntN(2)) // Two payers sign the same bytes or different ones.
 	transaction := a.content.Sign(a.payer.account.key)
 	if slices.Contains(a.payer.index, a.content.PaymentKey) {
-		s.checkAnswer(&a.content, lightclient.ClassifyReceipt(transaction, s.ledger.consumptions[newIdentity(&a.content)].receipt))
+		s.checkResponse(&a.content, lightclient.ClassifyReceipt(transaction, s.ledger.consumptions[newIdentity(&a.content)].receipt))
 		return true
 	}
 	if a.signing != nil {

@@ -165,8 +165,8 @@ func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 		}
 		s := p.host.shard
 		s.logEvent("%s refuses a %s message of %s: %v", p.host, topic, from, err)
-		isAnswerToCorruptRequest := topic == peer.TopicSync && p.byzantine != nil && p.byzantine.GetCounts()[byzantine.CorruptMessages] > 0
-		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() && !isAnswerToCorruptRequest {
+		followsCorruptRequest := topic == peer.TopicSync && p.byzantine != nil && p.byzantine.GetCounts()[byzantine.CorruptMessages] > 0
+		if errors.Is(err, codec.ErrMalformed) && !from.isByzantine() && !followsCorruptRequest {
 			s.reportViolation(TagRuntime, "%s cannot decode a %s message of %s: %v", p.host, topic, from, err)
 		}
 	})

@@ -63,7 +63,7 @@ func (c *legacyCheck) isOwnRow(id rowID) bool {
 func (c *legacyCheck) searchJournals() error {
 	journal := c.journal
 	for _, journalName := range journal.catalog.listJournalsSince(0) {
-		// Earlier versions let files in different directories share a name, so a file that has run answers only to its own journal.
+		// Earlier versions let files in different directories share a name, so a file that has run matches only its own journal.
 		if getBatchName(journalName) != c.batchName || (journal.isLegacyFile && journalName != journal.absolutePath) {
 			continue
 		}

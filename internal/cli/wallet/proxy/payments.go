@@ -19,7 +19,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// newResultResponse answers 200 for a final result, and 202 for one that can still change. err is the answer
+// newResultResponse responds with 200 for a final result, and 202 for one that can still change. err is the response
 // to a conflict, and if no transaction was signed or found.
 func newResultResponse(result client.Result, err error) (status int, body any, _ error) {
 	switch {

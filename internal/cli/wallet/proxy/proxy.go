@@ -1,5 +1,5 @@
 // Package proxy serves one account over plain JSON, for programs in other languages. It verifies every
-// result as a light client before it answers, and signs payments with the account's key.
+// result as a light client before it responds, and signs payments with the account's key.
 package proxy
 
 import (

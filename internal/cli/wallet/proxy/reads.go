@@ -18,7 +18,7 @@ import (
 	"github.com/nalora/nalora/lightclient"
 )
 
-// handleBalance answers 503 with the last verified balance if the shard is stalled.
+// handleBalance responds with status 503 and the last verified balance if the shard is stalled.
 func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int, body any, err error) {
 	balance, err := s.Account.GetBalance(ctx)
 	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
@@ -59,7 +59,7 @@ func (w *streamWriter) finishStream(err error) error {
 	return err
 }
 
-// parseQuery refuses unknown parameters, because ignoring a mistyped bound would answer another question.
+// parseQuery refuses unknown parameters, because ignoring a mistyped bound would change the query.
 func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	// A query decodes "+" as a space, but here it only occurs in a time zone offset.
 	query, err := url.ParseQuery(strings.ReplaceAll(request.URL.RawQuery, "+", "%2B"))

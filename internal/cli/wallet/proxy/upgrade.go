@@ -94,7 +94,7 @@ func scanPayments(ctx context.Context, database *pebble.DB, visit func(key strin
 	return errors.Join(iterator.Close(), context.Cause(ctx))
 }
 
-// cancelExpiredPayments makes true what version 1 answered for a payment that expired: that it never executes.
+// cancelExpiredPayments makes true what version 1 reported for a payment that expired: that it never executes.
 func cancelExpiredPayments(ctx context.Context, account *client.Account, database *pebble.DB) error {
 	balance, err := account.GetBalance(ctx)
 	if err != nil {

@@ -75,7 +75,7 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 	}
 	summary := jsonview.NewStatement(proved)
 	if request.NeedsBalances && summary.ClosingBalance == nil {
-		// Another gateway can answer this read from an older block, so its end is that of the proved balance.
+		// Another gateway can serve this read from an older block, so its end is that of the proved balance.
 		laterPeriod := client.Period{Start: proved.CompleteUntil, End: (proved.Current.Header.Time + 1).Time()}
 		later, err := account.ReadStatement(ctx, laterPeriod, func(*protocol.Receipt) error { return nil })
 		if err != nil {

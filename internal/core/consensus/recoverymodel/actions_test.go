@@ -14,7 +14,7 @@ const (
 	notarize                              // Votes for the proposal whose index is argument.
 	nullify                               // In the current view, or in the notarized view that is argument below it.
 	reply                                 // Records the current status of the validator in argument as a probe reply.
-	decide                                // Ends the probe round if it is warm or cold. The first such round sets the fence.
+	decide                                // Ends the probe round if it has an outcome. The first such round sets the fence.
 	reprobe                               // Discards the replies.
 	backUp
 	restart     // Its argument is the kind of disk.
@@ -76,7 +76,7 @@ func (m *model) applyAction(s *state, a action) bool {
 	}
 	isEnabled := actionFunctions[a.kind](m, s, a)
 	if v := &s.validators[a.actor]; isEnabled && v.isActive() {
-		v.isCold = false
+		v.isShardStopped = false
 		if !m.isProbing(v) {
 			v.replies = probeReplies{}
 		}

@@ -27,8 +27,8 @@ func (m *model) applyReply(s *state, a action) bool {
 	return true
 }
 
-// canEndCold reports whether the actor's probe round, which is not warm, may end.
-func (m *model) canEndCold(s *state, actor int8) bool {
+// canFindShardStopped reports whether the actor's probe round, which has not found the shard running, may end.
+func (m *model) canFindShardStopped(s *state, actor int8) bool {
 	v := &s.validators[actor]
 	responders, complete := v.replies.counted|1<<actor, v.replies.complete
 	if v.isLogComplete {
@@ -43,16 +43,17 @@ func (m *model) canEndCold(s *state, actor int8) bool {
 
 func (m *model) applyDecide(s *state, a action) bool {
 	v := &s.validators[a.actor]
-	isCold := !m.isThird(v.epoch, v.replies.active)
+	isShardStopped := !m.isThird(v.epoch, v.replies.active)
 	hasQuorum := m.isQuorum(v.epoch, v.replies.counted|1<<a.actor) || m.mutation == withoutProbeQuorum
 	canVote := hasQuorum || (m.mutation == withVotesBeforeQuorum && v.fence == noFence)
-	if !m.isProbing(v) || !canVote || (isCold && !m.canEndCold(s, a.actor)) || (v.quorumView != noFence && v.isCold == isCold) {
+	if !m.isProbing(v) || !canVote || (isShardStopped && !m.canFindShardStopped(s, a.actor)) ||
+		(v.quorumView != noFence && v.isShardStopped == isShardStopped) {
 		return false
 	}
 	if v.quorumView == noFence {
 		m.setFence(s, v, hasQuorum)
 	}
-	v.isCold, v.replies = isCold, probeReplies{}
+	v.isShardStopped, v.replies = isShardStopped, probeReplies{}
 	return true
 }
 

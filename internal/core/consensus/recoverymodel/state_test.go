@@ -62,7 +62,7 @@ type model struct {
 	mutation mutation
 	// hasTimelyReplies is the timing assumption that active validators reply within the wait for them.
 	hasTimelyReplies bool
-	// awaitsActiveReplies makes a probe end cold only if restarted responders are a quorum, as before that wait ends.
+	// awaitsActiveReplies makes a probe find the shard stopped only if restarted responders are a quorum, as before that wait ends.
 	awaitsActiveReplies bool
 	// limitsFaultyStake permits the loss of a log only while the Byzantine, unrecovered and rolled-back stake stays below a third.
 	limitsFaultyStake bool
@@ -109,15 +109,15 @@ type probeReplies struct {
 
 type validator struct {
 	disk
-	backup           disk
-	replies          probeReplies
-	fence            int8 // The highest view in which this process may sign only nullify.
-	probedView       int8 // The highest view that the first successful probe, or the log, has shown to be open.
-	quorumView       int8 // Equals probedView, except under withVotesBeforeQuorum.
-	lockedView       int8 // The highest view in which this process has signed nullify.
-	probedBlockView  int8 // The view of the notarized block that the probed view extends, or noProposal if that is unknown.
-	isCold, isLegacy bool
-	isRecovered      bool // No earlier process has signed above the committed block, in this epoch or a later one.
+	backup                   disk
+	replies                  probeReplies
+	fence                    int8 // The highest view in which this process may sign only nullify.
+	probedView               int8 // The highest view that the first successful probe, or the log, has shown to be open.
+	quorumView               int8 // Equals probedView, except under withVotesBeforeQuorum.
+	lockedView               int8 // The highest view in which this process has signed nullify.
+	probedBlockView          int8 // The view of the notarized block that the probed view extends, or noProposal if that is unknown.
+	isShardStopped, isLegacy bool
+	isRecovered              bool // No earlier process has signed above the committed block, in this epoch or a later one.
 }
 
 func (v *validator) isActive() bool { return v.fence != noFence && v.highestView >= v.fence }

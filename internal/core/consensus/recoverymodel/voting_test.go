@@ -168,7 +168,7 @@ func (m *model) applyNullify(s *state, a action) bool {
 		voters = &s.views[v.epoch][view].legacyNullify
 	}
 	canEcho := m.mutation == withoutEchoThreshold || m.isThird(v.epoch, *voters|m.byzantine)
-	canRelyOnLog := v.isCold && v.isLogComplete
+	canRelyOnLog := v.isShardStopped && v.isLogComplete
 	if (hasBit(v.nullified, view) && hasBit(*voters, a.actor)) || (!v.isActive() && !canEcho && !canRelyOnLog) {
 		return false
 	}

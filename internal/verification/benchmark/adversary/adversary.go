@@ -38,12 +38,12 @@ var flood = byzantine.Flood{Interval: 10 * time.Millisecond, MessageCount: 5, Tr
 // Plan is the JSON file that describes one node's faults. A node can start before the start time of its run is known,
 // so it reads the file until that is set.
 type Plan struct {
-	Start       time.Time
-	Role        byzantine.Role
-	Faults      []*benchmark.Fault
-	Accomplices []peer.ID
-	Addresses   map[peer.ID]string // The peer ports of the shard's validators.
-	CountsPath  string             // Receives byzantine.Node.GetCounts.
+	Start          time.Time
+	Role           byzantine.Role
+	Faults         []*benchmark.Fault
+	ColludingNodes []peer.ID
+	Addresses      map[peer.ID]string // The peer ports of the shard's validators.
+	CountsPath     string             // Receives byzantine.Node.GetCounts.
 }
 
 // Write atomically writes the plan to path.
@@ -87,7 +87,7 @@ func createInterceptor(ctx context.Context, process *node.Node, observed *chain.
 	current.Store(plan)
 	config := byzantine.Config{
 		Network: process.Network.Transport, NodeKey: process.Key, Address: process.Config.Advertise,
-		Accomplices: plan.Accomplices, Flood: flood,
+		ColludingNodes: plan.ColludingNodes, Flood: flood,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), GetTime: time.Now, GetCommitted: observed.GetCommitted, GetTip: observed.Tip,
 		GetBehavior:     func(now time.Time) byzantine.Name { return current.Load().selectBehavior(now) },
 		GetConsensusKey: func(*protocol.StakeDocument) *protocol.PrivateKey { return nil },

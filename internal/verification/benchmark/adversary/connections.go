@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// silentConnectionCount is what all accomplices together keep open to each member.
+	// silentConnectionCount is what all colluding nodes together keep open to each member.
 	silentConnectionCount = 600
 	// maxDialsPerCall bounds how fast a connection that the member has closed is replaced.
 	maxDialsPerCall = 2
@@ -38,7 +38,7 @@ func (h *connectionHolder) holdConnections(member peer.ID) {
 	if openCount == nil {
 		return
 	}
-	for range min(maxDialsPerCall, int64(silentConnectionCount/len(h.plan.Accomplices))-openCount.Load()) {
+	for range min(maxDialsPerCall, int64(silentConnectionCount/len(h.plan.ColludingNodes))-openCount.Load()) {
 		openCount.Add(1)
 		go func() {
 			defer openCount.Add(-1)

@@ -6,7 +6,7 @@ import (
 )
 
 // checkFinality requires one chain per shard across all nodes and restarts, every verified receipt to be
-// in that chain, and every later answer for a transfer to repeat its first result.
+// in that chain, and every later response for a transfer to repeat its first result.
 func checkFinality(h *history.History, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		for _, node := range shard.Nodes {

@@ -57,7 +57,7 @@ func TestLivenessBoundsTheWaitOfEachTransfer(t *testing.T) {
 		"Byzantine minority":      {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Validators: []int{2}}), false},
 		"no honest quorum":        {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Validators: []int{0}}), true},
 		"Byzantine gateway":       {delayDebit(late, benchmark.Fault{Type: benchmark.FaultByzantine, Gateways: []int{0}}), false},
-		"failover from a gateway": {delayDebit(late, benchmark.Fault{Type: benchmark.FaultLie, Gateways: []int{0}}), true},
+		"failover from a gateway": {delayDebit(late, benchmark.Fault{Type: benchmark.FaultFalsify, Gateways: []int{0}}), true},
 		"round trips of 50 ms":    {delayDebit(late, newDelay(25*time.Millisecond, 0, 1, 2)), false},
 		"round trips of 400 ms":   {delayDebit(late, newDelay(200*time.Millisecond, 0, 1, 2)), true},
 		"delayed minority":        {delayDebit(late, newDelay(time.Second, 2)), false},

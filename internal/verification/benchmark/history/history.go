@@ -33,7 +33,7 @@ type History struct {
 	Loads           []*record.Load
 	Wakes           []record.Wake // By wake-up, summed over the wallet processes.
 	Nodes           []*record.Node
-	LieCounts       map[benchmark.LieMode]int64
+	FalsifiedCounts map[benchmark.FalsifyMode]int64
 	ByzantineCounts map[byzantine.Name]int64
 	EndMicros       int64 // The end of the drain.
 	Errors          []string
@@ -52,7 +52,7 @@ func Merge(s *benchmark.Scenario, schedule *workload.Schedule, hosts []*record.H
 		Scenario:        s,
 		Loads:           make([]*record.Load, loadCount),
 		Wakes:           make([]record.Wake, len(s.Wakes)),
-		LieCounts:       map[benchmark.LieMode]int64{},
+		FalsifiedCounts: map[benchmark.FalsifyMode]int64{},
 		ByzantineCounts: map[byzantine.Name]int64{},
 	}
 	for _, host := range hosts {
@@ -83,7 +83,7 @@ func (h *History) addHost(host *record.Host) {
 		h.Loads[load.Index] = load
 	}
 	for mode, count := range host.LieCounts {
-		h.LieCounts[mode] += count
+		h.FalsifiedCounts[mode] += count
 	}
 	for name, count := range host.ByzantineCounts {
 		h.ByzantineCounts[name] += count

@@ -41,9 +41,9 @@ func (n *nodeRunner) buildPlan() *adversary.Plan {
 	}
 	for _, other := range n.network.Nodes {
 		switch process, key := getProcess(other), other.Keys.Node.PublicKey(); {
-		case other.Shard != n.node.Shard || slices.Contains(plan.Accomplices, key):
+		case other.Shard != n.node.Shard || slices.Contains(plan.ColludingNodes, key):
 		case n.Scenario.IsByzantine(process):
-			plan.Accomplices = append(plan.Accomplices, key)
+			plan.ColludingNodes = append(plan.ColludingNodes, key)
 		case process.IsValidator():
 			plan.Addresses[key] = other.Config.Advertise
 		}

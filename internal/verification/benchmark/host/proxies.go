@@ -13,23 +13,23 @@ import (
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/internal/verification/benchmark"
-	"github.com/nalora/nalora/internal/verification/benchmark/lie"
+	"github.com/nalora/nalora/internal/verification/benchmark/falsify"
 	"github.com/nalora/nalora/protocol"
 )
 
-// findProxyAddress returns the address of the proxy in front of process, or "" if no lie fault names it.
+// findProxyAddress returns the address of the proxy in front of process, or "" if no FaultFalsify names it.
 func (r *runner) findProxyAddress(process benchmark.Process) string {
-	isOwnLie := func(fault benchmark.Fault) bool {
-		return fault.Type == benchmark.FaultLie && !fault.External && fault.Targets(process)
+	isOwnFault := func(fault benchmark.Fault) bool {
+		return fault.Type == benchmark.FaultFalsify && !fault.External && fault.Targets(process)
 	}
-	if !slices.ContainsFunc(r.Scenario.Faults, isOwnLie) {
+	if !slices.ContainsFunc(r.Scenario.Faults, isOwnFault) {
 		return ""
 	}
 	endpoint := r.endpoints[process]
 	return net.JoinHostPort(endpoint.Address, strconv.Itoa(endpoint.FirstPort+devnet.PortsPerNode))
 }
 
-// redirectToProxies makes all clients reach a gateway that will lie through its proxy, for the whole run.
+// redirectToProxies makes all clients reach a gateway under FaultFalsify through its proxy, for the whole run.
 func (r *runner) redirectToProxies() {
 	for index, node := range r.network.ListNodes(devnet.RoleGateway) {
 		if address := r.findProxyAddress(getProcess(node)); address != "" {
@@ -49,9 +49,9 @@ func (r *runner) startProxies() error {
 		if err != nil {
 			return fmt.Errorf("proxy of %s: %w", n.process, err)
 		}
-		r.proxies = append(r.proxies, lie.Serve(listener, lie.Config{
+		r.proxies = append(r.proxies, falsify.Serve(listener, falsify.Config{
 			Environment: r.environment, Gateway: client.Gateway{Shard: n.node.Shard, URL: n.node.APIURL()},
-			Faults: n.listFaults(benchmark.FaultLie), ListConsensusKeys: r.listConsensusKeys,
+			Faults: n.listFaults(benchmark.FaultFalsify), ListConsensusKeys: r.listConsensusKeys,
 		}))
 	}
 	return nil

@@ -24,8 +24,8 @@ const WalletsCommand = "wallets"
 // walletNiceness keeps wallets, which stand for phones, from taking CPU from nodes on the same machine.
 const walletNiceness = 19
 
-// walletJob is the first JSON value that a wallet process reads. It answers true once it is prepared,
-// reads the start time, and answers with its records. It exits when its input ends.
+// walletJob is the first JSON value that a wallet process reads. It responds with true once it is prepared,
+// reads the start time, and responds with its records. It exits when its input ends.
 type walletJob struct {
 	Scenario            *benchmark.Scenario
 	Network             *client.Network

@@ -25,10 +25,10 @@ type Host struct {
 	Nodes           []*Node
 	Loads           []*Load
 	Wakes           []*Wake
-	Supplies        []Supply                    // By shard, on the host of the first load process.
-	LieCounts       map[benchmark.LieMode]int64 // Falsified responses.
-	ByzantineCounts map[byzantine.Name]int64    // Messages that deviated from the protocol.
-	Errors          []string                    // Failures of the run itself, such as a node that crashed.
+	Supplies        []Supply                        // By shard, on the host of the first load process.
+	LieCounts       map[benchmark.FalsifyMode]int64 // Falsified responses. Stored records use this field name.
+	ByzantineCounts map[byzantine.Name]int64        // Messages that deviated from the protocol.
+	Errors          []string                        // Failures of the run itself, such as a node that crashed.
 }
 
 // Supply holds the amounts that one shard verifiably issued to and redeemed from an account that started empty.

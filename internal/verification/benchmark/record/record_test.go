@@ -19,7 +19,7 @@ var updatesSample = flag.Bool("update-sample", false, "rewrite "+samplePath)
 
 func newSampleHost() *Host {
 	return &Host{
-		Name: "sample", Start: 1_800_000_000_000_000, LieCounts: map[benchmark.LieMode]int64{benchmark.LieStale: 3},
+		Name: "sample", Start: 1_800_000_000_000_000, LieCounts: map[benchmark.FalsifyMode]int64{benchmark.FalsifyStale: 3},
 		Nodes: []*Node{
 			{
 				Process: benchmark.Process{Role: benchmark.RoleGateway, Shard: 2},

@@ -30,22 +30,22 @@ type Report struct {
 	Errors       []string                  `json:"errors"`
 	MissingHosts []string                  `json:"missing_hosts"`
 	Resources
-	BalanceReads      BalanceReads                `json:"balance_reads"`
-	Shards            []Shard                     `json:"shards"`
-	Wakes             []Wake                      `json:"wakes"`
-	Stalls            []Stall                     `json:"stalls"`
-	Faults            []Fault                     `json:"faults"`
-	Restarts          []Restart                   `json:"restarts"`
-	Turnover          Turnover                    `json:"turnover"`
-	Lies              map[benchmark.LieMode]int64 `json:"lies"`
-	ByzantineMessages map[byzantine.Name]int64    `json:"byzantine_messages"`
-	ByzantineTurns    []ByzantineTurn             `json:"byzantine_turns"`
-	CrashTrials       []CrashTrial                `json:"crash_trials"`
-	Nodes             []Node                      `json:"nodes"`
-	Timeline          []TimelinePoint             `json:"timeline"`
-	Run               Run                         `json:"run"`
-	Scenario          *benchmark.Scenario         `json:"scenario"`
-	GoVersion         string                      `json:"go_version"`
+	BalanceReads      BalanceReads                    `json:"balance_reads"`
+	Shards            []Shard                         `json:"shards"`
+	Wakes             []Wake                          `json:"wakes"`
+	Stalls            []Stall                         `json:"stalls"`
+	Faults            []Fault                         `json:"faults"`
+	Restarts          []Restart                       `json:"restarts"`
+	Turnover          Turnover                        `json:"turnover"`
+	FalsifiedCounts   map[benchmark.FalsifyMode]int64 `json:"lies"`
+	ByzantineMessages map[byzantine.Name]int64        `json:"byzantine_messages"`
+	ByzantineTurns    []ByzantineTurn                 `json:"byzantine_turns"`
+	CrashTrials       []CrashTrial                    `json:"crash_trials"`
+	Nodes             []Node                          `json:"nodes"`
+	Timeline          []TimelinePoint                 `json:"timeline"`
+	Run               Run                             `json:"run"`
+	Scenario          *benchmark.Scenario             `json:"scenario"`
+	GoVersion         string                          `json:"go_version"`
 }
 
 // BalanceReads describes the reads during the load period.
@@ -77,7 +77,8 @@ func Build(h *history.History) *Report {
 		Phones:       measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone }),
 		MissingHosts: append([]string{}, h.MissingHosts...),
 		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
-		Lies: h.LieCounts, ByzantineMessages: h.ByzantineCounts, ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
+		FalsifiedCounts: h.FalsifiedCounts, ByzantineMessages: h.ByzantineCounts,
+		ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
 		Nodes: buildNodes(h), Timeline: buildTimeline(h), Run: buildRun(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {

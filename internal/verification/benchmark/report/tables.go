@@ -61,7 +61,7 @@ func describeFault(fault *benchmark.Fault) string {
 	text := string(fault.Type) + map[benchmark.FaultType]string{
 		benchmark.FaultKill:      ", restart with " + string(fault.Disk) + " disk",
 		benchmark.FaultDelay:     " of " + fault.Delay.String(),
-		benchmark.FaultLie:       ": " + joinValues(fault.Modes),
+		benchmark.FaultFalsify:   ": " + joinValues(fault.Modes),
 		benchmark.FaultByzantine: ": " + string(fault.Behavior),
 	}[fault.Type]
 	if fault.External {

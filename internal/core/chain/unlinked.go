@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// maxStrandedBlocks bounds the blocks that Open keeps after a lost one. It is four checkpoint intervals.
-	maxStrandedBlocks = 1 << 14
-	// strandedTimeout is the time after which the block that no peer has supplied counts as missing.
-	strandedTimeout = 10 * time.Second
+	// maxUnlinkedBlocks bounds the blocks that Open keeps after a lost one. It is four checkpoint intervals.
+	maxUnlinkedBlocks = 1 << 14
+	// unlinkedTimeout is the time after which the block that no peer has supplied counts as missing.
+	unlinkedTimeout = 10 * time.Second
 )
 
-// strandedCommits holds the finalizations that Open could not replay, because the block log lacks an earlier record.
+// unlinkedCommits holds the finalizations that Open could not replay, because the block log lacks an earlier record.
 // Sync supplies the lost block, and the chain then continues with its own.
-type strandedCommits struct {
+type unlinkedCommits struct {
 	task
 	commits      []*protocol.CertifiedHeader // In the order of the log.
 	isLogDamaged bool                        // Otherwise they follow a snapshot whose manifest was never saved.
@@ -27,17 +27,17 @@ type strandedCommits struct {
 	isMissing  atomic.Bool
 }
 
-// HasStrandedBlocks reports whether the block log holds finalizations that a lost block has kept from being replayed.
-func (c *Chain) HasStrandedBlocks() bool {
-	return c.stranded.isLogDamaged && len(c.stranded.commits) > 0
+// HasUnlinkedBlocks reports whether the block log holds finalizations that a lost block has kept from being replayed.
+func (c *Chain) HasUnlinkedBlocks() bool {
+	return c.unlinked.isLogDamaged && len(c.unlinked.commits) > 0
 }
 
-// IsReplayingStranded reports whether the chain is advancing through such finalizations.
-func (c *Chain) IsReplayingStranded() bool { return c.stranded.isRunning }
+// IsReplayingUnlinked reports whether the chain is advancing through such finalizations.
+func (c *Chain) IsReplayingUnlinked() bool { return c.unlinked.isRunning }
 
-// findStrandedCommit returns the oldest finalization above the tip if all its blocks are present.
-func (c *Chain) findStrandedCommit(now time.Time) *protocol.CertifiedHeader {
-	s, committed := &c.stranded, c.state.Committed()
+// findUnlinkedCommit returns the oldest finalization above the tip if all its blocks are present.
+func (c *Chain) findUnlinkedCommit(now time.Time) *protocol.CertifiedHeader {
+	s, committed := &c.unlinked, c.state.Committed()
 	for len(s.commits) > 0 && s.commits[0].Header.Height <= committed.Header.Height {
 		s.commits = s.commits[1:]
 	}
@@ -59,20 +59,20 @@ func (c *Chain) findStrandedCommit(now time.Time) *protocol.CertifiedHeader {
 		if s.blockedAt.IsZero() {
 			s.blockedAt = now
 		}
-		s.isMissing.Store(now.Sub(s.blockedAt) >= strandedTimeout)
+		s.isMissing.Store(now.Sub(s.blockedAt) >= unlinkedTimeout)
 		s.lostHeight.Store(committed.Header.Height + 1)
 	}
 	return nil
 }
 
-// resumeReplay finalizes the next stranded blocks. It verifies their certificate, because a scan that continues after
+// resumeReplay finalizes the next unlinked blocks. It verifies their certificate, because a scan that continues after
 // damage can mistake the content of a block for records.
 func (c *Chain) resumeReplay(now time.Time) {
-	s := &c.stranded
+	s := &c.unlinked
 	if !s.isIdle(now) {
 		return
 	}
-	next, document := c.findStrandedCommit(now), &c.state.Committed().Committee.Document
+	next, document := c.findUnlinkedCommit(now), &c.state.Committed().Committee.Document
 	if next == nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package lie
+package falsify
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// forkKey is the only member of every committee on a fork. All lying gateways derive the same fork, so
+// forkKey is the only member of every committee on a fork. All Byzantine gateways derive the same fork, so
 // they can be each other's witnesses.
 var forkKey = protocol.NewPrivateKey([32]byte{'f', 'o', 'r', 'k'})
 
@@ -21,7 +21,7 @@ type fork struct {
 }
 
 type forkID struct {
-	mode      benchmark.LieMode
+	mode      benchmark.FalsifyMode
 	lastEpoch uint64
 }
 
@@ -78,13 +78,13 @@ func (f *forger) certifyHeader(
 // certifyFalseHeader signs header as the committee of the retired quorum's fork if mode asks for that
 // and one exists, and otherwise as a minority of the true committee. It returns nil if the gateway fails.
 func (f *forger) certifyFalseHeader(
-	ctx context.Context, mode benchmark.LieMode, header protocol.Header, vote protocol.Vote,
+	ctx context.Context, mode benchmark.FalsifyMode, header protocol.Header, vote protocol.Vote,
 ) *protocol.CertifiedHeader {
 	documents := f.getDocuments(ctx, header.Epoch)
 	if documents == nil {
 		return nil
 	}
-	if mode == benchmark.LieRetiredFork {
+	if mode == benchmark.FalsifyRetiredFork {
 		if retiredFork := f.getFork(ctx, mode, header.Epoch); retiredFork != nil {
 			return f.certifyHeader(header, vote, retiredFork.last, false)
 		}
@@ -94,7 +94,7 @@ func (f *forger) certifyFalseHeader(
 
 // getFork returns the fork that ends with a document for lastEpoch, or nil if there can be none. A minority
 // forks at the last link. A retired quorum forks at the newest committee whose keys no longer form a quorum.
-func (f *forger) getFork(ctx context.Context, mode benchmark.LieMode, lastEpoch uint64) *fork {
+func (f *forger) getFork(ctx context.Context, mode benchmark.FalsifyMode, lastEpoch uint64) *fork {
 	documents := f.getDocuments(ctx, lastEpoch)
 	if len(documents) < 2 {
 		return nil
@@ -105,7 +105,7 @@ func (f *forger) getFork(ctx context.Context, mode benchmark.LieMode, lastEpoch 
 	if _, isKnown := f.forks[id]; !isKnown {
 		f.forks[id] = nil
 		for epoch := len(documents) - 2; epoch >= 0 && f.forks[id] == nil; epoch-- {
-			if isMinority := mode == benchmark.LieMinorityFork; isMinority || isRetired(documents[epoch], documents[lastEpoch]) {
+			if isMinority := mode == benchmark.FalsifyMinorityFork; isMinority || isRetired(documents[epoch], documents[lastEpoch]) {
 				f.forks[id] = f.buildFork(documents[epoch:], isMinority)
 			}
 		}

@@ -1,6 +1,6 @@
-// Package lie turns an honest gateway of a test network into a lying one. Its proxy relays the API
-// unchanged until a lie fault begins, and then falsifies balances, receipts, chains and witness answers.
-package lie
+// Package falsify turns an honest gateway of a test network into a Byzantine one. Its proxy relays the API
+// unchanged until a FaultFalsify begins, and then falsifies balances, receipts, chains and witness responses.
+package falsify
 
 import (
 	"context"
@@ -29,10 +29,10 @@ const (
 	// modePeriod is how long one connection gets one mode: long enough for a wallet to follow a fork to its end.
 	modePeriod        = 2 * time.Second
 	readHeaderTimeout = 10 * time.Second
-	truthful          = benchmark.LieMode("")
+	truthful          = benchmark.FalsifyMode("")
 )
 
-// Config describes one lying gateway.
+// Config describes one Byzantine gateway.
 type Config struct {
 	load.Environment
 	Gateway client.Gateway // The honest gateway behind the proxy.
@@ -50,10 +50,10 @@ type Proxy struct {
 	clock           atomic.Pointer[record.Clock]
 	connectionCount atomic.Int64
 
-	mutex       sync.Mutex
-	lieCounts   map[benchmark.LieMode]int64
-	oldestViews map[protocol.Address][]byte // The first true answer for each account.
-	recentViews [2]*protocol.AccountView    // The newest true answers for two different accounts.
+	mutex           sync.Mutex
+	falsifiedCounts map[benchmark.FalsifyMode]int64
+	oldestViews     map[protocol.Address][]byte // The first true response for each account.
+	recentViews     [2]*protocol.AccountView    // The newest true responses for two different accounts.
 }
 
 type connectionIndexKey struct{}
@@ -61,7 +61,7 @@ type connectionIndexKey struct{}
 // Serve starts a proxy on listener. It is truthful until Begin.
 func Serve(listener net.Listener, config Config) *Proxy {
 	p := &Proxy{
-		Config: config, lieCounts: map[benchmark.LieMode]int64{}, oldestViews: map[protocol.Address][]byte{},
+		Config: config, falsifiedCounts: map[benchmark.FalsifyMode]int64{}, oldestViews: map[protocol.Address][]byte{},
 		upstream: api.NewGatewayServiceClient(config.GetDirectClient(), config.Gateway.URL,
 			connect.WithAcceptCompression("gzip", nil, nil)),
 	}
@@ -95,7 +95,7 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	return p
 }
 
-// Begin gives the proxy the start time, and collects the answers that it will replay when they are stale.
+// Begin gives the proxy the start time, and collects the responses that it will replay when they are stale.
 func (p *Proxy) Begin(ctx context.Context, clock record.Clock) {
 	p.clock.Store(&clock)
 	if clock.WaitUntil(ctx, 0) {
@@ -103,18 +103,18 @@ func (p *Proxy) Begin(ctx context.Context, clock record.Clock) {
 	}
 }
 
-// Close stops the proxy, and adds the number of its false responses to lieCounts.
-func (p *Proxy) Close(lieCounts map[benchmark.LieMode]int64) {
+// Close stops the proxy, and adds the number of its false responses to falsifiedCounts.
+func (p *Proxy) Close(falsifiedCounts map[benchmark.FalsifyMode]int64) {
 	_ = p.server.Close() // Only the listener can fail to close.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for mode, count := range p.lieCounts {
-		lieCounts[mode] += count
+	for mode, count := range p.falsifiedCounts {
+		falsifiedCounts[mode] += count
 	}
 }
 
 // chooseMode returns the mode for a request now. Modes rotate over connections and over time.
-func (p *Proxy) chooseMode(ctx context.Context) benchmark.LieMode {
+func (p *Proxy) chooseMode(ctx context.Context) benchmark.FalsifyMode {
 	clock := p.clock.Load()
 	if clock == nil {
 		return truthful
@@ -129,15 +129,15 @@ func (p *Proxy) chooseMode(ctx context.Context) benchmark.LieMode {
 	return truthful
 }
 
-func (p *Proxy) countLie(mode benchmark.LieMode) {
+func (p *Proxy) countFalsified(mode benchmark.FalsifyMode) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.lieCounts[mode]++
+	p.falsifiedCounts[mode]++
 }
 
-// withholdAnswer returns when the client gives up.
-func (p *Proxy) withholdAnswer(ctx context.Context) error {
-	p.countLie(benchmark.LieWithheld)
+// withholdResponse returns when the client gives up.
+func (p *Proxy) withholdResponse(ctx context.Context) error {
+	p.countFalsified(benchmark.FalsifyWithheld)
 	<-ctx.Done()
 	return ctx.Err()
 }

@@ -1,4 +1,4 @@
-package lie
+package falsify
 
 import (
 	"context"
@@ -31,13 +31,13 @@ func (p *Proxy) collectOldestViews(ctx context.Context) {
 				Scope:     protocol.ScopeBalance,
 				ExpiresAt: protocol.NewTimestamp(time.Now().Add(time.Minute)),
 			}
-			// A wallet whose read fails here gets a current answer later.
+			// A wallet whose read fails here gets a current response later.
 			_, _, _ = p.fetchView(ctx, &api.GetAccountRequest{Token: codec.Encode(protocol.NewReadToken(grant, key))})
 		}
 	}
 }
 
-// fetchView returns the true answer, and keeps it for later lies. The view is nil for an absent account.
+// fetchView returns the true response, and keeps it for later false ones. The view is nil for an absent account.
 func (p *Proxy) fetchView(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, *protocol.AccountView, error) {
 	response, err := p.upstream.GetAccount(ctx, request)
 	view := &protocol.AccountView{}
@@ -59,22 +59,22 @@ func (p *Proxy) fetchView(ctx context.Context, request *api.GetAccountRequest) (
 
 func (p *Proxy) serveAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	mode := p.chooseMode(ctx)
-	if mode == benchmark.LieWithheld {
-		return nil, p.withholdAnswer(ctx)
+	if mode == benchmark.FalsifyWithheld {
+		return nil, p.withholdResponse(ctx)
 	}
 	response, view, err := p.fetchView(ctx, request)
 	if view == nil || mode == truthful {
 		return response, err
 	}
 	if falsified := p.falsifyView(ctx, mode, *view); falsified != nil && string(falsified) != string(response.AccountView) {
-		p.countLie(mode)
+		p.countFalsified(mode)
 		response.AccountView = falsified
 	}
 	return response, nil
 }
 
 // falsifyView returns the encoding of a false view, or nil if it has none in this mode.
-func (p *Proxy) falsifyView(ctx context.Context, mode benchmark.LieMode, view protocol.AccountView) []byte {
+func (p *Proxy) falsifyView(ctx context.Context, mode benchmark.FalsifyMode, view protocol.AccountView) []byte {
 	account := *view.Account.Account
 	p.mutex.Lock()
 	oldest, other := p.oldestViews[account.Address], p.recentViews[0]
@@ -85,14 +85,14 @@ func (p *Proxy) falsifyView(ctx context.Context, mode benchmark.LieMode, view pr
 	account.Balance += falseAmount
 	view.Account.Account = &account
 	switch mode {
-	case benchmark.LieStale:
+	case benchmark.FalsifyStale:
 		return oldest
-	case benchmark.LieWrongQuestion:
+	case benchmark.FalsifyWrongQuestion:
 		if other == nil {
 			return nil
 		}
 		return codec.Encode(other)
-	case benchmark.LieMinorityFork, benchmark.LieRetiredFork:
+	case benchmark.FalsifyMinorityFork, benchmark.FalsifyRetiredFork:
 		header := view.Header.Header
 		view.Account.Index, view.Account.Proof = 0, nil
 		header.Accounts = protocol.NewTree([]protocol.Hash{

@@ -13,8 +13,8 @@ import (
 // different members, and pass on what they are shown, so a committee together hears from most of that shard.
 const responsesPerShard = 2
 
-// inquiry asks the followers and the other shards for the newest header of one epoch.
-type inquiry struct {
+// witnessQuery asks the followers and the other shards for the newest header of one epoch.
+type witnessQuery struct {
 	isStarted    bool
 	epoch        uint64
 	recipients   map[peer.ID]bool // Have been sent a request.
@@ -26,12 +26,12 @@ type inquiry struct {
 	cursors      []*Cursor // The highest verified one, by shard.
 }
 
-// Inquire starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
+// QueryWitnesses starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
 // cheap to repeat. A witness that stays silent is asked again at growing intervals until the epoch ends.
-func (w *Witness) Inquire() (isComplete bool) {
-	i := &w.inquiry
-	if epoch := w.getDocument().Epoch; !i.isStarted || i.epoch != epoch {
-		*i = inquiry{
+func (w *Witness) QueryWitnesses() (isComplete bool) {
+	q := &w.query
+	if epoch := w.getDocument().Epoch; !q.isStarted || q.epoch != epoch {
+		*q = witnessQuery{
 			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(w.credited)),
 			cursors: make([]*Cursor, len(w.credited)), recipients: map[peer.ID]bool{},
 		}
@@ -41,11 +41,11 @@ func (w *Witness) Inquire() (isComplete bool) {
 
 // listAwaitedPeers returns the recipients of the next attempt.
 func (w *Witness) listAwaitedPeers() []peer.ID {
-	i := &w.inquiry
-	hasResponded := func(id peer.ID) bool { return slices.Contains(i.responders, id) }
+	q := &w.query
+	hasResponded := func(id peer.ID) bool { return slices.Contains(q.responders, id) }
 	awaited := slices.DeleteFunc(slices.Clone(w.config.Directory.ListFollowers()), hasResponded)
 	selfIndex := max(0, slices.Index(w.config.Chain.GetCommitted().Committee.Directory.NodeKeys, w.config.Self))
-	for index, responseCount := range i.remoteCounts {
+	for index, responseCount := range q.remoteCounts {
 		shard := protocol.ShardID(index)
 		members := w.config.Directory.GetCommittee(shard).Directory.NodeKeys
 		switch requiredCount := min(responsesPerShard, len(members)); {
@@ -54,48 +54,48 @@ func (w *Witness) listAwaitedPeers() []peer.ID {
 			awaited = append(awaited, members...)
 		case w.cursorsSince == nil && responseCount < requiredCount:
 			for offset := range requiredCount {
-				awaited = append(awaited, members[((selfIndex+i.attemptCount)*responsesPerShard+offset)%len(members)])
+				awaited = append(awaited, members[((selfIndex+q.attemptCount)*responsesPerShard+offset)%len(members)])
 			}
 		}
 	}
 	return awaited
 }
 
-func (w *Witness) tickInquiry(now time.Time) time.Time {
-	i := &w.inquiry
-	if !i.isStarted || i.epoch != w.getDocument().Epoch || w.evidence != nil {
+func (w *Witness) tickQuery(now time.Time) time.Time {
+	q := &w.query
+	if !q.isStarted || q.epoch != w.getDocument().Epoch || w.evidence != nil {
 		return time.Time{}
 	}
-	if now.Before(i.sendAt) {
-		return i.sendAt
+	if now.Before(q.sendAt) {
+		return q.sendAt
 	}
 	for _, id := range w.listAwaitedPeers() {
-		i.recipients[id] = true
+		q.recipients[id] = true
 		w.sendRequest(id)
 	}
 	if w.aheadHeader != nil { // A download can end early, as after a snapshot.
-		for _, source := range i.aheadSources {
+		for _, source := range q.aheadSources {
 			w.config.ObserveHeader(now, w.aheadHeader, source)
 		}
 	}
-	i.attemptCount++
-	i.sendAt = now.Add(min(retry.MinTimeout*time.Duration(max(2, i.attemptCount-2)), retry.MaxTimeout))
-	return i.sendAt
+	q.attemptCount++
+	q.sendAt = now.Add(min(retry.MinTimeout*time.Duration(max(2, q.attemptCount-2)), retry.MaxTimeout))
+	return q.sendAt
 }
 
 func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
-	i, document := &w.inquiry, w.getDocument()
+	q, document := &w.query, w.getDocument()
 	w.compareHeader(from, response.header)
-	if !i.isStarted || response.epoch != document.Epoch || i.epoch != document.Epoch {
+	if !q.isStarted || response.epoch != document.Epoch || q.epoch != document.Epoch {
 		return nil
 	}
-	if shard != w.shard && !i.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
+	if shard != w.shard && !q.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
 		return nil
 	}
 	if err := w.recordCursor(shard, response.cursor); err != nil {
 		return err
 	}
-	if slices.Contains(i.responders, from) {
+	if slices.Contains(q.responders, from) {
 		return nil
 	}
 	switch header := response.header; {
@@ -107,10 +107,10 @@ func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 			return err
 		}
 		w.aheadHeader = pickHigher(w.aheadHeader, header)
-		i.aheadSources = append(i.aheadSources, from)
+		q.aheadSources = append(q.aheadSources, from)
 		w.config.ObserveHeader(now, header, from)
 	}
-	i.responders = append(i.responders, from)
-	i.remoteCounts[shard]++
+	q.responders = append(q.responders, from)
+	q.remoteCounts[shard]++
 	return nil
 }

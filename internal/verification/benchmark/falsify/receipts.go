@@ -1,4 +1,4 @@
-package lie
+package falsify
 
 import (
 	"context"
@@ -41,12 +41,12 @@ func relayReceipts[Request, Response any](
 	hasWithheld := false
 	for input.Receive() {
 		results, mode := getResults(input.Msg()), p.chooseMode(ctx)
-		if len(*results) > 0 && (mode == benchmark.LieWithheld || mode == benchmark.LieStale) {
+		if len(*results) > 0 && (mode == benchmark.FalsifyWithheld || mode == benchmark.FalsifyStale) {
 			*results, hasWithheld = nil, true // The message becomes a heartbeat, as from a gateway that is behind.
 		}
 		for _, result := range *results {
 			if mode != truthful && p.falsifyReceipts(ctx, mode, result) {
-				p.countLie(mode)
+				p.countFalsified(mode)
 			}
 		}
 		if err := output.Send(input.Msg()); err != nil {
@@ -54,7 +54,7 @@ func relayReceipts[Request, Response any](
 		}
 	}
 	if hasWithheld {
-		return p.withholdAnswer(ctx)
+		return p.withholdResponse(ctx)
 	}
 	return input.Err()
 }
@@ -84,11 +84,11 @@ func (p *Proxy) relayMessages(ctx context.Context, input io.Reader, output io.Wr
 		}
 		switch mode, result := p.chooseMode(ctx), (&api.ProvenReceipts{ReceiptProof: message.Receipt}); {
 		case message.Refusal != nil || mode == truthful:
-		case mode == benchmark.LieWithheld || mode == benchmark.LieStale:
-			return p.withholdAnswer(ctx)
+		case mode == benchmark.FalsifyWithheld || mode == benchmark.FalsifyStale:
+			return p.withholdResponse(ctx)
 		case p.falsifyReceipts(ctx, mode, result):
 			message.Receipt = result.GetReceiptProof()
-			p.countLie(mode)
+			p.countFalsified(mode)
 		}
 		if err := single.WriteMessage(output, message); err != nil {
 			return err
@@ -97,8 +97,8 @@ func (p *Proxy) relayMessages(ctx context.Context, input io.Reader, output io.Wr
 }
 
 // falsifyReceipts reports whether it changed result.
-func (p *Proxy) falsifyReceipts(ctx context.Context, mode benchmark.LieMode, result *api.ProvenReceipts) bool {
-	if mode == benchmark.LieWrongQuestion {
+func (p *Proxy) falsifyReceipts(ctx context.Context, mode benchmark.FalsifyMode, result *api.ProvenReceipts) bool {
+	if mode == benchmark.FalsifyWrongQuestion {
 		slices.Reverse(result.ReceiptPositions)
 		return len(result.ReceiptPositions) > 1
 	}
@@ -116,7 +116,7 @@ func (p *Proxy) falsifyReceipts(ctx context.Context, mode benchmark.LieMode, res
 		}
 		leaves[index] = protocol.HashValue(receipt)
 	}
-	if mode != benchmark.LieAltered {
+	if mode != benchmark.FalsifyAltered {
 		header := proof.Header.Certified.Header
 		header.Receipts = protocol.NewTree(leaves)
 		certified := p.forger.certifyFalseHeader(ctx, mode, header, proof.Header.Certified.Certificate.Vote)

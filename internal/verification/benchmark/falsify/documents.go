@@ -1,4 +1,4 @@
-package lie
+package falsify
 
 import (
 	"context"
@@ -17,9 +17,9 @@ type documentQuery struct {
 	firstEpoch, lastEpoch uint64
 }
 
-// newDocumentHandler answers with what falsify returns, or if that is nil with the truth from relay.
+// newDocumentHandler responds with what falsify returns, or if that is nil with the truth from relay.
 func (p *Proxy) newDocumentHandler(
-	relay http.Handler, falsify func(context.Context, benchmark.LieMode, documentQuery) []byte,
+	relay http.Handler, falsify func(context.Context, benchmark.FalsifyMode, documentQuery) []byte,
 ) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx := request.Context()
@@ -29,11 +29,11 @@ func (p *Proxy) newDocumentHandler(
 		var body []byte
 		switch {
 		case mode == truthful || request.PathValue("shard") != strconv.Itoa(int(p.Gateway.Shard)):
-		case mode == benchmark.LieWithheld:
-			_ = p.withholdAnswer(ctx)
+		case mode == benchmark.FalsifyWithheld:
+			_ = p.withholdResponse(ctx)
 			return
-		case mode == benchmark.LieStale:
-			p.countLie(mode)
+		case mode == benchmark.FalsifyStale:
+			p.countFalsified(mode)
 			writer.WriteHeader(http.StatusNotFound)
 			_, _ = io.WriteString(writer, protocol.FormatOpenEpoch(p.Network.ID, p.Gateway.Shard, query.lastEpoch))
 			return
@@ -44,12 +44,12 @@ func (p *Proxy) newDocumentHandler(
 			relay.ServeHTTP(writer, request)
 			return
 		}
-		p.countLie(mode)
+		p.countFalsified(mode)
 		_, _ = writer.Write(body)
 	}
 }
 
-// fetchPath returns the gateway's true answer, or nil.
+// fetchPath returns the gateway's true response, or nil.
 func (p *Proxy) fetchPath(ctx context.Context, path string) []byte {
 	body, _ := p.FetchBody(ctx, p.Gateway.URL+path)
 	return body
@@ -62,14 +62,14 @@ func flipMiddleBit(body []byte) []byte {
 	return body
 }
 
-func (p *Proxy) falsifyChain(ctx context.Context, mode benchmark.LieMode, query documentQuery) []byte {
+func (p *Proxy) falsifyChain(ctx context.Context, mode benchmark.FalsifyMode, query documentQuery) []byte {
 	fetchChain := func(lastEpoch uint64) []byte {
 		return p.fetchPath(ctx, protocol.ChainPath(p.Network.ID, p.Gateway.Shard, query.chainMode, query.firstEpoch, lastEpoch))
 	}
 	switch mode {
-	case benchmark.LieAltered:
+	case benchmark.FalsifyAltered:
 		return flipMiddleBit(fetchChain(query.lastEpoch))
-	case benchmark.LieWrongQuestion:
+	case benchmark.FalsifyWrongQuestion:
 		return fetchChain(query.lastEpoch - 1)
 	}
 	fork := p.forger.getFork(ctx, mode, query.lastEpoch)
@@ -84,11 +84,11 @@ func (p *Proxy) falsifyChain(ctx context.Context, mode benchmark.LieMode, query 
 	return codec.Encode(&chain)
 }
 
-func (p *Proxy) falsifyClosingHash(ctx context.Context, mode benchmark.LieMode, query documentQuery) []byte {
+func (p *Proxy) falsifyClosingHash(ctx context.Context, mode benchmark.FalsifyMode, query documentQuery) []byte {
 	switch mode {
-	case benchmark.LieAltered:
+	case benchmark.FalsifyAltered:
 		return flipMiddleBit(p.fetchPath(ctx, protocol.ClosingHashPath(p.Network.ID, p.Gateway.Shard, query.lastEpoch)))
-	case benchmark.LieWrongQuestion:
+	case benchmark.FalsifyWrongQuestion:
 		return p.fetchPath(ctx, protocol.ClosingHashPath(p.Network.ID, p.Gateway.Shard, query.lastEpoch-1))
 	}
 	fork := p.forger.getFork(ctx, mode, query.lastEpoch+1)
