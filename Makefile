@@ -7,7 +7,7 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web test test-external test-tools race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
+.PHONY: build docs web node test test-external race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -17,20 +17,23 @@ test:
 	go test -timeout 30m ./...
 
 # The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
-test-external: test-tools web/node_modules
+test-external: web/node_modules
+	scripts/fetch-tools chromium curl promtool ssh-add ssh-agent ssh-keygen weed
 	$(WITH_TOOLS) promtool check config deploy/prometheus/prometheus.yml
 	$(WITH_TOOLS) promtool test rules deploy/prometheus/alerts_test.yml
 	$(WITH_TOOLS) go test -timeout 30m -tags external -run '^TestExternal' ./...
+	go -C benchmarks/cometbft test ./...
 
-test-tools:
-	scripts/fetch-test-tools
+node:
+	@scripts/fetch-tools node
 
-web/node_modules: web/package-lock.json
-	cd web && npm ci --no-audit --no-fund
+web/node_modules: web/package-lock.json | node
+	cd web && $(WITH_TOOLS) npm ci --no-audit --no-fund
 
 # Rebuilds the committed WASM light client and wallet page, which the binaries embed.
 web: web/node_modules
-	cd web && npm run build
+	scripts/fetch-tools xz
+	cd web && $(WITH_TOOLS) npm run build
 
 race:
 	go test -race -timeout 60m ./...
@@ -51,8 +54,9 @@ lint: web/node_modules
 	go vet -tags external ./...
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(GOLANGCI_LINT) run
+	cd benchmarks/cometbft && go vet ./... && $(GOLANGCI_LINT) run
 	cd api && $(BUF) lint
-	cd web && npm run check && npx tsc -p ../internal/gateway/page
+	cd web && $(WITH_TOOLS) npm run check && $(WITH_TOOLS) npx tsc -p ../internal/gateway/page
 
 # Regenerates the command reference from the help texts.
 docs:
