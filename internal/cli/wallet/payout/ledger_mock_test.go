@@ -197,7 +197,8 @@ func (l *mockLedger) submitTransaction(payment client.Payment, decideStatus func
 }
 
 func (l *mockLedger) SubmitPayment(_ context.Context, payment client.Payment, callbacks client.Callbacks) error {
-	return l.submitTransaction(payment, l.decideStatus, callbacks)
+	// beforeReply can replace l.decideStatus, so it is read under the mutex.
+	return l.submitTransaction(payment, func() client.Status { return l.decideStatus() }, callbacks)
 }
 
 func (l *mockLedger) SubmitCancellation(_ context.Context, key string, maxFee uint64, callbacks client.Callbacks) error {
