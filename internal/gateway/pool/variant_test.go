@@ -37,10 +37,31 @@ func TestSigningsOfOnePaymentShareOneReceiptAndTheShardSeesOne(t *testing.T) {
 	f.advanceTime(batchInterval)
 	require.Equal(t, []protocol.Hash{first.ID, otherPayment.ID}, f.listReceivedIDs())
 	block := f.commitBlock(2)
+	var outcomes []subscription.Outcome
 	for _, target := range targets {
-		require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
+		received := target.TakeOutcomes()
+		require.Len(t, received, 1)
+		outcomes = append(outcomes, received...)
 	}
+	repeated := subscription.Outcome{Block: block, IsRepeated: true}
+	require.ElementsMatch(t, []subscription.Outcome{{Block: block}, repeated, repeated}, outcomes)
 	require.Empty(t, slices.Collect(f.entries.listEntries))
+}
+
+// Each outcome that is not repeated raises the share of its client's address.
+func TestOneFeeEarnsOneOfManyRequestsAResult(t *testing.T) {
+	f := newFixture(t)
+	payment := f.signPayment(1, time.Hour, signingKey)
+	f.submit(payment).Close()
+	var targets []*subscription.Subscription
+	for range 100 {
+		targets = append(targets, f.submit(payment))
+	}
+	f.advanceTime(0)
+	block := f.commitBlock(1)
+	for index, target := range targets {
+		require.Equal(t, []subscription.Outcome{{Block: block, IsRepeated: index > 0}}, target.TakeOutcomes())
+	}
 }
 
 func TestNextSigningReplacesOneThatTheShardSkips(t *testing.T) {

@@ -130,10 +130,10 @@ func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
 	r.addResult(indexes, proven, err)
 }
 
-// countDistinctReceipts relies on the outcomes of one receipt being adjacent.
-func countDistinctReceipts(outcomes []subscription.Outcome) (count int) {
-	for index, outcome := range outcomes {
-		if index == 0 || outcome.ReceiptIndex != outcomes[index-1].ReceiptIndex {
+// countPaidReceipts leaves out repeated receipts, so one fee earns one client one result, however many requests wait for it.
+func countPaidReceipts(outcomes []subscription.Outcome) (count int) {
+	for index := range outcomes {
+		if !outcomes[index].IsRepeated {
 			count++
 		}
 	}
@@ -174,7 +174,7 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 			for group := range slices.Chunk(outcomes[:count], r.getMaxProofElements()) {
 				r.addReceipts(group)
 			}
-			httplimit.CreditResults(ctx, countDistinctReceipts(outcomes[:count]))
+			httplimit.CreditResults(ctx, countPaidReceipts(outcomes[:count]))
 		case r.needsExamination(first.Err):
 			examined = append(examined, first)
 		default:

@@ -22,6 +22,8 @@ type Outcome struct {
 	ReceiptIndex uint32
 	Block        *Block
 	Err          error
+	// IsRepeated means that another element has received this receipt first. One fee pays for all of them.
+	IsRepeated bool
 }
 
 // Subscription collects the outcomes of one request. Each element has at most one outcome at a time,
@@ -67,16 +69,21 @@ func (w Waiter) IsClosed() bool { return w.Subscription.isClosed.Load() }
 // Publisher groups outcomes, so that a request receives all those of one block together and they can
 // share a proof. It is used on the loop. The zero value is ready.
 type Publisher struct {
-	pending []*Subscription
+	pending  []*Subscription
+	previous Outcome // The newest receipt that an open subscription has been given since the last Publish.
 }
 
-// Stage records the outcome of waiter for the next Publish.
+// Stage records the outcome of waiter for the next Publish. The outcomes with one receipt must be consecutive.
 func (p *Publisher) Stage(waiter Waiter, outcome Outcome) {
 	target := waiter.Subscription
 	if len(target.staged) == 0 {
 		p.pending = append(p.pending, target)
 	}
 	outcome.Index = waiter.Index
+	if outcome.Block != nil && !waiter.IsClosed() {
+		outcome.IsRepeated = outcome.Block == p.previous.Block && outcome.ReceiptIndex == p.previous.ReceiptIndex
+		p.previous = outcome
+	}
 	target.staged = append(target.staged, outcome)
 }
 
@@ -95,5 +102,5 @@ func (p *Publisher) Publish() {
 		}
 	}
 	clear(p.pending)
-	p.pending = p.pending[:0]
+	p.pending, p.previous = p.pending[:0], Outcome{}
 }
