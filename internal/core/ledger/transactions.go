@@ -4,14 +4,14 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// verifiesSignatures reports whether transactions of kind count against protocol.MaxBlockStakingOperations.
-func verifiesSignatures(kind protocol.TransactionKind) bool {
+// VerifiesSignatures reports whether transactions of kind count against protocol.MaxBlockStakingOperations.
+func VerifiesSignatures(kind protocol.TransactionKind) bool {
 	return kind.IsStaking() || kind == protocol.KindOrder
 }
 
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
-	return (e.stakingCount == protocol.MaxBlockStakingOperations && verifiesSignatures(transaction.Kind)) ||
+	return (e.stakingCount == protocol.MaxBlockStakingOperations && VerifiesSignatures(transaction.Kind)) ||
 		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
 			e.accounts.readExtension(senderIndex).unusedNonces.isVoidedBy(transaction.Nonce))
 }
@@ -63,7 +63,7 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 	nonce := e.consumeIdentity(senderIndex, transaction)
 	sender.balance -= fee
 	e.fees += fee
-	if verifiesSignatures(transaction.Kind) && sender.balance >= transaction.GetDebitAmount() {
+	if VerifiesSignatures(transaction.Kind) && sender.balance >= transaction.GetDebitAmount() {
 		e.stakingCount++
 	}
 

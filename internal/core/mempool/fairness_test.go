@@ -202,3 +202,23 @@ func TestTinyBatchesCostMoreThanTheirTransactions(t *testing.T) {
 	f.verifyAll()
 	require.Len(t, f.selectBatches(MaxBatchCost), MaxBatchCost/minBatchCost)
 }
+
+// Executing an order verifies up to 16 signatures, and a block skips those beyond protocol.MaxBlockStakingOperations.
+func TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped(t *testing.T) {
+	const ordersPerBatch = 32
+	f, order := newFixture(), protocol.TransactionContent{Kind: protocol.KindOrder}.Sign(senderKey)
+	oversized := &Batch{Transactions: slices.Repeat([]*protocol.Transaction{order}, ordersPerBatch+1)}
+	require.ErrorIs(t, f.Add(startTime, peer.ID{3}, codec.Encode(oversized)), ErrInvalidBatch)
+	var floodIDs []protocol.Hash
+	for salt := range uint64(2 * protocol.MaxBlockStakingOperations / ordersPerBatch) {
+		floodIDs = append(floodIDs, f.addBatch(t, 1, salt, oversized.Transactions[:ordersPerBatch]...))
+	}
+	freezeID := f.addBatch(t, 2, 0, protocol.TransactionContent{Kind: protocol.KindResolution}.Sign(senderKey))
+	f.verifyAll()
+	require.Equal(t, []protocol.Hash{floodIDs[0], freezeID}, f.selectBatches(MaxBatchCost))
+	largest := f.selectBatches(MaxProposalCost)
+	require.Contains(t, largest, freezeID)
+	require.LessOrEqual(t, f.CountBatchTransactions(largest), protocol.MaxBlockStakingOperations)
+	_, err := f.Resolve(startTime, append(floodIDs[:protocol.MaxBlockStakingOperations/ordersPerBatch], freezeID))
+	require.ErrorContains(t, err, "the limit is", "a faulty leader cannot propose more")
+}

@@ -48,7 +48,7 @@ func TestLimitsRepliesPerPeer(t *testing.T) {
 
 func TestAwaitsTheCostOfOneFullBatchFromALeader(t *testing.T) {
 	f, mailbox, now := newTestFetcher()
-	content := protocol.TransactionContent{Kind: protocol.KindResolution, Payload: make([]byte, protocol.MaxPayloadBytes)}
+	content := protocol.TransactionContent{Kind: protocol.KindSetAccountKeys, Payload: make([]byte, protocol.MaxPayloadBytes)}
 	transactions := slices.Repeat([]*protocol.Transaction{content.Sign(protocol.NewPrivateKey([32]byte{1}))},
 		2*mempool.MaxBatchBytes/5/protocol.MaxPayloadBytes)
 	var ids []protocol.Hash

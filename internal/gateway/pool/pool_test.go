@@ -307,6 +307,26 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		"the wallet waits for the window, not for the burst")
 }
 
+func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
+	const admittedCount = capacity / 2 / mempool.VerifyingTransactionCost
+	f := newFixture(t)
+	orders := make([]*protocol.Transaction, 2*admittedCount)
+	for index := range orders {
+		content := newContent(0, uint64(1+index))
+		content.Kind, content.Amount = protocol.KindOrder, 0
+		orders[index] = content.AttachSignature(protocol.Signature{})
+	}
+	require.Len(t, f.submit(orders...).TakeOutcomes(), len(orders)-admittedCount)
+	for len(f.unverified) > 0 {
+		f.queueVerified(f.takeVerifierJob(), nil)
+	}
+	f.advanceTime(0)
+	require.Equal(t, windowTransactions/mempool.VerifyingTransactionCost, f.GetStats().Outstanding)
+	for _, batch := range f.received {
+		require.Equal(t, mempool.MaxBatchCost, mempool.GetBatchCost(batch.ComputeID()))
+	}
+}
+
 func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
 	f := newFixture(t)

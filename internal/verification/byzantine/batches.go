@@ -124,7 +124,7 @@ func (b *oversizedBatches) createBatch(n *Node) *mempool.Batch {
 	if b.transactions == nil {
 		count := min(n.config.Flood.TransactionCount, maxOversizedTransactions)
 		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
-			content.Kind, content.Amount, content.Payload = protocol.KindResolution, 0, make([]byte, protocol.MaxPayloadBytes)
+			content.Kind, content.Amount, content.Payload = protocol.KindSetAccountKeys, 0, make([]byte, protocol.MaxPayloadBytes)
 			return content.Sign(n.config.NodeKey)
 		})
 	}
