@@ -38,8 +38,8 @@ func (f *hostFlags) completeOptions(command *cobra.Command) (err error) {
 		if err := process.UnmarshalText([]byte(name)); err != nil {
 			return fmt.Errorf("--profile: %w", err)
 		}
-		if _, exists := endpoints[process]; !exists || process.Role == benchmark.RoleWallets {
-			return fmt.Errorf("--profile: the run has no node or load process %s", process)
+		if _, exists := endpoints[process]; !exists {
+			return fmt.Errorf("--profile: the run has no process %s", process)
 		}
 		if !slices.Contains(f.options.Profiles, process) {
 			f.options.Profiles = append(f.options.Profiles, process)

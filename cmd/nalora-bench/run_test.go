@@ -170,17 +170,18 @@ func TestByzantineProcessesActOnlyWithinTheirRoles(t *testing.T) {
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 }
 
-// runWakeWithByzantineGateways lets the named gateways of shard 1 send false responses to wallets that slept through 70 epochs.
-func runWakeWithByzantineGateways(t *testing.T, gateways, modes string) (*report.Report, error) {
-	directory, err := tryScenario(t, "network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
+// runWakeWithByzantineGateways wakes wallets after 70 epochs, while the named gateways of the last shard falsify their responses.
+func runWakeWithByzantineGateways(t *testing.T, shardCount int, gateways, modes string, overrides ...string) (*report.Report, error) {
+	directory, err := tryScenario(t, append(overrides, fmt.Sprint("network.shards=", shardCount),
+		"network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
 		"network.gateways_per_shard=3", `wake=[{at="1s", wallets=30, min_sleep_epochs=60, max_sleep_epochs=70}]`,
-		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[1], gateways=%s, modes=%s}]`, gateways, modes))
+		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[%d], gateways=%s, modes=%s}]`, shardCount-1, gateways, modes))...)
 	return readReport(t, directory), err
 }
 
 func TestWalletsOvercomeAByzantineGateway(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithByzantineGateways(t, "[0]", "[]")
+	result, err := runWakeWithByzantineGateways(t, 2, "[0]", "[]")
 	require.NoError(t, err)
 	assert.Equal(t, 30, result.Wakes[0].Verified)
 	assert.NotEmpty(t, result.FalsifiedCounts)
@@ -188,17 +189,20 @@ func TestWalletsOvercomeAByzantineGateway(t *testing.T) {
 
 func TestOneHonestWitnessExposesARetiredQuorum(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithByzantineGateways(t, "[0, 1]", `["retired_fork"]`)
+	result, err := runWakeWithByzantineGateways(t, 2, "[0, 1]", `["retired_fork"]`)
 	require.NoError(t, err)
 	assert.Equal(t, map[string]int64{"halted_with_evidence": int64(30 - result.Wakes[0].Verified)}, result.Wakes[0].Failures)
 }
 
-// A retired quorum whose fork every witness confirms is outside the trust assumption, so wallets accept it.
+// A retired quorum whose fork every witness confirms is outside the trust assumption, so wallets accept it. The network has
+// one shard, because a wallet whose witnesses are slow also asks the honest gateways of another shard, and then halts.
 func TestRunFailsWhenWalletsAcceptAFork(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithByzantineGateways(t, "[0, 1, 2]", `["retired_fork"]`)
+	result, err := runWakeWithByzantineGateways(t, 1, "[0, 1, 2]", `["retired_fork"]`, "load.cross_shard_share=0")
+	require.Equal(t, 30, result.Wakes[0].Verified, "failures: %v", result.Wakes[0].Failures)
 	require.ErrorContains(t, err, "the run failed")
 	assert.False(t, result.Promises[check.LightClient].Held)
+	assert.GreaterOrEqual(t, result.Promises[check.LightClient].Violations, int64(30), "each accepted balance is false")
 }
 
 func TestHostsRunSeparatelyAndMerge(t *testing.T) {
@@ -267,7 +271,7 @@ func TestInvalidInputStartsNothing(t *testing.T) {
 	for expectedText, arguments := range map[string][]string{
 		"load.trace":           {"--set", "load.trace=absent.csv"},
 		"line 2: recipient":    {"--set", "load.trace=kinds.csv", "--set", "network.accounts=2", "--set", "network.firms=0"},
-		"no node or load":      {"--profile", "validator-9-0"},
+		"has no process":       {"--profile", "validator-9-0"},
 		"unknown key load.rat": {"--set", "load.rat=1"},
 	} {
 		assert.ErrorContains(t, executeCommand(t, append([]string{"run", "testdata/small.toml", "--output", directory}, arguments...)...),

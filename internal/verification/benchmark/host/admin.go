@@ -44,13 +44,7 @@ func (r *runner) captureProfile(ctx context.Context, process benchmark.Process) 
 	}
 	pathPrefix := filepath.Join(r.OutputDirectory, process.String())
 	if process.Role == benchmark.RoleLoad {
-		var profile bytes.Buffer
-		if err := pprof.StartCPUProfile(&profile); err != nil {
-			return fmt.Errorf("profile of %s: %w", process, err)
-		}
-		r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds())
-		pprof.StopCPUProfile()
-		return os.WriteFile(pathPrefix+".pprof", profile.Bytes(), 0o600)
+		return runProfiled(pathPrefix+".pprof", func() { r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds()) })
 	}
 	for _, n := range r.nodes {
 		if n.process == process {
@@ -58,6 +52,21 @@ func (r *runner) captureProfile(ctx context.Context, process benchmark.Process) 
 		}
 	}
 	return nil
+}
+
+// runProfiled calls run, and writes this process's CPU profile during that call to path, unless path is empty.
+func runProfiled(path string, run func()) error {
+	if path == "" {
+		run()
+		return nil
+	}
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return fmt.Errorf("profile for %s: %w", path, err)
+	}
+	run()
+	pprof.StopCPUProfile()
+	return os.WriteFile(path, profile.Bytes(), 0o600)
 }
 
 func (n *nodeRunner) writeProfiles(ctx context.Context, pathPrefix string) error {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -21,7 +23,8 @@ import (
 // WalletsCommand is the subcommand of this program that must call ServeWallets.
 const WalletsCommand = "wallets"
 
-// walletNiceness keeps wallets, which stand for phones, from taking CPU from nodes on the same machine.
+// walletNiceness keeps wallets, which stand for phones, from taking CPU from nodes on the same machine. It applies only
+// with Config.PinValidators: on cores that unrelated processes fill, it leaves so little CPU time that every wallet times out.
 const walletNiceness = 19
 
 // walletJob is the first JSON value that a wallet process reads. It responds with true once it is prepared,
@@ -30,6 +33,7 @@ type walletJob struct {
 	Scenario            *benchmark.Scenario
 	Network             *client.Network
 	Index, ProcessCount int
+	ProfilePath         string // If not empty, the file for a CPU profile of the wake-ups.
 }
 
 // ServeWallets is the wallet process. It is separate so that a wake-up shares no runtime with the
@@ -66,7 +70,11 @@ func ServeWallets(ctx context.Context, input io.Reader, output io.Writer) error 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	case start := <-starts:
-		return encoder.Encode(group.Run(ctx, record.Clock{Start: start}))
+		var wakes []*record.Wake
+		if err := runProfiled(job.ProfilePath, func() { wakes = group.Run(ctx, record.Clock{Start: start}) }); err != nil {
+			return err
+		}
+		return encoder.Encode(wakes)
 	}
 }
 
@@ -100,15 +108,16 @@ func (r *runner) startWallets(ctx context.Context, index int) error {
 			process.readyErr = fmt.Errorf("wallets-%d did not get ready: %w", index, err)
 		}
 	}()
-	return errors.Join(
-		syscall.Setpriority(syscall.PRIO_PGRP, process.command.Process.Pid, walletNiceness),
-		json.NewEncoder(input).Encode(walletJob{
-			Scenario:     r.Scenario,
-			Network:      r.environment.Network,
-			Index:        index,
-			ProcessCount: r.Inventory.CountProcesses(benchmark.RoleWallets),
-		}),
-	)
+	if r.PinValidators {
+		err = syscall.Setpriority(syscall.PRIO_PGRP, process.command.Process.Pid, walletNiceness)
+	}
+	job := walletJob{
+		Scenario: r.Scenario, Network: r.environment.Network, Index: index, ProcessCount: r.Inventory.CountProcesses(benchmark.RoleWallets),
+	}
+	if name := (benchmark.Process{Role: benchmark.RoleWallets, Index: index}); slices.Contains(r.Profiles, name) {
+		job.ProfilePath = filepath.Join(r.OutputDirectory, name.String()+".pprof")
+	}
+	return errors.Join(err, json.NewEncoder(input).Encode(job))
 }
 
 func (p *walletProcess) waitUntilReady(ctx context.Context) error {
