@@ -85,12 +85,12 @@ func TestResultsSurviveARestartAnEmptyDiskAndDamage(t *testing.T) {
 	c.startNodes(node)
 	account := c.openAccount(node, client.Options{})
 	first := c.settlePayment(account)
-	archivePath := filepath.Join(node.Config.DataDirectory, "archive")
+	storePath := filepath.Join(node.Config.DataDirectory, "archive")
 	for name, changeDisk := range map[string]func(){
 		"current": func() {},
 		"empty":   func() { require.NoError(t, os.RemoveAll(node.Config.DataDirectory)) },
 		"damaged": func() {
-			paths, err := filepath.Glob(filepath.Join(archivePath, "receipts", "*"))
+			paths, err := filepath.Glob(filepath.Join(storePath, "receipts", "*"))
 			require.NoError(t, err)
 			content, err := os.ReadFile(paths[0])
 			require.NoError(t, err)

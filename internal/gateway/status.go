@@ -39,13 +39,13 @@ func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 // newRole returns the gateway as its node runs it. certificates is nil without TLS.
 func newRole(loop *component, certificates *certificateStore) node.Role {
 	return node.Role{
-		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth, Receipts: loop.data.archive,
+		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth, Receipts: loop.data.receipts,
 		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates) },
 		BuildStatus: func(_ time.Time, summary *health.Summary) any {
 			header := &loop.data.chain.GetCommitted().Header
 			return adminStatus{
 				Role: "gateway", IsCaughtUp: loop.follower.GetView() != nil, Height: header.Height, Epoch: header.Epoch,
-				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.archive.FindUnavailableHeight() > header.Height,
+				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.receipts.FindUnavailableHeight() > header.Height,
 				PoolTransactions: loop.follower.GetPoolStats().Size, Storage: loop.data.getHealth(), Summary: *summary,
 			}
 		},
@@ -53,18 +53,18 @@ func newRole(loop *component, certificates *certificateStore) node.Role {
 }
 
 func listConditions(now time.Time, loop *component, certificates *certificateStore) (conditions []health.Condition) {
-	conditions = loop.witness.ListConditions()
+	conditions = loop.checker.ListConditions()
 	blocks := loop.data.chain
 	height := blocks.GetCommitted().Header.Height
 	if loop.follower.GetView() == nil {
 		conditions = append(conditions, health.CodeCatchingUp.NewCondition("it is at height %d", height))
 	}
-	if err := loop.data.archive.GetSyncError(); err != nil && blocks.Err() == nil { // The node reports the chain's error.
+	if err := loop.data.receipts.GetSyncError(); err != nil && blocks.Err() == nil { // The node reports the chain's error.
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
 	}
 	// The node reports missing blocks, and a retention deletes the receipts before the first block.
-	firstHeight := max(blocks.GetFirstHeight(), loop.data.archive.FindUnavailableHeight())
-	if missingHeight := loop.data.archive.FindMissingHeight(firstHeight); missingHeight <= height && blocks.IsHistoryComplete() {
+	firstHeight := max(blocks.GetFirstHeight(), loop.data.receipts.FindUnavailableHeight())
+	if missingHeight := loop.data.receipts.FindMissingHeight(firstHeight); missingHeight <= height && blocks.IsHistoryComplete() {
 		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("receipts of height %d are missing", missingHeight))
 	}
 	if certificates != nil {
@@ -92,6 +92,6 @@ func registerGauges(process *node.Node, data *storage, source *follower.Follower
 		})
 	}
 	addGauge("indexed_height", "The height up to which all receipts are indexed.", func() float64 {
-		return float64(data.archive.FindUnavailableHeight() - 1)
+		return float64(data.receipts.FindUnavailableHeight() - 1)
 	})
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -22,10 +22,10 @@ func openTestStorage(t *testing.T, network *ledgertest.Network, fileSystem vfs.F
 		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
 		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
 		Limits:          chain.Limits{CheckpointBlocks: 4},
-	}, archive.Config{}, nil)
+	}, receiptstore.Config{}, nil)
 	require.NoError(t, err)
 	opened.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
-		follower.ArchiveResult(opened.archive, results[0])
+		follower.StoreReceipts(opened.receipts, results[0])
 	})
 	return opened
 }
@@ -41,19 +41,19 @@ func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
 		executor.RunAll(now)
 	}
 	require.NoError(t, fileSystem.RemoveAll("data/archive/receipts/0000000000000000.v1"))
-	require.NoError(t, running.archive.Scrub(func(int) error { return nil }))
+	require.NoError(t, running.receipts.Scrub(func(int) error { return nil }))
 	require.Positive(t, running.getHealth().DamagedRecords)
 	running.tick(now)
 	executor.RunAll(now)
 	require.Zero(t, running.getHealth().DamagedRecords)
 	for _, result := range source.Results[1:] {
-		match, err := running.archive.NewReader(14).FindByID(result.Receipts[0].TransactionID)
+		match, err := running.receipts.NewReader(14).FindByID(result.Receipts[0].TransactionID)
 		require.NoError(t, err)
 		require.Equal(t, result.Receipts[0], *match.Receipt)
 	}
 }
 
-// Only checkpoints sync the archive here, so every receipt after the last one must come from the chain's replay.
+// Only checkpoints sync the receipt store here, so every receipt after the last one must come from the chain's replay.
 func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 	network := ledgertest.NewNetwork(ledgertest.Options{})
 	source := network.NewChain(t, 0)
@@ -72,7 +72,7 @@ func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 		restarted := openTestStorage(t, network, fileSystem.CrashClone(vfs.CrashCloneCfg{}), executor)
 		require.Equal(t, height, restarted.chain.GetCommitted().Header.Height)
 		for _, result := range source.Results[1:] {
-			match, err := restarted.archive.NewReader(height).FindByID(result.Receipts[0].TransactionID)
+			match, err := restarted.receipts.NewReader(height).FindByID(result.Receipts[0].TransactionID)
 			require.NoError(t, err, "power loss at height %d", height)
 			require.Equal(t, result.Receipts[0], *match.Receipt)
 		}

@@ -87,7 +87,7 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
 	n.ComputeWorkers = configureRuntime()
-	n.Compute = n.Loop.NewPool(n.ComputeWorkers)
+	n.Compute = n.Loop.NewWorkerPool(n.ComputeWorkers)
 	for _, step := range []func(context.Context) error{
 		n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer,
 	} {

@@ -145,7 +145,7 @@ func (c *Chain) beginSnapshot() *unfinishedCheckpoint {
 
 // beginCheckpoint returns a job that continues extended with the records of encoder, or starts a checkpoint if extended is zero.
 func (c *Chain) beginCheckpoint(extended checkpoint, paged *pagedCheckpoint, encoder *ledger.CheckpointEncoder) *unfinishedCheckpoint {
-	current, id := c.view.Load(), c.reserveID()
+	current, id := c.published.Load(), c.reserveID()
 	return &unfinishedCheckpoint{
 		checkpointJob: checkpointJob{chain: c, id: cmp.Or(extended.id, id), begin: extended.bytes, encoder: encoder, paged: paged},
 		reservationID: id, changes: c.trackChanges(paged),

@@ -81,9 +81,9 @@ func (c *Chain) executePath(hash protocol.Hash, replayBlock blockReplayer) ([]*p
 func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certificate) ([]*ledger.Result, error) {
 	results := slices.Clone(c.speculative[:len(path)])
 	version := results[len(results)-1].Version
-	next := &view{
+	next := &publishedState{
 		version: version, tip: &protocol.CertifiedHeader{Header: version.Header, Certificate: *certificate},
-		outboxes: slices.Clone(c.view.Load().outboxes),
+		outboxes: slices.Clone(c.published.Load().outboxes),
 	}
 	if version.Header.IsClosing() {
 		if err := c.storeEpoch(next.buildEpochRecord(), &c.documents); err != nil {
@@ -106,12 +106,12 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 	}
 	c.speculative = slices.Delete(c.speculative, 0, len(path))
 	c.prunePending()
-	c.view.Store(next)
+	c.published.Store(next)
 	return results, nil
 }
 
 // buildEpochRecord requires that the tip is a closing block.
-func (v *view) buildEpochRecord() *epochRecord {
+func (v *publishedState) buildEpochRecord() *epochRecord {
 	return &epochRecord{protocol.EpochChange{Closing: *v.tip, Next: *v.version.Committee}, *v.version.BuildChannelTable()}
 }
 

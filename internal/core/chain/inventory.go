@@ -8,22 +8,22 @@ import (
 
 // Every method in this file is safe off the loop.
 
-// Inventory describes which finalized blocks up to its tip a node lacks.
-type Inventory struct {
+// BlockInventory describes which finalized blocks up to its tip a node lacks.
+type BlockInventory struct {
 	FirstHeight uint64 // Retention has deleted the blocks below it.
 	Gaps        []Gap
 }
 
 // Code implements codec.Value.
-func (i *Inventory) Code(c *codec.Codec) {
+func (i *BlockInventory) Code(c *codec.Codec) {
 	c.Varint(&i.FirstHeight)
 	codec.List(c, &i.Gaps, maxGaps, (*Gap).Code)
 }
 
 // GetInventory returns this node's inventory. The caller must not modify it.
-func (c *Chain) GetInventory() *Inventory {
+func (c *Chain) GetInventory() *BlockInventory {
 	stored := c.manifest.Load()
-	return &Inventory{FirstHeight: stored.firstHeight, Gaps: stored.gaps}
+	return &BlockInventory{FirstHeight: stored.firstHeight, Gaps: stored.gaps}
 }
 
 // FindStoredHeight returns the lowest height from minHeight on that is neither deleted nor in a gap. It
@@ -38,7 +38,7 @@ func (c *Chain) hasBlockInRange(first, end uint64) bool {
 }
 
 // CanFillGap reports whether this node stores the block at which it would continue one of the gaps of other.
-func (c *Chain) CanFillGap(other *Inventory) bool {
+func (c *Chain) CanFillGap(other *BlockInventory) bool {
 	return slices.ContainsFunc(other.Gaps, func(gap Gap) bool {
 		first := max(gap.NextBlock, c.GetFirstHeight())
 		return c.hasBlockInRange(first, min(first+1, gap.End))
@@ -47,7 +47,7 @@ func (c *Chain) CanFillGap(other *Inventory) bool {
 
 // IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block that this
 // node does. Blocks that its retention has deleted count as stored if this node has a retention too, or if they are archived.
-func (c *Chain) IsCoveredBy(other *Inventory) bool {
+func (c *Chain) IsCoveredBy(other *BlockInventory) bool {
 	isStoredHere := func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) }
 	var archivedHeight uint64
 	if c.config.Archive != nil {

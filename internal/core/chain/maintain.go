@@ -42,7 +42,7 @@ type maintenance struct {
 func (c *Chain) reserveID() uint64 {
 	id := c.maintenance.nextID
 	c.maintenance.nextID++
-	c.maintenance.reservations[id] = findOutboxFloor(c.view.Load().outboxes, c.files.outbox.GetEnd())
+	c.maintenance.reservations[id] = findOutboxFloor(c.published.Load().outboxes, c.files.outbox.GetEnd())
 	return id
 }
 

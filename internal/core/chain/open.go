@@ -162,9 +162,9 @@ func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	c.getAccumulator(kindHistoryNode).putFrontier(c.history)
 	c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, version.Hash)
 	c.prunePending()
-	next := &view{version: version, outboxes: point.outboxes}
+	next := &publishedState{version: version, outboxes: point.outboxes}
 	if point.certificate != nil {
 		next.tip = &protocol.CertifiedHeader{Header: version.Header, Certificate: *point.certificate}
 	}
-	c.view.Store(next)
+	c.published.Store(next)
 }

@@ -192,7 +192,7 @@ func (c *Chain) newPageReader(destination protocol.ShardID) pageReader {
 // readOutboxPage returns a full page that has unacknowledged entries.
 func (c *Chain) readOutboxPage(id RecordID) (*outboxPage, error) {
 	destination, pageNumber := id.splitPageID()
-	if outboxes := c.view.Load().outboxes; int(destination) < len(outboxes) {
+	if outboxes := c.published.Load().outboxes; int(destination) < len(outboxes) {
 		box, firstIndex := &outboxes[destination], pageNumber<<outboxPageLevel
 		if box.base.Size <= firstIndex && firstIndex+outboxPageEntries <= box.getSize() {
 			return box.loadPage(c.newPageReader(destination), firstIndex)

@@ -221,7 +221,7 @@ func (c *Chain) storePageCopy(id RecordID, encoded []byte) error {
 		return err
 	}
 	destination, pageNumber := id.splitPageID()
-	box := &c.view.Load().outboxes[destination]
+	box := &c.published.Load().outboxes[destination]
 	pageOffset := pageNumber - box.base.Size>>outboxPageLevel
 	if pageOffset >= uint64(len(box.spilled)) {
 		return nil // It has been acknowledged meanwhile.

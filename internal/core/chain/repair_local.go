@@ -141,7 +141,7 @@ func (c *Chain) recomputeNode(id RecordID) (protocol.Hash, error) {
 // recoverEpochRecord rebuilds the record from the state while its closing block is the tip. Otherwise, once no peer has
 // a copy, it searches the whole log, because only the record's row may be damaged.
 func (c *Chain) recoverEpochRecord(epoch uint64) error {
-	if current := c.view.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == epoch {
+	if current := c.published.Load(); current.tip != nil && current.tip.Header.IsClosing() && current.tip.Header.Epoch == epoch {
 		return c.appendEpochRecord(current.buildEpochRecord())
 	}
 	if !c.damage.state.Load().missing.Contains(uint64(kindEpoch) + epoch) {

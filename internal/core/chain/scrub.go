@@ -54,7 +54,7 @@ func (c *Chain) startScrub(now time.Time) {
 
 // listStoredRecords returns the IDs of the records that the node must be able to read, and of some that it need not.
 func (c *Chain) listStoredRecords() (ids store.RangeSet) {
-	current, stored := c.view.Load(), c.manifest.Load()
+	current, stored := c.published.Load(), c.manifest.Load()
 	addRecords := func(first RecordID, count uint64) { ids = ids.AddRange(uint64(first), uint64(first)+count) }
 	// Under a read-only chain, the owner of the directory replaces the manifests and checkpoints at any time.
 	for index := 0; index < manifestCount && c.lock != nil; index++ {

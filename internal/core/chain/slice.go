@@ -9,7 +9,7 @@ import (
 // BuildSlice returns up to maxEntries entries for destination from firstIndex on, under a header of
 // peerEpoch: its closing header if that epoch has closed, and otherwise the tip. It is safe off the loop.
 func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error) {
-	current := c.view.Load()
+	current := c.published.Load()
 	if err := destination.Validate(len(current.outboxes)); err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ const (
 
 // servedSnapshot is a copy of the committed state that other nodes are downloading.
 type servedSnapshot struct {
-	*view
+	*publishedState
 	id                uint64
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
@@ -99,7 +99,7 @@ func (c *Chain) findSnapshot(height uint64) *servedSnapshot {
 
 // selectSnapshot returns a recent snapshot at or above minHeight, or nil.
 func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot {
-	current := c.view.Load()
+	current := c.published.Load()
 	if current.tip == nil || current.tip.Header.Height < minHeight {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 		}
 	}
 	taken := &servedSnapshot{
-		view: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
+		publishedState: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
 	}
 	c.served = append(c.served, taken)
 	return taken

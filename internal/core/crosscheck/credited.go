@@ -29,10 +29,10 @@ func (h creditedHeaders) addSlices(added []protocol.Slice) {
 
 // findCreditedHeader returns the newest header of source that a stored block carries, or nil. An unfinalized block counts, because
 // it may be final with all its certificates lost.
-func (w *Witness) findCreditedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
-	headers := slices.Clone(w.credited)
-	for _, hash := range w.config.Chain.ListPendingHashes() {
-		if block := w.config.Chain.GetPendingBlock(hash); block != nil {
+func (c *Checker) findCreditedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
+	headers := slices.Clone(c.credited)
+	for _, hash := range c.config.Chain.ListPendingHashes() {
+		if block := c.config.Chain.GetPendingBlock(hash); block != nil {
 			headers.addSlices(block.Body.Slices)
 		}
 	}
@@ -40,8 +40,8 @@ func (w *Witness) findCreditedHeader(source protocol.ShardID) *protocol.Certifie
 }
 
 // loadCreditedHeaders reads the newest blocks off the loop, until it has a header of every shard that has sent a slice.
-func (w *Witness) loadCreditedHeaders() {
-	committed := w.config.Chain.GetCommitted()
+func (c *Checker) loadCreditedHeaders() {
+	committed := c.config.Chain.GetCommitted()
 	var missingShards []int
 	for shard, channel := range committed.Channels {
 		if channel.Inbox.Size > 0 || channel.Acknowledged > 0 {
@@ -51,10 +51,10 @@ func (w *Witness) loadCreditedHeaders() {
 	if len(missingShards) == 0 {
 		return
 	}
-	found, tipHeight := make(creditedHeaders, len(w.credited)), committed.Header.Height
-	w.config.Executor.Go(func() {
+	found, tipHeight := make(creditedHeaders, len(c.credited)), committed.Header.Height
+	c.config.Executor.Go(func() {
 		for height := tipHeight; len(missingShards) > 0 && height > 0 && tipHeight-height < maxScannedBlocks; height-- {
-			block, err := w.config.Chain.ReadBlock(height)
+			block, err := c.config.Chain.ReadBlock(height)
 			if err != nil {
 				return // Older blocks are deleted or not backfilled, and other members respond too.
 			}
@@ -63,7 +63,7 @@ func (w *Witness) loadCreditedHeaders() {
 		}
 	}, func(time.Time) {
 		for shard, header := range found {
-			w.credited[shard] = pickHigher(w.credited[shard], header)
+			c.credited[shard] = pickHigher(c.credited[shard], header)
 		}
 	})
 }

@@ -17,120 +17,120 @@ import (
 const EvidenceFileName = "fork.log"
 
 // IsHalted reports whether the node has seen a fork. It must then neither sign nor commit anything.
-func (w *Witness) IsHalted() bool { return w.evidence != nil }
+func (c *Checker) IsHalted() bool { return c.evidence != nil }
 
 // ListConditions returns the condition of a halted node.
-func (w *Witness) ListConditions() []health.Condition {
-	if w.evidence == nil {
+func (c *Checker) ListConditions() []health.Condition {
+	if c.evidence == nil {
 		return nil
 	}
-	return []health.Condition{health.CodeFork.NewCondition("%s; the evidence is in %s", w.evidence, w.getEvidencePath())}
+	return []health.Condition{health.CodeFork.NewCondition("%s; the evidence is in %s", c.evidence, c.getEvidencePath())}
 }
 
-func (w *Witness) getEvidencePath() string {
-	return w.config.FS.PathJoin(w.config.SignerDirectory, EvidenceFileName)
+func (c *Checker) getEvidencePath() string {
+	return c.config.FS.PathJoin(c.config.SignerDirectory, EvidenceFileName)
 }
 
-func (w *Witness) loadEvidence() error {
-	log, records, err := store.OpenLog(w.config.FS, w.getEvidencePath())
+func (c *Checker) loadEvidence() error {
+	log, records, err := store.OpenLog(c.config.FS, c.getEvidencePath())
 	if err == nil {
 		err = log.Abandon()
 	}
 	if err == nil && len(records) > 0 {
-		w.evidence, w.isEvidenceSaved = new(Evidence), true
-		err = codec.Decode(records[0], w.evidence)
+		c.evidence, c.isEvidenceSaved = new(Evidence), true
+		err = codec.Decode(records[0], c.evidence)
 	}
 	if err != nil {
-		return fmt.Errorf("read the evidence of a fork in %s: %w", w.getEvidencePath(), err)
+		return fmt.Errorf("read the evidence of a fork in %s: %w", c.getEvidencePath(), err)
 	}
 	return nil
 }
 
 // saveEvidence runs off the loop.
-func (w *Witness) saveEvidence() error {
-	log, _, err := store.OpenLog(w.config.FS, w.getEvidencePath())
+func (c *Checker) saveEvidence() error {
+	log, _, err := store.OpenLog(c.config.FS, c.getEvidencePath())
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Rewrite([][]byte{codec.Encode(w.evidence)}), log.Abandon())
+	return errors.Join(log.Rewrite([][]byte{codec.Encode(c.evidence)}), log.Abandon())
 }
 
 // compareHeader checks an unverified header, which may be nil, against the local chain. Signatures are verified only if
 // they conflict. A higher header of a later view proves nothing here, so its holder makes the comparison.
-func (w *Witness) compareHeader(source peer.ID, shown *protocol.CertifiedHeader) {
-	tip, document := w.config.Chain.Tip(), w.getDocument()
+func (c *Checker) compareHeader(source peer.ID, shown *protocol.CertifiedHeader) {
+	tip, document := c.config.Chain.Tip(), c.getDocument()
 	if shown == nil || tip == nil || shown.Header.Epoch != document.Epoch || tip.Header.Epoch != document.Epoch ||
 		shown.Header == tip.Header {
 		return
 	}
 	evidence, isFork := &Evidence{Second: protocol.HeaderProof{Certified: *shown}}, false
-	w.runForPeer(source, func() {
+	c.runForPeer(source, func() {
 		var err error
-		evidence.First, err = w.config.Chain.ProveHeader(min(shown.Header.Height, tip.Header.Height), tip)
-		isFork = err == nil && evidence.verifyFork(w.network, document) == nil
+		evidence.First, err = c.config.Chain.ProveHeader(min(shown.Header.Height, tip.Header.Height), tip)
+		isFork = err == nil && evidence.verifyFork(c.network, document) == nil
 	}, func() {
 		if !isFork {
 			return
 		}
-		w.haltNode(source, evidence)
-		if !w.IsHalted() && source != w.config.Self { // The peer is on an abandoned branch, and cannot build the evidence itself.
-			w.sendMessage(source, &message{evidence: evidence})
+		c.haltNode(source, evidence)
+		if !c.IsHalted() && source != c.config.Self { // The peer is on an abandoned branch, and cannot build the evidence itself.
+			c.sendMessage(source, &message{evidence: evidence})
 		}
 	})
 }
 
 // handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked. A halted peer repeats its
 // evidence, so that of a resolved fork is verified only once.
-func (w *Witness) handleEvidence(source peer.ID, evidence *Evidence) error {
-	document := w.getDocument()
-	if evidence.First.Certified.Header.Epoch != document.Epoch || (w.abandonedPeers[source] && w.isResolved(evidence)) {
+func (c *Checker) handleEvidence(source peer.ID, evidence *Evidence) error {
+	document := c.getDocument()
+	if evidence.First.Certified.Header.Epoch != document.Epoch || (c.abandonedPeers[source] && c.isResolved(evidence)) {
 		return nil
 	}
-	err := evidence.verifyFork(w.network, document)
+	err := evidence.verifyFork(c.network, document)
 	if err == nil {
-		w.haltNode(source, evidence)
+		c.haltNode(source, evidence)
 	}
 	return err
 }
 
 // isResolved reports whether a restart ceremony lies between a certificate of evidence and the tip. The union has then chosen
 // this node's branch, and only the nodes of the other one halt.
-func (w *Witness) isResolved(evidence *Evidence) bool {
-	tip, first, second := w.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
+func (c *Checker) isResolved(evidence *Evidence) bool {
+	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
 	return tip != nil && tip.Header.Epoch == first.Header.Epoch &&
 		ceremony.IsRestartBetween(min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View)
 }
 
 // haltNode takes verified evidence from source, and halts unless the fork is resolved.
-func (w *Witness) haltNode(source peer.ID, evidence *Evidence) {
+func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
 	switch {
-	case w.evidence != nil:
-	case w.isResolved(evidence):
-		if !w.abandonedPeers[source] {
-			w.abandonedPeers[source] = true
-			w.config.Logger.Warn("a peer holds a history that a restart ceremony has abandoned",
+	case c.evidence != nil:
+	case c.isResolved(evidence):
+		if !c.abandonedPeers[source] {
+			c.abandonedPeers[source] = true
+			c.config.Logger.Warn("a peer holds a history that a restart ceremony has abandoned",
 				"peer", source, "evidence", evidence.String())
 		}
 	default:
-		w.evidence, w.exchangeAt = evidence, time.Time{}
-		w.config.Logger.Error("halting: the shard has two certified histories", "evidence", evidence.String())
+		c.evidence, c.exchangeAt = evidence, time.Time{}
+		c.config.Logger.Error("halting: the shard has two certified histories", "evidence", evidence.String())
 	}
 }
 
 // publishEvidence sends the evidence to the shard's nodes, and stores it until that succeeds.
-func (w *Witness) publishEvidence() {
-	for _, id := range w.listLocalPeers() {
-		w.sendMessage(id, &message{evidence: w.evidence})
+func (c *Checker) publishEvidence() {
+	for _, id := range c.listLocalPeers() {
+		c.sendMessage(id, &message{evidence: c.evidence})
 	}
-	if w.isEvidenceSaved || w.isSaving {
+	if c.isEvidenceSaved || c.isSaving {
 		return
 	}
-	w.isSaving = true
+	c.isSaving = true
 	var err error
-	w.config.Executor.Go(func() { err = w.saveEvidence() }, func(time.Time) {
-		w.isSaving, w.isEvidenceSaved = false, err == nil
+	c.config.Executor.Go(func() { err = c.saveEvidence() }, func(time.Time) {
+		c.isSaving, c.isEvidenceSaved = false, err == nil
 		if err != nil {
-			w.config.Logger.Error("cannot store the evidence of a fork", "error", err)
+			c.config.Logger.Error("cannot store the evidence of a fork", "error", err)
 		}
 	})
 }

@@ -28,31 +28,31 @@ type witnessQuery struct {
 
 // QueryWitnesses starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
 // cheap to repeat. A witness that stays silent is asked again at growing intervals until the epoch ends.
-func (w *Witness) QueryWitnesses() (isComplete bool) {
-	q := &w.query
-	if epoch := w.getDocument().Epoch; !q.isStarted || q.epoch != epoch {
+func (c *Checker) QueryWitnesses() (isComplete bool) {
+	q := &c.query
+	if epoch := c.getDocument().Epoch; !q.isStarted || q.epoch != epoch {
 		*q = witnessQuery{
-			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(w.credited)),
-			cursors: make([]*Cursor, len(w.credited)), recipients: map[peer.ID]bool{},
+			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(c.credited)),
+			cursors: make([]*Cursor, len(c.credited)), recipients: map[peer.ID]bool{},
 		}
 	}
-	return len(w.listAwaitedPeers()) == 0
+	return len(c.listAwaitedPeers()) == 0
 }
 
 // listAwaitedPeers returns the recipients of the next attempt.
-func (w *Witness) listAwaitedPeers() []peer.ID {
-	q := &w.query
+func (c *Checker) listAwaitedPeers() []peer.ID {
+	q := &c.query
 	hasResponded := func(id peer.ID) bool { return slices.Contains(q.responders, id) }
-	awaited := slices.DeleteFunc(slices.Clone(w.config.Directory.ListFollowers()), hasResponded)
-	selfIndex := max(0, slices.Index(w.config.Chain.GetCommitted().Committee.Directory.NodeKeys, w.config.Self))
+	awaited := slices.DeleteFunc(slices.Clone(c.config.Directory.ListFollowers()), hasResponded)
+	selfIndex := max(0, slices.Index(c.config.Chain.GetCommitted().Committee.Directory.NodeKeys, c.config.Self))
 	for index, responseCount := range q.remoteCounts {
 		shard := protocol.ShardID(index)
-		members := w.config.Directory.GetCommittee(shard).Directory.NodeKeys
+		members := c.config.Directory.GetCommittee(shard).Directory.NodeKeys
 		switch requiredCount := min(responsesPerShard, len(members)); {
-		case shard == w.shard:
-		case w.cursorsSince != nil && w.GetCursor(shard) == nil:
+		case shard == c.shard:
+		case c.cursorsSince != nil && c.GetCursor(shard) == nil:
 			awaited = append(awaited, members...)
-		case w.cursorsSince == nil && responseCount < requiredCount:
+		case c.cursorsSince == nil && responseCount < requiredCount:
 			for offset := range requiredCount {
 				awaited = append(awaited, members[((selfIndex+q.attemptCount)*responsesPerShard+offset)%len(members)])
 			}
@@ -61,21 +61,21 @@ func (w *Witness) listAwaitedPeers() []peer.ID {
 	return awaited
 }
 
-func (w *Witness) tickQuery(now time.Time) time.Time {
-	q := &w.query
-	if !q.isStarted || q.epoch != w.getDocument().Epoch || w.evidence != nil {
+func (c *Checker) tickQuery(now time.Time) time.Time {
+	q := &c.query
+	if !q.isStarted || q.epoch != c.getDocument().Epoch || c.evidence != nil {
 		return time.Time{}
 	}
 	if now.Before(q.sendAt) {
 		return q.sendAt
 	}
-	for _, id := range w.listAwaitedPeers() {
+	for _, id := range c.listAwaitedPeers() {
 		q.recipients[id] = true
-		w.sendRequest(id)
+		c.sendRequest(id)
 	}
-	if w.aheadHeader != nil { // A download can end early, as after a snapshot.
+	if c.aheadHeader != nil { // A download can end early, as after a snapshot.
 		for _, source := range q.aheadSources {
-			w.config.ObserveHeader(now, w.aheadHeader, source)
+			c.config.ObserveHeader(now, c.aheadHeader, source)
 		}
 	}
 	q.attemptCount++
@@ -83,16 +83,16 @@ func (w *Witness) tickQuery(now time.Time) time.Time {
 	return q.sendAt
 }
 
-func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
-	q, document := &w.query, w.getDocument()
-	w.compareHeader(from, response.header)
+func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
+	q, document := &c.query, c.getDocument()
+	c.compareHeader(from, response.header)
 	if !q.isStarted || response.epoch != document.Epoch || q.epoch != document.Epoch {
 		return nil
 	}
-	if shard != w.shard && !q.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
+	if shard != c.shard && !q.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
 		return nil
 	}
-	if err := w.recordCursor(shard, response.cursor); err != nil {
+	if err := c.recordCursor(shard, response.cursor); err != nil {
 		return err
 	}
 	if slices.Contains(q.responders, from) {
@@ -101,14 +101,14 @@ func (w *Witness) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	switch header := response.header; {
 	case header == nil:
 	case header.Header.Epoch > document.Epoch:
-		w.config.ObserveLaterCertificate(&header.Certificate)
-	case header.Header.Epoch == document.Epoch && header.Header.Height > w.config.Chain.GetCommitted().Header.Height:
-		if err := header.Verify(w.network, document); err != nil {
+		c.config.ObserveLaterCertificate(&header.Certificate)
+	case header.Header.Epoch == document.Epoch && header.Header.Height > c.config.Chain.GetCommitted().Header.Height:
+		if err := header.Verify(c.network, document); err != nil {
 			return err
 		}
-		w.aheadHeader = pickHigher(w.aheadHeader, header)
+		c.aheadHeader = pickHigher(c.aheadHeader, header)
 		q.aheadSources = append(q.aheadSources, from)
-		w.config.ObserveHeader(now, header, from)
+		c.config.ObserveHeader(now, header, from)
 	}
 	q.responders = append(q.responders, from)
 	q.remoteCounts[shard]++

@@ -12,15 +12,15 @@ import (
 
 var tagInventory = codec.Tag{Domain: "BI", Version: 1}
 
-// Inventory is the other payload of peer.TopicBatch. From a gateway it lists the unconsumed batches, and in
+// BatchInventory is the other payload of peer.TopicBatch. From a gateway it lists the unconsumed batches, and in
 // a validator's reply those of them that the validator lacks. It shares the batches' topic, so it never
 // arrives before a batch that it lists.
-type Inventory struct {
+type BatchInventory struct {
 	IDs []protocol.Hash
 }
 
 // Code implements codec.Value.
-func (i *Inventory) Code(c *codec.Codec) {
+func (i *BatchInventory) Code(c *codec.Codec) {
 	c.Tag(tagInventory)
 	codec.List(c, &i.IDs, MaxGatewayBatches, (*protocol.Hash).Code)
 }
@@ -37,7 +37,7 @@ func hasTag(payload []byte, tag codec.Tag) bool {
 // CompareInventory restarts the lifetime of the batches in a gateway's encoded Inventory. It returns an encoded
 // Inventory of those that are neither in that gateway's queue nor consumed, or nil if there are none.
 func (p *Pool) CompareInventory(now time.Time, gateway peer.ID, payload []byte) ([]byte, error) {
-	var offered, missing Inventory
+	var offered, missing BatchInventory
 	if err := codec.Decode(payload, &offered); err != nil {
 		return nil, err
 	}

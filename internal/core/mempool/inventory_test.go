@@ -17,19 +17,19 @@ func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
 	consumedID := protocol.Hash{1}
 	missingID := protocol.Hash{2}
 	f.Consume(startTime, []protocol.Hash{consumedID})
-	payload := codec.Encode(&Inventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
+	payload := codec.Encode(&BatchInventory{IDs: []protocol.Hash{presentID, consumedID, missingID}})
 	require.True(t, IsInventory(payload))
 	require.False(t, IsInventory(f.getPayload(presentID)))
 
 	reply, err := f.CompareInventory(startTime.Add(batchLifetime), peer.ID{1}, payload)
 	require.NoError(t, err)
-	require.Equal(t, codec.Encode(&Inventory{IDs: []protocol.Hash{missingID}}), reply)
+	require.Equal(t, codec.Encode(&BatchInventory{IDs: []protocol.Hash{missingID}}), reply)
 	f.Tick(startTime.Add(2 * batchLifetime))
 	require.NotNil(t, f.getPayload(presentID))
 
-	reply, err = f.CompareInventory(startTime, peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{presentID}}))
+	reply, err = f.CompareInventory(startTime, peer.ID{1}, codec.Encode(&BatchInventory{IDs: []protocol.Hash{presentID}}))
 	require.NoError(t, err)
 	require.Nil(t, reply)
 }
 
-func FuzzInventory(f *testing.F) { codectest.Fuzz(f, &Inventory{IDs: []protocol.Hash{{1}}}) }
+func FuzzInventory(f *testing.F) { codectest.Fuzz(f, &BatchInventory{IDs: []protocol.Hash{{1}}}) }

@@ -111,7 +111,7 @@ func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
 func TestSmallBatchIsVerifiedWithoutAProposal(t *testing.T) {
 	f := newFixture()
 	id := f.addBatch(t, 1, 0, signTransfer(1))
-	_, err := f.CompareInventory(startTime.Add(maxVerificationDelay/2), peer.ID{1}, codec.Encode(&Inventory{IDs: []protocol.Hash{id}}))
+	_, err := f.CompareInventory(startTime.Add(maxVerificationDelay/2), peer.ID{1}, codec.Encode(&BatchInventory{IDs: []protocol.Hash{id}}))
 	require.NoError(t, err)
 	f.Tick(startTime.Add(maxVerificationDelay))
 	f.executor.RunAll(startTime)

@@ -21,22 +21,22 @@ const (
 )
 
 // isHeavy reports whether the entries of the channel are broadcast.
-func (m *importer) isHeavy(now time.Time) bool { return now.Before(m.heavyUntil) }
+func (m *inboundChannel) isHeavy(now time.Time) bool { return now.Before(m.heavyUntil) }
 
 // recordGrowth runs after a delivery or a broadcast has extended the buffer from previousEnd.
-func (m *importer) recordGrowth(now time.Time, previousEnd Position) {
+func (m *inboundChannel) recordGrowth(now time.Time, previousEnd Position) {
 	if m.getEnd().Index >= previousEnd.Index+heavySliceEntries {
 		m.heavyUntil = now.Add(leaseDuration)
 	}
 }
 
 // isLate reports whether the oldest entry has waited so long that the first relayer may have failed, or be too slow.
-func (m *importer) isLate(now time.Time) bool {
+func (m *inboundChannel) isLate(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
 }
 
 // isStarved reports whether blocks have stopped serving the channel, so that the proposer may have missed a broadcast.
-func (m *importer) isStarved(now time.Time) bool {
+func (m *inboundChannel) isStarved(now time.Time) bool {
 	return m.isLate(now) && now.Sub(m.wait.servedAt) >= renewalInterval
 }
 
@@ -47,17 +47,17 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 		r.offeredTo, r.offeredOn = proposer, head
 		clear(r.offered)
 	}
-	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *importer) bool {
+	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
 		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isStarved(now))
 	})})
-	if !slices.ContainsFunc(r.importers, func(channel *importer) bool { return channel != nil && channel.isHeavy(now) }) {
+	if !slices.ContainsFunc(r.inboundChannels, func(channel *inboundChannel) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}
 	}
 	// A message costs as much as a thousand entries, so the heavy channels of one relayer share one.
 	if dueAt := r.broadcastAt.Add(deliveryInterval / 2); now.Before(dueAt) {
 		return dueAt
 	}
-	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *importer) bool {
+	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *inboundChannel) bool {
 		return channel.isOffering(now) && channel.isHeavy(now) && (channel.isFirstRelayer || channel.isLate(now))
 	})
 	if len(offer) > 0 {
@@ -68,7 +68,7 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 }
 
 // takeUnoffered returns what the selected channels hold beyond head and beyond offered, which it advances.
-func (r *Relay) takeUnoffered(head *ledger.Version, offered []progress, creditLimit int, isSelected func(*importer) bool) []protocol.Slice {
+func (r *Relay) takeUnoffered(head *ledger.Version, offered []progress, creditLimit int, isSelected func(*inboundChannel) bool) []protocol.Slice {
 	var offer []protocol.Slice
 	for _, selected := range r.selectSegments(head, creditLimit, isSelected) {
 		sent, known := &offered[selected.channel.source], getProgress(head, selected.channel.source)

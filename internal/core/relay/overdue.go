@@ -40,23 +40,23 @@ func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 	committed, head := r.alignInboxes()
 	var creditCount uint64
-	for _, channel := range r.importers {
+	for _, channel := range r.inboundChannels {
 		if channel != nil {
 			creditCount += getCursor(committed, channel.source).Index - channel.wait.creditedIndex
 		}
 	}
-	for _, channel := range r.importers {
+	for _, channel := range r.inboundChannels {
 		if channel == nil {
 			continue
 		}
 		wait, cursor := &channel.wait, getCursor(committed, channel.source)
 		end := channel.updateArrivals(now, getProgress(committed, channel.source), getProgress(head, channel.source)).cursor
-		share := uint64(fullBlockCredits / len(r.importers))
+		share := uint64(fullBlockCredits / len(r.inboundChannels))
 		if cursor.Index >= wait.creditedIndex+share || len(wait.arrivals) == 0 {
 			wait.passedCount = 0
 		}
 		// A proposer serves the channels in turn, so each has had one within as many full blocks as there are shards.
-		if creditCount >= fullBlockCredits && end.Index > cursor.Index+share && wait.passedCount <= len(r.importers) {
+		if creditCount >= fullBlockCredits && end.Index > cursor.Index+share && wait.passedCount <= len(r.inboundChannels) {
 			wait.servedAt = now
 			wait.passedCount++
 		}
@@ -67,7 +67,7 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 }
 
 // updateArrivals drops the arrivals that are committed, or that neither the buffer nor the head has any more, and returns the buffer's end.
-func (m *importer) updateArrivals(now time.Time, committed, head progress) (end progress) {
+func (m *inboundChannel) updateArrivals(now time.Time, committed, head progress) (end progress) {
 	wait := &m.wait
 	if end = committed; len(m.segments) > 0 {
 		end = progress{m.getEnd(), getAcknowledgement(&m.segments[len(m.segments)-1])}
@@ -85,8 +85,8 @@ func (m *importer) updateArrivals(now time.Time, committed, head progress) (end 
 // has waited longest until they hold segmentEntries.
 func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 	_, head := r.alignInboxes()
-	channels := slices.DeleteFunc(slices.Clone(r.importers), func(channel *importer) bool { return channel == nil })
-	slices.SortStableFunc(channels, func(first, second *importer) int {
+	channels := slices.DeleteFunc(slices.Clone(r.inboundChannels), func(channel *inboundChannel) bool { return channel == nil })
+	slices.SortStableFunc(channels, func(first, second *inboundChannel) int {
 		return first.wait.getWaitingSince().Compare(second.wait.getWaitingSince())
 	})
 	entryCount := 0

@@ -14,7 +14,7 @@ const (
 
 // selection is the part of one channel's buffer that continues the head.
 type selection struct {
-	channel       *importer
+	channel       *inboundChannel
 	segments      []protocol.Slice
 	selectedCount int
 }
@@ -22,9 +22,9 @@ type selection struct {
 // selectSegments takes one segment from each included channel in turn, until it has creditLimit credits. The
 // first channel rotates with the height. A first segment within its channel's equal share is taken even
 // beyond the limit, so a backlog from one shard does not delay the others.
-func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded func(*importer) bool) (selections []selection) {
-	for offset := range r.importers {
-		channel := r.importers[(head.Header.Height+uint64(offset))%uint64(len(r.importers))]
+func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded func(*inboundChannel) bool) (selections []selection) {
+	for offset := range r.inboundChannels {
+		channel := r.inboundChannels[(head.Header.Height+uint64(offset))%uint64(len(r.inboundChannels))]
 		if channel == nil || !isIncluded(channel) {
 			continue
 		}
@@ -41,7 +41,7 @@ func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded
 				continue
 			}
 			cost := segmentCost + len(trimSlice(selected.segments[round], getCursor(head, selected.channel.source).Index).Entries)
-			isWithinShare := round == 0 && cost <= creditLimit/len(r.importers)
+			isWithinShare := round == 0 && cost <= creditLimit/len(r.inboundChannels)
 			if totalCost < creditLimit || isWithinShare {
 				selected.selectedCount++
 				totalCost, hasTaken = totalCost+cost, true
@@ -67,7 +67,7 @@ func (s *selection) appendSlices(collected []protocol.Slice, known progress) []p
 // one segment more than creditLimit, and never more than protocol.MaxBlockCredits.
 func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
 	_, head := r.alignInboxes()
-	for _, selected := range r.selectSegments(head, creditLimit, func(*importer) bool { return true }) {
+	for _, selected := range r.selectSegments(head, creditLimit, func(*inboundChannel) bool { return true }) {
 		collected = selected.appendSlices(collected, getProgress(head, selected.channel.source))
 	}
 	return collected
@@ -77,7 +77,7 @@ func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
 // CollectSlices would return a slice, which may be without credits.
 func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
 	_, head := r.alignInboxes()
-	for _, channel := range r.importers {
+	for _, channel := range r.inboundChannels {
 		if channel == nil {
 			continue
 		}

@@ -14,8 +14,8 @@ func (r *Replica) GetNewestVote() health.Position {
 
 // ListConditions returns what keeps this validator from voting, apart from the conditions of its chain. It runs on the event loop.
 func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) {
-	if r.witness.IsHalted() {
-		return r.witness.ListConditions()
+	if r.checker.IsHalted() {
+		return r.checker.ListConditions()
 	}
 	engine := r.engine.GetStatus()
 	if r.ejection.isEjected {

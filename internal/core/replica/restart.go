@@ -27,7 +27,7 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 			cursorsSince[shard] = order.IssuedAt
 		}
 	}
-	r.witness.RequireCursors(cursorsSince)
+	r.checker.RequireCursors(cursorsSince)
 	view := consensus.GetRestartView(order.IssuedAt)
 	return &consensus.Restart{Epoch: order.Epoch, View: view, BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
@@ -68,11 +68,11 @@ func (a *application) CheckRestart() error {
 	for index, own := range head.Channels {
 		switch shard := protocol.ShardID(index); {
 		case shard == head.Header.Shard:
-		case a.witness.GetCursor(shard) == nil:
+		case a.checker.GetCursor(shard) == nil:
 			return fmt.Errorf("it waits for shard %d to prove its cursor in a block that is newer than the order", shard)
-		case own.Inbox.Size > a.witness.GetCursor(shard).Outbox.Size:
+		case own.Inbox.Size > a.checker.GetCursor(shard).Outbox.Size:
 			return fmt.Errorf("it waits for shard %d, which lacks a block whose transfers this shard has credited", shard)
-		case isCursorAhead(a.witness.GetCursor(shard), &own, head.Committee.Document.Epoch):
+		case isCursorAhead(a.checker.GetCursor(shard), &own, head.Committee.Document.Epoch):
 			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
 		}
 	}

@@ -26,13 +26,13 @@ type handover struct {
 
 // InventoryReport is the body of KindInventory.
 type InventoryReport struct {
-	chain.Inventory
+	chain.BlockInventory
 	IsReceiverServed bool // The receiver may read the sender's chain.
 }
 
 // Code implements codec.Value.
 func (r *InventoryReport) Code(c *codec.Codec) {
-	r.Inventory.Code(c)
+	r.BlockInventory.Code(c)
 	c.Bool(&r.IsReceiverServed)
 }
 
@@ -117,7 +117,7 @@ func (s *Syncer) handleInventory(from peer.ID, header Envelope, body []byte) err
 		if header.Height < s.getHeight() {
 			s.sendMessage(from, KindOfferBlocks, 0, nil)
 		}
-		if s.chain.CanFillGap(&report.Inventory) {
+		if s.chain.CanFillGap(&report.BlockInventory) {
 			s.sendMessage(from, KindOfferBackfill, 0, nil)
 		}
 	}
@@ -125,7 +125,7 @@ func (s *Syncer) handleInventory(from peer.ID, header Envelope, body []byte) err
 	if h.successors == nil || header.RequestID != h.requestID || header.Height < h.height {
 		return nil
 	}
-	if s.chain.IsCoveredBy(&report.Inventory) && !slices.Contains(h.replicas, from) {
+	if s.chain.IsCoveredBy(&report.BlockInventory) && !slices.Contains(h.replicas, from) {
 		h.replicas = append(h.replicas, from)
 	}
 	if !report.IsReceiverServed && !slices.Contains(h.refusers, from) {

@@ -69,8 +69,8 @@ func TestSuccessorsThatLagConfirmNothing(t *testing.T) {
 func TestBlocksThatASuccessorHasDeletedAreNotReplicated(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.appendBlocks(3)
-	require.True(t, c.sources[0].IsCoveredBy(&chain.Inventory{FirstHeight: 1}))
-	require.False(t, c.sources[0].IsCoveredBy(&chain.Inventory{FirstHeight: 2}))
+	require.True(t, c.sources[0].IsCoveredBy(&chain.BlockInventory{FirstHeight: 1}))
+	require.False(t, c.sources[0].IsCoveredBy(&chain.BlockInventory{FirstHeight: 2}))
 }
 
 func TestMembersBackfillFromTheirFollower(t *testing.T) {
@@ -128,7 +128,7 @@ func TestRetiredNodeBelievesOnlyRequestedReportsOfOverAThirdOfTheStake(t *testin
 	retired.SetSuccessors(buildCommittee(successors))
 	requireAfterReports := func(isExpected bool, requestID uint64, reporters ...peer.ID) {
 		header := Envelope{Kind: KindInventory, RequestID: requestID, Height: 1 << 40}
-		report := header.EncodeMessage(&InventoryReport{Inventory: chain.Inventory{FirstHeight: 1}})
+		report := header.EncodeMessage(&InventoryReport{BlockInventory: chain.BlockInventory{FirstHeight: 1}})
 		for _, reporter := range reporters {
 			require.NoError(t, retired.Handle(c.now, reporter, peer.TopicFeed, report))
 		}

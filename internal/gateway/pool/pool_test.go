@@ -124,7 +124,7 @@ func (f *fixture) receiveBatch(payload []byte) {
 }
 
 func (f *fixture) respondToInventory(payload []byte) {
-	var inventory mempool.Inventory
+	var inventory mempool.BatchInventory
 	require.NoError(f.t, codec.Decode(payload, &inventory))
 	inventory.IDs = slices.DeleteFunc(inventory.IDs, f.isKnown)
 	if len(inventory.IDs) > 0 {

@@ -26,7 +26,7 @@ func (p *Pool) sendInventory(now time.Time) {
 	if len(p.batches) == 0 || now.Sub(peer.PickLatest(p.batches[0].sentAt, p.inventorySentAt)) < inventoryInterval {
 		return
 	}
-	var inventory mempool.Inventory
+	var inventory mempool.BatchInventory
 	for _, outstanding := range p.batches {
 		inventory.IDs = append(inventory.IDs, outstanding.id)
 	}
@@ -39,7 +39,7 @@ func (p *Pool) ResendMissing(now time.Time, member peer.ID, payload []byte) erro
 	if !slices.Contains(p.committee, member) {
 		return errors.New("inventory from a node that is not in the committee")
 	}
-	var missing mempool.Inventory
+	var missing mempool.BatchInventory
 	if err := codec.Decode(payload, &missing); err != nil {
 		return err
 	}

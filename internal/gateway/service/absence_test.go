@@ -7,21 +7,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 )
 
-// removeReceipts replaces the service's archive with one that lacks the block at height, as during a repair or a backfill.
+// removeReceipts replaces the service's receipt store with one that lacks the block at height, as during a repair or a backfill.
 func (f *fixture) removeReceipts(height uint64) {
-	incomplete, err := archive.Open(archive.Config{FS: vfs.NewMem(), Directory: "archive"})
+	incomplete, err := receiptstore.Open(receiptstore.Config{FS: vfs.NewMem(), Directory: "archive"})
 	require.NoError(f.t, err)
 	for _, result := range f.source.Results[1:] {
 		if result.Version.Header.Height != height {
-			follower.ArchiveResult(incomplete, result)
+			follower.StoreReceipts(incomplete, result)
 		}
 	}
-	f.service.config.Archive = incomplete
+	f.service.config.Receipts = incomplete
 }
 
 func TestPaidKeyIsNotCalledUnusedWhileItsReceiptIsMissing(t *testing.T) {
@@ -63,6 +63,6 @@ func TestPeriodDoesNotStartNextToAMissingEntry(t *testing.T) {
 	f.commitTransactions(f.signTransfer(1, 3))
 	f.removeReceipts(missing.Height)
 	// The search itself must fail, because a repair can restore the entry before the first page is read.
-	_, err := countEarlierEntries(f.service.config.Archive.NewReader(f.appliedHeight), f.source.GetAccount(1).Address, 0, 3, missing.Time)
-	require.ErrorIs(t, err, archive.ErrIncomplete)
+	_, err := countEarlierEntries(f.service.config.Receipts.NewReader(f.appliedHeight), f.source.GetAccount(1).Address, 0, 3, missing.Time)
+	require.ErrorIs(t, err, receiptstore.ErrIncomplete)
 }

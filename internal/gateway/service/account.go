@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -27,12 +27,12 @@ func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protoco
 	if err := s.checkShard(token.Address.Shard); err != nil {
 		return nil, err
 	}
-	return token, s.readLane.runWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
+	return token, s.readQueue.runWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
 }
 
 // encodeView encodes an account of any size within the request's budgets of CPU time and memory.
 func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (encoded []byte, err error) {
-	err = s.readLane.runWork(ctx, func() error {
+	err = s.readQueue.runWork(ctx, func() error {
 		encoded = codec.Encode(view)
 		return httplimit.ChargeResponse(ctx, len(encoded))
 	})
@@ -82,14 +82,14 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 }
 
 // findReceipt returns the proof and the summary of the receipt that find selects under view.
-func (s *Service) findReceipt(ctx context.Context, view *follower.View, find func(*archive.Reader) (archive.Match, error),
+func (s *Service) findReceipt(ctx context.Context, view *follower.View, find func(*receiptstore.Reader) (receiptstore.Match, error),
 ) (proof []byte, summary *api.ReceiptSummary, err error) {
-	err = s.runLookup(ctx, s.readLane, view.Tip.Header.Height, func(reader *archive.Reader) error {
+	err = s.runLookup(ctx, s.readQueue, view.Tip.Header.Height, func(reader *receiptstore.Reader) error {
 		match, err := find(reader)
 		if err == nil {
 			summary = summarizeReceipt(match.Receipt)
 			proof, err = s.proveMatch(view, reader, match)
-		} else if errors.Is(err, archive.ErrNotFound) {
+		} else if errors.Is(err, receiptstore.ErrNotFound) {
 			err = cmp.Or(s.checkFollowing(), err)
 		}
 		return cmp.Or(err, httplimit.ChargeResponse(ctx, len(proof)))
@@ -103,7 +103,7 @@ func (s *Service) GetReceipt(ctx context.Context, request *api.GetReceiptRequest
 	if err := id.UnmarshalText([]byte(request.GetTransactionId())); err != nil {
 		return nil, fmt.Errorf("%w: transaction_id: %w", errMalformed, err)
 	}
-	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *archive.Reader) (archive.Match, error) {
+	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *receiptstore.Reader) (receiptstore.Match, error) {
 		return reader.FindByID(id)
 	})
 	if err != nil {
@@ -132,9 +132,9 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 		nonce > protocol.OrderNonceBase && nonce-protocol.OrderNonceBase <= account.Controls.OrderCount
 	if !isKeyed && !isOrder && (account == nil || account.Nonces.IsUnused(nonce)) {
 		return nil, cmp.Or(s.checkFollowing(),
-			fmt.Errorf("%w: nonce %d is unused at height %d", archive.ErrNotFound, nonce, state.View.Tip.Header.Height))
+			fmt.Errorf("%w: nonce %d is unused at height %d", receiptstore.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {
+	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *receiptstore.Reader) (receiptstore.Match, error) {
 		return reader.FindByNonce(token.Address, nonce)
 	})
 	if err != nil {

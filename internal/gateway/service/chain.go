@@ -110,7 +110,7 @@ func (s *Service) getChain(request *http.Request) ([]byte, error) {
 		return nil, err
 	}
 	return s.chains.getOrBuild(protocol.ChainPath(s.network, shard, mode, firstEpoch, lastEpoch), func() (encoded []byte, err error) {
-		err = s.historyLane.runWork(context.WithoutCancel(request.Context()), func() (err error) {
+		err = s.historyQueue.runWork(context.WithoutCancel(request.Context()), func() (err error) {
 			encoded, err = s.buildChain(firstEpoch, lastEpoch, mode)
 			return err
 		})

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
@@ -79,17 +79,17 @@ func (s *Service) findCredits(
 	ctx context.Context, reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome,
 ) error {
 	view := s.config.Follower.GetView()
-	matches := map[uint32]archive.Match{}
-	findCredit := func(reader *archive.Reader, outcome subscription.Outcome) (archive.Match, error) {
+	matches := map[uint32]receiptstore.Match{}
+	findCredit := func(reader *receiptstore.Reader, outcome subscription.Outcome) (receiptstore.Match, error) {
 		return reader.FindByID(credits[outcome.Index].TransactionID)
 	}
 	height := view.Tip.Header.Height
-	err := lookUpEach(ctx, s, height, outcomes, findCredit, func(outcome subscription.Outcome, match archive.Match, err error) {
+	err := lookUpEach(ctx, s, height, outcomes, findCredit, func(outcome subscription.Outcome, match receiptstore.Match, err error) {
 		switch credit := &credits[outcome.Index]; {
 		case err != nil:
 			reply.refuseElement(outcome.Index, err)
 		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex ||
-			!archive.IsRemoteCredit(match.Receipt):
+			!receiptstore.IsRemoteCredit(match.Receipt):
 			reply.refuseElement(outcome.Index, subscription.ErrOtherTransfer)
 		default:
 			matches[outcome.Index] = match

@@ -11,15 +11,15 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
 	pageEntries = 1024
-	// A page from the archive costs as much as pageItemCount account proofs, and one more per entriesPerItem entries.
+	// A page from the receipt store costs as much as pageItemCount account proofs, and one more per entriesPerItem entries.
 	pageItemCount  = 8
 	entriesPerItem = 16
 	// feedInterval is the least time between two reads of a followed account. Heartbeats are aligned to its
@@ -94,7 +94,7 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	if startTime == 0 {
 		return nil
 	}
-	return e.service.runLookup(ctx, e.service.historyLane, state.View.Tip.Header.Height, func(reader *archive.Reader) error {
+	return e.service.runLookup(ctx, e.service.historyQueue, state.View.Tip.Header.Height, func(reader *receiptstore.Reader) error {
 		earlierCount, err := countEarlierEntries(reader, e.token.Address, e.sentSequence, entryCount, startTime)
 		if err == nil {
 			e.sentSequence += uint64(max(0, earlierCount-1))
@@ -104,10 +104,10 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 }
 
 // countEarlierEntries returns the number of entries of account after afterSequence that precede startTime. An entry that is not
-// stored counts as earlier, so a recent period needs no older history: the archive keeps each account's newest expired entry. The
+// stored counts as earlier, so a recent period needs no older history: the receipt store keeps each account's newest expired entry. The
 // search fails if it ends next to another missing one, which can be in the period.
 func countEarlierEntries(
-	reader *archive.Reader, account protocol.Address, afterSequence, entryCount uint64, startTime protocol.Timestamp,
+	reader *receiptstore.Reader, account protocol.Address, afterSequence, entryCount uint64, startTime protocol.Timestamp,
 ) (earlierCount int, err error) {
 	earlierCount = sort.Search(int(entryCount-afterSequence), func(offset int) bool {
 		matches, readErr := reader.ListEntries(account, afterSequence+1+uint64(offset), 1)
@@ -130,7 +130,7 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 			return false, err
 		}
 		var page *api.StreamEntriesResponse
-		if err := e.service.runLookup(ctx, e.service.historyLane, state.View.Tip.Header.Height, func(reader *archive.Reader) (err error) {
+		if err := e.service.runLookup(ctx, e.service.historyQueue, state.View.Tip.Header.Height, func(reader *receiptstore.Reader) (err error) {
 			page, hasEnded, err = e.readPage(ctx, reader, state, count)
 			return err
 		}); err != nil {
@@ -167,13 +167,13 @@ func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountStat
 }
 
 func (e *entryStream) readPage(
-	ctx context.Context, reader *archive.Reader, state *follower.AccountState, count int,
+	ctx context.Context, reader *receiptstore.Reader, state *follower.AccountState, count int,
 ) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
 	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
 	if err != nil {
 		return nil, false, err
 	}
-	isAfterPeriod := func(match archive.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }
+	isAfterPeriod := func(match receiptstore.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }
 	if last := slices.IndexFunc(matches, isAfterPeriod); last >= 0 {
 		matches, hasEnded = matches[:last+1], true
 	}
@@ -196,7 +196,7 @@ func (e *entryStream) readPage(
 
 // proveAnchor returns the page of an account whose newest entry has expired. The account's hash of it replaces its receipt proof.
 func (e *entryStream) proveAnchor(
-	ctx context.Context, state *follower.AccountState, anchor archive.Match,
+	ctx context.Context, state *follower.AccountState, anchor receiptstore.Match,
 ) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
 	page = &api.StreamEntriesResponse{Receipts: [][]byte{slices.Clone(anchor.Encoded)}}
 	page.AccountView, err = e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})

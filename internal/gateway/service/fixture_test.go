@@ -26,10 +26,10 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/node/eventloop"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -80,7 +80,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		batches: make(chan []byte, 1024),
 		loop:    eventloop.New(logger, prometheus.NewRegistry()),
 	}
-	receipts, err := archive.Open(archive.Config{FS: fileSystem, Directory: "archive"})
+	receipts, err := receiptstore.Open(receiptstore.Config{FS: fileSystem, Directory: "archive"})
 	require.NoError(t, err)
 	blocks, err := chain.Open(chain.Config{
 		FS: fileSystem, Directory: "chain", Genesis: network.Genesis, Executor: f.loop, Logger: logger,
@@ -89,7 +89,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 	require.NoError(t, err)
 	component := follower.New(time.Now(), follower.Config{
 		Chain:          blocks,
-		Archive:        receipts,
+		Receipts:       receipts,
 		Loop:           f.loop,
 		Logger:         logger,
 		Pool:           pool.Config{Network: f, Executor: f.loop, VerifierCount: 2},
@@ -99,7 +99,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 	f.service = New(Config{
 		Genesis:         network.Genesis,
 		Chain:           blocks,
-		Archive:         receipts,
+		Receipts:        receipts,
 		Follower:        component,
 		Logger:          logger,
 		Registerer:      prometheus.NewRegistry(),

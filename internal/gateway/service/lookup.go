@@ -6,20 +6,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nalora/nalora/internal/gateway/archive"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 )
 
 const (
-	coldLaneWidth     = 8
+	coldQueueWidth    = 8
 	coldLookupTimeout = 30 * time.Second
 )
 
-// runLookup calls lookUp in localLane, with the gateway's own receipts up to height. If those do not suffice, it calls it again with the
-// cold store too. That happens in another lane, so a slow store delays only the requests that need it.
-func (s *Service) runLookup(ctx context.Context, localLane *lane, height uint64, lookUp func(*archive.Reader) error) error {
+// runLookup calls lookUp in localQueue, with the gateway's own receipts up to height. If those do not suffice, it calls it again with the
+// cold store too. That happens in another queue, so a slow store delays only the requests that need it.
+func (s *Service) runLookup(ctx context.Context, localQueue *workQueue, height uint64, lookUp func(*receiptstore.Reader) error) error {
 	needsColdStore := false
-	if err := localLane.runWork(ctx, func() error {
-		reader := s.config.Archive.NewReader(height)
+	if err := localQueue.runWork(ctx, func() error {
+		reader := s.config.Receipts.NewReader(height)
 		err := lookUp(reader)
 		needsColdStore = reader.NeedsColdStore(err)
 		return err
@@ -29,22 +29,22 @@ func (s *Service) runLookup(ctx context.Context, localLane *lane, height uint64,
 	return s.runColdLookup(ctx, height, lookUp)
 }
 
-func (s *Service) runColdLookup(ctx context.Context, height uint64, lookUp func(*archive.Reader) error) error {
-	return s.coldLane.runWork(ctx, func() error {
+func (s *Service) runColdLookup(ctx context.Context, height uint64, lookUp func(*receiptstore.Reader) error) error {
+	return s.coldQueue.runWork(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, coldLookupTimeout)
 		defer cancel()
-		return lookUp(s.config.Archive.NewColdReader(ctx, height))
+		return lookUp(s.config.Receipts.NewColdReader(ctx, height))
 	})
 }
 
-// lookUpEach is runLookup in the retry lane for several elements. It passes the last result of lookUp for each to finish.
+// lookUpEach is runLookup in the retry queue for several elements. It passes the last result of lookUp for each to finish.
 func lookUpEach[Element, Result any](
 	ctx context.Context, s *Service, height uint64, elements []Element,
-	lookUp func(*archive.Reader, Element) (Result, error), finish func(Element, Result, error),
+	lookUp func(*receiptstore.Reader, Element) (Result, error), finish func(Element, Result, error),
 ) error {
 	var remaining []Element
-	if err := s.retryLane.runWork(ctx, func() error {
-		reader := s.config.Archive.NewReader(height)
+	if err := s.retryQueue.runWork(ctx, func() error {
+		reader := s.config.Receipts.NewReader(height)
 		for _, element := range elements {
 			if result, err := lookUp(reader, element); reader.NeedsColdStore(err) {
 				remaining = append(remaining, element)
@@ -58,10 +58,10 @@ func lookUpEach[Element, Result any](
 	}
 	results, failures := make([]Result, len(remaining)), make([]error, len(remaining))
 	var lookups errgroup.Group
-	lookups.SetLimit(coldLaneWidth / 2)
+	lookups.SetLimit(coldQueueWidth / 2)
 	for index, element := range remaining {
 		lookups.Go(func() error {
-			failures[index] = s.runColdLookup(ctx, height, func(reader *archive.Reader) (err error) {
+			failures[index] = s.runColdLookup(ctx, height, func(reader *receiptstore.Reader) (err error) {
 				results[index], err = lookUp(reader, element)
 				return err
 			})

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -30,7 +30,7 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 	if err != nil {
 		return nil, err
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *archive.Reader) (archive.Match, error) {
+	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *receiptstore.Reader) (receiptstore.Match, error) {
 		return reader.FindByKey(token.Address, key, 0)
 	})
 	if err != nil {
@@ -56,14 +56,14 @@ func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentK
 	height, keyCount := state.View.Tip.Header.Height, countPaymentKeys(state.Proof.Account)
 	if afterCount > keyCount || count > keyCount-afterCount {
 		return nil, fmt.Errorf("%w: the request is for %d payment keys after %d, the account has %d at height %d",
-			archive.ErrNotFound, count, afterCount, keyCount, height)
+			receiptstore.ErrNotFound, count, afterCount, keyCount, height)
 	}
-	lane, response := s.historyLane, &api.ListPaymentKeysResponse{}
+	queue, response := s.historyQueue, &api.ListPaymentKeysResponse{}
 	if count <= maxRefreshKeys {
-		lane = s.readLane
+		queue = s.readQueue
 	}
 	chargeOnce := sync.OnceValue(func() error { return httplimit.ChargeResponse(ctx, int(count)*len(protocol.PaymentKey{})) })
-	if err := s.runLookup(ctx, lane, height, func(reader *archive.Reader) (err error) {
+	if err := s.runLookup(ctx, queue, height, func(reader *receiptstore.Reader) (err error) {
 		if err = chargeOnce(); err == nil {
 			response.PaymentKeys, err = reader.ListKeys(token.Address, afterCount, int(count))
 		}

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -54,9 +54,9 @@ func proveReferences(block *blockReferences) *api.ProvenReceipts {
 	return proven
 }
 
-// proveMatches proves archived receipts of one block, which resolve the elements at elementIndexes.
+// proveMatches proves stored receipts of one block, which resolve the elements at elementIndexes.
 func (s *Service) proveMatches(
-	view *follower.View, reader *archive.Reader, matches []archive.Match, elementIndexes []uint32,
+	view *follower.View, reader *receiptstore.Reader, matches []receiptstore.Match, elementIndexes []uint32,
 ) (_ *api.ProvenReceipts, err error) {
 	var block blockReferences
 	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
@@ -75,8 +75,8 @@ func (s *Service) proveMatches(
 	return proveReferences(&block), nil
 }
 
-// proveMatch returns the encoded protocol.ReceiptProof of one archived receipt.
-func (s *Service) proveMatch(view *follower.View, reader *archive.Reader, match archive.Match) ([]byte, error) {
-	proven, err := s.proveMatches(view, reader, []archive.Match{match}, []uint32{0})
+// proveMatch returns the encoded protocol.ReceiptProof of one stored receipt.
+func (s *Service) proveMatch(view *follower.View, reader *receiptstore.Reader, match receiptstore.Match) ([]byte, error) {
+	proven, err := s.proveMatches(view, reader, []receiptstore.Match{match}, []uint32{0})
 	return proven.GetReceiptProof(), err
 }

@@ -321,8 +321,8 @@ func TestPublicStatusHeadersAndPeerCommittee(t *testing.T) {
 
 func TestReadsAreShedWhileTransfersStillSettle(t *testing.T) {
 	f := newFixture(t)
-	f.service.readLane.isShedding = func() bool { return true }
-	f.service.readLane.slots = fairshare.NewQueue(0, 0)
+	f.service.readQueue.isShedding = func() bool { return true }
+	f.service.readQueue.slots = fairshare.NewQueue(0, 0)
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "OVERLOADED", err)
 	transfer := f.signTransfer(1, 1)

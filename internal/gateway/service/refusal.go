@@ -9,9 +9,9 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
@@ -35,7 +35,7 @@ var refusalCauses = []struct {
 	{pool.ErrSenderLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrVariantLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
-	{errLaneBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{errQueueBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{pool.ErrUndelivered, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
@@ -64,9 +64,9 @@ var refusalCauses = []struct {
 	{ledger.ErrDailyLimit, api.RefusalCode_REFUSAL_CODE_DAILY_LIMIT},
 	{ledger.ErrExpired, api.RefusalCode_REFUSAL_CODE_EXPIRED},
 	{ledger.ErrValidityTooLong, api.RefusalCode_REFUSAL_CODE_VALIDITY_TOO_LONG},
-	{archive.ErrIncomplete, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},
+	{receiptstore.ErrIncomplete, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},
 	{chain.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE},
-	{archive.ErrNotFound, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
+	{receiptstore.ErrNotFound, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
 	{subscription.ErrOtherTransfer, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
 }
 
@@ -75,7 +75,7 @@ func (s *Service) buildRefusal(err error) *api.Refusal {
 	for _, cause := range refusalCauses {
 		if errors.Is(err, cause.err) {
 			refusal := api.NewRefusal(cause.code, "%s", err)
-			if errors.Is(err, archive.ErrExpired) {
+			if errors.Is(err, receiptstore.ErrExpired) {
 				refusal.RetryAfterMs = 0
 			}
 			return refusal

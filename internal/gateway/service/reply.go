@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 )
 
 const (
 	// streamLifetime ends a wait for results with errPending, so that no stream holds memory for ever.
 	streamLifetime = time.Minute
-	// examinedPerMessage bounds one turn in the retry lane, and the number of certificates in one message.
+	// examinedPerMessage bounds one turn in the retry queue, and the number of certificates in one message.
 	examinedPerMessage = 256
 )
 
@@ -77,8 +77,8 @@ func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, er
 	}
 }
 
-// addMatches resolves elements with the archived receipts that matches holds for their indexes.
-func (r *replyStream) addMatches(ctx context.Context, view *follower.View, matches map[uint32]archive.Match) error {
+// addMatches resolves elements with the stored receipts that matches holds for their indexes.
+func (r *replyStream) addMatches(ctx context.Context, view *follower.View, matches map[uint32]receiptstore.Match) error {
 	indexesByHeight := map[uint64][]uint32{}
 	for index, match := range matches {
 		indexesByHeight[match.Height] = append(indexesByHeight[match.Height], index)
@@ -87,8 +87,8 @@ func (r *replyStream) addMatches(ctx context.Context, view *follower.View, match
 	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
 		groups = slices.AppendSeq(groups, slices.Chunk(indexesByHeight[height], r.getMaxProofElements()))
 	}
-	proveGroup := func(reader *archive.Reader, indexes []uint32) (*api.ProvenReceipts, error) {
-		blockMatches := make([]archive.Match, len(indexes))
+	proveGroup := func(reader *receiptstore.Reader, indexes []uint32) (*api.ProvenReceipts, error) {
+		blockMatches := make([]receiptstore.Match, len(indexes))
 		for position, index := range indexes {
 			blockMatches[position] = matches[index]
 		}

@@ -7,24 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// applyRetention replaces the service's archive with one whose retention has deleted the receipts below firstHeight.
+// applyRetention replaces the service's receipt store with one whose retention has deleted the receipts below firstHeight.
 func (f *fixture) applyRetention(firstHeight uint64) {
-	pruned, err := archive.Open(archive.Config{
+	pruned, err := receiptstore.Open(receiptstore.Config{
 		FS: vfs.NewMem(), Directory: "archive", FlushEntries: 1, GetFirstHeight: func() uint64 { return firstHeight },
 	})
 	require.NoError(f.t, err)
 	for _, result := range f.source.Results[1:] {
-		follower.ArchiveResult(pruned, result)
+		follower.StoreReceipts(pruned, result)
 	}
 	require.NoError(f.t, pruned.Sync())
-	f.service.config.Archive = pruned
+	f.service.config.Receipts = pruned
 }
 
 func TestStatementStartsAtEntryThatHasExpired(t *testing.T) {

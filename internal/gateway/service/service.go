@@ -20,9 +20,9 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -42,7 +42,7 @@ type Config struct {
 	Genesis    *protocol.Genesis
 	Shard      protocol.ShardID
 	Chain      *chain.Chain
-	Archive    *archive.Archive
+	Receipts   *receiptstore.Store
 	Follower   *follower.Follower
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -64,12 +64,12 @@ type Service struct {
 	errorLog    rate.Sometimes
 	errorWriter *connect.ErrorWriter
 
-	// Lanes keep each kind of work from taking the cores that block execution and admission need.
-	readLane      *lane // Account reads and lookups.
-	historyLane   *lane // Pages of statements, and chains that are not cached.
-	retryLane     *lane // Transactions that the state does not admit, and credits of the past.
-	coldLane      *lane // Lookups that wait for the cold store.
-	signatureLane *lane // Batches of clients without recent results.
+	// Work queues keep each kind of work from taking the cores that block execution and admission need.
+	readQueue      *workQueue // Account reads and lookups.
+	historyQueue   *workQueue // Pages of statements, and chains that are not cached.
+	retryQueue     *workQueue // Transactions that the state does not admit, and credits of the past.
+	coldQueue      *workQueue // Lookups that wait for the cold store.
+	signatureQueue *workQueue // Batches of clients without recent results.
 
 	chains    *chainCache
 	status    statusCache
@@ -84,16 +84,16 @@ func New(config Config) *Service {
 		instanceID: rand.Text(),
 		config:     config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
-		retryLane:     newLane(width, func() bool { return false }),
-		signatureLane: newLane(width, func() bool { return false }),
-		chains:        newChainCache(config.Chain),
-		accounts:      newAccountWatcher(config.CoreCount),
-		startedAt:     time.Now(),
+		retryQueue:     newWorkQueue(width, func() bool { return false }),
+		signatureQueue: newWorkQueue(width, func() bool { return false }),
+		chains:         newChainCache(config.Chain),
+		accounts:       newAccountWatcher(config.CoreCount),
+		startedAt:      time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
-	s.coldLane = newLane(coldLaneWidth, s.isCongested)
-	s.readLane = newLane(width, s.isCongested)
-	s.historyLane = newLane(width, s.isCongested)
+	s.coldQueue = newWorkQueue(coldQueueWidth, s.isCongested)
+	s.readQueue = newWorkQueue(width, s.isCongested)
+	s.historyQueue = newWorkQueue(width, s.isCongested)
 	return s
 }
 
@@ -155,7 +155,7 @@ func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
 // checkFollowing returns an error while a failing disk keeps the gateway from following its shard. It can then neither
 // deliver a new result nor tell that there is none.
 func (s *Service) checkFollowing() error {
-	if s.config.Archive.CheckCapacity() != nil { // Its text names files.
+	if s.config.Receipts.CheckCapacity() != nil { // Its text names files.
 		return errNotFollowing
 	}
 	return nil

@@ -59,7 +59,7 @@ func (s *Service) buildStatus(now time.Time, view *follower.View, summary *healt
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		InstanceId:            s.instanceID,
 		PoolSize:              uint64(s.config.Follower.GetPoolStats().Size),
-		HistoryComplete:       s.config.Archive.FindUnavailableHeight() > view.Tip.Header.Height,
+		HistoryComplete:       s.config.Receipts.FindUnavailableHeight() > view.Tip.Header.Height,
 		LatencyP50Ms:          s.config.Follower.ComputeLatencyQuantile(now, 0.5).Seconds() * 1000,
 		LatencyP99Ms:          s.config.Follower.ComputeLatencyQuantile(now, 0.99).Seconds() * 1000,
 	}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/gateway/archive"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/pool"
+	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -81,7 +81,7 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, life
 	request.observeRefusals = func(refusals []*api.Refusal) { client.RecordForgeries(countForgeries(refusals)) }
 	request.decodeTransactions(encoded)
 	if client.NeedsVerification(len(encoded)) {
-		if err := request.verifyInLane(ctx); err != nil {
+		if err := request.verifyInQueue(ctx); err != nil {
 			return err
 		}
 	}
@@ -137,10 +137,10 @@ func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transactio
 	return selected
 }
 
-// verifyInLane refuses forged transactions before they can occupy the pool and its signature checks.
-func (r *submission) verifyInLane(ctx context.Context) error {
+// verifyInQueue refuses forged transactions before they can occupy the pool and its signature checks.
+func (r *submission) verifyInQueue(ctx context.Context) error {
 	for indexes := range slices.Chunk(r.listDecoded(), examinedPerMessage) {
-		if err := r.service.signatureLane.runWork(ctx, func() error {
+		if err := r.service.signatureQueue.runWork(ctx, func() error {
 			r.refuseInvalidSignatures(indexes)
 			return nil
 		}); err != nil {
@@ -170,12 +170,12 @@ func dependsOnState(err error) bool {
 func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
 	s := r.service
 	view := s.config.Follower.GetView()
-	matches, causes := map[uint32]archive.Match{}, map[uint32]error{}
+	matches, causes := map[uint32]receiptstore.Match{}, map[uint32]error{}
 	var unproven []uint32
-	findMatch := func(reader *archive.Reader, outcome subscription.Outcome) (archive.Match, error) {
+	findMatch := func(reader *receiptstore.Reader, outcome subscription.Outcome) (receiptstore.Match, error) {
 		return findConsumer(reader, r.transactions[outcome.Index], outcome.Err)
 	}
-	recordMatch := func(outcome subscription.Outcome, match archive.Match, cause error) {
+	recordMatch := func(outcome subscription.Outcome, match receiptstore.Match, cause error) {
 		if cause == nil {
 			matches[outcome.Index] = match
 		}
@@ -187,7 +187,7 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	if err := lookUpEach(ctx, s, view.Tip.Header.Height, outcomes, findMatch, recordMatch); err != nil {
 		return err
 	}
-	if err := s.retryLane.runWork(ctx, func() error {
+	if err := s.retryQueue.runWork(ctx, func() error {
 		r.refuseInvalidSignatures(unproven)
 		return nil
 	}); err != nil {
@@ -197,13 +197,13 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	if err := r.refuseUnproven(ctx, unproven, causes); err != nil {
 		return err
 	}
-	maps.DeleteFunc(matches, func(index uint32, _ archive.Match) bool { return r.isResolved[index] })
+	maps.DeleteFunc(matches, func(index uint32, _ receiptstore.Match) bool { return r.isResolved[index] })
 	return r.addMatches(ctx, view, matches)
 }
 
 // findConsumer returns the receipt that used the payment key or nonce of transaction, which was not admitted because of
 // cause. Without one, it returns the reason to refuse.
-func findConsumer(reader *archive.Reader, transaction *protocol.Transaction, cause error) (match archive.Match, err error) {
+func findConsumer(reader *receiptstore.Reader, transaction *protocol.Transaction, cause error) (match receiptstore.Match, err error) {
 	isUsed := errors.Is(cause, ledger.ErrNonceUsed) || errors.Is(cause, ledger.ErrKeyUsed) || errors.Is(cause, pool.ErrConsumed)
 	switch {
 	case !transaction.PaymentKey.IsZero(): // The state holds only recent keys, so any cause can hide an older use.
@@ -213,12 +213,12 @@ func findConsumer(reader *archive.Reader, transaction *protocol.Transaction, cau
 	default:
 		return match, cause
 	}
-	switch isAbsent := errors.Is(err, archive.ErrNotFound); {
+	switch isAbsent := errors.Is(err, receiptstore.ErrNotFound); {
 	case isUsed && isAbsent:
 		return match, errUseUncertified
 	case isAbsent:
 		return match, cause
-	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(err, archive.ErrIncomplete):
+	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(err, receiptstore.ErrIncomplete):
 		return match, cause // The state has checked every key after the transaction's point.
 	}
 	return match, err

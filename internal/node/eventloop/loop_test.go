@@ -147,7 +147,7 @@ func TestTickRunsAtTheReturnedDeadline(t *testing.T) {
 func TestBlockingWorkDoesNotWaitForThePool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, startedAt := newTestLoop(), time.Now()
-		pool, elapsed := loop.NewPool(1), map[string]time.Duration{}
+		pool, elapsed := loop.NewWorkerPool(1), map[string]time.Duration{}
 		startWork := func(executor peer.Executor, name string) {
 			executor.Go(func() { time.Sleep(time.Second) }, func(now time.Time) { elapsed[name] = now.Sub(startedAt) })
 		}

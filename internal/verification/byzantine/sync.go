@@ -30,7 +30,7 @@ func (falseHeights) sendFlood(n *Node) {
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindStatus, Height: falseHeight}, nil)
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindOfferBlocks, Height: falseHeight}, nil)
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindInventory, Height: falseHeight},
-		&statesync.InventoryReport{Inventory: chain.Inventory{FirstHeight: 1}})
+		&statesync.InventoryReport{BlockInventory: chain.BlockInventory{FirstHeight: 1}})
 }
 
 func (falseHeights) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"flag"
@@ -36,13 +36,13 @@ func buildChain(t testing.TB, transferCounts ...int) *ledgertest.Chain {
 	return source
 }
 
-func openArchive(t testing.TB, fileSystem vfs.FS) *Archive {
+func openStore(t testing.TB, fileSystem vfs.FS) *Store {
 	opened, err := Open(Config{FS: fileSystem, Directory: "archive", FlushEntries: 200})
 	require.NoError(t, err)
 	return opened
 }
 
-func addResults(target *Archive, results ...*ledger.Result) {
+func addResults(target *Store, results ...*ledger.Result) {
 	for _, result := range results {
 		target.Add(result.Version.Header.Height, result.Receipts, result.ReceiptTree.ReadNode)
 	}
@@ -72,10 +72,10 @@ func requireResults(t *testing.T, reader *Reader, results ...*ledger.Result) {
 
 func TestEveryReceiptIsFoundAndProvedAfterAPowerLoss(t *testing.T) {
 	source, fileSystem := buildChain(t, 0, 1, 21, 22, 100, 0, 43, 5), vfs.NewCrashableMem()
-	target := openArchive(t, fileSystem)
+	target := openStore(t, fileSystem)
 	for height, result := range source.Results[1:] {
 		addResults(target, result)
-		crashed := openArchive(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		crashed := openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		require.Equal(t, uint64(height+1), crashed.FindMissingHeight(1))
 		addResults(crashed, source.Results[1:height+2]...)
 		requireResults(t, crashed.NewReader(uint64(height+1)), source.Results[:height+2]...)
@@ -86,7 +86,7 @@ func TestEveryReceiptIsFoundAndProvedAfterAPowerLoss(t *testing.T) {
 
 func TestBlockWithoutItsLastChunkIsNotCovered(t *testing.T) {
 	source, fileSystem := buildChain(t, 50), vfs.NewMem()
-	target, result := openArchive(t, fileSystem), source.Results[1]
+	target, result := openStore(t, fileSystem), source.Results[1]
 	position, err := target.log.Append(newBlockRecord(1, uint64(len(result.Receipts)), result.ReceiptTree.ReadNode))
 	require.NoError(t, err)
 	chunk := &chunkRecord{blockPosition: position, height: 1}
@@ -95,16 +95,16 @@ func TestBlockWithoutItsLastChunkIsNotCovered(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, target.Close())
 
-	target = openArchive(t, fileSystem)
+	target = openStore(t, fileSystem)
 	_, err = target.NewReader(1).FindByID(result.Receipts[0].TransactionID)
 	require.ErrorIs(t, err, ErrIncomplete)
 	addResults(target, result)
 	require.NoError(t, target.Close())
-	requireResults(t, openArchive(t, fileSystem).NewReader(1), result)
+	requireResults(t, openStore(t, fileSystem).NewReader(1), result)
 }
 
 func TestMissIsDefiniteOnlyOnceTheGapIsBackfilled(t *testing.T) {
-	source, target := buildChain(t, 10, 10, 10, 10), openArchive(t, vfs.NewMem())
+	source, target := buildChain(t, 10, 10, 10, 10), openStore(t, vfs.NewMem())
 	addResults(target, source.Results[1], source.Results[4])
 	skipped := source.Results[2].Receipts[0]
 	reader := target.NewReader(4)
@@ -159,7 +159,7 @@ func TestRetentionDeletesOldReceiptsAndNeverNewerOnes(t *testing.T) {
 }
 
 func TestFindByNonceReturnsTheReceiptThatVoidedIt(t *testing.T) {
-	source, target := buildChain(t), openArchive(t, vfs.NewMem())
+	source, target := buildChain(t), openStore(t, vfs.NewMem())
 	sender := source.GetAccount(1)
 	for _, nonce := range []uint64{3, protocol.NonceWindow + 1, protocol.NonceWindow + 10, 2*protocol.NonceWindow + 5} {
 		validUntil := source.State.Head().Header.Time.Add(protocol.MaxValidity)
@@ -197,7 +197,7 @@ func TestCommittedSampleOpens(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	_, err := vfs.Clone(vfs.Default, fileSystem, directory, "archive")
 	require.NoError(t, err)
-	requireResults(t, openArchive(t, fileSystem).NewReader(3), source.Results...)
+	requireResults(t, openStore(t, fileSystem).NewReader(3), source.Results...)
 }
 
 func FuzzBlockRecord(f *testing.F) {
@@ -231,9 +231,9 @@ func generateBlock(random *rand.ChaCha8, firstTransfer uint64, transferCount int
 	return receipts
 }
 
-// fillArchive adds blocks of blockTransfers transfers, and syncs and compacts as Maintain would. Unless alterDebit is
+// fillStore adds blocks of blockTransfers transfers, and syncs and compacts as Maintain would. Unless alterDebit is
 // nil, it changes each sender's receipt first.
-func fillArchive(b *testing.B, blockCount int, alterDebit func(*protocol.Receipt)) (target *Archive, ids []protocol.Hash) {
+func fillStore(b *testing.B, blockCount int, alterDebit func(*protocol.Receipt)) (target *Store, ids []protocol.Hash) {
 	const blockTransfers = 4000
 	target, err := Open(Config{FS: vfs.Default, Directory: b.TempDir()})
 	require.NoError(b, err)
@@ -259,11 +259,11 @@ func fillArchive(b *testing.B, blockCount int, alterDebit func(*protocol.Receipt
 }
 
 // BenchmarkAdd reports the time per block of 4,000 transfers.
-func BenchmarkAdd(b *testing.B) { fillArchive(b, b.N, nil) }
+func BenchmarkAdd(b *testing.B) { fillStore(b, b.N, nil) }
 
 func BenchmarkLookups(b *testing.B) {
 	const blockCount, pageEntries = 1000, 1000
-	target, ids := fillArchive(b, blockCount, nil)
+	target, ids := fillStore(b, blockCount, nil)
 	b.Run("ID", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
 			_, err := target.NewReader(blockCount).FindByID(ids[index%len(ids)])

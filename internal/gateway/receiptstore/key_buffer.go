@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"bytes"
@@ -78,7 +78,7 @@ func (b *keyBuffer) listRecords(yield func(*keyRecord) bool) {
 	}
 }
 
-// compareBufferedKeys orders by account and number. The accounts of one archive have the same shard.
+// compareBufferedKeys orders by account and number. The accounts of one store have the same shard.
 func compareBufferedKeys(left, right *bufferedKey) int {
 	return cmp.Or(bytes.Compare(left.account.KeyHash[:], right.account.KeyHash[:]), cmp.Compare(left.number, right.number))
 }

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"github.com/nalora/nalora/internal/storage/store"

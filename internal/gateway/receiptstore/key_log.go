@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"cmp"
@@ -60,8 +60,8 @@ func (s *keyLogSummary) Code(c *codec.Codec) {
 	}
 }
 
-// keyLog lists the payment keys of each account. It buffers them until the archive flushes its index, so that a busy
-// account's keys form few records. After a crash the archive's replay supplies the buffered keys again, which can
+// keyLog lists the payment keys of each account. It buffers them until the store flushes its index, so that a busy
+// account's keys form few records. After a crash the store's replay supplies the buffered keys again, which can
 // store a key twice. Keys are deleted only if a cold store has them.
 type keyLog struct {
 	log   *store.Segments
@@ -100,16 +100,16 @@ func (k *keyLog) removeExpired(receiptFloor, receiptEnd store.Position) error {
 }
 
 // openKeyLog indexes the records that the stored index lacks. The scrubber finds their damage.
-func (a *Archive) openKeyLog() (*keyLog, error) {
+func (s *Store) openKeyLog() (*keyLog, error) {
 	var summary keyLogSummary
-	opened, err := a.openIndex(keyIndexDirectory, &summary)
+	opened, err := s.openIndex(keyIndexDirectory, &summary)
 	if err != nil {
 		return nil, err
 	}
 	k := &keyLog{index: opened, active: newKeyBuffer(), frozen: newKeyBuffer(), holes: summary.holes, summary: summary}
 	indexer := keyIndexer{keys: k}
-	directory := a.config.FS.PathJoin(a.config.Directory, keyLogDirectory)
-	if k.log, err = store.ListSegments(a.config.FS, directory, a.config.SegmentBytes); err == nil {
+	directory := s.config.FS.PathJoin(s.config.Directory, keyLogDirectory)
+	if k.log, err = store.ListSegments(s.config.FS, directory, s.config.SegmentBytes); err == nil {
 		err = k.log.Recover(summary.end, store.Visitor{VisitRecord: indexer.visitRecord})
 	}
 	if err != nil {

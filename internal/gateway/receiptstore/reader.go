@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"crypto/sha256"
@@ -18,9 +18,9 @@ import (
 var (
 	// ErrNotFound means that no block up to the reader's height has the receipt.
 	ErrNotFound = errors.New("no such receipt")
-	// ErrIncomplete means that the receipt may be in a block that the archive lacks.
+	// ErrIncomplete means that the receipt may be in a block that the store lacks.
 	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
-	// ErrExpired is an ErrIncomplete that will not end, because the archive lacks only blocks beyond its retention.
+	// ErrExpired is an ErrIncomplete that will not end, because the store lacks only blocks beyond its retention.
 	ErrExpired = fmt.Errorf("%w, because of its retention", ErrIncomplete)
 	errDeleted = fmt.Errorf("%w: some were deleted during the request", ErrIncomplete)
 )
@@ -40,7 +40,7 @@ func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
 // Reader serves the lookups of one request as of one height. It keeps every chunk that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
-	archive  *Archive
+	store    *Store
 	height   uint64
 	coverage *coverage // At the reader's creation.
 	chunks   map[store.Position]*chunkRecord
@@ -49,32 +49,32 @@ type Reader struct {
 	coldEnd  uint64            // cold has the heights below it.
 }
 
-func (a *Archive) getFloors() [2]store.Position {
-	return [...]store.Position{a.getFloor(), a.keys.index.GetMinValue()}
+func (s *Store) getFloors() [2]store.Position {
+	return [...]store.Position{s.getFloor(), s.keys.index.GetMinValue()}
 }
 
-// checkRead is Archive.checkRead, except that a record that may have been deleted during the lookup is no damage.
+// checkRead is Store.checkRead, except that a record that may have been deleted during the lookup is no damage.
 func (r *Reader) checkRead(err error) error {
-	if err != nil && r.floors != r.archive.getFloors() {
+	if err != nil && r.floors != r.store.getFloors() {
 		return errDeleted
 	}
-	return r.archive.checkRead(err)
+	return r.store.checkRead(err)
 }
 
 // NewReader returns a Reader of the blocks up to height.
-func (a *Archive) NewReader(height uint64) *Reader {
-	if slices.ContainsFunc(a.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
-		_ = a.storeQueued() // After a failure, which Maintain reports, heights are missing.
+func (s *Store) NewReader(height uint64) *Reader {
+	if slices.ContainsFunc(s.listQueued(), func(block queuedBlock) bool { return block.height <= height }) {
+		_ = s.storeQueued() // After a failure, which Maintain reports, heights are missing.
 	}
 	return &Reader{
-		archive: a, height: height, coverage: a.coverage.Load(), chunks: map[store.Position]*chunkRecord{}, floors: a.getFloors(),
+		store: s, height: height, coverage: s.coverage.Load(), chunks: map[store.Position]*chunkRecord{}, floors: s.getFloors(),
 	}
 }
 
 // explainMiss returns the error of a lookup that has found no match for a receipt that cannot be below minHeight. A repair or the
 // retention can add and remove blocks during a lookup, so absence requires them both before and after it.
 func (r *Reader) explainMiss(minHeight uint64) error {
-	current := r.archive.coverage.Load()
+	current := r.store.coverage.Load()
 	findMissing := func(first uint64) uint64 {
 		first = max(first, r.coldEnd)
 		return min(r.coverage.heights.FindMissing(first), current.heights.FindMissing(first))
@@ -83,10 +83,10 @@ func (r *Reader) explainMiss(minHeight uint64) error {
 	if missingHeight > r.height {
 		return ErrNotFound
 	}
-	if r.archive.config.NewColdReader != nil { // Nothing expires.
+	if r.store.config.NewColdReader != nil { // Nothing expires.
 		return fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
 	}
-	if getFirstHeight := r.archive.config.GetFirstHeight; getFirstHeight != nil {
+	if getFirstHeight := r.store.config.GetFirstHeight; getFirstHeight != nil {
 		firstKept = max(firstKept, getFirstHeight())
 	}
 	if missingHeight = findMissing(max(minHeight, firstKept)); missingHeight > r.height {
@@ -111,7 +111,7 @@ func (r *Reader) readChunks(locations []uint64) error {
 	}
 	slices.Sort(positions)
 	positions = slices.Compact(positions)
-	records, err := r.archive.log.ReadAll(positions)
+	records, err := r.store.log.ReadAll(positions)
 	for index := 0; err == nil && index < len(records); index++ {
 		chunk := &chunkRecord{}
 		if err = codec.Decode(records[index], chunk); err == nil {
@@ -153,7 +153,7 @@ func (r *Reader) scanMatches(key, first, last uint64, groupSize int, visit func(
 		}
 		return readErr == nil
 	}
-	err := r.archive.index.Scan(key, first, last, func(entry index.Entry) bool {
+	err := r.store.index.Scan(key, first, last, func(entry index.Entry) bool {
 		if !r.coverage.unusable.Contains(entry.Value >> chunkLevel) {
 			locations = append(locations, entry.Value)
 		}
@@ -213,7 +213,7 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 // ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
 // The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
-	keys, err := r.archive.keys.listKeys(account, afterCount+1, count, r.fillColdKeys)
+	keys, err := r.store.keys.listKeys(account, afterCount+1, count, r.fillColdKeys)
 	return keys, r.checkRead(err)
 }
 
@@ -237,11 +237,11 @@ func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match,
 	// ordinal from nonce on can cover it.
 	key := computeAccountKey(&sender) + listVoids
 	lowest := nonce + min(protocol.NonceWindow, math.MaxUint64-nonce)
-	if err := r.archive.index.Scan(key, nonce, lowest, func(entry index.Entry) bool {
+	if err := r.store.index.Scan(key, nonce, lowest, func(entry index.Entry) bool {
 		lowest = min(lowest, entry.Ordinal)
 		return true
 	}); err != nil {
-		return Match{}, r.archive.checkRead(err)
+		return Match{}, r.store.checkRead(err)
 	}
 	return r.findMatch(key, lowest, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.Voided.Contains(nonce)
@@ -281,7 +281,7 @@ func (r *Reader) LoadTree(matches []Match) (size uint64, readNode protocol.NodeR
 	if slices.ContainsFunc(matches, func(match Match) bool { return match.chunk == nil || match.chunk.blockPosition < r.floors[0] }) {
 		return r.loadColdTree(matches)
 	}
-	if err := r.archive.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
+	if err := r.store.log.Decode(matches[0].chunk.blockPosition, &block); err != nil {
 		return 0, nil, r.checkRead(err)
 	}
 	leavesByChunk := map[uint64][]protocol.Hash{uint64(len(block.chunkRoots)): block.tailLeaves}

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"cmp"
@@ -36,7 +36,7 @@ const (
 	maxRecoveredEntries = 4 * defaultFlushEntries
 )
 
-// Config holds the settings of an Archive.
+// Config holds the settings of a Store.
 type Config struct {
 	FS        vfs.FS
 	Directory string
@@ -54,8 +54,8 @@ type Config struct {
 	Logger        *slog.Logger // Optional.
 }
 
-// Archive is safe for concurrent use. Add never waits for the disk.
-type Archive struct {
+// Store is safe for concurrent use. Add never waits for the disk.
+type Store struct {
 	log          *store.Segments
 	index        *index.Index
 	keys         *keyLog
@@ -78,40 +78,40 @@ type Archive struct {
 	entryBuffer    []index.Entry // Reused by storeBlock.
 }
 
-// Open returns the archive in config.Directory, after indexing the part of the log that the stored index lacks.
-func Open(config Config) (*Archive, error) {
+// Open returns the store in config.Directory, after indexing the part of the log that the stored index lacks.
+func Open(config Config) (*Store, error) {
 	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, DefaultSegmentBytes)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, defaultMaxBufferedBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	a, point := &Archive{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
-	a.coldErrorLog.Interval = errorLogInterval
+	s, point := &Store{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
+	s.coldErrorLog.Interval = errorLogInterval
 	var err error
-	if a.index, err = a.openIndex(receiptIndexDirectory, point); err != nil {
-		return nil, fmt.Errorf("open archive %s: %w", config.Directory, err)
+	if s.index, err = s.openIndex(receiptIndexDirectory, point); err != nil {
+		return nil, fmt.Errorf("open the receipt store %s: %w", config.Directory, err)
 	}
-	a.coverage.Store(&point.coverage)
-	a.syncErr.Store(new(error))
-	if a.keys, err = a.openKeyLog(); err == nil {
-		if err = a.recoverLog(point.position); err != nil {
-			err = errors.Join(err, a.keys.close())
+	s.coverage.Store(&point.coverage)
+	s.syncErr.Store(new(error))
+	if s.keys, err = s.openKeyLog(); err == nil {
+		if err = s.recoverLog(point.position); err != nil {
+			err = errors.Join(err, s.keys.close())
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.Directory, err), a.index.Close())
+		return nil, errors.Join(fmt.Errorf("open the receipt store %s: %w", config.Directory, err), s.index.Close())
 	}
-	return a, nil
+	return s, nil
 }
 
 // openIndex decodes the index's recovery point into point. It replaces an index that cannot be opened by an empty one.
-func (a *Archive) openIndex(name string, point codec.Value) (*index.Index, error) {
-	directory := a.config.FS.PathJoin(a.config.Directory, name)
-	opened, encodedPoint, err := index.Open(a.config.FS, directory)
+func (s *Store) openIndex(name string, point codec.Value) (*index.Index, error) {
+	directory := s.config.FS.PathJoin(s.config.Directory, name)
+	opened, encodedPoint, err := index.Open(s.config.FS, directory)
 	if errors.Is(err, store.ErrDamaged) {
-		a.config.Logger.Error("an index is damaged; rebuilding it from its log", "error", err)
-		a.repair.repairedCount.Add(1)
-		if err = a.config.FS.RemoveAll(directory); err == nil {
-			opened, encodedPoint, err = index.Open(a.config.FS, directory)
+		s.config.Logger.Error("an index is damaged; rebuilding it from its log", "error", err)
+		s.repair.repairedCount.Add(1)
+		if err = s.config.FS.RemoveAll(directory); err == nil {
+			opened, encodedPoint, err = index.Open(s.config.FS, directory)
 		}
 	}
 	if err == nil && encodedPoint != nil {
@@ -122,52 +122,52 @@ func (a *Archive) openIndex(name string, point codec.Value) (*index.Index, error
 	return opened, err
 }
 
-func (a *Archive) recoverLog(start store.Position) (err error) {
-	directory := a.config.FS.PathJoin(a.config.Directory, receiptLogDirectory)
-	if a.log, err = store.ListSegments(a.config.FS, directory, a.config.SegmentBytes); err != nil {
+func (s *Store) recoverLog(start store.Position) (err error) {
+	directory := s.config.FS.PathJoin(s.config.Directory, receiptLogDirectory)
+	if s.log, err = store.ListSegments(s.config.FS, directory, s.config.SegmentBytes); err != nil {
 		return err
 	}
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
-		if a.unflushedCount >= maxRecoveredEntries {
-			if err := a.flushIndex(a.freezeIndex(block.position, 0), 0); err != nil {
+		if s.unflushedCount >= maxRecoveredEntries {
+			if err := s.flushIndex(s.freezeIndex(block.position, 0), 0); err != nil {
 				return err
 			}
-			a.unflushedCount = 0
+			s.unflushedCount = 0
 		}
-		entries, err := block.decodeEntries(a.keys.addKeys)
-		a.publishBlock(block.height, block.position, entries)
+		entries, err := block.decodeEntries(s.keys.addKeys)
+		s.publishBlock(block.height, block.position, entries)
 		return err
 	}}
-	err = a.log.Recover(start, scanner.newVisitor())
-	a.repair.isDamaged.Store(len(scanner.holes) > 0)
+	err = s.log.Recover(start, scanner.newVisitor())
+	s.repair.isDamaged.Store(len(scanner.holes) > 0)
 	return err
 }
 
 // storeBlock appends block to the log and the index, unless they have it. The caller holds storeMutex.
-func (a *Archive) storeBlock(block queuedBlock) error {
+func (s *Store) storeBlock(block queuedBlock) error {
 	height, receipts := block.height, block.receipts
-	if stored := a.coverage.Load(); stored.heights.Contains(height) || (a.config.NewColdReader != nil && height < stored.firstHeight) {
+	if stored := s.coverage.Load(); stored.heights.Contains(height) || (s.config.NewColdReader != nil && height < stored.firstHeight) {
 		return nil
 	}
-	blockPosition, err := a.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))
+	blockPosition, err := s.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))
 	if err != nil {
 		return err
 	}
-	a.entryBuffer, err = a.appendChunks(a.entryBuffer[:0], chunkRecord{blockPosition: blockPosition, height: height}, receipts)
+	s.entryBuffer, err = s.appendChunks(s.entryBuffer[:0], chunkRecord{blockPosition: blockPosition, height: height}, receipts)
 	if err != nil {
 		return err
 	}
-	a.keys.addKeys(receipts)
-	a.publishBlock(height, blockPosition, a.entryBuffer)
+	s.keys.addKeys(receipts)
+	s.publishBlock(height, blockPosition, s.entryBuffer)
 	return nil
 }
 
 // appendChunks writes receipts in chunks that continue from chunk, and appends their index entries to entries.
-func (a *Archive) appendChunks(entries []index.Entry, chunk chunkRecord, receipts []protocol.Receipt) ([]index.Entry, error) {
+func (s *Store) appendChunks(entries []index.Entry, chunk chunkRecord, receipts []protocol.Receipt) ([]index.Entry, error) {
 	var encoder codec.Codec
 	for group := range slices.Chunk(receipts, chunkReceipts) {
 		chunk.setReceipts(group, &encoder)
-		position, err := a.log.Append(&chunk)
+		position, err := s.log.Append(&chunk)
 		if err != nil {
 			return nil, err
 		}
@@ -177,23 +177,23 @@ func (a *Archive) appendChunks(entries []index.Entry, chunk chunkRecord, receipt
 	return entries, nil
 }
 
-func (a *Archive) publishBlock(height uint64, position store.Position, entries []index.Entry) {
-	next := *a.coverage.Load()
+func (s *Store) publishBlock(height uint64, position store.Position, entries []index.Entry) {
+	next := *s.coverage.Load()
 	entries = appendBlockEntry(entries, height, position, next.heights.FindNextRange(height+1).End == 0)
 	if height != anchorHeight {
 		next.heights = next.heights.AddRange(height, height+1)
 	}
 	if next.lost.Contains(height) {
 		next.lost = next.lost.RemoveRange(height, height+1)
-		a.repair.repairedCount.Add(1)
+		s.repair.repairedCount.Add(1)
 	}
 	next.needsExpiredKeys = next.needsExpiredKeys && next.heights.FindMissing(1) < next.firstHeight
-	a.unflushedCount += max(1, len(entries))
-	a.index.Add(entries)
-	a.coverage.Store(&next)
+	s.unflushedCount += max(1, len(entries))
+	s.index.Add(entries)
+	s.coverage.Store(&next)
 }
 
-// Close syncs and releases the archive.
-func (a *Archive) Close() error {
-	return errors.Join(a.storeQueued(), a.log.Sync(), a.log.Close(), a.index.Close(), a.keys.close())
+// Close syncs and releases the store.
+func (s *Store) Close() error {
+	return errors.Join(s.storeQueued(), s.log.Sync(), s.log.Close(), s.index.Close(), s.keys.close())
 }

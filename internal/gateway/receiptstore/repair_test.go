@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"errors"
@@ -14,11 +14,11 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-func scrubArchive(t *testing.T, target *Archive) {
+func scrubStore(t *testing.T, target *Store) {
 	require.NoError(t, target.Scrub(func(int) error { return nil }))
 }
 
-func openSmallArchive(t *testing.T, fileSystem vfs.FS, firstHeight *uint64) *Archive {
+func openSmallStore(t *testing.T, fileSystem vfs.FS, firstHeight *uint64) *Store {
 	opened, err := Open(Config{
 		FS: fileSystem, Directory: "archive", FlushEntries: 1, SegmentBytes: 1, GetFirstHeight: func() uint64 { return *firstHeight },
 	})
@@ -26,8 +26,8 @@ func openSmallArchive(t *testing.T, fileSystem vfs.FS, firstHeight *uint64) *Arc
 	return opened
 }
 
-// forEachDamage calls check with an archive for each file of original that has lost a bit or is gone.
-func forEachDamage(t *testing.T, original *storetest.Disk, firstHeight uint64, check func(t *testing.T, path string, target *Archive)) {
+// forEachDamage calls check with a store for each file of original that has lost a bit or is gone.
+func forEachDamage(t *testing.T, original *storetest.Disk, firstHeight uint64, check func(t *testing.T, path string, target *Store)) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, path := range storetest.ListFiles(t, original, "archive") {
 		for _, fault := range []string{"bit", "bit", "bit", "deletion"} {
@@ -38,15 +38,15 @@ func forEachDamage(t *testing.T, original *storetest.Disk, firstHeight uint64, c
 				} else {
 					require.NoError(t, disk.Remove(path))
 				}
-				target := openSmallArchive(t, disk, &firstHeight)
-				scrubArchive(t, target)
+				target := openSmallStore(t, disk, &firstHeight)
+				scrubStore(t, target)
 				check(t, path, target)
 				require.Zero(t, target.GetHealth().DamagedRecords)
 				require.NoError(t, target.Close())
 
-				target = openSmallArchive(t, disk, &firstHeight)
+				target = openSmallStore(t, disk, &firstHeight)
 				check(t, "", target)
-				scrubArchive(t, target)
+				scrubStore(t, target)
 				require.Zero(t, target.GetHealth(), "the repair is durable")
 			})
 		}
@@ -55,12 +55,12 @@ func forEachDamage(t *testing.T, original *storetest.Disk, firstHeight uint64, c
 
 func TestDamageCostsOnlyTheReceiptsOfItsBlock(t *testing.T) {
 	source, disk := buildChain(t, 20, 40, 1, 20), storetest.NewDisk()
-	original := openSmallArchive(t, disk, new(uint64(1)))
+	original := openSmallStore(t, disk, new(uint64(1)))
 	for _, result := range source.Results[1:] {
 		addResults(original, result)
 		require.NoError(t, original.Sync())
 	}
-	forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
+	forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Store) {
 		missing := target.ListMissingHeights(1, 4)
 		if !strings.Contains(path, "/receipts/") {
 			require.Empty(t, missing)
@@ -77,7 +77,7 @@ func TestDamageCostsOnlyTheReceiptsOfItsBlock(t *testing.T) {
 
 func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
 	source, disk := buildChain(t, 20, 20), storetest.NewDisk()
-	target := openSmallArchive(t, disk, new(uint64(1)))
+	target := openSmallStore(t, disk, new(uint64(1)))
 	for _, result := range source.Results[1:] {
 		addResults(target, result)
 		require.NoError(t, target.Sync())
@@ -88,7 +88,7 @@ func TestLookupThatMeetsDamageIsIncompleteAndSchedulesRepair(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrDamaged)
 	require.Equal(t, store.Health{DamagedRecords: 1}, target.GetHealth())
 	requireResults(t, target.NewReader(2), source.Results[2])
-	scrubArchive(t, target)
+	scrubStore(t, target)
 	addResults(target, source.Results[1])
 	require.NoError(t, target.Sync())
 	require.Equal(t, store.Health{RepairedRecords: 1}, target.GetHealth())
@@ -107,7 +107,7 @@ func TestLookupDetectsAFlippedBitWithoutTheScrubber(t *testing.T) {
 		},
 	} {
 		disk := storetest.NewDisk()
-		target := openArchive(t, disk)
+		target := openStore(t, disk)
 		blocks.addHeights(target, 1)
 		require.NoError(t, target.Sync())
 		storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, "archive/"+directory)[0], 800)
@@ -122,12 +122,12 @@ func TestLookupDetectsAFlippedBitWithoutTheScrubber(t *testing.T) {
 func TestLostKeysAreRestoredEvenIfTheirReceiptsHaveExpired(t *testing.T) {
 	for _, firstHeight := range []uint64{1, 3} {
 		blocks, disk := generateKeyedBlocks(10, 10, 10, 10), storetest.NewDisk()
-		original := openSmallArchive(t, disk, &firstHeight)
+		original := openSmallStore(t, disk, &firstHeight)
 		for height := range uint64(4) {
 			blocks.addHeights(original, height+1)
 			require.NoError(t, original.Sync())
 		}
-		forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Archive) {
+		forEachDamage(t, disk, 1, func(t *testing.T, path string, target *Store) {
 			for _, missing := range target.ListMissingHeights(firstHeight, 4) {
 				require.True(t, strings.Contains(path, "/receipts/") || (firstHeight > 1 && strings.Contains(path, "/keys/")))
 				for height := missing.Begin; height < missing.End; height++ {
@@ -145,7 +145,7 @@ func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	newestExpired := map[protocol.Address]protocol.Receipt{}
 	for _, result := range source.Results[1:] {
-		target := openSmallArchive(t, fileSystem, &firstHeight)
+		target := openSmallStore(t, fileSystem, &firstHeight)
 		addResults(target, result)
 		firstHeight = max(result.Version.Header.Height, 3) - 2
 		require.NoError(t, target.Sync())
@@ -162,13 +162,13 @@ func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
 		require.NoError(t, target.Close())
 	}
 	superseded := source.Results[1].Receipts[0]
-	_, err := openSmallArchive(t, fileSystem, &firstHeight).NewReader(12).ListEntries(superseded.Account, superseded.Sequence, 1)
+	_, err := openSmallStore(t, fileSystem, &firstHeight).NewReader(12).ListEntries(superseded.Account, superseded.Sequence, 1)
 	require.ErrorIs(t, err, ErrIncomplete)
 }
 
 // BenchmarkMaintenance reads the receipts of 200,000 transfers at full speed.
 func BenchmarkMaintenance(b *testing.B) {
-	target, _ := fillArchive(b, 50, nil)
+	target, _ := fillStore(b, 50, nil)
 	end := target.log.GetEnd()
 	for name, run := range map[string]func() error{
 		"Scrub": func() error { return target.Scrub(func(int) error { return nil }) },

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"fmt"

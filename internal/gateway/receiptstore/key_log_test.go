@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"fmt"
@@ -39,7 +39,7 @@ func generateKeyedBlocks(transferCounts ...int) (blocks keyedBlocks) {
 	return blocks
 }
 
-func (b keyedBlocks) addHeights(target *Archive, heights ...uint64) {
+func (b keyedBlocks) addHeights(target *Store, heights ...uint64) {
 	for _, height := range heights {
 		target.Add(height, b[height-1], merkle.NewTree(make([]protocol.Hash, len(b[height-1]))).ReadNode)
 	}
@@ -57,7 +57,7 @@ func (b keyedBlocks) listKeys(account protocol.Address) (keys []byte) {
 }
 
 // requireKeys checks whole lists and random parts of them.
-func (b keyedBlocks) requireKeys(t *testing.T, target *Archive) {
+func (b keyedBlocks) requireKeys(t *testing.T, target *Store) {
 	random, reader := rand.New(rand.NewPCG(1, 2)), target.NewReader(uint64(len(b)))
 	for sender := range byte(3) {
 		account := protocol.Address{KeyHash: [20]byte{sender}}
@@ -74,7 +74,7 @@ func (b keyedBlocks) requireKeys(t *testing.T, target *Archive) {
 }
 
 func TestKeysAreListedFromMemoryAndFromRecordsOfAnySize(t *testing.T) {
-	blocks, target := generateKeyedBlocks(1, 20, 3*maxRecordKeys, 0, 70, 5), openArchive(t, vfs.NewMem())
+	blocks, target := generateKeyedBlocks(1, 20, 3*maxRecordKeys, 0, 70, 5), openStore(t, vfs.NewMem())
 	for height := range uint64(len(blocks)) {
 		blocks.addHeights(target, height+1)
 		blocks[:height+1].requireKeys(t, target)
@@ -84,7 +84,7 @@ func TestKeysAreListedFromMemoryAndFromRecordsOfAnySize(t *testing.T) {
 }
 
 func TestReceiptIsFoundByKeyOnlyInItsOwnAccount(t *testing.T) {
-	blocks, target := generateKeyedBlocks(100), openArchive(t, vfs.NewMem())
+	blocks, target := generateKeyedBlocks(100), openStore(t, vfs.NewMem())
 	blocks.addHeights(target, 1)
 	for _, receipt := range blocks[0] {
 		match, err := target.NewReader(1).FindByKey(receipt.Account, receipt.PaymentKey, 0)
@@ -95,13 +95,13 @@ func TestReceiptIsFoundByKeyOnlyInItsOwnAccount(t *testing.T) {
 	}
 }
 
-// The Nth write fails, for rising N. The archive then either loses power or syncs again.
+// The Nth write fails, for rising N. The store then either loses power or syncs again.
 func TestKeysSurviveAFailureOrPowerLossAtEachWriteOfAFlush(t *testing.T) {
 	blocks := generateKeyedBlocks(60, 60, 60)
 	for failedWrite, hasFailed := 0, true; hasFailed; failedWrite++ {
 		fileSystem, remainingWrites := vfs.NewCrashableMem(), -1
 		var crashed *vfs.MemFS
-		target := openArchive(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		target := openStore(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				if remainingWrites--; remainingWrites == -1 {
 					crashed = fileSystem.CrashClone(vfs.CrashCloneCfg{})
@@ -119,9 +119,9 @@ func TestKeysSurviveAFailureOrPowerLossAtEachWriteOfAFlush(t *testing.T) {
 		blocks[:2].requireKeys(t, target)
 		blocks.addHeights(target, 3)
 		require.NoError(t, target.Sync())
-		blocks.requireKeys(t, openArchive(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})))
+		blocks.requireKeys(t, openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{})))
 		if hasFailed {
-			restarted := openArchive(t, crashed)
+			restarted := openStore(t, crashed)
 			blocks.addHeights(restarted, 2, 3) // As the chain's replay does.
 			blocks.requireKeys(t, restarted)
 			require.NoError(t, restarted.Sync())
@@ -131,7 +131,7 @@ func TestKeysSurviveAFailureOrPowerLossAtEachWriteOfAFlush(t *testing.T) {
 }
 
 func TestKeysInAGapAreIncompleteUntilItIsBackfilled(t *testing.T) {
-	blocks, target := generateKeyedBlocks(60, 10, 10, 60, 10), openArchive(t, vfs.NewMem())
+	blocks, target := generateKeyedBlocks(60, 10, 10, 60, 10), openStore(t, vfs.NewMem())
 	blocks.addHeights(target, 1, 4)
 	require.NoError(t, target.Sync())
 	_, err := target.NewReader(4).ListKeys(protocol.Address{}, 0, len(blocks[:4].listKeys(protocol.Address{}))/paymentKeyBytes)
@@ -181,7 +181,7 @@ func TestCommittedSampleWithKeysOpens(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	_, err := vfs.Clone(vfs.Default, fileSystem, directory, "archive")
 	require.NoError(t, err)
-	blocks.requireKeys(t, openArchive(t, fileSystem))
+	blocks.requireKeys(t, openStore(t, fileSystem))
 }
 
 func FuzzKeyRecord(f *testing.F) {
@@ -204,8 +204,8 @@ func newKeyAssigner(firmInterval uint64) func(*protocol.Receipt) {
 
 // BenchmarkKeyedAdd is BenchmarkAdd with payment keys, of one firm or of 65,536 wallets.
 func BenchmarkKeyedAdd(b *testing.B) {
-	b.Run("Firm", func(b *testing.B) { fillArchive(b, b.N, newKeyAssigner(1)) })
-	b.Run("Wallets", func(b *testing.B) { fillArchive(b, b.N, newKeyAssigner(math.MaxUint64)) })
+	b.Run("Firm", func(b *testing.B) { fillStore(b, b.N, newKeyAssigner(1)) })
+	b.Run("Wallets", func(b *testing.B) { fillStore(b, b.N, newKeyAssigner(math.MaxUint64)) })
 }
 
 // BenchmarkListKeys reads all keys of a firm that makes one in 1, 100 or 10,000 of a shard's 2 million transfers.
@@ -213,7 +213,7 @@ func BenchmarkListKeys(b *testing.B) {
 	const blockCount, transferCount = 500, 2_000_000
 	for _, firmInterval := range []uint64{1, 100, 10_000} {
 		b.Run(fmt.Sprint(firmInterval), func(b *testing.B) {
-			target, _ := fillArchive(b, blockCount, newKeyAssigner(firmInterval))
+			target, _ := fillStore(b, blockCount, newKeyAssigner(firmInterval))
 			keyCount := transferCount / firmInterval
 			for b.Loop() {
 				for afterCount := uint64(0); afterCount < keyCount; afterCount += api.MaxPageKeys {

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"context"
@@ -16,16 +16,16 @@ import (
 var errColdStore = fmt.Errorf("%w, and cannot read them from the archive now", ErrIncomplete)
 
 // ReadBlocks implements coldstore.ReceiptSource.
-func (a *Archive) ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error) {
-	if missingHeight := a.FindMissingHeight(begin); missingHeight < end {
+func (s *Store) ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error) {
+	if missingHeight := s.FindMissingHeight(begin); missingHeight < end {
 		return nil, fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
 	}
-	position := a.getFloor() // A block that was added out of order has no index entry.
-	if err := errors.Join(a.storeQueued(), a.log.Sync(), a.index.Scan(blockListKey, begin, begin, func(entry index.Entry) bool {
+	position := s.getFloor() // A block that was added out of order has no index entry.
+	if err := errors.Join(s.storeQueued(), s.log.Sync(), s.index.Scan(blockListKey, begin, begin, func(entry index.Entry) bool {
 		position = entry.Value >> chunkLevel
 		return false
 	})); err != nil {
-		return nil, a.checkRead(err)
+		return nil, s.checkRead(err)
 	}
 	blocks, missingCount := make([][]protocol.Receipt, end-begin), end-begin
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
@@ -46,31 +46,31 @@ func (a *Archive) ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error) {
 		}
 		return nil
 	}}
-	if _, err := a.log.Scan(position, a.log.GetBounds().End, scanner.newVisitor()); missingCount > 0 {
+	if _, err := s.log.Scan(position, s.log.GetBounds().End, scanner.newVisitor()); missingCount > 0 {
 		return nil, errors.Join(fmt.Errorf("%w: %d blocks from height %d on are unreadable", ErrIncomplete, missingCount, begin), err)
 	}
 	return blocks, nil
 }
 
 // FindUnavailableHeight returns the lowest height whose receipts are neither stored nor left to the cold store.
-func (a *Archive) FindUnavailableHeight() uint64 {
-	if a.config.NewColdReader == nil {
-		return a.FindMissingHeight(1)
+func (s *Store) FindUnavailableHeight() uint64 {
+	if s.config.NewColdReader == nil {
+		return s.FindMissingHeight(1)
 	}
-	return a.FindMissingHeight(max(a.config.GetFirstHeight(), a.coverage.Load().firstHeight))
+	return s.FindMissingHeight(max(s.config.GetFirstHeight(), s.coverage.Load().firstHeight))
 }
 
 // NewColdReader returns a Reader that also searches the cold store, and so waits for the network until ctx ends.
-func (a *Archive) NewColdReader(ctx context.Context, height uint64) *Reader {
-	reader := a.NewReader(height)
-	reader.cold = a.config.NewColdReader(ctx, height)
+func (s *Store) NewColdReader(ctx context.Context, height uint64) *Reader {
+	reader := s.NewReader(height)
+	reader.cold = s.config.NewColdReader(ctx, height)
 	reader.coldEnd = reader.cold.GetEndHeight()
 	return reader
 }
 
 // NeedsColdStore reports whether a lookup that has failed with err could succeed with NewColdReader.
 func (r *Reader) NeedsColdStore(err error) bool {
-	return r.cold == nil && r.archive.config.NewColdReader != nil && (errors.Is(err, ErrIncomplete) || errors.Is(err, chain.ErrUnavailable))
+	return r.cold == nil && r.store.config.NewColdReader != nil && (errors.Is(err, ErrIncomplete) || errors.Is(err, chain.ErrUnavailable))
 }
 
 func (r *Reader) checkColdRead(err error) error {
@@ -78,7 +78,7 @@ func (r *Reader) checkColdRead(err error) error {
 		return nil
 	}
 	if !errors.Is(err, context.Canceled) {
-		r.archive.coldErrorLog.Do(func() { r.archive.config.Logger.Warn("cannot read from the archive", "error", err) })
+		r.store.coldErrorLog.Do(func() { r.store.config.Logger.Warn("cannot read from the archive", "error", err) })
 	}
 	return errColdStore
 }

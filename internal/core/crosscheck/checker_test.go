@@ -23,7 +23,7 @@ var gatewayID = peer.ID{1}
 // fixture is a validator at height 3 of shard 0, with one gateway. branch has other blocks from height 1 on.
 type fixture struct {
 	*chaintest.Node
-	witness         *Witness
+	checker         *Checker
 	branch          *ledgertest.Chain
 	observedHeights []uint64
 }
@@ -50,7 +50,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	}
 	f.AdvanceTo(3)
 	var err error
-	f.witness, err = Open(Config{
+	f.checker, err = Open(Config{
 		Chain: f.Chain, Directory: f, Network: f, Executor: f.Executor, Random: rand.New(rand.NewPCG(1, 1)),
 		Logger: slog.New(slog.DiscardHandler), FS: f.Disk, SignerDirectory: "/", ListSources: func() []peer.ID { return nil },
 		ObserveHeader: func(_ time.Time, certified *protocol.CertifiedHeader, _ peer.ID) {
@@ -63,7 +63,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 
 func (f *fixture) receiveMessage(from peer.ID, received *message) error {
 	f.Now = f.Now.Add(time.Hour) // Any penalty has ended.
-	err := f.witness.Handle(f.Now, from, codec.Encode(received))
+	err := f.checker.Handle(f.Now, from, codec.Encode(received))
 	f.Executor.RunAll(f.Now)
 	return err
 }
@@ -77,13 +77,13 @@ func corruptSignature(certified *protocol.CertifiedHeader) *protocol.CertifiedHe
 
 func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 	f := newFixture(t, 1)
-	require.False(t, f.witness.QueryWitnesses())
+	require.False(t, f.checker.QueryWitnesses())
 	require.NoError(t, f.receiveMessage(peer.ID{2}, &message{header: f.Reference.CertifyHeight(6)}))
 	err := f.receiveMessage(gatewayID, &message{header: corruptSignature(f.Reference.CertifyHeight(6))})
 	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
-	require.False(t, f.witness.QueryWitnesses())
+	require.False(t, f.checker.QueryWitnesses())
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.Reference.CertifyHeight(5)}))
-	assert.True(t, f.witness.QueryWitnesses())
+	assert.True(t, f.checker.QueryWitnesses())
 	assert.Equal(t, []uint64{5}, f.observedHeights)
 }
 
@@ -101,20 +101,20 @@ func TestOnlyValidEvidenceHalts(t *testing.T) {
 	falseAncestor := buildEvidence(f.Reference.CertifyHeight(3), own)
 	falseAncestor.evidence.First.Ancestor = &other.Header
 	require.ErrorIs(t, f.receiveMessage(gatewayID, falseAncestor), protocol.ErrInvalidProof)
-	require.False(t, f.witness.IsHalted())
+	require.False(t, f.checker.IsHalted())
 	require.NoError(t, f.receiveMessage(gatewayID, buildEvidence(own, other)))
-	assert.True(t, f.witness.IsHalted())
+	assert.True(t, f.checker.IsHalted())
 }
 
 func TestHigherHeaderOfAnotherBranchHaltsOnceTheTipReachesIt(t *testing.T) {
 	f := newFixture(t, 1)
-	f.witness.QueryWitnesses()
+	f.checker.QueryWitnesses()
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.branch.CertifyHeight(5)}))
-	require.False(t, f.witness.IsHalted())
+	require.False(t, f.checker.IsHalted())
 	f.AdvanceToTip()
-	f.witness.Tick(f.Now)
+	f.checker.Tick(f.Now)
 	f.Executor.RunAll(f.Now)
-	assert.True(t, f.witness.IsHalted())
+	assert.True(t, f.checker.IsHalted())
 }
 
 func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
@@ -126,21 +126,21 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 	other := protocol.HeaderProof{Certified: *f.branch.CertifyHeight(2)}
 	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{own, other}}))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, epoch: 1, header: &other.Certified}))
-	assert.False(t, f.witness.IsHalted())
+	assert.False(t, f.checker.IsHalted())
 }
 
 func TestUnrequestedResponsesOfAnotherShardDoNotEndTheQuery(t *testing.T) {
 	f := newFixture(t, 2)
-	f.witness.QueryWitnesses()
-	f.witness.Tick(f.Now)
+	f.checker.QueryWitnesses()
+	f.checker.Tick(f.Now)
 	require.NoError(t, f.receiveMessage(gatewayID, &message{}))
 	members := f.GetCommittee(1).Directory.NodeKeys
 	for _, id := range members[responsesPerShard:] {
 		require.NoError(t, f.receiveMessage(id, &message{}))
 	}
-	require.False(t, f.witness.QueryWitnesses())
+	require.False(t, f.checker.QueryWitnesses())
 	for _, id := range members[:responsesPerShard] {
 		require.NoError(t, f.receiveMessage(id, &message{}))
 	}
-	assert.True(t, f.witness.QueryWitnesses())
+	assert.True(t, f.checker.QueryWitnesses())
 }

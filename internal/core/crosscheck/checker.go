@@ -25,7 +25,7 @@ type Directory interface {
 	ListFollowers() []peer.ID
 }
 
-// Config holds the dependencies of a Witness.
+// Config holds the dependencies of a Checker.
 type Config struct {
 	Self      peer.ID
 	Chain     *chain.Chain
@@ -48,8 +48,8 @@ type Config struct {
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
 }
 
-// Witness serves requests for certified headers, sends its own, and detects forks.
-type Witness struct {
+// Checker serves requests for certified headers, sends its own, and detects forks.
+type Checker struct {
 	config  Config
 	shard   protocol.ShardID
 	network protocol.NetworkID
@@ -68,45 +68,45 @@ type Witness struct {
 	abandonedPeers            map[peer.ID]bool // Have shown a resolved fork, which is logged once.
 }
 
-// Open returns a witness, which has halted if config.SignerDirectory holds evidence of a fork.
-func Open(config Config) (*Witness, error) {
+// Open returns a checker, which has halted if config.SignerDirectory holds evidence of a fork.
+func Open(config Config) (*Checker, error) {
 	committed := config.Chain.GetCommitted()
-	w := &Witness{
+	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
 		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
 	}
-	if err := w.loadEvidence(); err != nil {
+	if err := c.loadEvidence(); err != nil {
 		return nil, err
 	}
 	config.Chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 		for _, result := range results {
-			w.credited.addSlices(result.Block.Body.Slices)
+			c.credited.addSlices(result.Block.Body.Slices)
 		}
 	})
-	w.loadCreditedHeaders()
-	return w, nil
+	c.loadCreditedHeaders()
+	return c, nil
 }
 
-func (w *Witness) getDocument() *protocol.StakeDocument {
-	return &w.config.Chain.GetCommitted().Committee.Document
+func (c *Checker) getDocument() *protocol.StakeDocument {
+	return &c.config.Chain.GetCommitted().Committee.Document
 }
 
-func (w *Witness) sendMessage(to peer.ID, sent *message) {
-	w.config.Network.Send(to, peer.TopicDirectory, codec.Encode(sent))
+func (c *Checker) sendMessage(to peer.ID, sent *message) {
+	c.config.Network.Send(to, peer.TopicDirectory, codec.Encode(sent))
 }
 
-func (w *Witness) listLocalPeers() []peer.ID {
-	return slices.Concat(w.config.ListSources(), w.config.Directory.ListFollowers())
+func (c *Checker) listLocalPeers() []peer.ID {
+	return slices.Concat(c.config.ListSources(), c.config.Directory.ListFollowers())
 }
 
 // Handle processes a payload for which IsMessage holds. It ignores a sender that is no member of any shard and no
 // configured peer.
-func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
-	shard, isMember := w.config.Directory.FindShard(from)
+func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
+	shard, isMember := c.config.Directory.FindShard(from)
 	if !isMember {
-		shard = w.shard
+		shard = c.shard
 	}
-	if (!isMember && !slices.Contains(w.listLocalPeers(), from)) || w.offenders.IsIgnored(now, from) || w.evidence != nil {
+	if (!isMember && !slices.Contains(c.listLocalPeers(), from)) || c.offenders.IsIgnored(now, from) || c.evidence != nil {
 		return nil
 	}
 	received := new(message)
@@ -116,80 +116,80 @@ func (w *Witness) Handle(now time.Time, from peer.ID, payload []byte) error {
 	var err error
 	switch {
 	case received.evidence != nil:
-		err = w.handleEvidence(from, received.evidence)
+		err = c.handleEvidence(from, received.evidence)
 	case !received.isRequest:
-		err = w.handleResponse(now, from, shard, received)
-	case shard != w.shard:
-		w.respondToOtherShard(from, shard, received.epoch)
+		err = c.handleResponse(now, from, shard, received)
+	case shard != c.shard:
+		c.respondToOtherShard(from, shard, received.epoch)
 	default:
-		w.respondToOwnShard(from, received)
+		c.respondToOwnShard(from, received)
 	}
 	if err != nil {
-		w.offenders.AddPenalty(now, from)
+		c.offenders.AddPenalty(now, from)
 		return fmt.Errorf("witness message: %w", err)
 	}
 	return nil
 }
 
-func (w *Witness) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
-	response := &message{epoch: epoch, header: w.findCreditedHeader(shard)}
-	if getBufferedHeader := w.config.GetBufferedHeader; getBufferedHeader != nil {
+func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
+	response := &message{epoch: epoch, header: c.findCreditedHeader(shard)}
+	if getBufferedHeader := c.config.GetBufferedHeader; getBufferedHeader != nil {
 		response.header = pickHigher(response.header, getBufferedHeader(shard))
 	}
-	if change := w.config.Directory.GetEpochChange(shard, epoch); change != nil {
+	if change := c.config.Directory.GetEpochChange(shard, epoch); change != nil {
 		response.header = &change.Closing
 	}
-	if tip := w.config.Chain.Tip(); tip != nil {
-		response.cursor = &Cursor{Tip: *tip, Channel: w.config.Chain.GetCommitted().BuildChannelTable().ProveChannel(shard)}
+	if tip := c.config.Chain.Tip(); tip != nil {
+		response.cursor = &Cursor{Tip: *tip, Channel: c.config.Chain.GetCommitted().BuildChannelTable().ProveChannel(shard)}
 	}
-	w.sendMessage(requester, response)
+	c.sendMessage(requester, response)
 }
 
-func (w *Witness) respondToOwnShard(requester peer.ID, request *message) {
-	response := &message{epoch: request.epoch, header: w.config.Chain.Tip()}
-	if request.epoch >= w.getDocument().Epoch {
-		w.sendMessage(requester, response)
-		w.compareHeader(requester, request.header)
+func (c *Checker) respondToOwnShard(requester peer.ID, request *message) {
+	response := &message{epoch: request.epoch, header: c.config.Chain.Tip()}
+	if request.epoch >= c.getDocument().Epoch {
+		c.sendMessage(requester, response)
+		c.compareHeader(requester, request.header)
 		return
 	}
-	w.runForPeer(requester, func() {
-		if change, err := w.config.Chain.ReadEpochChange(request.epoch); err == nil {
+	c.runForPeer(requester, func() {
+		if change, err := c.config.Chain.ReadEpochChange(request.epoch); err == nil {
 			response.header = &change.Closing
 		}
-		w.sendMessage(requester, response)
+		c.sendMessage(requester, response)
 	}, func() {})
 }
 
 // runForPeer runs work off the loop and then done on it, unless work for the same peer is in progress.
-func (w *Witness) runForPeer(id peer.ID, work, done func()) {
-	if w.busyPeers[id] {
+func (c *Checker) runForPeer(id peer.ID, work, done func()) {
+	if c.busyPeers[id] {
 		return
 	}
-	w.busyPeers[id] = true
-	w.config.Executor.Go(work, func(time.Time) {
-		delete(w.busyPeers, id)
+	c.busyPeers[id] = true
+	c.config.Executor.Go(work, func(time.Time) {
+		delete(c.busyPeers, id)
 		done()
 	})
 }
 
 // Tick sends the requests that are due, and returns the time of the next. Once per retry.MaxTimeout the node shows its tip to a
 // random peer of its shard, or after a halt its evidence to all of them.
-func (w *Witness) Tick(now time.Time) time.Time {
-	if ahead := w.aheadHeader; ahead != nil && ahead.Header.Height <= w.config.Chain.GetCommitted().Header.Height {
-		w.aheadHeader = nil
-		w.compareHeader(w.config.Self, ahead)
+func (c *Checker) Tick(now time.Time) time.Time {
+	if ahead := c.aheadHeader; ahead != nil && ahead.Header.Height <= c.config.Chain.GetCommitted().Header.Height {
+		c.aheadHeader = nil
+		c.compareHeader(c.config.Self, ahead)
 	}
-	if !now.Before(w.exchangeAt) {
-		w.exchangeAt = now.Add(retry.MaxTimeout)
-		if w.evidence != nil {
-			w.publishEvidence()
-		} else if peers := w.listLocalPeers(); len(peers) > 0 {
-			w.sendRequest(peers[w.config.Random.IntN(len(peers))])
+	if !now.Before(c.exchangeAt) {
+		c.exchangeAt = now.Add(retry.MaxTimeout)
+		if c.evidence != nil {
+			c.publishEvidence()
+		} else if peers := c.listLocalPeers(); len(peers) > 0 {
+			c.sendRequest(peers[c.config.Random.IntN(len(peers))])
 		}
 	}
-	return peer.PickEarliest(w.exchangeAt, w.tickQuery(now))
+	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now))
 }
 
-func (w *Witness) sendRequest(to peer.ID) {
-	w.sendMessage(to, &message{isRequest: true, epoch: w.getDocument().Epoch, header: w.config.Chain.Tip()})
+func (c *Checker) sendRequest(to peer.ID) {
+	c.sendMessage(to, &message{isRequest: true, epoch: c.getDocument().Epoch, header: c.config.Chain.Tip()})
 }

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"cmp"
@@ -23,13 +23,13 @@ const maxExpiredBytes = 64 << 20
 var errStepFinished = errors.New("the step has reached maxExpiredBytes")
 
 // getFloor returns the position below which retention has deleted the log.
-func (a *Archive) getFloor() store.Position { return a.index.GetMinValue() >> chunkLevel }
+func (s *Store) getFloor() store.Position { return s.index.GetMinValue() >> chunkLevel }
 
 // findRetentionBoundary returns the first height to keep and its position, or zeros if nothing can be deleted.
-func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Position, err error) {
-	if a.config.GetFirstHeight != nil {
-		height := a.config.GetFirstHeight()
-		err = a.index.Scan(blockListKey, height, height, func(entry index.Entry) bool {
+func (s *Store) findRetentionBoundary() (firstHeight uint64, floor store.Position, err error) {
+	if s.config.GetFirstHeight != nil {
+		height := s.config.GetFirstHeight()
+		err = s.index.Scan(blockListKey, height, height, func(entry index.Entry) bool {
 			firstHeight, floor = height, entry.Value>>chunkLevel
 			return false
 		})
@@ -38,8 +38,8 @@ func (a *Archive) findRetentionBoundary() (firstHeight uint64, floor store.Posit
 }
 
 // keepAnchors copies the anchors out of the log below floor, and returns the position up to which it has done so.
-func (a *Archive) keepAnchors(floor store.Position) (store.Position, error) {
-	begin, newest := a.getFloor(), map[protocol.Address]Match{}
+func (s *Store) keepAnchors(floor store.Position) (store.Position, error) {
+	begin, newest := s.getFloor(), map[protocol.Address]Match{}
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
 		if block.position >= begin+maxExpiredBytes {
 			floor = block.position
@@ -58,24 +58,24 @@ func (a *Archive) keepAnchors(floor store.Position) (store.Position, error) {
 		}
 		return nil
 	}}
-	floor = min(floor, a.log.GetBounds().End)
-	if _, err := a.log.Scan(begin, floor, scanner.newVisitor()); err != nil && !errors.Is(err, errStepFinished) {
+	floor = min(floor, s.log.GetBounds().End)
+	if _, err := s.log.Scan(begin, floor, scanner.newVisitor()); err != nil && !errors.Is(err, errStepFinished) {
 		return 0, err
 	}
 	var anchors []protocol.Receipt
 	for _, match := range slices.SortedFunc(maps.Values(newest), func(left, right Match) int {
 		return cmp.Compare(left.Receipt.Time, right.Receipt.Time)
 	}) {
-		if !match.IsAnchor() || !a.isSuperseded(match.Receipt) {
+		if !match.IsAnchor() || !s.isSuperseded(match.Receipt) {
 			anchors = append(anchors, *match.Receipt)
 		}
 	}
-	return floor, a.storeAnchors(anchors)
+	return floor, s.storeAnchors(anchors)
 }
 
 // isSuperseded reports whether a later entry of the anchor's account has expired.
-func (a *Archive) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
-	reader := a.NewReader(math.MaxUint64)
+func (s *Store) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
+	reader := s.NewReader(math.MaxUint64)
 	if next, err := reader.ListEntries(anchor.Account, anchor.Sequence+1, 1); err == nil {
 		return next[0].IsAnchor()
 	}
@@ -87,10 +87,10 @@ func (a *Archive) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
 	return isSuperseded
 }
 
-func (a *Archive) storeAnchors(anchors []protocol.Receipt) error {
-	a.storeMutex.Lock()
-	defer a.storeMutex.Unlock()
-	entries, err := a.appendChunks(nil, chunkRecord{height: anchorHeight}, anchors)
-	a.index.Add(entries)
+func (s *Store) storeAnchors(anchors []protocol.Receipt) error {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	entries, err := s.appendChunks(nil, chunkRecord{height: anchorHeight}, anchors)
+	s.index.Add(entries)
 	return err
 }

@@ -1,4 +1,4 @@
-package archive
+package receiptstore
 
 import (
 	"fmt"
@@ -61,13 +61,13 @@ func TestKeyIsAbsentOnlyIfAllBlocksAfterThePointAreStored(t *testing.T) {
 
 func TestNoDamagedFileMakesAReceiptAbsent(t *testing.T) {
 	blocks := generateKeyedBlocks(40, 40, 40, 40, 40, 40)
-	openArchive := func(t *testing.T, fileSystem vfs.FS) *Archive {
+	openStore := func(t *testing.T, fileSystem vfs.FS) *Store {
 		opened, err := Open(Config{FS: fileSystem, Directory: "archive", FlushEntries: 1, SegmentBytes: 8 << 10})
 		require.NoError(t, err)
 		return opened
 	}
 	intact := vfs.NewMem()
-	original := openArchive(t, intact)
+	original := openStore(t, intact)
 	for height := range uint64(4) {
 		blocks.addHeights(original, height+1)
 		require.NoError(t, original.Sync())
@@ -85,7 +85,7 @@ func TestNoDamagedFileMakesAReceiptAbsent(t *testing.T) {
 				copied := vfs.NewMem()
 				storetest.CopyFiles(t, intact, "archive", copied, "archive")
 				damageFile(t, copied)
-				target := openArchive(t, copied)
+				target := openStore(t, copied)
 				blocks.addHeights(target, 5, 6)
 				blocks.requireNoFalseAbsence(t, target.NewReader(6))
 				earlierReader, readCount := target.NewReader(6), 0
