@@ -18,9 +18,19 @@ type Balance struct {
 	Header  protocol.Header // The header under which it was proved.
 }
 
-// VerifyBalance checks view for address, except for its header's certificate. The header must extend
-// checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
+// VerifyBalance returns the state of address that view proves. The committee of checkpoint.Document must have finalized the
+// view's header, and the header must extend checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
 func VerifyBalance(
+	view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration,
+) (*Balance, error) {
+	if err := view.Header.Verify(checkpoint.Network, &checkpoint.Document); err != nil {
+		return nil, err
+	}
+	return checkAccountProofs(view, address, checkpoint, now, maxAge)
+}
+
+// checkAccountProofs is VerifyBalance without the certificate, which a Client verifies under the document of the header's epoch.
+func checkAccountProofs(
 	view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration,
 ) (*Balance, error) {
 	header := &view.Header.Header
@@ -113,7 +123,7 @@ func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *p
 		return nil, fmt.Errorf("%w: height %d, expected at least %d", ErrBehind, height, minHeight)
 	}
 	// This order keeps a header that does not extend the checkpoint from raising the minimum height.
-	balance, err := VerifyBalance(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
+	balance, err := checkAccountProofs(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
 	if _, isStale := errors.AsType[*StaleError](err); err != nil && !isStale {
 		if view.Header.Header.Height == checkpoint.Height {
 			_, _ = s.acceptHeader(&view.Header) // A second certified header of this height halts the client.

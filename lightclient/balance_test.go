@@ -116,12 +116,26 @@ func TestViewMutationFailsOrKeepsTheResult(t *testing.T) {
 		for description, mutation := range codectest.ListMutations(codec.Encode(f.fetchView(t, f.shards[0], f.owner, checkpoint.Height))) {
 			if view := new(protocol.AccountView); codectest.CheckCanonical(t, mutation, view) {
 				balance, err := lightclient.VerifyBalance(view, f.owner.Address, checkpoint, f.getTip().Time.Time(), time.Second)
-				if err == nil && view.Header.Verify(f.network.ID, &checkpoint.Document) == nil {
+				if err == nil {
 					require.Equal(t, expected, balance, description)
 				}
 			}
 		}
 	}
+}
+
+func TestVerifyBalanceChecksTheCertificate(t *testing.T) {
+	f := newFixture(t, ledgertest.Options{})
+	expected := f.readHonestBalance(t)
+	checkpoint := f.loadCheckpoint()
+	view := f.fetchView(t, f.shards[0], f.owner, checkpoint.Height)
+	balance, err := lightclient.VerifyBalance(view, f.owner.Address, checkpoint, f.getTip().Time.Time(), time.Second)
+	require.NoError(t, err)
+	require.Equal(t, expected, balance)
+
+	view.Header.Certificate.Signatures[0][0] ^= 1
+	_, err = lightclient.VerifyBalance(view, f.owner.Address, checkpoint, f.getTip().Time.Time(), time.Second)
+	require.ErrorContains(t, err, "signature")
 }
 
 func TestPeerCommitteeProofIsTamperEvident(t *testing.T) {

@@ -58,7 +58,7 @@ func (c *Client) VerifyEntryCount(
 	if err := c.VerifyHeader(ctx, source, &view.Header); err != nil {
 		return err
 	}
-	balance, err := VerifyBalance(view, address, &Checkpoint{}, c.config.Now(), c.config.MaxHeaderAge)
+	balance, err := checkAccountProofs(view, address, &Checkpoint{}, c.config.Now(), c.config.MaxHeaderAge)
 	if stale, isStale := errors.AsType[*StaleError](err); isStale {
 		balance = stale.Balance
 	}

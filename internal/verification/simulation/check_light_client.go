@@ -30,7 +30,7 @@ func (s *shard) checkLightClient() {
 	}
 	s.checkForgedSlice(stored.State())
 	if len(checkpoint.Document.Members) == 0 {
-		checkpoint.Document = s.committees[0].Document
+		checkpoint.Network, checkpoint.Document = s.networkID, s.committees[0].Document
 	}
 	view, err := s.fetchAccountView(stored)
 	if errors.Is(err, chain.ErrUnavailable) {
@@ -78,11 +78,7 @@ func (s *shard) fetchAccountView(stored *chain.Chain) (view protocol.AccountView
 }
 
 func (s *shard) verifyAccountView(view protocol.AccountView) (*lightclient.Balance, error) {
-	checkpoint := &s.wallet.checkpoint
-	if err := view.Header.Verify(s.networkID, &checkpoint.Document); err != nil {
-		return nil, err
-	}
-	return lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, startTime, time.Hour)
+	return lightclient.VerifyBalance(&view, s.accounts[0].address, &s.wallet.checkpoint, startTime, time.Hour)
 }
 
 // checkAlteredProof alters a true proof in one way, which the wallet must notice.
