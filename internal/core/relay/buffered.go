@@ -9,7 +9,7 @@ import (
 
 // GetBufferedHeader returns the header of the newest verified slice from source that no finalized block has credited, or nil.
 func (r *Relay) GetBufferedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
-	segments := r.inboundChannels[source].segments
+	segments := r.inbound[source].segments
 	if len(segments) == 0 {
 		return nil
 	}
@@ -18,5 +18,5 @@ func (r *Relay) GetBufferedHeader(source protocol.ShardID) *protocol.CertifiedHe
 
 // HasOverdueDelivery reports whether a standby subscription has just delivered entries. Those were overdue before they arrived.
 func (r *Relay) HasOverdueDelivery(now time.Time) bool {
-	return slices.ContainsFunc(r.inboundChannels, func(channel *inboundChannel) bool { return channel != nil && now.Before(channel.offersUntil) })
+	return slices.ContainsFunc(r.inbound, func(channel *inboundChannel) bool { return channel != nil && now.Before(channel.offersUntil) })
 }

@@ -27,7 +27,7 @@ type earlyOffer struct {
 
 // addOffer buffers slice, or keeps it until it connects. It then evicts only the sender's own earlier slices.
 func (r *Relay) addOffer(sender peer.ID, slice protocol.Slice, committed, head *ledger.Version) error {
-	if err := r.inboundChannels[slice.Source.Header.Shard].add(slice, committed, head); !errors.Is(err, errGap) {
+	if err := r.inbound[slice.Source.Header.Shard].add(slice, committed, head); !errors.Is(err, errGap) {
 		return err
 	}
 	// The slice may never connect. A copy does not keep the rest of its message in memory.
@@ -57,7 +57,7 @@ func (r *Relay) retryEarlyOffers(now time.Time, committed, head *ledger.Version)
 		if r.invalidSenders.IsIgnored(now, offer.sender) {
 			return true
 		}
-		err := r.inboundChannels[offer.slice.Source.Header.Shard].add(offer.slice, committed, head)
+		err := r.inbound[offer.slice.Source.Header.Shard].add(offer.slice, committed, head)
 		if err != nil && !errors.Is(err, errGap) {
 			r.invalidSenders.AddPenalty(now, offer.sender)
 		}

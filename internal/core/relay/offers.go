@@ -50,7 +50,7 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
 		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isStarved(now))
 	})})
-	if !slices.ContainsFunc(r.inboundChannels, func(channel *inboundChannel) bool { return channel != nil && channel.isHeavy(now) }) {
+	if !slices.ContainsFunc(r.inbound, func(channel *inboundChannel) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}
 	}
 	// A message costs as much as a thousand entries, so the heavy channels of one relayer share one.
@@ -68,7 +68,9 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 }
 
 // takeUnoffered returns what the selected channels hold beyond head and beyond offered, which it advances.
-func (r *Relay) takeUnoffered(head *ledger.Version, offered []progress, creditLimit int, isSelected func(*inboundChannel) bool) []protocol.Slice {
+func (r *Relay) takeUnoffered(
+	head *ledger.Version, offered []progress, creditLimit int, isSelected func(*inboundChannel) bool,
+) []protocol.Slice {
 	var offer []protocol.Slice
 	for _, selected := range r.selectSegments(head, creditLimit, isSelected) {
 		sent, known := &offered[selected.channel.source], getProgress(head, selected.channel.source)

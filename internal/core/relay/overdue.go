@@ -40,23 +40,23 @@ func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 	committed, head := r.alignInboxes()
 	var creditCount uint64
-	for _, channel := range r.inboundChannels {
+	for _, channel := range r.inbound {
 		if channel != nil {
 			creditCount += getCursor(committed, channel.source).Index - channel.wait.creditedIndex
 		}
 	}
-	for _, channel := range r.inboundChannels {
+	for _, channel := range r.inbound {
 		if channel == nil {
 			continue
 		}
 		wait, cursor := &channel.wait, getCursor(committed, channel.source)
 		end := channel.updateArrivals(now, getProgress(committed, channel.source), getProgress(head, channel.source)).cursor
-		share := uint64(fullBlockCredits / len(r.inboundChannels))
+		share := uint64(fullBlockCredits / len(r.inbound))
 		if cursor.Index >= wait.creditedIndex+share || len(wait.arrivals) == 0 {
 			wait.passedCount = 0
 		}
 		// A proposer serves the channels in turn, so each has had one within as many full blocks as there are shards.
-		if creditCount >= fullBlockCredits && end.Index > cursor.Index+share && wait.passedCount <= len(r.inboundChannels) {
+		if creditCount >= fullBlockCredits && end.Index > cursor.Index+share && wait.passedCount <= len(r.inbound) {
 			wait.servedAt = now
 			wait.passedCount++
 		}
@@ -85,7 +85,7 @@ func (m *inboundChannel) updateArrivals(now time.Time, committed, head progress)
 // has waited longest until they hold segmentEntries.
 func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 	_, head := r.alignInboxes()
-	channels := slices.DeleteFunc(slices.Clone(r.inboundChannels), func(channel *inboundChannel) bool { return channel == nil })
+	channels := slices.DeleteFunc(slices.Clone(r.inbound), func(channel *inboundChannel) bool { return channel == nil })
 	slices.SortStableFunc(channels, func(first, second *inboundChannel) int {
 		return first.wait.getWaitingSince().Compare(second.wait.getWaitingSince())
 	})

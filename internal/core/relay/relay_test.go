@@ -44,7 +44,7 @@ func TestReplacesSilentSourceMembers(t *testing.T) {
 	h.runFor(time.Second)
 	var silentIDs []peer.ID
 	for _, relayer := range h.listMembers(destinationShard)[:2] {
-		silentIDs = append(silentIDs, h.getRelay(relayer).inboundChannels[sourceShard].member)
+		silentIDs = append(silentIDs, h.getRelay(relayer).inbound[sourceShard].member)
 	}
 	h.filterMessage = func(sent *peertest.Message) bool { return !slices.Contains(silentIDs, sent.From) }
 	h.sendTransfers(5)
@@ -82,7 +82,7 @@ func TestBuffersOneWindowOfABacklog(t *testing.T) {
 	h.sendTransfers(backlog / 2)
 	h.sendTransfers(backlog / 2)
 	h.runFor(windowDuration)
-	relayer := h.getRelay(h.listMembers(destinationShard)[0]).inboundChannels[sourceShard]
+	relayer := h.getRelay(h.listMembers(destinationShard)[0]).inbound[sourceShard]
 	require.EqualValues(t, windowEntries, relayer.frontier.Size)
 	h.isDestinationStalled = false
 	h.runFor(windowDuration)

@@ -23,8 +23,8 @@ type selection struct {
 // first channel rotates with the height. A first segment within its channel's equal share is taken even
 // beyond the limit, so a backlog from one shard does not delay the others.
 func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded func(*inboundChannel) bool) (selections []selection) {
-	for offset := range r.inboundChannels {
-		channel := r.inboundChannels[(head.Header.Height+uint64(offset))%uint64(len(r.inboundChannels))]
+	for offset := range r.inbound {
+		channel := r.inbound[(head.Header.Height+uint64(offset))%uint64(len(r.inbound))]
 		if channel == nil || !isIncluded(channel) {
 			continue
 		}
@@ -41,7 +41,7 @@ func (r *Relay) selectSegments(head *ledger.Version, creditLimit int, isIncluded
 				continue
 			}
 			cost := segmentCost + len(trimSlice(selected.segments[round], getCursor(head, selected.channel.source).Index).Entries)
-			isWithinShare := round == 0 && cost <= creditLimit/len(r.inboundChannels)
+			isWithinShare := round == 0 && cost <= creditLimit/len(r.inbound)
 			if totalCost < creditLimit || isWithinShare {
 				selected.selectedCount++
 				totalCost, hasTaken = totalCost+cost, true
@@ -77,7 +77,7 @@ func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
 // CollectSlices would return a slice, which may be without credits.
 func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
 	_, head := r.alignInboxes()
-	for _, channel := range r.inboundChannels {
+	for _, channel := range r.inbound {
 		if channel == nil {
 			continue
 		}

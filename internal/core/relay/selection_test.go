@@ -17,7 +17,7 @@ func newBackloggedRelay(t *testing.T, entryCounts map[protocol.ShardID]int) (*Re
 	relay := New(Config{Chain: testChain{chain}})
 	relay.alignInboxes()
 	for source, entryCount := range entryCounts {
-		channel := relay.inboundChannels[source]
+		channel := relay.inbound[source]
 		for firstIndex := 0; firstIndex < entryCount; firstIndex += segmentEntries {
 			segment := protocol.Slice{
 				FirstIndex: uint64(firstIndex),

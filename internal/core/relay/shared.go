@@ -50,7 +50,7 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 	if err := r.checkRanges(omitted); err != nil {
 		return nil, err
 	}
-	missing := slices.DeleteFunc(slices.Clone(omitted), func(named EntryRange) bool { return r.inboundChannels[named.Source].holdsRange(named) })
+	missing := slices.DeleteFunc(slices.Clone(omitted), func(named EntryRange) bool { return r.inbound[named.Source].holdsRange(named) })
 	if len(missing) > 0 {
 		return nil, &MissingEntriesError{Ranges: missing}
 	}
@@ -64,7 +64,7 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 		}
 		slice := &restored[index]
 		entries := make([]protocol.OutboxEntry, 0, int(named.EndIndex-named.FirstIndex)+len(slice.Entries))
-		slice.FirstIndex, slice.Entries = named.FirstIndex, append(r.inboundChannels[named.Source].appendRange(entries, named), slice.Entries...)
+		slice.FirstIndex, slice.Entries = named.FirstIndex, append(r.inbound[named.Source].appendRange(entries, named), slice.Entries...)
 	}
 	return restored, nil
 }
@@ -72,7 +72,7 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 func (r *Relay) checkRanges(ranges []EntryRange) error {
 	var entryCount uint64
 	for _, named := range ranges {
-		if int(named.Source) >= len(r.inboundChannels) || r.inboundChannels[named.Source] == nil {
+		if int(named.Source) >= len(r.inbound) || r.inbound[named.Source] == nil {
 			return fmt.Errorf("%w %d as the source of omitted entries", protocol.ErrUnknownShard, named.Source)
 		}
 		if named.EndIndex <= named.FirstIndex || named.EndIndex-named.FirstIndex > protocol.MaxBlockCredits-entryCount {
@@ -91,7 +91,7 @@ func (r *Relay) EncodeOffer(ranges []EntryRange) ([]byte, error) {
 	}
 	var offer []protocol.Slice
 	for _, named := range ranges {
-		for _, segment := range r.inboundChannels[named.Source].segments {
+		for _, segment := range r.inbound[named.Source].segments {
 			isNamed := segment.FirstIndex < named.EndIndex && getEnd(&segment).Index > named.FirstIndex
 			if isNamed && len(offer) < protocol.MaxBlockSlices {
 				offer = append(offer, trimSlice(segment, named.FirstIndex))

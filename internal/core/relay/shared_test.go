@@ -88,7 +88,7 @@ func TestSecondRelayerReplacesAFirstThatDoesNotBroadcast(t *testing.T) {
 		}
 		return firstRelayer == nil || sent.From != *firstRelayer
 	})
-	member := h.getRelay(h.listMembers(destinationShard)[2]).inboundChannels[sourceShard]
+	member := h.getRelay(h.listMembers(destinationShard)[2]).inbound[sourceShard]
 	require.Zero(t, member.frontier.Size)
 	h.runFor(renewalInterval)
 	require.EqualValues(t, 500, member.frontier.Size)

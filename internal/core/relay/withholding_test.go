@@ -59,7 +59,7 @@ func (h *harness) filterDecoded(filter func(sent *peertest.Message, decoded *Mes
 
 func (h *harness) listRelayers() (relayers []*inboundChannel) {
 	for _, id := range h.listMembers(destinationShard) {
-		if channel := h.getRelay(id).inboundChannels[sourceShard]; h.now.Before(channel.relaysUntil) {
+		if channel := h.getRelay(id).inbound[sourceShard]; h.now.Before(channel.relaysUntil) {
 			relayers = append(relayers, channel)
 		}
 	}
@@ -202,7 +202,7 @@ func TestOnlyHonestLeaderRelaysAlthoughOneOfItsSourceMembersWithholds(t *testing
 		h.runFor(2 * time.Second)
 		var faulty []peer.ID
 		for _, id := range h.listMembers(destinationShard)[:h.leaderCount] {
-			if channel := h.getRelay(id).inboundChannels[sourceShard]; h.now.Before(channel.relaysUntil) {
+			if channel := h.getRelay(id).inbound[sourceShard]; h.now.Before(channel.relaysUntil) {
 				faulty = append(faulty, id)
 			} else {
 				faulty = append(faulty, channel.getMember(offset, h.chains[destinationShard].State.Head()))

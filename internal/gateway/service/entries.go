@@ -130,7 +130,8 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 			return false, err
 		}
 		var page *api.StreamEntriesResponse
-		if err := e.service.runLookup(ctx, e.service.historyQueue, state.View.Tip.Header.Height, func(reader *receiptstore.Reader) (err error) {
+		height := state.View.Tip.Header.Height
+		if err := e.service.runLookup(ctx, e.service.historyQueue, height, func(reader *receiptstore.Reader) (err error) {
 			page, hasEnded, err = e.readPage(ctx, reader, state, count)
 			return err
 		}); err != nil {
