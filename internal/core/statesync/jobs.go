@@ -19,6 +19,10 @@ const (
 	// computeServedRate adapts it to the load. Half of the burst admits a snapshot.
 	servedBytesPerSecond = 24 << 20
 	servedBurstBytes     = 64 << 20
+	// A validator serves at least a share of the chain's growth, which is between these.
+	minGrowthShare, maxGrowthShare = 0.5, 1.5
+	// duplicateCount allows for the sources that serve the same request while all of them wait for their budgets.
+	duplicateCount = 4
 	// creditBytes estimates the encoding of one outbox entry.
 	creditBytes = 128
 	// jobOverheadBytes expresses the fixed cost of a job as a size.
@@ -79,19 +83,21 @@ func (q *jobQueue) recordGrowth(results []*ledger.Result) {
 
 // computeServedRate returns the budget's bytes per second while the chain grows by growthRate.
 //
-// A requester gains on the tip at any load, from one node that does not vote or from three that do. A node that votes serves
-// only with what its transfers leave of its core, because faulty members can send requests to the whole quorum at once.
-func computeServedRate(growthRate float64, isVoting bool) rate.Limit {
+// A node that votes serves only with what its transfers leave of its core, because faulty members can send requests to the whole
+// quorum at once. The sourceCount sources of a requester still outpace the chain together, although a request that waits for the
+// budget is repeated to other sources, and is then served several times.
+func computeServedRate(growthRate float64, isVoting bool, sourceCount int) rate.Limit {
 	if isVoting {
-		return rate.Limit(max(servedBytesPerSecond-2*growthRate, growthRate/2))
+		minShare := min(max(maxGrowthShare*duplicateCount/float64(sourceCount), minGrowthShare), maxGrowthShare)
+		return rate.Limit(max(servedBytesPerSecond-2*growthRate, minShare*growthRate))
 	}
 	return rate.Limit(servedBytesPerSecond + growthRate)
 }
 
 // adaptBudget sets the budget's rate from the chain's growth, once per statusInterval.
-func (q *jobQueue) adaptBudget(now time.Time, isVoting bool) {
+func (q *jobQueue) adaptBudget(now time.Time, isVoting bool, listSources func() []peer.ID) {
 	if elapsed := now.Sub(q.adaptedAt); elapsed >= statusInterval {
-		q.budget.SetLimitAt(now, computeServedRate(float64(q.grownBytes)/elapsed.Seconds(), isVoting))
+		q.budget.SetLimitAt(now, computeServedRate(float64(q.grownBytes)/elapsed.Seconds(), isVoting, len(listSources())))
 		q.grownBytes, q.adaptedAt = 0, now
 	}
 }
@@ -129,7 +135,7 @@ func (s *Syncer) enqueueJob(now time.Time, added *job) {
 // startJobs returns when the budget admits the next job, or zero if none waits for it.
 func (s *Syncer) startJobs(now time.Time) time.Time {
 	q := &s.server.jobQueue
-	q.adaptBudget(now, !s.follower.isEnabled)
+	q.adaptBudget(now, !s.follower.isEnabled, s.config.ListSources)
 	for started := q.selectJob(now); started != nil; started = q.selectJob(now) {
 		// A requester leaves as much of the budget as it has used, so that one with less usage does not wait at all.
 		reserve := min(q.getUsage(now, started.requester), servedBurstBytes/2)
