@@ -38,6 +38,9 @@
 //   - Once a block is due, a member asks an honest signer for a parent that a leader has withheld.
 //   - Members with less than a third of the stake can neither end a term nor raise the round trip or the back-off.
 //
+// A function that reports a condition changes nothing and sends nothing, unless its name begins with poll: those also schedule
+// a Tick or repeat a query.
+//
 // timing.go adds up the resulting bound, and package recoverymodel checks the rules of voting and recovery.
 // docs/internals/consensus.md and docs/internals/recovery.md give the reasons.
 package consensus

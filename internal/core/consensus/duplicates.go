@@ -61,23 +61,27 @@ type peerInstances struct {
 	refusalExpiresAt time.Time // Set when isRefusing is cleared.
 }
 
-// admitInstance reports whether message comes from the holder of its sender's claim, and if so applies its instance fields.
-func (e *Engine) admitInstance(now time.Time, from peer.ID, message *Message) bool {
-	sender, instance := e.instances.peers[from], &message.Sender.Instance
-	if sender == nil {
-		sender = &peerInstances{holder: *instance}
-		e.instances.peers[from] = sender
+// ensurePeerInstances returns the record of id. The first instance that is heard becomes its holder.
+func (s *instanceState) ensurePeerInstances(id peer.ID, instance *Instance) *peerInstances {
+	if s.peers[id] == nil {
+		s.peers[id] = &peerInstances{holder: *instance}
 	}
-	if instance.ID != sender.holder.ID && !instance.hasPriorityOver(&sender.holder) && e.isClaimValid(now, from, sender) {
-		e.challengeHolder(now, from, sender, instance.ID)
-		return false
-	}
+	return s.peers[id]
+}
+
+// isChallenger reports whether instance neither holds the claim of id nor may take it over.
+func (e *Engine) isChallenger(now time.Time, id peer.ID, sender *peerInstances, instance *Instance) bool {
+	return instance.ID != sender.holder.ID && !instance.hasPriorityOver(&sender.holder) && e.isClaimValid(now, id, sender)
+}
+
+// acceptHolder gives the claim to the instance that sent message.
+func (e *Engine) acceptHolder(now time.Time, from peer.ID, sender *peerInstances, message *Message) {
+	instance := &message.Sender.Instance
 	if instance.ID == sender.holder.ID && sender.challengerID != 0 { // The holder is heard after the challenger, so both are running.
 		e.sendMessage(from, &Message{RefusedInstanceID: sender.challengerID})
 	}
 	sender.holder, sender.challengerID = *instance, 0
 	e.applyInstanceFields(now, from, sender, message)
-	return true
 }
 
 // isClaimValid reports whether the holder may still be running.

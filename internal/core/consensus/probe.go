@@ -22,7 +22,7 @@ type probeRound struct {
 	responders   []responderState  // By member index.
 	replyViews   []uint64          // The view of each reply, by member index.
 	instanceIDs  []peer.InstanceID // The instance that sent each reply, by member index.
-	isCounted    []bool            // By member index. See repeatProbeForLostLogs.
+	isCounted    []bool            // By member index. See hasCountedQuorum.
 	sentAt       time.Time
 	stoppedSince time.Time // Zero unless the replies so far show a stopped shard.
 }
@@ -89,7 +89,9 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	switch {
 	case message.Sender.isActiveIn(message.Sender.View):
 		probe.responders[memberIndex] = responderActive
-		if e.detectWithheldNullify(now, memberIndex) {
+		member := &e.epoch.members[memberIndex]
+		member.hasWithheldNullify = member.hasWithheldNullify || e.isNullifyOverdue(now, memberIndex)
+		if member.hasWithheldNullify {
 			probe.responders[memberIndex] = responderComplete
 		}
 	case reply.IsLogComplete:
@@ -105,20 +107,21 @@ func (e *Engine) endProbeRound(nextProbeAt time.Time) {
 	recovery.earlierInstanceIDs, recovery.probe, recovery.nextProbeAt = recovery.probe.instanceIDs, nil, nextProbeAt
 }
 
-// repeatProbeForLostLogs reports whether the quorum of replies needs a member with an incomplete log that has not also replied to the
-// previous probe, and then schedules another. Members that reply to both were incomplete at the same time, so the fault model bounds
-// their stake. A single long round could collect members that lost their logs one after the other.
-func (e *Engine) repeatProbeForLostLogs(now time.Time) bool {
+// hasCountedQuorum reports whether a quorum has replied, without the members with an incomplete log that have not also replied to the
+// previous probe. Members that reply to both were incomplete at the same time, so the fault model bounds their stake. A single
+// long round could collect members that lost their logs one after the other.
+func (e *Engine) hasCountedQuorum() bool {
 	epoch, probe := e.epoch, e.recovery.probe
 	countedStake := epoch.sumStake(func(index int) bool { return index == epoch.selfIndex || probe.isCounted[index] })
-	if protocol.IsQuorum(countedStake, epoch.totalStake) {
-		return false
-	}
-	if e.pollDeadline(now, probe.sentAt.Add(periodicInterval)) { // A member responds at a limited rate.
+	return protocol.IsQuorum(countedStake, epoch.totalStake)
+}
+
+// repeatProbe starts a round with a new nonce as soon as the members, which respond at a limited rate, would reply to it.
+func (e *Engine) repeatProbe(now time.Time) {
+	if e.pollDeadline(now, e.recovery.probe.sentAt.Add(periodicInterval)) {
 		e.endProbeRound(now)
 		e.nextTickAt = now
 	}
-	return true
 }
 
 // discountOldLogs runs before the replies are counted. A signer of the newest finalization whose reply is not from a later view has
@@ -133,18 +136,15 @@ func (e *Engine) discountOldLogs() {
 	}
 }
 
-// detectWithheldNullify reports whether a member that claims to be active has let a view outlast its timeout
+// isNullifyOverdue reports whether a member that claims to be active has let a view outlast its timeout
 // without a nullify vote, which a probe reply would carry. Counting it as active would make every probe find the shard running,
 // and the fenced validators waiting for ever.
-func (e *Engine) detectWithheldNullify(now time.Time, memberIndex int) bool {
-	epoch, member := e.epoch, &e.epoch.members[memberIndex]
+func (e *Engine) isNullifyOverdue(now time.Time, memberIndex int) bool {
+	epoch := e.epoch
 	waitingSince := peer.PickLatest(e.recovery.caughtUpAt, epoch.round.enteredAt)
 	timeout := activeReplyTimeout // Without an active quorum, an active member nullifies at once.
 	if !e.isShortOfActiveStake(now) {
 		timeout = IdleInterval + e.timing.getTermTimeout()
 	}
-	if e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex) {
-		member.hasWithheldNullify = true
-	}
-	return member.hasWithheldNullify
+	return e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex)
 }

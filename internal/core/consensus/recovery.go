@@ -90,7 +90,8 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	}
 	// A third alone can consist of Byzantine members and one stale honest member, whose replies bound no forgotten vote.
 	hasQuorum := protocol.IsQuorum(sumStakeFrom(responderIncomplete), epoch.totalStake)
-	if hasQuorum && e.repeatProbeForLostLogs(now) {
+	if hasQuorum && !e.hasCountedQuorum() {
+		e.repeatProbe(now)
 		return
 	}
 	isShardRunning := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
@@ -100,7 +101,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	}
 	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= activeReplyTimeout // Outdated replies have been replaced by then.
 	if !isShardRunning {
-		recovery.isWitnessed = hasQuorum && e.awaitWitnesses(now)
+		recovery.isWitnessed = hasQuorum && e.pollWitnesses(now)
 		if !hasQuorum || !hasCompleteThird {
 			probe.stoppedSince = time.Time{}
 			return

@@ -285,8 +285,9 @@ func TestFinalizationAtTheProbedViewLeavesTheFence(t *testing.T) {
 
 func TestNoNullifyVoteCoversAnEarlierFinalizeVote(t *testing.T) {
 	var log voteLog
-	require.True(t, log.recordVote(5, protocol.VoteFinalize))
-	assert.False(t, log.recordVote(4, protocol.VoteNullify))
-	assert.False(t, log.recordVote(5, protocol.VoteNullify))
-	assert.True(t, log.recordVote(6, protocol.VoteNullify))
+	require.True(t, log.permitsVote(5, protocol.VoteFinalize))
+	log.recordVote(5, protocol.VoteFinalize)
+	assert.False(t, log.permitsVote(4, protocol.VoteNullify))
+	assert.False(t, log.permitsVote(5, protocol.VoteNullify))
+	assert.True(t, log.permitsVote(6, protocol.VoteNullify))
 }

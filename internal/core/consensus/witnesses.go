@@ -34,9 +34,9 @@ func (e *Engine) InspectLaterCertificate(certificate *protocol.Certificate) {
 	}
 }
 
-// awaitWitnesses reports whether all witnesses have responded, or have had activeReplyTimeout to do so. A process waits once, and
+// pollWitnesses queries the witnesses until all have responded, or have had activeReplyTimeout to do so. A process waits once, and
 // again only after an epoch in which a witness knew more than the committee.
-func (e *Engine) awaitWitnesses(now time.Time) (isDone bool) {
+func (e *Engine) pollWitnesses(now time.Time) (isDone bool) {
 	if e.witnessDeadline.IsZero() {
 		e.witnessDeadline = now.Add(activeReplyTimeout)
 	}
