@@ -13,14 +13,6 @@ import (
 // This file keeps two processes with one key from both voting. A validator accepts the messages of one instance of each
 // peer, the holder of that peer's claim. Any other instance gets no probe reply, so it cannot set a fence and sign.
 
-const (
-	// challengeTimeout is the time after which a connected holder that does not respond loses its claim.
-	challengeTimeout = 2 * time.Second
-	// refusalExpiry is how long a refusal still counts after its sender has accepted this instance. A member that has
-	// restarted may hear this instance first, and the holder reconnects to it within that time.
-	refusalExpiry = time.Second
-)
-
 // Instance identifies the process that sent a message.
 type Instance struct {
 	ID peer.InstanceID
@@ -84,9 +76,9 @@ func (e *Engine) acceptHolder(now time.Time, from peer.ID, sender *peerInstances
 	e.applyInstanceFields(now, from, sender, message)
 }
 
-// isClaimValid reports whether the holder may still be running.
+// isClaimValid reports whether the holder may still be running. A challenged one that stays silent for pingInterval is not.
 func (e *Engine) isClaimValid(now time.Time, id peer.ID, sender *peerInstances) bool {
-	hasTimedOut := sender.challengerID != 0 && now.Sub(sender.challengedSince) >= challengeTimeout
+	hasTimedOut := sender.challengerID != 0 && now.Sub(sender.challengedSince) >= pingInterval
 	return !hasTimedOut && e.config.Instances.IsInstanceConnected(id, sender.holder.ID)
 }
 
@@ -117,8 +109,8 @@ func (e *Engine) applyInstanceFields(now time.Time, from peer.ID, sender *peerIn
 		sender.isRefusing = true
 		e.applyRefusal(now)
 	case message.RecipientInstanceID == selfID:
-		if sender.isRefusing {
-			sender.isRefusing, sender.refusalExpiresAt = false, now.Add(refusalExpiry)
+		if sender.isRefusing { // A member that has restarted may hear this instance before the holder reconnects to it.
+			sender.isRefusing, sender.refusalExpiresAt = false, now.Add(activeReplyTimeout)
 		}
 		if message.IsChallenge {
 			e.sendMessage(from, &Message{})

@@ -58,7 +58,7 @@ func TestRestartBehindStaleConnectionsIsNoDuplicate(t *testing.T) {
 	c.killNodes(c.nodes[2:]...)
 	c.RunFor(100 * time.Millisecond)
 	c.startNodes(c.nodes[2:]...)
-	c.requireRecovery(challengeTimeout+time.Second, c.nodes...)
+	c.requireRecovery(pingInterval+time.Second, c.nodes...)
 }
 
 func TestDuplicateStaysSilentWhileOtherMembersRestart(t *testing.T) {
@@ -69,7 +69,7 @@ func TestDuplicateStaysSilentWhileOtherMembersRestart(t *testing.T) {
 			duplicate := c.startDuplicate(original)
 			for round := range 6 {
 				restarted := []*testNode{c.nodes[1+round%3], c.nodes[1+(round+1)%3]}[:restartedCount]
-				reconnectedAt := c.Now() + refusalExpiry/2 // Until then they hear only the duplicate.
+				reconnectedAt := c.Now() + activeReplyTimeout/2 // Until then they hear only the duplicate.
 				c.dropMessages(func(from, to *testNode, _ *Message) bool {
 					return from == original && slices.Contains(restarted, to) && c.Now() < reconnectedAt
 				})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/internal/core/peer"
@@ -12,11 +13,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	noticeResendInterval = 300 * time.Millisecond
-	// overdueNoticeResends is the number of times that a member passes a notice to the leader before it complains.
-	overdueNoticeResends = 4
-)
+// overdueNoticeResends is the number of times that a member passes a notice to the leader before it complains.
+const overdueNoticeResends = 5
 
 var tagNotice = codec.Tag{Domain: "NO", Version: 1}
 
@@ -110,12 +108,12 @@ func (a *application) HasOverdueNotice() bool {
 	return slices.ContainsFunc(a.notices.entries, func(entry pooledNotice) bool { return entry.resendCount >= overdueNoticeResends })
 }
 
-// tick resends the notices, and returns when it next must.
-func (p *noticePool) tick(now time.Time, leader peer.ID) time.Time {
+// tick resends the notices once per grace period, and returns when it next must.
+func (p *noticePool) tick(now time.Time, status *consensus.Status) time.Time {
 	if len(p.entries) == 0 {
 		return time.Time{}
 	}
-	if now.Sub(p.sentAt) >= noticeResendInterval {
+	if now.Sub(p.sentAt) >= status.GracePeriod {
 		p.sentAt = now
 		p.listPending()
 		for index := range p.entries {
@@ -124,10 +122,10 @@ func (p *noticePool) tick(now time.Time, leader peer.ID) time.Time {
 			payload := codec.Encode(&noticeMessage{Notice: entry.notice})
 			if entry.sender == p.self {
 				p.broadcastNotice(payload)
-			} else if leader != p.self && entry.resendCount > 1 {
-				p.config.Network.Send(leader, peer.TopicNotice, payload)
+			} else if status.Leader != p.self && entry.resendCount > 1 {
+				p.config.Network.Send(status.Leader, peer.TopicNotice, payload)
 			}
 		}
 	}
-	return p.sentAt.Add(noticeResendInterval)
+	return p.sentAt.Add(status.GracePeriod)
 }

@@ -15,7 +15,7 @@ const missingKeyLogAttempts = 32
 func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Time {
 	committed := r.chain.State().Committed()
 	document := &committed.Committee.Document
-	dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(noticeResendInterval))
+	dueAt := peer.PickLatest(committed.Registry.ComputeReadyTime(document).Time(), r.readyAttemptAt.Add(status.GracePeriod))
 	if now.Before(dueAt) {
 		return dueAt
 	}
@@ -32,14 +32,14 @@ func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Ti
 			r.config.Logger.Error("cannot announce ready: the signer directory lacks the registered consensus key",
 				"consensus_key", record.ConsensusKey, "pending_consensus_key", record.PendingConsensusKey)
 		})
-		return now.Add(noticeResendInterval)
+		return now.Add(status.GracePeriod)
 	}
 	content := protocol.ReadyContent{
 		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
 		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
 	}
 	r.notices.addOwn(content.Sign(key, nextKey))
-	return now.Add(noticeResendInterval)
+	return now.Add(status.GracePeriod)
 }
 
 // findReadyKeys returns the key that signs the Ready notice of epoch, and the key that it announces for the next

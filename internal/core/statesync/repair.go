@@ -10,12 +10,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	// repairRetryInterval spaces the rounds for records that no peer has supplied.
-	repairRetryInterval = 2 * time.Second
-	// recordReadBytes expresses the cost of looking up one requested record as a size.
-	recordReadBytes = 4096
-)
+// recordReadBytes expresses the cost of looking up one requested record as a size.
+const recordReadBytes = 4096
 
 // repair asks the peers in turn for copies of damaged records, one range at a time.
 type repair struct {
@@ -63,7 +59,7 @@ func (s *Syncer) tickRepair(now time.Time) time.Time {
 	holders, request := s.listCopyHolders(), r.newest.Request
 	if r.request.CountSources() >= len(holders) {
 		r.newest.MarkMissing()
-		r.isActive, r.retryAt, r.retryID = false, now.Add(repairRetryInterval), request.First+chain.RecordID(request.Count)
+		r.isActive, r.retryAt, r.retryID = false, now.Add(statusInterval), request.First+chain.RecordID(request.Count)
 		return s.tickRepair(now)
 	}
 	s.sendRequests(now, &r.requester, peer.ID{}, holders, KindGetRecords, &request)
