@@ -13,7 +13,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// In a committee of equalStakes, the first faultyCount members are all leaders but one, and hold just under a third.
+// In a committee of equalStakes, the first faultyCount members are all leaders but two, and hold just under a third.
 const faultyCount = promisedLeaderCount - 1
 
 // startDistantCluster returns a recovered cluster that has measured its roundTrip.
@@ -181,7 +181,7 @@ func TestProbesForceFewEmptyBlocksAndReplies(t *testing.T) {
 	assert.LessOrEqual(t, replyCount, int(15*time.Second/(periodicInterval/2)))
 }
 
-func TestCertificateRequestsAreAXrespondedAtALimitedRate(t *testing.T) {
+func TestCertificateRequestsAreServedAtALimitedRate(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	c.messageCount = 0
 	status := c.nodes[6].engine.getSenderStatus()
@@ -225,7 +225,7 @@ func TestRepairedMemberIsHeardASecondAfterItsLastInvalidMessage(t *testing.T) {
 }
 
 func TestSenderOfInvalidVotesIsIgnored(t *testing.T) {
-	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c := startLedCluster(t, []uint64{1, 1, 1, 1})
 	c.nodes[2].schedulingDelay = 5 * time.Millisecond // So the invalid vote is among the first three.
 	c.nodes[3].modifyMessage = func(message *Message) {
 		for index := range message.Votes {

@@ -127,6 +127,7 @@ func TestBackoffEndsWhenTheOnlyHonestLeaderReconnects(t *testing.T) {
 	for _, partitionDuration := range []time.Duration{6 * time.Second, 12 * time.Second} {
 		c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
 		c.establishLeader(c.nodes[faultyCount])
+		c.killNodes(c.nodes[faultyCount+1])
 		for _, leader := range c.nodes[:faultyCount] {
 			leader.isStuck = true
 		}

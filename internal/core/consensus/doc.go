@@ -32,7 +32,8 @@
 //     later epoch without probing only once it has committed an ordinary block above the probed view.
 //
 // Liveness rests on these:
-//   - The leaders hold at least a third of the stake, so every rotation has an honest one, and a new epoch continues the rotation.
+//   - Any consecutive leaders that are a third of the members hold a third of the stake, so one of them is honest. A new
+//     epoch continues the rotation.
 //   - A term ends within one term timeout and two hops after a block is due, whatever its leader sends.
 //   - Work makes a block due only if every leader can obtain it, and only progress for that work moves the due time.
 //   - Once a block is due, a member asks an honest signer for a parent that a leader has withheld.

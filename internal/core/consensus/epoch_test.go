@@ -23,6 +23,7 @@ func (c *testCluster) findClosingHeader() *protocol.CertifiedHeader {
 
 func TestDisjointCommitteeTakesOverWithoutAPause(t *testing.T) {
 	c := startTestCluster(t, disjointStakes...)
+	c.establishLeader(c.nodes[0]) // The new committee would skip to any other position in the rotation.
 	c.epochDuration = time.Second
 	assert.Less(t, c.requireBlocks(50, 5*time.Second), 100*time.Millisecond)
 	c.killNodes(c.nodes[:4]...)

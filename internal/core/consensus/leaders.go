@@ -9,9 +9,13 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// ListLeaderIndexes returns the indexes of the heaviest third of the members, by descending stake and then
-// ascending index. Term t is led by element t modulo their count. They hold at least a third of the
-// stake, so every quorum contains one.
+// countHeaviestThird returns the number of consecutive terms among which one has an honest leader.
+func countHeaviestThird(memberCount int) int { return (memberCount + 2) / 3 }
+
+// ListLeaderIndexes returns the indexes of the leaders, by descending stake and then ascending index. Term t is led by element
+// t modulo their count. They are the heaviest third of the members, which holds at least a third of the stake and so includes an
+// honest one. The next member leads too if the leaders then hold a third without any one of them. Two are then honest, so one
+// that misses a deadline does not give the faulty ones a second turn.
 func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	indexes := make([]int, len(document.Members))
 	for index := range indexes {
@@ -20,7 +24,14 @@ func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	slices.SortStableFunc(indexes, func(first, second int) int {
 		return cmp.Compare(document.Members[second].Stake, document.Members[first].Stake)
 	})
-	return indexes[:(len(indexes)+2)/3]
+	leaderCount, lightestStake := countHeaviestThird(len(indexes)), uint64(0)
+	for _, index := range indexes[1:min(leaderCount+1, len(indexes))] {
+		lightestStake += document.Members[index].Stake
+	}
+	if protocol.IntersectsQuorums(lightestStake, document.SumStake()) {
+		leaderCount++
+	}
+	return indexes[:leaderCount]
 }
 
 func (s *epochState) getLeaderIndex(view uint64) int {

@@ -236,7 +236,7 @@ func TestDeadLeaderIsSkippedForAFencedOne(t *testing.T) {
 	c := startTestCluster(t, []uint64{1, 1, 1, 1, 1, 1})
 	c.startTerm(c.nodes[0])
 	engine := c.nodes[5].engine
-	engine.epoch.members[0].status.CanPropose = false
+	engine.epoch.members[0].status.CanPropose, engine.epoch.members[2].status.CanPropose = false, false
 	engine.epoch.members[1].status.FirstActiveView = GetFirstView(c.nodes[5].getTerm() + fenceTerms)
 	assert.True(t, engine.shouldSkipLeader(c.getTime()))
 	engine.epoch.members[1].status.CanPropose = false
@@ -260,7 +260,7 @@ func TestPausedMemberSuspectsNobody(t *testing.T) {
 	c.RunFor(time.Second + leaderHeartbeatInterval)
 	assert.Empty(t, listOfflineMembers(node.engine, c.getTime()))
 	c.RunFor(2 * leaderHeartbeatInterval)
-	assert.Equal(t, []int{0, 1, 2}, listOfflineMembers(node.engine, c.getTime()))
+	assert.Equal(t, []int{0, 1, 2, 3}, listOfflineMembers(node.engine, c.getTime()))
 }
 
 func listOfflineMembers(engine *Engine, now time.Time) (indexes []int) {

@@ -16,7 +16,7 @@ const (
 )
 
 func TestTimingBudgetAddsUpToLessThanTheLivenessBound(t *testing.T) {
-	assert.Len(t, ListLeaderIndexes(&newTestCluster(t, equalStakes).buildCommittee(0).Document), promisedLeaderCount)
+	assert.Equal(t, promisedLeaderCount, countHeaviestThird(len(equalStakes)))
 	for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
 		for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
 			intervals := timing{roundTrip: roundTrip}

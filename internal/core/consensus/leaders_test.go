@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestAnyThirdOfTheMembersInConsecutiveTermsHoldsAThirdOfTheStake(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		var document protocol.StakeDocument
+		for range 1 + random.IntN(25) {
+			document.Members = append(document.Members, protocol.Member{Stake: 1 + random.Uint64N(1<<random.IntN(12))})
+		}
+		leaderIndexes := ListLeaderIndexes(&document)
+		for firstTerm := range leaderIndexes {
+			var stake uint64
+			for offset := range countHeaviestThird(len(document.Members)) {
+				stake += document.Members[leaderIndexes[(firstTerm+offset)%len(leaderIndexes)]].Stake
+			}
+			require.GreaterOrEqual(t, 3*stake, document.SumStake(), "%v from term %d", document.Members, firstTerm)
+		}
+	}
+}
+
+// The first honest leader after the faulty ones misses its deadline once, as on an overloaded machine.
+func TestOneMissedDeadlineDoesNotGiveFaultyLeadersASecondTerm(t *testing.T) {
+	for _, precedingCount := range []int{faultyCount, faultyCount / 2} {
+		t.Run(fmt.Sprint(precedingCount, " faulty leaders precede it"), func(t *testing.T) {
+			t.Parallel()
+			c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+			c.establishLeader(c.nodes[0])
+			for _, leader := range slices.Concat(c.nodes[:precedingCount], c.nodes[precedingCount+1:faultyCount+1]) {
+				leader.isStuck, leader.withholdsVotes = true, true
+			}
+			missedTerm := c.nodes[0].getTerm() + uint64(precedingCount)
+			c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
+				if message.Proposal != nil && GetTerm(message.Sender.View) == missedTerm {
+					return minTermTimeout
+				}
+				return 0
+			})
+			gap, _ := c.measureWorkGap(5 * time.Second)
+			assert.Less(t, gap, livenessBound-gatewayAllowance)
+			assert.Greater(t, c.nodes[24].getTerm(), missedTerm)
+		})
+	}
+}
