@@ -181,7 +181,6 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	n.Network.Start()
 	n.isRunning.Store(true)
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	tasks.Go(func() { n.watchConfig(ctx) })
 	tasks.Go(func() { n.refreshSeeds(ctx) })
 	tasks.Go(func() { n.Budget.Run(ctx) })
@@ -191,6 +190,7 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	}
 	n.Loop.Run(ctx, recyclingComponent{component})
 	n.isRunning.Store(false)
+	tasks.Wait() // Not deferred: ctx does not end on a panic, which would wait here instead of ending the process.
 	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		return cause
 	}

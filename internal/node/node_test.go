@@ -65,8 +65,8 @@ func requireResponse(t *testing.T, n *Node, method, path, body string, expectedS
 	require.Contains(t, string(text), expectedText)
 }
 
-// runTestNode runs the directory of n on an empty chain. n is the only member of its committee.
-func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.Condition) (context.CancelCauseFunc, <-chan error) {
+// openTestRole returns the role of the directory of n on an empty chain. n is the only member of its committee.
+func openTestRole(t *testing.T, n *Node, listConditions func(time.Time) []health.Condition) (Role, *chain.Chain) {
 	chainConfig := n.NewChainConfig()
 	chainConfig.LoadAllocations = func() (protocol.Allocations, error) { return testAllocations, nil }
 	blocks, err := chain.Open(chainConfig)
@@ -74,19 +74,37 @@ func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.
 	require.NoError(t, n.ObserveChain(blocks))
 	component, err := n.OpenDirectory(blocks)
 	require.NoError(t, err)
+	return Role{
+		GetStorageHealth: n.observed.GetHealth,
+		Name:             "gateway", Component: component, Directory: component, ListConditions: listConditions,
+		BuildStatus: func(_ time.Time, summary *health.Summary) any { return []any{"role", summary} },
+	}, blocks
+}
+
+func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.Condition) (context.CancelCauseFunc, <-chan error) {
+	role, blocks := openTestRole(t, n, listConditions)
 	ctx, cancel := context.WithCancelCause(t.Context())
 	result := make(chan error, 1)
 	go func() {
 		defer close(result)
-		result <- errors.Join(n.Run(ctx, Role{
-			GetStorageHealth: n.observed.GetHealth,
-			Name:             "gateway", Component: component, Directory: component, ListConditions: listConditions,
-			BuildStatus: func(_ time.Time, summary *health.Summary) any { return []any{"role", summary} },
-		}), blocks.Close())
+		result <- errors.Join(n.Run(ctx, role), blocks.Close())
 	}()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	require.NoError(t, n.Loop.Call(ctx, func(time.Time) {}))
 	return cancel, result
+}
+
+// The ledger panics if its checkpoint is damaged. A process that outlived that would never be restarted by its supervisor.
+func TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork(t *testing.T) {
+	n := openTestNode(t, writeTestConfig(t))
+	role, blocks := openTestRole(t, n, func(time.Time) []health.Condition { return nil })
+	t.Cleanup(func() { require.NoError(t, blocks.Close()) })
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	n.Loop.Go(func() { <-ctx.Done() }, nil)
+	n.Loop.Post(func(time.Time) { panic("unreadable state") })
+	require.PanicsWithValue(t, "unreadable state", func() { _ = n.Run(ctx, role) })
+	require.NoError(t, ctx.Err(), "the panic left Run only after its context had ended")
 }
 
 func TestAdminEndpointFollowsTheLifecycle(t *testing.T) {

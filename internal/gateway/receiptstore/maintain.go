@@ -108,7 +108,6 @@ func (s *Store) Maintain(ctx context.Context) {
 		}
 	}
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	tasks.Go(func() { s.scrubUntilDone(ctx, reportError) })
 	tasks.Go(func() {
 		for {
@@ -123,6 +122,7 @@ func (s *Store) Maintain(ctx context.Context) {
 	for syncTicks, compactTicks := time.Tick(syncInterval), time.Tick(compactInterval); ; {
 		select {
 		case <-ctx.Done():
+			tasks.Wait() // Not deferred: the tasks end only with ctx, so a panic would wait here instead of ending the process.
 			return
 		case <-syncTicks:
 			reportError(s.Sync())
