@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func TestWaitingWorkEndsTheIdleWaitOfAFaultyLeader(t *testing.T) {
@@ -139,4 +141,14 @@ func TestBackoffEndsWhenTheOnlyHonestLeaderReconnects(t *testing.T) {
 		require.Positive(t, c.nodes[24].engine.timing.backoffLevel)
 		c.requireBlocks(1, livenessBound-gatewayAllowance)
 	}
+}
+
+func TestOnlyTheProbeOfAMemberResetsTheBackoff(t *testing.T) {
+	c, node := startSingleNode(t)
+	node.engine.timing.backoffLevel = 1
+	probe := codec.Encode(&Message{ProbeNonce: 1})
+	require.NoError(t, node.engine.Handle(c.getTime(), peer.ID{0xff}, peer.TopicConsensus, probe))
+	assert.Equal(t, 1, node.engine.timing.backoffLevel)
+	require.NoError(t, node.engine.Handle(c.getTime(), c.nodes[3].id, peer.TopicConsensus, probe))
+	assert.Zero(t, node.engine.timing.backoffLevel)
 }

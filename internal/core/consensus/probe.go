@@ -56,13 +56,16 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 		return
 	}
 	epoch.probeRespondedAt[prober] = now
+	index, isMember := epoch.memberIndexes[prober]
 	if !epoch.probers.IsIgnored(now, prober) { // Each prober gets blocks for its recovery at growing intervals.
 		epoch.probers.AddPenalty(now, prober)
 		epoch.proberFenceView = epoch.view + 1
-		e.resetBackoff()
+		if isMember { // The absence of a candidate explains no failed term.
+			e.resetBackoff()
+		}
 	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
-	if index, isMember := epoch.memberIndexes[prober]; isMember {
+	if isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}
 	var certificates []*protocol.Certificate
