@@ -83,6 +83,9 @@ func registerGauges(process *node.Node, data *storage, source *follower.Follower
 	addGauge("outstanding_transactions", "Transactions in batches that no block has consumed.", func() float64 {
 		return float64(source.GetPoolStats().Outstanding)
 	})
+	addGauge("window_transactions", "The current limit on outstanding transactions.", func() float64 {
+		return float64(source.GetPoolStats().Window)
+	})
 	addGauge("verify_delay_seconds", "Queueing delay of signature checks.", func() float64 {
 		return source.GetPoolStats().VerifyDelay.Seconds()
 	})

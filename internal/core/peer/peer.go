@@ -65,7 +65,7 @@ type Executor interface {
 // Component is a state machine on the event loop.
 type Component interface {
 	// Handle processes one message from an authenticated peer. The component may retain payload unless topic is transient. An
-	// error means that the message was invalid or not permitted, and changed nothing.
+	// error means that the message was invalid or not permitted. Its valid parts may have taken effect, and its sender may be penalized.
 	Handle(now time.Time, from ID, topic Topic, payload []byte) error
 	// Tick performs the work that is due and returns the time of the next. The loop also calls it
 	// after every group of messages and completions, so it must be cheap when nothing is due.

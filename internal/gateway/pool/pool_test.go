@@ -273,7 +273,7 @@ func TestForwardingPoolMovesToTheNextUpstream(t *testing.T) {
 	f.FinishCommit(f.now, []protocol.Hash{{1}})
 	f.publisher.Publish()
 	require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
-	require.Equal(t, Stats{}, f.GetStats())
+	require.Equal(t, Stats{Window: windowTransactions}, f.GetStats())
 }
 
 func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
@@ -322,6 +322,7 @@ func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 	}
 	f.advanceTime(0)
 	require.Equal(t, windowTransactions/mempool.VerifyingTransactionCost, f.GetStats().Outstanding)
+	require.Equal(t, f.GetStats().Outstanding, f.GetStats().Window, "the window is full")
 	for _, batch := range f.received {
 		require.Equal(t, mempool.MaxBatchCost, mempool.GetBatchCost(batch.ComputeID()))
 	}
@@ -425,7 +426,7 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}
 		}
-		require.Equal(t, Stats{}, f.GetStats())
+		require.Equal(t, Stats{Window: windowTransactions}, f.GetStats())
 		require.Empty(t, slices.Collect(f.entries.listEntries))
 		require.Empty(t, f.senders)
 	})
