@@ -13,9 +13,9 @@ import (
 var tagPattern = regexp.MustCompile(`codec\.Tag\{Domain: "(..)", Version: (\d+)\}`)
 
 // Two formats with one tag could share an encoding, so that a signature of one would be valid for the other.
-func TestTagsAreUniqueAndInChangelog(t *testing.T) {
+func TestTagsAreUniqueAndDocumented(t *testing.T) {
 	repository := os.DirFS("../..")
-	changelog, err := fs.ReadFile(repository, "CHANGELOG.md")
+	reference, err := fs.ReadFile(repository, "docs/reference/formats.md")
 	require.NoError(t, err)
 	pathsByDomain := map[string]string{}
 	require.NoError(t, fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -26,8 +26,8 @@ func TestTagsAreUniqueAndInChangelog(t *testing.T) {
 		for _, match := range tagPattern.FindAllStringSubmatch(string(source), -1) {
 			domain, version := match[1], match[2]
 			require.Empty(t, pathsByDomain[domain], "%s also uses the tag %s", path, domain)
-			require.True(t, strings.Contains(string(changelog), "`"+domain+version+"`"),
-				"CHANGELOG.md lacks `%s%s` of %s", domain, version, path)
+			require.True(t, strings.Contains(string(reference), "`"+domain+version+"`"),
+				"formats.md lacks `%s%s` of %s", domain, version, path)
 			pathsByDomain[domain] = path
 		}
 		return err
