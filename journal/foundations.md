@@ -2,7 +2,18 @@
 
 These were made when the project began, and had no entry. This one was written later, from the code and from the measurements of building blocks that preceded it. Where no alternative was built, it says so.
 
-Other entries argue against *the starting design*. That was the written plan from which the first code was built. Each such entry states the part of the plan that it replaced.
+Other entries argue against *the starting design*. That was the written plan from which the first code was built. It had the present shards, channels, gateways and light clients, and differed as follows:
+
+| The starting design | Replaced in |
+| --- | --- |
+| The leader executes a block first, and broadcasts its header and transactions. One bad transaction makes the block invalid. | [Proposals without headers](headerless-proposals.md) |
+| The leader changes in every view. | [One leader per term](terms.md) |
+| A closing certificate gains signatures after it is published. | [Consensus](consensus.md) |
+| Pebble holds the block indexes, the accumulators and the outbox backlog. | [Chain storage](chain-storage.md) |
+| Fixed pairs of validators push slices between shards, and a destination pulls when a channel is silent. | [Relay](relay.md) |
+| The next consensus key overwrites the key file before it is announced. | [Signer keys](signer-keys.md) |
+| An exit waits only for a ready quorum. | [Staking](staking.md) |
+| Witnesses agree on a stake document, not on the closing header. | [Light client](light-client.md) |
 
 ## Simplex
 
