@@ -102,10 +102,11 @@ func (h *testChain) LoadHeader(_ time.Time, hash protocol.Hash, source peer.ID) 
 	return h.headers[hash]
 }
 
-func (h *testChain) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) {
+func (h *testChain) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) (isHeld bool) {
 	for _, holder := range holders {
 		h.LoadHeader(now, hash, holder)
 	}
+	return h.headers[hash] != nil
 }
 
 func (h *testChain) fetchBlocks(source peer.ID, includesTip bool) {

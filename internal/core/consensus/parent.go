@@ -12,12 +12,14 @@ import (
 // A lagging validator's deadlines say nothing about the shard.
 func (e *Engine) fetchDueParent(now time.Time) {
 	epoch := e.epoch
+	epoch.isParentOverdue = false
 	if epoch.isLagging || !e.pollDeadline(now, e.getDueTime()) {
 		return
 	}
 	if parentView, isKnown := epoch.findParentView(); isKnown && parentView > epoch.committedView {
 		certificate := epoch.getBlockCertificate(parentView)
-		e.config.Application.FetchBlock(now, certificate.Vote.HeaderHash, e.selectSigners(certificate))
+		isHeld := e.config.Application.FetchBlock(now, certificate.Vote.HeaderHash, e.selectSigners(certificate))
+		epoch.isParentOverdue = !isHeld && now.Sub(epoch.notarizedAt) > e.timing.getGracePeriod()+activeReplyTimeout
 	}
 }
 

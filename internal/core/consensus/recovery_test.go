@@ -277,7 +277,7 @@ func TestCertificateShownToOneMemberStopsARolledBackCommittee(t *testing.T) {
 	c.requireStall(10 * time.Second)
 	for _, node := range c.nodes {
 		assert.Empty(t, node.sentVotes)
-		assert.True(t, node.getStatus().LacksFinalizedBlock)
+		assert.True(t, node.getStatus().LacksCertifiedBlock)
 		assert.True(t, node.getStatus().LacksCompleteLogs)
 	}
 }

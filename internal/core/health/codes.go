@@ -14,7 +14,7 @@ var (
 var (
 	CodeFork = defineCode("fork", SeverityError, "the shard has two certified histories, so this node has halted",
 		"Keep every disk of the shard as it is, and follow 'A fork' in the recovery guide.")
-	CodeBlocksMissing = defineCode("blocks_missing", SeverityStall, "a certificate shows final blocks that no reachable node has supplied",
+	CodeBlocksMissing = defineCode("blocks_missing", SeverityStall, "a certificate names blocks that no reachable node has supplied",
 		"Start a validator or gateway that stores them. The shard does not continue without them.")
 	CodeVoteLogsLost = defineCode("vote_logs_lost", SeverityStall, "the reachable complete vote logs hold less than 1/3 of the stake",
 		"Start the members whose signer directory is intact. If none will return, follow 'The restart ceremony' in the recovery guide.")

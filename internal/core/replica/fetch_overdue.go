@@ -17,16 +17,17 @@ func countBlockSize(block *protocol.Block) int {
 }
 
 // FetchBlock implements consensus.Application. It waits neither for proposals nor for sync, since faulty members can prolong both.
-func (a *application) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) {
+func (a *application) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) (isHeld bool) {
 	f, committed := &a.fetcher, a.chain.State().Committed()
 	for hash != committed.Hash {
 		block := f.findHeldBlock(hash)
 		if block == nil {
 			f.requestUrgently(now, hash, holders)
-			return
+			return false
 		}
 		hash = block.Header.ParentHash
 	}
+	return true
 }
 
 // requestUrgently asks all holders at once, and once. Later attempts are those of requireBlock.

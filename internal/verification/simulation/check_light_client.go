@@ -23,6 +23,7 @@ func (s *shard) checkLightClient() {
 	if s.random.IntN(checksPerRead) > 0 || server.process == nil {
 		return
 	}
+	defer server.process.restartIfStateIsUnreadable()
 	stored, checkpoint := server.process.replica.Chain(), &s.wallet.checkpoint
 	tip := stored.Tip()
 	if tip == nil || stored.State().Head() != stored.State().Committed() || tip.Header.Epoch < checkpoint.Document.Epoch {

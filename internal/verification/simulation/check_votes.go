@@ -122,6 +122,9 @@ func (p *process) observeVote(vote protocol.Vote) {
 	if vote.Kind == protocol.VoteFinalize && !h.mayEquivocate {
 		s.checkLock(h, &vote, memberIndex)
 	}
+	if vote.Kind == protocol.VoteNotarize {
+		p.recordVotedBlock(vote.HeaderHash)
+	}
 	s.votes.addSigner(vote, memberIndex)
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {

@@ -197,9 +197,13 @@ func (h *host) flipStoredBit(directories ...string) {
 		return
 	}
 	path := drawElement(s.random, paths...)
-	content := readFile(memory, path)
-	offset := s.random.IntN(len(content))
-	s.logEvent("%s flips byte %d of %d in %s", h, offset, len(content), path)
+	h.flipBit(path, s.random.IntN(len(readFile(memory, path))))
+}
+
+func (h *host) flipBit(path string, offset int) {
+	content := readFile(h.disk.memory, path)
+	h.shard.logEvent("%s flips byte %d of %d in %s", h, offset, len(content), path)
+	h.shard.recordBlockDamage(content, offset)
 	h.disk.wasDamaged = true
-	writeSynced(memory, path, offset, []byte{content[offset] ^ 1})
+	writeSynced(h.disk.memory, path, offset, []byte{content[offset] ^ 1})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
@@ -59,6 +60,7 @@ type shard struct {
 	history           []*ledger.Result      // Finalized blocks; height 1 is at index 0.
 	committees        []*protocol.Committee // By epoch.
 	votes             voteHistory
+	votedBlocks       []*votedBlock
 	progress          progressState
 	wallet            wallet
 	turnover          turnoverState
@@ -143,8 +145,14 @@ func (w *world) runScenario() {
 		s.startLoad()
 		s.startFaults()
 	}
+	hasConverged := true
 	for w.violation == nil {
 		w.RunUntil(checkInterval, func() bool { return w.violation != nil })
+		if slices.ContainsFunc(w.shards, (*shard).hasHaltedAtDestroyedBlock) {
+			w.countEvent("run ended at a destroyed block")
+			hasConverged = false
+			break
+		}
 		for _, s := range w.shards {
 			s.advanceTurnover()
 			s.checkLiveness()
@@ -165,7 +173,9 @@ func (w *world) runScenario() {
 	}
 	for _, s := range w.shards {
 		s.checkVoteHistory()
-		s.checkFinalBalances()
+		if hasConverged {
+			s.checkFinalBalances()
+		}
 	}
 	for _, h := range w.hosts {
 		h.killProcess()

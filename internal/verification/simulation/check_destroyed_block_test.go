@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/protocol"
+)
+
+// damageNotarizedBlock restarts all validators just after a notarization, and flips a bit in every copy of its block on the first
+// damagedCount validators.
+func (s *shard) damageNotarizedBlock(t *testing.T, damagedCount int) {
+	t.Helper()
+	var voted *votedBlock
+	require.True(t, s.RunUntil(time.Second, func() bool {
+		voted = s.votedBlocks[len(s.votedBlocks)-1]
+		return voted.block.Header.Height > uint64(len(s.history)) &&
+			!slices.ContainsFunc(s.validators, func(h *host) bool { return !voted.isHeldBy(h) }) &&
+			slices.ContainsFunc(s.validators, func(h *host) bool { return h.newestVotes[protocol.VoteFinalize].HeaderHash == voted.hash })
+	}))
+	for _, h := range s.validators {
+		h.restartProcess(100 * time.Millisecond)
+	}
+	for _, h := range s.validators[:damagedCount] {
+		for _, path := range listFiles(h.disk.memory, "/") {
+			if begin, end := voted.findRecord(readFile(h.disk.memory, path)); begin < end {
+				h.flipBit(path, end-1)
+			}
+		}
+	}
+}
+
+func TestShardReportsANotarizedBlockWithoutAnyCopyAndCertifiesNothing(t *testing.T) {
+	s := startQuietWorld(t, 1, 24*time.Hour)
+	s.damageNotarizedBlock(t, len(s.validators))
+	height := len(s.history)
+	assert.False(t, s.hasHaltedAtDestroyedBlock(), "nobody reports it yet")
+	s.RunFor(certificationLimit)
+	require.Nil(t, s.violation)
+	s.requireMissingBlocks(t)
+	assert.True(t, s.hasHaltedAtDestroyedBlock())
+	s.RunFor(5 * time.Second)
+	assert.Len(t, s.history, height)
+}
+
+func TestShardResumesFromTheLastCopyOfANotarizedBlock(t *testing.T) {
+	s := startQuietWorld(t, 1, 24*time.Hour)
+	s.damageNotarizedBlock(t, len(s.validators)-1)
+	s.cutOffHost(s.validators[len(s.validators)-1], 4*time.Second)
+	height := len(s.history)
+	s.RunFor(4 * time.Second)
+	s.requireMissingBlocks(t)
+	assert.False(t, s.hasHaltedAtDestroyedBlock(), "a copy is left")
+	require.True(t, s.RunUntil(certificationLimit, func() bool { return len(s.history) > height+1 }))
+	require.Nil(t, s.violation)
+	for _, h := range s.validators {
+		assert.NotContains(t, h.listConditionCodes(), health.CodeBlocksMissing)
+	}
+}
