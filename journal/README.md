@@ -107,4 +107,5 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of the clients and the gateway API](client-review.md)
 - [Faulty members that make honest ones move bytes](bulk-data-under-faults.md)
 - [Review: can one party spend another's share?](share-review.md)
+- [Names with one meaning, and mechanisms that stay separate](names.md)
 - [Running many local networks without collisions or orphans](devnet.md)

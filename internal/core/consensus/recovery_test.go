@@ -131,8 +131,8 @@ func TestProbeOfAStoppedShardWaitsForActiveResponders(t *testing.T) {
 	c.requireBlocks(1, time.Second)
 }
 
-// stopShardBehindLaggard leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
-func stopShardBehindLaggard(t *testing.T) *testCluster {
+// stopShardBehindLaggingMember leaves a shard whose quorum needs node 0, which cannot leave epoch 0 yet, and node 1.
+func stopShardBehindLaggingMember(t *testing.T) *testCluster {
 	c := newTestCluster(t, []uint64{1, 1, 1, 1})
 	c.epochDuration = 2 * time.Second
 	c.startNodes(c.nodes...)
@@ -146,14 +146,14 @@ func stopShardBehindLaggard(t *testing.T) *testCluster {
 }
 
 func TestWaitForActiveRespondersOverlapsCatchingUp(t *testing.T) {
-	c := stopShardBehindLaggard(t)
+	c := stopShardBehindLaggingMember(t)
 	c.requireStall(2 * activeReplyTimeout)
 	c.nodes[0].isFetching = false
 	c.requireBlocks(1, activeReplyTimeout/2)
 }
 
 func TestSilenceDuringAPartitionDoesNotShortenTheWaitForActiveResponders(t *testing.T) {
-	c := stopShardBehindLaggard(t)
+	c := stopShardBehindLaggingMember(t)
 	c.requireStall(2 * activeReplyTimeout)
 	c.dropMessages(func(_, _ *testNode, _ *Message) bool { return true })
 	c.requireStall(activeReplyTimeout)

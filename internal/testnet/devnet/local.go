@@ -104,7 +104,7 @@ func StartLocal(ctx context.Context, directory string, spec Spec, supervisor *Su
 	}
 	local := &Local{Network: network, Supervisor: supervisor, routes: http.NewServeMux()}
 	for _, step := range []func(context.Context) error{
-		local.lockDirectory, local.placeServers, local.startServer, local.startNodes, local.publishGateways, local.connectClient,
+		local.lockDirectory, local.reservePorts, local.startServer, local.startNodes, local.publishGateways, local.connectClient,
 	} {
 		if err := step(ctx); err != nil {
 			local.Close()
@@ -134,8 +134,8 @@ func (l *Local) lockDirectory(context.Context) error {
 	return configfile.EncodeFile(filepath.Join(directory, specFileName), specFile{specFileVersion, l.Network.Spec})
 }
 
-// placeServers reserves the ports of the faucet and the nodes, by preference those of the previous start.
-func (l *Local) placeServers(context.Context) (err error) {
+// reservePorts reserves the ports of the faucet and the nodes, by preference those of the previous start.
+func (l *Local) reservePorts(context.Context) (err error) {
 	if previous, err := client.LoadNetwork(l.Network.ClientConfigPath()); err == nil {
 		if faucet, err := url.Parse(previous.Faucet); err == nil {
 			l.serverPort = l.Network.reclaimPorts(faucet.Host, 1)
