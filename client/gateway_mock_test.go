@@ -58,6 +58,7 @@ type mockGateway struct {
 	server           *http.Server
 	fault            atomic.Pointer[gatewayFault]
 	network          *mockNetwork
+	openRequestCount atomic.Int64
 	requestCount     atomic.Int64
 	streamCount      atomic.Int64
 	streamTimes      []time.Time  // The lock of shard guards it.
@@ -91,6 +92,8 @@ func (g *mockGateway) newHandler() http.Handler {
 			return
 		}
 		g.requestCount.Add(1)
+		g.openRequestCount.Add(1)
+		defer g.openRequestCount.Add(-1)
 		isSubmission := request.URL.Path == api.GatewayServiceSubmitProcedure || request.URL.Path == single.TransferPath
 		if body := g.getFault().submitBody; body != nil && isSubmission {
 			g.streamCount.Add(1)

@@ -18,8 +18,10 @@ const (
 	hedgeRoundTrips = 2
 	// maxHedgeDelay exceeds the time for which a gateway holds a request, so a long stall leaves one attempt open.
 	maxHedgeDelay = 30 * time.Second
-	// singleAttemptTimeout only frees dead connections. Until then a slow attempt stays open, and can still win.
+	// singleAttemptTimeout only frees dead connections. Until then the oldest attempt stays open, and can still win.
 	singleAttemptTimeout = 2 * time.Minute
+	// overdueDelay is the time within which a shard with a quorum certifies a transfer.
+	overdueDelay = 3 * time.Second
 	// After immediateRetryCount failures, each retry waits for the gateway's delay, or else for a doubling one.
 	immediateRetryCount = 2
 	minRetryDelay       = 50 * time.Millisecond
@@ -182,6 +184,25 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 	}
 	delay := (hedgeDelays[reached] + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
 	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
+	if reached >= stageWaiting && attempt.overdueAt.IsZero() {
+		attempt.overdueAt = now.Add(overdueDelay + hedgeRoundTrips*roundTripTime)
+		s.closeOverdueAttempts(now)
+	}
+}
+
+// closeOverdueAttempts spares the oldest attempt. A stall would otherwise make each waiting phone hold a connection per hedge.
+func (s *singleTransfer) closeOverdueAttempts(now time.Time) {
+	for _, attempt := range slices.Clone(s.attempts[1:]) {
+		if attempt != s.newest && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
+			attempt.cancel()
+			s.removeAttempt(attempt)
+			s.isExposed = true
+		}
+	}
+}
+
+func (s *singleTransfer) removeAttempt(attempt *singleAttempt) {
+	s.attempts = slices.DeleteFunc(s.attempts, func(other *singleAttempt) bool { return other == attempt })
 }
 
 // findAvailableBits returns the gateways that are neither failing nor late with an open attempt.
@@ -202,15 +223,17 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 		index = (index + 1) % len(s.gateways)
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
-	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit}
+	ctx, cancel := context.WithTimeout(s.ctx, singleAttemptTimeout)
+	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
-	s.client.workers.Go(attempt.runAttempt)
+	s.client.workers.Go(func() { attempt.runAttempt(ctx) })
 }
 
 func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result Result, isLast bool) {
 	attempt := event.attempt
 	switch {
+	case !slices.Contains(s.attempts, attempt): // It was closed as overdue.
 	case event.err != nil:
 		return s.handleFailure(now, attempt, event.err)
 	case event.receipt == nil:
@@ -252,7 +275,7 @@ func (s *singleTransfer) recordWinner(now time.Time, winner *singleAttempt) {
 }
 
 func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, cause error) (result Result, isLast bool) {
-	s.attempts = slices.DeleteFunc(s.attempts, func(other *singleAttempt) bool { return other == attempt })
+	s.removeAttempt(attempt)
 	if conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause); isHalted {
 		s.isExposed = true
 		return s.newAbandonedResult(conflict), true

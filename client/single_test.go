@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -200,6 +201,30 @@ func TestStalledShardGetsFewRequestsFromAPhone(t *testing.T) {
 		_, cost := wallet.settlePayment(0)
 		require.LessOrEqual(t, cost.requestCount, int64(6+stall/(30*time.Second)))
 		require.Less(t, cost.duration, stall+time.Second)
+	})
+}
+
+func TestPhoneHoldsTwoRequestsInAStalledShard(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		n.shards[0].isStalled.Store(true)
+		var openCounts []int64
+		go func() {
+			time.Sleep(10 * time.Second)
+			for range 100 {
+				time.Sleep(time.Second)
+				var count int64
+				for _, gateway := range n.shards[0].gateways {
+					count += gateway.openRequestCount.Load()
+				}
+				openCounts = append(openCounts, count)
+			}
+			n.shards[0].isStalled.Store(false)
+		}()
+		wallet.settlePayment(0)
+		require.EqualValues(t, 2, slices.Max(openCounts), openCounts)
+		require.Positive(t, slices.Min(openCounts), openCounts)
 	})
 }
 

@@ -16,8 +16,12 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxPhoneConnections bounds the connections of one load process's phones if the limit on open files is higher.
-const maxPhoneConnections = 1 << 18
+const (
+	// maxPhoneConnections bounds the connections of one load process's phones if the limit on open files is higher.
+	maxPhoneConnections = 1 << 18
+	// connectionsPerPhone exceeds the mean of a phone that waits. With fewer, hedges take all connections, and every dial times out.
+	connectionsPerPhone = 3
+)
 
 // keyName identifies the payment key of a keyed workload.Row.
 type keyName struct{ sender, nonce uint32 }
@@ -36,7 +40,7 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 	connectionLimit := int64(httpserver.ComputeConnectionLimit(maxPhoneConnections))
 	group := &phoneGroup{
 		network:         environment.selectGateways(environment.Scenario.ListLoadGateways),
-		slots:           semaphore.NewWeighted(connectionLimit),
+		slots:           semaphore.NewWeighted(connectionLimit / connectionsPerPhone),
 		connectionSlots: semaphore.NewWeighted(connectionLimit),
 		isRepeated:      map[keyName]bool{},
 		generatedKeys:   make([]protocol.PaymentKey, len(rows)),

@@ -16,22 +16,30 @@ type Partition struct {
 
 // NewPartition divides the accounts among processCount load processes. Each gets about the same number
 // of rows, from as few shards as possible, so that its batches are large and it verifies few certificates.
+// Wallets that send only from phones have no batches, and are spread evenly, so that all processes share a stalled shard's waiting phones.
 func (s *Schedule) NewPartition(processCount int) *Partition {
 	network := &s.scenario.Network
 	rowCounts, isNamed := make([]uint32, network.Accounts), make([]bool, network.Accounts)
+	isSpread := func(account int) bool { return s.scenario.Load.PhoneShare == 1 && account >= network.Firms }
 	var totalCount, cumulativeCount uint64
 	for row := range s.listRowsForShards(make([]bool, network.Shards)) {
 		for int(row.Recipient) >= len(isNamed) { // It is a new account.
 			rowCounts, isNamed = append(rowCounts, 0), append(isNamed, false)
 		}
-		rowCounts[row.Sender]++
-		totalCount++
+		if !isSpread(int(row.Sender)) {
+			rowCounts[row.Sender]++
+			totalCount++
+		}
 		isNamed[row.Sender], isNamed[row.Recipient] = true, true
 	}
 	accountCount := len(isNamed)
 	partition := &Partition{schedule: s, owners: make([]uint16, accountCount), isNamed: isNamed}
 	for shard := range network.Shards {
 		for account := shard; account < accountCount; account += network.Shards {
+			if isSpread(account) {
+				partition.owners[account] = uint16(account / network.Shards % processCount)
+				continue
+			}
 			midpoint := cumulativeCount + uint64(rowCounts[account])/2
 			partition.owners[account] = uint16(midpoint * uint64(processCount) / (totalCount + 1))
 			cumulativeCount += uint64(rowCounts[account])
