@@ -61,6 +61,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 ## Gateways and phones
 
 - [The cost of a phone's transfer](phones.md)
+- [Phones in a long stall](phones-in-a-stall.md)
 - [Admission by the gateway's own saturation](admission.md)
 - [Idle feeds](idle-feeds.md)
 - [A gateway's cost per transfer](gateway-cost.md)
