@@ -25,6 +25,7 @@ type testChain struct {
 	tip            Tip
 	executedAt     time.Time
 	catchUpSources []peer.ID
+	fetchedHolders []peer.ID // Of the last FetchBlock.
 	executionCount int
 	blockSyncCount int
 	mirrorCount    int
@@ -103,6 +104,7 @@ func (h *testChain) LoadHeader(_ time.Time, hash protocol.Hash, source peer.ID) 
 }
 
 func (h *testChain) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) (isHeld bool) {
+	h.fetchedHolders = holders
 	for _, holder := range holders {
 		h.LoadHeader(now, hash, holder)
 	}

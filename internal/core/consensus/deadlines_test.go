@@ -42,6 +42,14 @@ func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
 	assert.Equal(t, minTermTimeout, c.nodes[24].engine.timing.getTermTimeout())
 }
 
+func TestSuddenRiseOfTheRoundTripLeavesNoGapOfThreeSeconds(t *testing.T) {
+	c := startTestCluster(t, equalStakes)
+	c.getDelay = fixDelay(300 * time.Millisecond)
+	gap := c.requireBlocks(5, 6*time.Second)
+	t.Log(gap)
+	assert.Less(t, gap, livenessBound)
+}
+
 func TestTimeoutsFollowSlowDisks(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.syncDelay = 400 * time.Millisecond

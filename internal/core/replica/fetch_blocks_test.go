@@ -161,3 +161,21 @@ func TestFetchContinuesBelowAStoredBlockThatLacksItsParent(t *testing.T) {
 	require.NoError(t, codec.Decode(requests[0].Payload, &request))
 	require.Equal(t, results[1].Version.Hash, request.Hash)
 }
+
+func TestDueParentIsRequestedFromAllHoldersAndServedAfterItsFinalization(t *testing.T) {
+	reference := newReference(t)
+	parent := reference.AppendBlock(protocol.Body{})
+	requester, holder := newBlockFetchTest(t, reference), newBlockFetchTest(t, reference)
+	holder.node.AdvanceToTip()
+	holder.retainBlock(parent)
+	for range 2 {
+		requester.requestUrgently(requester.now, parent.Version.Hash, requester.members[:2])
+	}
+	requests := requester.mailbox.TakeAll()
+	require.Len(t, requests, 2)
+	require.NoError(t, holder.handle(holder.now, requests[0].From, requests[0].Payload))
+	var reply FetchMessage
+	require.NoError(t, codec.Decode(holder.mailbox.TakeAll()[0].Payload, &reply))
+	require.Len(t, reply.Blocks, 1)
+	require.Equal(t, parent.Block.Header, reply.Blocks[0].Header)
+}

@@ -177,6 +177,23 @@ func TestForgeriesNeitherEnterThePoolNorExcludeTheirAddress(t *testing.T) {
 	require.Equal(t, protocol.ReceiptDebit, responses[1].receipt.Kind)
 }
 
+func TestForgeriesReturnAClientWithResultsToItsOwnShare(t *testing.T) {
+	f := newFixture(t)
+	var valid, forged []*protocol.Transaction
+	for nonce := range uint64(100) {
+		valid, forged = append(valid, f.signTransfer(1, 1+nonce)), append(forged, forgeSignature(f.signTransfer(2, 1+nonce)))
+	}
+	waitForAnswers := f.submit(valid...)
+	f.commitBatches(len(valid))
+	waitForAnswers()
+	f.submit(forged...)() // Its results let these reach the pool.
+
+	isReleased := make(chan struct{})
+	defer close(isReleased)
+	f.loop.Post(func(time.Time) { <-isReleased })
+	require.Equal(t, "INVALID_SIGNATURE", f.submit(forged...)()[0].refusal, "the response must not need the pool's loop")
+}
+
 func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
 	f := newFixture(t)
 	remote := f.network.NewChain(t, 1)
