@@ -45,9 +45,7 @@ func TestTimeoutsFollowASuddenRiseOfTheRoundTrip(t *testing.T) {
 func TestSuddenRiseOfTheRoundTripLeavesNoGapOfThreeSeconds(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.getDelay = fixDelay(300 * time.Millisecond)
-	gap := c.requireBlocks(5, 6*time.Second)
-	t.Log(gap)
-	assert.Less(t, gap, livenessBound)
+	assert.Less(t, c.requireBlocks(5, 6*time.Second), livenessBound)
 }
 
 func TestTimeoutsFollowSlowDisks(t *testing.T) {
