@@ -85,16 +85,21 @@ func (r *Relay) checkRanges(ranges []EntryRange) error {
 }
 
 // EncodeOffer returns a payload of peer.TopicRelay with the buffered slices that hold ranges, or nil if there are none.
+// A small range selects a whole segment, so the payload holds each segment once, and ends after the credits of one block.
 func (r *Relay) EncodeOffer(ranges []EntryRange) ([]byte, error) {
 	if err := r.checkRanges(ranges); err != nil {
 		return nil, err
 	}
 	var offer []protocol.Slice
+	isOffered, entryCount := map[*protocol.Slice]bool{}, 0
 	for _, named := range ranges {
-		for _, segment := range r.inbound[named.Source].segments {
-			isNamed := segment.FirstIndex < named.EndIndex && getEnd(&segment).Index > named.FirstIndex
-			if isNamed && len(offer) < protocol.MaxBlockSlices {
-				offer = append(offer, trimSlice(segment, named.FirstIndex))
+		segments := r.inbound[named.Source].segments
+		for index := range segments {
+			segment := &segments[index]
+			isNamed := segment.FirstIndex < named.EndIndex && getEnd(segment).Index > named.FirstIndex
+			if isNamed && !isOffered[segment] && len(offer) < protocol.MaxBlockSlices && entryCount < protocol.MaxBlockCredits {
+				trimmed := trimSlice(*segment, named.FirstIndex)
+				offer, isOffered[segment], entryCount = append(offer, trimmed), true, entryCount+len(trimmed.Entries)
 			}
 		}
 	}

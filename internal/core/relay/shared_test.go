@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,4 +107,16 @@ func TestInvalidRangesAreRefused(t *testing.T) {
 		_, err := member.RestoreEntries(nil, []EntryRange{named})
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+// A range of one entry selects the rest of its segment.
+func TestRepeatedRangesDoNotMultiplyAnOffer(t *testing.T) {
+	h := startHeavyChannel(t, 500, func(*peertest.Message, *Message) bool { return true })
+	member, ranges := h.getRelay(h.listMembers(destinationShard)[2]), []EntryRange{{Source: sourceShard, EndIndex: 1}}
+	single, err := member.EncodeOffer(ranges)
+	require.NoError(t, err)
+	require.NotEmpty(t, single)
+	repeated, err := member.EncodeOffer(slices.Repeat(ranges, protocol.MaxBlockSlices))
+	require.NoError(t, err)
+	require.Equal(t, len(single), len(repeated))
 }

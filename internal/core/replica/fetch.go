@@ -80,7 +80,7 @@ func (f *fetcher) sendWithinBudget(now time.Time, to peer.ID, topic peer.Topic, 
 		return
 	}
 	if payload := encode(); payload != nil {
-		budget.ReserveN(now, len(payload))
+		budget.ReserveN(now, min(len(payload), budget.Burst())) // It would reserve nothing for more.
 		f.config.Network.Send(to, topic, payload)
 	}
 }
