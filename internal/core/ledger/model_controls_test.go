@@ -9,9 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
+
+// outcomeKeysAfterSpending is an order that replaces the keys on a day on which the operating key has spent.
+const outcomeKeysAfterSpending = "keys replaced after spending"
 
 // modelControls is the part of model for quorums, limits, freezes and the supply. It derives the totals from complete logs.
 type modelControls struct {
@@ -256,7 +260,12 @@ func (m *modelMachine) drawControlTransaction(t *rapid.T, blockTime protocol.Tim
 	account, _ := m.state.GetAccount(sender.Address)
 	nonce := account.Nonces.Highest + rapid.Uint64Range(1, 9).Draw(t, "nonce")
 	content := operation.NewContent(m.network.ID, sender.Address, nonce, blockTime.Add(time.Hour))
-	if account.Controls.HasQuorum() && rapid.Bool().Draw(t, "is operating payment") {
+	switch {
+	case !account.Controls.HasQuorum():
+	case rapid.IntRange(0, 7).Draw(t, "replaces its own key") == 7:
+		content = protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: sender.Key.PublicKey()}).
+			NewContent(m.network.ID, sender.Address, nonce, content.ValidUntil)
+	case rapid.Bool().Draw(t, "is operating payment"):
 		content.Kind, content.Recipient, content.Payload = protocol.KindTransfer, m.drawAccount(t, 0).Address, nil
 		allowance := account.Controls.ComputeAllowance(blockTime)
 		content.Amount = rapid.SampledFrom([]uint64{max(allowance, 3) - 1, max(allowance, 3) - 2, 1}).Draw(t, "amount")
@@ -266,12 +275,36 @@ func (m *modelMachine) drawControlTransaction(t *rapid.T, blockTime protocol.Tim
 	return m.signed[len(m.signed)-1]
 }
 
+// commitQuorums puts half of the accounts under the union's quorum, which random orders rarely achieve early in a run.
+func (m *modelMachine) commitQuorums(t *rapid.T) {
+	blockTime, body := m.state.Head().Header.Time+1, new(protocol.Body)
+	for index := range modelAddressCount / 2 {
+		owner := m.network.GetAccount(0, firstModelAccount+index)
+		order := &protocol.Order{OrderContent: protocol.OrderContent{
+			Network: m.network.ID, Account: owner.Address, Nonce: 1, ValidUntil: blockTime,
+		}}
+		order.SetOperation(protocol.NewSetQuorumOperation(protocol.QuorumSettings{
+			Quorum: m.network.Genesis.Union, OperatingKey: owner.Key.PublicKey(), DailyLimit: rapid.Uint64Range(7, 35).Draw(t, "limit"),
+		}))
+		order.Approve(owner.Key)
+		content := protocol.NewOrderOperation(order).NewContent(m.network.ID, owner.Address, 1, blockTime)
+		content.HasMaxFee, content.MaxFee = true, 2
+		body.Transactions = append(body.Transactions, content.Sign(owner.Key))
+	}
+	m.executeBody(t, blockTime, body)
+	m.commitBlock(t)
+	require.True(t, new(m.models[0].readControls(body.Transactions[0].Sender)).HasQuorum())
+}
+
 // The genesis is a few blocks before midnight.
 func TestControlsMatchTheNaiveModel(t *testing.T) {
 	midnight := protocol.NewTimestamp(time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC))
 	const maxRoundCount = 30
 	outcomeCounts, roundCount := map[string]int{}, 0
-	for _, outcome := range []string{"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved"} {
+	for _, outcome := range []string{
+		"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved", outcomeKeysAfterSpending,
+		ledger.ErrQuorumRequired.Error(), ledger.ErrDailyLimit.Error(), ledger.ErrFrozen.Error(),
+	} {
 		// Every round must match the model. Further rounds only add cases until the rare outcomes have occurred.
 		for ; outcomeCounts[outcome] == 0 && roundCount < maxRoundCount; roundCount++ {
 			for name, count := range checkAgainstModel(t, ledgertest.Options{CanFreeze: true, Time: midnight - 8}) {
@@ -279,6 +312,6 @@ func TestControlsMatchTheNaiveModel(t *testing.T) {
 			}
 		}
 		require.Positive(t, outcomeCounts[outcome], outcome)
+		t.Log(outcome, outcomeCounts[outcome])
 	}
-	t.Log(outcomeCounts)
 }

@@ -14,7 +14,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
 
-const modelAddressCount = 6
+const (
+	// The genesis ends just before a power of two, so that created accounts add a level to the tree.
+	firstModelAccount = 59
+	modelAddressCount = 6
+)
 
 var permanentErrors = []error{ledger.ErrNonceUsed, ledger.ErrExpired, ledger.ErrKeyUsed, ledger.ErrStalePoint}
 
@@ -31,13 +35,12 @@ type modelMachine struct {
 	isFinal    map[protocol.Hash]bool
 	snapshots  []*ledger.Snapshot
 	checkpoint checkpointBuilder
-	// outcomeCounts counts the receipts of all runs by kind and by reason.
+	// outcomeCounts counts the receipts of all runs by kind and by reason, and the skipped transactions by error.
 	outcomeCounts map[string]int
 }
 
 func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertest.Account {
-	// The genesis ends just before a power of two, so that created accounts add a level to the tree.
-	return m.network.GetAccount(shard, 59+rapid.IntRange(0, modelAddressCount-1).Draw(t, "account"))
+	return m.network.GetAccount(shard, firstModelAccount+rapid.IntRange(0, modelAddressCount-1).Draw(t, "account"))
 }
 
 func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp) *protocol.Transaction {
@@ -107,8 +110,12 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	for index := range candidates {
 		candidates[index] = m.drawTransaction(t, blockTime)
 	}
-	parent := m.models[len(m.models)-1]
-	body := &protocol.Body{Transactions: candidates, IsVersion1: parent.isVersion1 && rapid.Bool().Draw(t, "is version 1")}
+	isVersion1 := m.models[len(m.models)-1].isVersion1 && rapid.Bool().Draw(t, "is version 1")
+	m.executeBody(t, blockTime, &protocol.Body{Transactions: candidates, IsVersion1: isVersion1})
+}
+
+func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, body *protocol.Body) {
+	parent, candidates := m.models[len(m.models)-1], body.Transactions
 	var firstErr error
 	if len(candidates) > 0 {
 		firstErr = m.state.CheckTransaction(candidates[0], blockTime)
@@ -121,6 +128,12 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	for _, receipt := range result.Receipts {
 		m.outcomeCounts[receipt.GetEntryKind()]++
 		m.outcomeCounts[receipt.Reason.String()]++
+		if receipt.Kind == protocol.ReceiptDebit && receipt.Operation == protocol.KindSetQuorum && next.sumSpentToday(receipt.Account) > 0 {
+			m.outcomeCounts[outcomeKeysAfterSpending]++
+		}
+	}
+	for _, skipped := range result.Skipped {
+		m.outcomeCounts[skipped.Err.Error()]++
 	}
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
 	switch {
@@ -206,6 +219,9 @@ func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts 
 			network: network, state: network.NewState(t, 0), follower: network.NewState(t, 0),
 			models: []*model{newModel(network.Genesis, 0, network.Allocations[0])}, isFinal: map[protocol.Hash]bool{},
 			outcomeCounts: outcomeCounts,
+		}
+		if options.CanFreeze && rapid.IntRange(0, 3).Draw(t, "starts without quorums") < 3 {
+			m.commitQuorums(t)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkHead, "execute": m.executeBlock, "rollback": m.rollBackBlock, "commit": m.commitBlock,
