@@ -17,6 +17,10 @@ const (
 	fetchDelay = 15 * time.Millisecond
 	// replyBytesPerSecond bounds the replies to one peer, whose requests are a few bytes each.
 	replyBytesPerSecond = 32 << 20
+	// reservedBytesPerSecond is the part of that which each peer has for itself. All share the rest, so that a third of the
+	// members cannot fill a link of 1 Gbit/s.
+	reservedBytesPerSecond = replyBytesPerSecond / 4
+	replyBurstBytes        = replyBytesPerSecond / 2 // Of each budget.
 )
 
 // missingItem is a batch or a block that consensus is waiting for.
@@ -47,6 +51,7 @@ type fetcher struct {
 	recentBlocks    []orphan // The newest finalized blocks, oldest first.
 	// replyBudgets holds the peers that have been served recently.
 	replyBudgets map[peer.ID]*rate.Limiter
+	sharedBudget *rate.Limiter
 }
 
 func newFetcher(r *Replica) fetcher {
@@ -58,6 +63,7 @@ func newFetcher(r *Replica) fetcher {
 		batches:       map[protocol.Hash]*batchFetch{},
 		blocks:        map[protocol.Hash]*blockFetch{},
 		replyBudgets:  map[peer.ID]*rate.Limiter{},
+		sharedBudget:  rate.NewLimiter(replyBytesPerSecond-reservedBytesPerSecond, replyBurstBytes),
 	}
 }
 
@@ -69,12 +75,15 @@ func (f *fetcher) sendReply(now time.Time, to peer.ID, reply *FetchMessage) {
 	f.sendWithinBudget(now, to, peer.TopicFetch, func() []byte { return codec.Encode(reply) })
 }
 
-// sendWithinBudget sends the result of encode, unless that is nil or the peer has exceeded replyBytesPerSecond.
+// sendWithinBudget sends the result of encode, unless that is nil or the peer's own budget and the shared one are used up.
 func (f *fetcher) sendWithinBudget(now time.Time, to peer.ID, topic peer.Topic, encode func() []byte) {
 	budget := f.replyBudgets[to]
 	if budget == nil {
-		budget = rate.NewLimiter(replyBytesPerSecond, peer.MaxPayloadBytes)
+		budget = rate.NewLimiter(reservedBytesPerSecond, replyBurstBytes)
 		f.replyBudgets[to] = budget
+	}
+	if budget.TokensAt(now) <= 0 {
+		budget = f.sharedBudget
 	}
 	if budget.TokensAt(now) <= 0 {
 		return

@@ -65,3 +65,31 @@ func TestAwaitsTheCostOfOneFullBatchFromALeader(t *testing.T) {
 		missingIDs = missingIDs[len(request.BatchIDs):]
 	}
 }
+
+func TestEightFloodersLeaveAGigabitLinkFreeAndAnotherPeerItsOwnRate(t *testing.T) {
+	const flooderCount, measuredSeconds, stepsPerSecond, linkBytesPerSecond = 8, 4, 50, 125_000_000
+	f, mailbox, now := newTestFetcher()
+	payload, honest := make([]byte, mempool.MaxBatchBytes), peer.ID{flooderCount}
+	runFlood := func() (floodBytes, honestBytes int) {
+		for step := range measuredSeconds * stepsPerSecond {
+			now = now.Add(time.Second / stepsPerSecond)
+			for index := range byte(flooderCount + 1) {
+				if requester := (peer.ID{index}); requester != honest || step%10 == 0 {
+					f.sendWithinBudget(now, requester, peer.TopicFetch, func() []byte { return payload })
+				}
+			}
+		}
+		for _, sent := range mailbox.TakeAll() {
+			if sent.To == honest {
+				honestBytes += len(sent.Payload)
+			} else {
+				floodBytes += len(sent.Payload)
+			}
+		}
+		return floodBytes, honestBytes
+	}
+	runFlood() // It uses up the bursts.
+	floodBytes, honestBytes := runFlood()
+	require.Less(t, floodBytes/measuredSeconds, linkBytesPerSecond*4/5)
+	require.Equal(t, measuredSeconds*stepsPerSecond/10*len(payload), honestBytes)
+}
