@@ -7,14 +7,18 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node test test-external race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
+.PHONY: build docs web node test test-sweeps test-external race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
 
-# Needs only Go.
+# Needs only Go. `make lint` runs go vet.
 test:
-	go test -timeout 30m ./...
+	go test -short -vet=off -timeout 30m ./...
+
+# The simulator's tests, with the long sweeps that -short leaves out.
+test-sweeps:
+	go test -timeout 30m ./internal/verification/simulation
 
 # The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
 test-external: web/node_modules
@@ -35,8 +39,10 @@ web: web/node_modules
 	scripts/fetch-tools xz
 	cd web && $(WITH_TOOLS) npm run build
 
+# The scenarios check the promised times, and instrumented nodes are several times slower. So they run last, two at a time.
 race:
-	go test -race -timeout 60m ./...
+	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v /cmd/nalora-bench)
+	scripts/check-races -short -timeout 60m -parallel 2 ./cmd/nalora-bench
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:

@@ -107,9 +107,6 @@ func runScenario(t *testing.T, overrides ...string) (*report.Report, string) {
 }
 
 func tryScenario(t *testing.T, overrides ...string) (directory string, err error) {
-	if testing.Short() {
-		t.Skip("it runs a network of real processes")
-	}
 	directory = t.TempDir()
 	arguments := []string{"run", "testdata/small.toml", "--output", directory, "--pin=false"}
 	for _, override := range overrides {
@@ -206,9 +203,6 @@ func TestRunFailsWhenWalletsAcceptAFork(t *testing.T) {
 }
 
 func TestHostsRunSeparatelyAndMerge(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs a network of real processes")
-	}
 	t.Parallel()
 	const portsPerHost = 32
 	directory, ports := t.TempDir(), &devnet.Network{}

@@ -13,6 +13,7 @@ import (
 const behaviorTestSeed = 8
 
 func TestEveryBehaviorActsAndBreaksNoPromise(t *testing.T) {
+	skipIfShort(t)
 	for _, name := range ListBehaviors(byzantine.RoleValidator | byzantine.RoleGateway) {
 		if name == byzantine.All || name == behaviorTwin {
 			continue

@@ -160,6 +160,7 @@ func TestShardThatHasForkedStopsAtACertificateOfTheOldBranch(t *testing.T) {
 }
 
 func TestShardResumesAfterLosingEveryDataDirectory(t *testing.T) {
+	skipIfShort(t)
 	for seed := range uint64(4) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()

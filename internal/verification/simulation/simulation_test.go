@@ -16,6 +16,13 @@ var (
 	stopTag  = flag.String("stop-tag", "", "TestSeedsKeepEveryPromise stops at the first violation of this tag")
 )
 
+// skipIfShort leaves a sweep that takes over 15 core-seconds to `make test-sweeps`.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("`make test-sweeps` runs it")
+	}
+}
+
 func TestSeedsKeepEveryPromise(t *testing.T) {
 	counts := map[string]int{}
 	err := RunSeeds(t.Context(), 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) {
@@ -42,8 +49,12 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 }
 
 func TestSeedDeterminesTheTrace(t *testing.T) {
+	seeds := []uint64{0, 1, 2, 3, 4}
+	if testing.Short() {
+		seeds = seeds[1:3] // Seed 0 is a long run.
+	}
 	var previous Result
-	for seed := range uint64(5) {
+	for _, seed := range seeds {
 		result := RunSeed(seed, "", nil)
 		require.Equal(t, result, RunSeed(seed, "", io.Discard))
 		require.NotEqual(t, previous.TraceHash, result.TraceHash)

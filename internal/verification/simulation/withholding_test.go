@@ -36,6 +36,7 @@ func (n withholdingNetwork) Send(to peer.ID, topic peer.Topic, payload []byte) {
 
 // The faulty leaders certify blocks without the transfers, and with a bare quorum that excludes the only honest leader.
 func TestLeadersCannotKeepTheParentFromAnHonestLeader(t *testing.T) {
+	skipIfShort(t)
 	const faultyCount, memberCount, roundTrip = 8, 25, 50 * time.Millisecond
 	for name, test := range map[string]struct{ sendsCertificates, isQuorumLocal, isBusy bool }{
 		"proposals": {sendsCertificates: true}, "proposals and certificates": {},
