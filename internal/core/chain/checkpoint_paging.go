@@ -53,30 +53,32 @@ func (c *Chain) setPagedCheckpoint(paged *pagedCheckpoint) {
 	c.files.accounts = paged
 }
 
-// evictAccounts applies Limits.ResidentAccounts.
-func (c *Chain) evictAccounts() {
-	if limit := c.config.Limits.ResidentAccounts; c.state.Committed().CountAccounts() > uint64(limit) {
-		c.state.EvictPages(limit / 4)
-	}
-}
-
 // openState is loadState, except that it leaves the accounts of an indexed checkpoint on disk.
 func (c *Chain) openState(stored checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
+	state, paged, snapshotBytes, err := c.openIndexedState(stored)
+	if err == nil && paged == nil {
+		return c.loadState(stored)
+	}
+	c.setPagedCheckpoint(paged)
+	return state, snapshotBytes, err
+}
+
+// openIndexedState returns only zero values if stored is not indexed. It is safe off the loop.
+func (c *Chain) openIndexedState(stored checkpoint) (state *ledger.State, paged *pagedCheckpoint, snapshotBytes uint64, err error) {
 	segments, err := c.openCheckpoint(&stored)
 	if err != nil {
-		return nil, 0, c.wrapLoadError(stored.id, err)
+		return nil, nil, 0, c.wrapLoadError(stored.id, err)
 	}
 	summaries := listSummaries(segments)
 	if len(summaries) == 0 {
-		return c.loadState(stored)
+		return nil, nil, 0, nil
 	}
-	paged := c.newPagedCheckpoint(stored.id)
+	paged = c.newPagedCheckpoint(stored.id)
 	paged.SetSegments(segments)
 	if state, err = paged.readSummaries(&stored, segments, summaries); err != nil {
-		return nil, 0, c.wrapLoadError(stored.id, errors.Join(err, paged.Close()))
+		return nil, nil, 0, c.wrapLoadError(stored.id, errors.Join(err, paged.Close()))
 	}
-	c.setPagedCheckpoint(paged)
-	return state, segments.GetFirstSegmentEnd(), nil
+	return state, paged, segments.GetFirstSegmentEnd(), nil
 }
 
 // listSummaries returns the positions of each segment's summary and footer. It returns nil if a segment has no readable

@@ -76,10 +76,14 @@ func (s *checkpointSchedule) listJobs() (jobs []*unfinishedCheckpoint) {
 	return jobs
 }
 
+// isLargeState is safe off the loop.
+func (c *Chain) isLargeState(accountCount uint64) bool {
+	return accountCount*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes
+}
+
 func (c *Chain) canWriteIncrements() bool {
 	committed := c.state.Committed()
-	isLarge := committed.CountAccounts()*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes
-	return c.files.accounts != nil || (isLarge && committed.SupportsIncrements())
+	return c.files.accounts != nil || (c.isLargeState(committed.CountAccounts()) && committed.SupportsIncrements())
 }
 
 func (c *Chain) trackChanges(paged *pagedCheckpoint) *ledger.ChangeSet {
@@ -133,7 +137,9 @@ func (c *Chain) isIncrementDue() bool {
 	}
 	blockCount, limits := c.GetCommitted().Header.Height-restart.header.Height, &c.config.Limits
 	hasLogGrown := c.files.blocks.GetEnd()-restart.replayPosition >= limits.IncrementBytes
-	return !c.isCheckpointDamaged() && (blockCount >= limits.CheckpointBlocks || (hasLogGrown && blockCount > limits.CheckpointBlocks/256))
+	isDue := blockCount >= limits.CheckpointBlocks || (hasLogGrown && blockCount > limits.CheckpointBlocks/256) ||
+		(blockCount > 0 && c.state.CountPinnedRecords() > c.getPinnedLimit()/4)
+	return isDue && !c.isCheckpointDamaged()
 }
 
 func (c *Chain) beginSnapshot() *unfinishedCheckpoint {
@@ -185,8 +191,7 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 		c.finishStep(&m.increment)
 		c.finishStep(&m.snapshot)
 		c.finishStep(&m.increment) // The snapshot can have made it obsolete.
-		// Above the limit of resident accounts the steps do not pause, because only a finished job frees memory.
-		if err == nil && c.IsWritingCheckpoint() && c.state.CountResidentAccounts() <= c.config.Limits.ResidentAccounts {
+		if err == nil && c.IsWritingCheckpoint() && !c.isCheckpointUrgent() {
 			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
 		}
 	})

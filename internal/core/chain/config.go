@@ -44,6 +44,9 @@ type Config struct {
 	// CoreCount is the number of cores that load a checkpoint, and the argument of ledger.State.SetCoreCount.
 	CoreCount int
 
+	// GetMemoryLimit returns the bytes that the process may use, which can lower Limits.ResidentAccounts and Limits.PinnedRecords.
+	GetMemoryLimit func() uint64
+
 	// OnReplay receives each finalized block that Open replays after the checkpoint.
 	OnReplay func(*ledger.Result)
 	// OnBackfill receives the blocks that a snapshot skipped or RequestReplay names, off the loop and at
@@ -67,8 +70,10 @@ type Limits struct {
 	// The checkpoint of a large state gets an increment after CheckpointBlocks blocks, or after 1/256 of them if the block log
 	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes.
 	IncrementBytes uint64
-	// ResidentAccounts is the most accounts that all stay in memory once read; 2^21. A larger state keeps a quarter of that number.
+	// ResidentAccounts is the number of accounts of a large state that stay in memory once read; 2^21.
 	ResidentAccounts int
+	// PinnedRecords bounds the account records that wait for a checkpoint, and separately those that wait for downloads; 2^21.
+	PinnedRecords int
 	// MaxFallbackBytes is the size of a checkpoint above which the previous one and its blocks are not kept; no limit.
 	MaxFallbackBytes uint64
 	// ResidentOutboxPages is the number of full pages of one outbox that stay in memory; 32.
@@ -86,6 +91,7 @@ func (c Config) applyDefaults() Config {
 		MirrorBytes:           cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:      cmp.Or(c.Limits.CheckpointBlocks, 4096),
 		ResidentAccounts:      cmp.Or(c.Limits.ResidentAccounts, 1<<21),
+		PinnedRecords:         cmp.Or(c.Limits.PinnedRecords, 1<<21),
 		IncrementBytes:        cmp.Or(c.Limits.IncrementBytes, 1<<20),
 		CheckpointBytes:       cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
 		MaxFallbackBytes:      cmp.Or(c.Limits.MaxFallbackBytes, math.MaxUint64),

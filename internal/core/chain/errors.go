@@ -12,6 +12,8 @@ var (
 	ErrUnavailable = errors.New("not available on this node")
 	// ErrConflict reports a block that does not descend from the newest finalized block.
 	ErrConflict = errors.New("block conflicts with the finalized chain")
+	// ErrCheckpointBehind refuses a block until a checkpoint has freed memory. The caller can try again.
+	ErrCheckpointBehind = errors.New("the checkpoint is behind")
 	// ErrClosed is returned to background work that outlives Close.
 	ErrClosed = errors.New("chain is closed")
 )

@@ -7,3 +7,6 @@ func (c *Chain) AppendVersion2Block(block *protocol.Block) error {
 	_, err := c.files.blocks.Append(block)
 	return err
 }
+
+// GetResidentLimit returns the number of accounts that may stay in memory.
+func (c *Chain) GetResidentLimit() int { return c.getResidentLimit() }

@@ -1,9 +1,11 @@
 package chain_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
@@ -50,9 +52,10 @@ func TestIdleAccountsLeaveMemoryAndAreServedFromDisk(t *testing.T) {
 
 		empty := chaintest.NewNode(t, reference, chain.Config{Limits: pagingLimits})
 		require.NoError(t, restoreFrom(t, empty, source))
-		empty.RunJobs()
 		require.Less(t, empty.State().CountResidentAccounts(), 64)
 		requireAccounts(t, empty)
+		require.NoError(t, empty.Sync())
+		requireAccounts(t, empty.LosePower())
 	}
 }
 
@@ -71,4 +74,25 @@ func TestDamagedAccountStopsTheNodeOnceAndIsReplaced(t *testing.T) {
 		requireRepairWithoutPeers(t, node, 8)
 		requireAccounts(t, node.LosePower())
 	}
+}
+
+// Some segments of the sample are increments.
+func TestCommittedIndexedCheckpointOpensAndContinues(t *testing.T) {
+	const sampleDirectory = "testdata/chain-version3"
+	node := chaintest.NewNode(t, buildPagedReference(t, 12), chain.Config{Limits: pagingLimits})
+	if *shouldUpdateSample {
+		node.AdvanceTo(9)
+		require.NoError(t, node.Close())
+		require.NoError(t, os.RemoveAll(sampleDirectory))
+		storetest.CopyFiles(t, node.Disk, dataDirectory, vfs.Default, sampleDirectory)
+	}
+	disk := storetest.NewDisk()
+	storetest.CopyFiles(t, vfs.Default, sampleDirectory, disk, dataDirectory)
+	node = node.OpenDisk(disk)
+	require.EqualValues(t, 9, node.GetHeight())
+	require.Less(t, node.State().CountResidentAccounts(), 64, "the checkpoint must be opened, not replayed")
+	requireIntact(t, node)
+	node.AdvanceToTip()
+	node.RequireHistory()
+	requireAccounts(t, node)
 }

@@ -22,11 +22,12 @@ type Restore struct {
 	isTipVerified bool                // Until then, tip and layout are only the source's claims.
 	committee     *protocol.Committee // The newest verified one.
 	documents     protocol.Frontier
-	restorer      *ledger.Restorer
+	sink          snapshotSink
 	writer        checkpointWriter
 	outboxes      []outbox
 	verified      protocol.Frontier // Of the entries of the outbox that is being received.
 	state         *ledger.State     // Set after the last part.
+	paged         *pagedCheckpoint  // From which state reads, or nil.
 }
 
 // BeginRestore starts the download of a snapshot above the committed height.
@@ -76,7 +77,10 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 // Abort ends an unfinished Restore, and schedules the deletion of its files.
 func (r *Restore) Abort() {
 	r.chain.releaseID(r.id)
-	if r.restorer != nil {
+	if r.paged != nil {
+		_ = r.paged.Close() // Nothing was written.
+	}
+	if r.writer.segments != nil {
 		r.chain.updateManifest(true, func(*manifest) {})
 	}
 }
@@ -105,7 +109,7 @@ func (r *Restore) addResponse(response []byte) error {
 		}
 	}
 	if !hasNextPart {
-		return r.finishState()
+		return r.sink.finishState()
 	}
 	if byteCount < request.MinBytes {
 		return fmt.Errorf("%w: a response of %d bytes, expected at least %d", ledger.ErrInvalidSnapshot, byteCount, request.MinBytes)
@@ -122,7 +126,7 @@ func (r *Restore) addPart(part []byte) error {
 	case PartManifest:
 		return r.addManifest(part)
 	case PartChunk:
-		return r.addChunk(part)
+		return r.sink.AddChunk(int(r.next.Index), part)
 	default:
 		return r.addOutboxEntries(part)
 	}
@@ -193,20 +197,13 @@ func (r *Restore) addManifest(part []byte) (err error) {
 	if r.documents.ComputeTree() != r.tip.Header.Documents {
 		return fmt.Errorf("%w: its header commits to other stake documents", ledger.ErrInvalidSnapshot)
 	}
-	if r.restorer, err = ledger.NewRestorer(r.chain.config.Genesis, &r.tip.Header, part); err != nil {
+	if r.sink, err = r.newSink(part); err != nil {
 		return err
 	}
 	if r.writer, err = r.chain.openCheckpointWriter(r.id, 0); err != nil {
 		return err
 	}
-	r.layout.chunkCount, r.layout.channels = uint64(r.restorer.CountChunks()), r.restorer.Version().Channels
-	return r.writer.writeRecord(part)
-}
-
-func (r *Restore) addChunk(part []byte) error {
-	if err := r.restorer.AddChunk(int(r.next.Index), part); err != nil {
-		return err
-	}
+	r.layout.chunkCount, r.layout.channels = uint64(r.sink.CountChunks()), r.sink.Version().Channels
 	return r.writer.writeRecord(part)
 }
 
@@ -239,12 +236,8 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	return r.chain.files.outbox.Sync()
 }
 
-func (r *Restore) finishState() (err error) {
-	if err := r.writer.segments.Sync(); err != nil {
-		return err
-	}
-	r.state, err = r.restorer.Finish()
-	return err
+func (r *Restore) getCheckpoint() checkpoint {
+	return checkpoint{id: r.id, header: r.tip.Header, bytes: r.writer.segments.GetEnd()}
 }
 
 // installSnapshot replaces the chain's state, unless the chain has reached the snapshot by itself.
@@ -256,7 +249,7 @@ func (r *Restore) installSnapshot(now time.Time) {
 		return
 	}
 	point := restartPoint{
-		checkpoint: checkpoint{id: r.id, header: *header, bytes: r.writer.segments.GetEnd()}, certificate: &r.tip.Certificate,
+		checkpoint: r.getCheckpoint(), certificate: &r.tip.Certificate,
 		outboxes: r.outboxes, replayPosition: c.findReplayPosition(), outboxFloor: findOutboxFloor(r.outboxes, c.files.outbox.GetEnd()),
 	}
 	c.releaseID(r.id)
@@ -267,7 +260,7 @@ func (r *Restore) installSnapshot(now time.Time) {
 		next.restart, next.requiredRevision, next.backfillEnd = point, next.revision, header.Height+1
 		next.gaps = append(next.gaps, Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})
 	})
-	c.setPagedCheckpoint(nil)
+	c.setPagedCheckpoint(r.paged)
 	c.installState(r.state, &point)
 	c.resetCheckpoints(&point, point.bytes)
 	c.config.Logger.Info("installed a snapshot", "height", header.Height, "epoch", header.Epoch, "first_skipped_height", firstSkipped)

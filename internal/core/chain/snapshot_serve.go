@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -28,9 +29,37 @@ type servedSnapshot struct {
 	id                uint64
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
-	jobCount          int // The jobs that are reading state.
+	jobCount          int    // The jobs that are reading state.
+	firstChunk        uint64 // The chunks below it have been released.
 	// requests holds the newest request of each peer that uses the snapshot. A peer uses at most one.
 	requests map[peer.ID]PartRequest
+}
+
+// getFirstChunk returns the lowest chunk that a download can still need at request.
+func getFirstChunk(request PartRequest) uint64 {
+	switch {
+	case request.Kind < PartChunk:
+		return 0
+	case request.Kind == PartChunk:
+		return request.Index
+	}
+	return math.MaxInt32
+}
+
+func (s *servedSnapshot) canServe(request PartRequest) bool {
+	return (request.Kind == PartHeader || request.Height == s.tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
+}
+
+// releaseServedChunks frees the records that all requesters have received. No job may be running.
+func (s *servedSnapshot) releaseServedChunks() {
+	lowest := uint64(math.MaxInt32)
+	for _, request := range s.requests {
+		lowest = min(lowest, getFirstChunk(request))
+	}
+	if lowest > s.firstChunk {
+		s.firstChunk = lowest
+		s.state.ReleaseChunksBefore(int(lowest))
+	}
 }
 
 // EstimateSnapshotBytes returns the approximate size of a snapshot of the committed state. It omits the recent
@@ -50,7 +79,7 @@ func (c *Chain) EstimateSnapshotBytes() uint64 {
 func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest, done func(now time.Time, parts PartList, err error)) {
 	var joined *servedSnapshot
 	if request.IsInterchangeable() {
-		if joined = c.findSnapshot(request.Height); joined == nil && request.Height == c.GetCommitted().Header.Height {
+		if joined = c.findSnapshot(request); joined == nil && request.Height == c.GetCommitted().Header.Height {
 			joined = c.selectSnapshot(now, request.Height)
 		}
 	}
@@ -66,7 +95,7 @@ func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest
 	if snapshot == nil && request.Kind == PartHeader {
 		snapshot = c.selectSnapshot(now, request.Height)
 	}
-	if snapshot == nil || (request.Kind != PartHeader && request.Height != snapshot.tip.Header.Height) {
+	if snapshot == nil || !snapshot.canServe(request) {
 		done(now, nil, fmt.Errorf("%w: snapshot at height %d", ErrUnavailable, request.Height))
 		return
 	}
@@ -86,12 +115,12 @@ func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest
 
 // MayTakeSnapshot reports whether serving request may take a new snapshot.
 func (c *Chain) MayTakeSnapshot(request PartRequest) bool {
-	return request.Kind == PartHeader || (request.Height == c.GetCommitted().Header.Height && c.findSnapshot(request.Height) == nil)
+	return request.Kind == PartHeader || (request.Height == c.GetCommitted().Header.Height && c.findSnapshot(request) == nil)
 }
 
-// findSnapshot returns the served snapshot at height, or nil.
-func (c *Chain) findSnapshot(height uint64) *servedSnapshot {
-	if index := slices.IndexFunc(c.served, func(served *servedSnapshot) bool { return served.tip.Header.Height == height }); index >= 0 {
+// findSnapshot returns a served snapshot that has the requested part, or nil.
+func (c *Chain) findSnapshot(request PartRequest) *servedSnapshot {
+	if index := slices.IndexFunc(c.served, func(served *servedSnapshot) bool { return served.canServe(request) }); index >= 0 {
 		return c.served[index]
 	}
 	return nil
@@ -105,7 +134,8 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 	}
 	if count := len(c.served); count > 0 {
 		newest := c.served[count-1]
-		if newest.tip.Header.Height >= minHeight && (newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge) {
+		isRecent := newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge
+		if isRecent && newest.tip.Header.Height >= minHeight && newest.firstChunk == 0 {
 			return newest
 		}
 	}
@@ -116,7 +146,23 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 	return taken
 }
 
+// expireSnapshots also applies Limits.PinnedRecords. Above half of it the snapshots free what they have served, and so can no
+// longer be joined. Above all of it the one that has been idle longest ends.
 func (c *Chain) expireSnapshots(now time.Time) {
+	countSavedRecords := func() (count int) {
+		for _, snapshot := range c.served {
+			count += snapshot.state.CountSavedRecords()
+		}
+		return count
+	}
+	for _, snapshot := range c.served {
+		if snapshot.jobCount == 0 && countSavedRecords() > c.getPinnedLimit()/2 {
+			snapshot.releaseServedChunks()
+		}
+	}
+	if countSavedRecords() > c.getPinnedLimit() {
+		clear(slices.MinFunc(c.served, func(first, second *servedSnapshot) int { return first.usedAt.Compare(second.usedAt) }).requests)
+	}
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
 		isUnused := len(snapshot.requests) == 0 || now.Sub(snapshot.usedAt) > snapshotIdleTimeout
 		isExpired := snapshot.jobCount == 0 && (isUnused || now.Sub(snapshot.createdAt) > maxSnapshotAge)

@@ -13,7 +13,8 @@ import (
 // followed by any number of increments, and each of these parts consists of:
 //
 //   - a manifest, which in an increment names no account chunks;
-//   - the account chunks and the sorted address order, or in an increment the modified accounts;
+//   - the account chunks and the sorted address order, or in an increment the modified accounts. A downloaded
+//     snapshot also has sorted runs between its chunks, which nothing reads once it is complete;
 //   - a summary: the new segments of recent keys, the locations of the order's blocks or in an increment the prefixes
 //     of the created accounts, and a pageEntry for each extent;
 //   - a footer with the position of the summary.
@@ -113,6 +114,9 @@ func (e *CheckpointEncoder) EncodeRecord(position uint64) []byte {
 	}
 	return nil
 }
+
+// CountSavedRecords returns the number of records that stay in memory until they are encoded.
+func (e *CheckpointEncoder) CountSavedRecords() int { return e.snapshot.CountSavedRecords() }
 
 // Release ends the work that each block does for e. EncodeRecord must not be called afterwards.
 func (e *CheckpointEncoder) Release() { e.snapshot.Release() }

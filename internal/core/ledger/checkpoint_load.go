@@ -77,7 +77,7 @@ func (l *CheckpointLoader) AddSnapshotRecords(records [][]byte) (err error) {
 			} else if l.newest == nil {
 				l.setNewestManifest(l.snapshot)
 			}
-		case l.nextChunk < len(l.snapshot.chunks):
+		case l.nextChunk < len(l.snapshot.chunks) && !hasDomain(record, tagOrderEntries):
 			descriptor := &l.snapshot.chunks[l.nextChunk]
 			span := &l.spans[descriptor.firstIndex/spanSize]
 			span.chunks, span.descriptors = append(span.chunks, record), append(span.descriptors, descriptor)

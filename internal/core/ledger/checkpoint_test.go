@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -15,12 +16,21 @@ import (
 
 // memoryStorage is a ledger.Storage.
 type memoryStorage struct {
+	mutex        sync.RWMutex
 	content      []byte
 	failureCount atomic.Int64
 }
 
 func (s *memoryStorage) ReadAt(buffer []byte, position int64) (int, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return bytes.NewReader(s.content).ReadAt(buffer, position)
+}
+
+func (s *memoryStorage) appendRecord(record []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.content = append(s.content, record...)
 }
 
 func (s *memoryStorage) ReportFailure(error) { s.failureCount.Add(1) }
@@ -36,17 +46,31 @@ type checkpointBuilder struct {
 	isUnfinished bool
 }
 
+// GetPosition, WriteRecord and OpenStorage implement ledger.RecordWriter.
+func (b *checkpointBuilder) GetPosition() uint64 { return uint64(len(b.storage.content)) }
+
+func (b *checkpointBuilder) WriteRecord(record []byte) error {
+	b.records = append(b.records, record)
+	b.storage.appendRecord(record)
+	return nil
+}
+
+func (b *checkpointBuilder) OpenStorage() (ledger.Storage, error) { return b.storage, nil }
+
+// encodeRecords stores the remaining records of the encoder. It can run while the state executes.
+func (b *checkpointBuilder) encodeRecords() {
+	for record := b.encoder.EncodeRecord(b.GetPosition()); record != nil; record = b.encoder.EncodeRecord(b.GetPosition()) {
+		_ = b.WriteRecord(record)
+	}
+}
+
 // finishRecords completes the checkpoint, and lets the state read from it if it is indexed.
 func (b *checkpointBuilder) finishRecords() {
 	if !b.isUnfinished {
 		return
 	}
-	for b.isUnfinished {
-		record := b.encoder.EncodeRecord(uint64(len(b.storage.content)))
-		if b.isUnfinished = record != nil; b.isUnfinished {
-			b.records, b.storage.content = append(b.records, record), append(b.storage.content, record...)
-		}
-	}
+	b.encodeRecords()
+	b.isUnfinished = false
 	if b.encoder.Release(); b.changes != nil {
 		b.state.ExtendPageTable(b.table, b.encoder)
 		b.state.UsePageTable(b.table, b.changes)
@@ -87,8 +111,12 @@ func findLastManifest(records [][]byte) []byte {
 
 // openState returns the state of an indexed checkpoint, with all its accounts absent.
 func (b *checkpointBuilder) openState(genesis *protocol.Genesis, shouldReadAll bool) (*ledger.State, error) {
+	return b.openStorage(genesis, b.storage, shouldReadAll)
+}
+
+func (b *checkpointBuilder) openStorage(genesis *protocol.Genesis, storage ledger.Storage, shouldReadAll bool) (*ledger.State, error) {
 	b.finishRecords()
-	opener, err := ledger.NewCheckpointOpener(genesis, &b.encoder.Version().Header, findLastManifest(b.records), b.storage)
+	opener, err := ledger.NewCheckpointOpener(genesis, &b.encoder.Version().Header, findLastManifest(b.records), storage)
 	for index := 0; err == nil && index < len(b.records); index++ {
 		err = opener.AddSummaryRecord(b.records[index])
 	}
@@ -156,7 +184,7 @@ func TestAlteredCheckpointIsRefusedOrYieldsTheSameState(t *testing.T) {
 	w := newWorkload(workloadOptions{accountCount: 400, blockSize: 10})
 	builder, state := buildCheckpoint(t, w, 2)
 	encodeState := func(state *ledger.State) [][]byte {
-		encoded := checkpointBuilder{encoder: state.EncodeSnapshot()}
+		encoded := checkpointBuilder{encoder: state.EncodeSnapshot(), storage: new(memoryStorage), isUnfinished: true}
 		encoded.finishRecords()
 		return encoded.records
 	}

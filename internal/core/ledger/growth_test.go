@@ -25,7 +25,7 @@ func newEmptyTable(t require.TestingT) *accountTable {
 
 // openAccounts executes a block that creates count accounts. Each has the address that is numbered like its record.
 func openAccounts(table *accountTable, count int) undoLog {
-	table.beginBlock()
+	table.beginBlock(nil)
 	for range count {
 		table.findOrCreateAccount(new(newNumberedAddress(table.size)))
 	}

@@ -16,7 +16,9 @@ func (s indexSet) insertIndex(index uint32) bool {
 	return wasAbsent
 }
 
-func (s indexSet) containsIndex(index uint32) bool { return s[index/64]>>(index%64)&1 != 0 }
+func (s indexSet) containsIndex(index uint32) bool {
+	return int(index/64) < len(s) && s[index/64]>>(index%64)&1 != 0
+}
 
 // getPageMask returns the bits of the records in the page at pageIndex.
 func (s indexSet) getPageMask(pageIndex uint32) uint32 {

@@ -40,7 +40,7 @@ func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 			previous := table.readExtension(index)
 			previousRanges := previous.unusedNonces.listRanges()
 			previousHashes := listGroupHashes(&previous.unusedNonces)
-			table.beginBlock()
+			table.beginBlock(nil)
 			for range 8 {
 				nonce := drawNonce(t, &expected)
 				require.Equal(t, expected.Unused.Contains(nonce), table.readExtension(index).unusedNonces.contains(nonce))

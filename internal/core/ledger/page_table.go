@@ -108,6 +108,7 @@ type pageRead struct {
 	pageIndex uint32
 	extents   []extent      // Newest first.
 	root      protocol.Hash // The expected one, if the page is full.
+	delta     pageDelta
 	records   recordStore
 	nodes     *merkle.Page
 }
@@ -149,6 +150,7 @@ func (r *pageRead) readPage() error {
 			return fmt.Errorf("%w: accounts at position %d: %s", ErrInvalidSnapshot, stored.position, err.Error())
 		}
 	}
+	r.delta.restoreRecords(&r.records)
 	var leaves [recordsPerPage]protocol.Hash
 	var root protocol.Hash
 	r.records.hashRange(leaves[:r.records.size], 0)

@@ -9,32 +9,30 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// minEvictionSteps is the number of pages that one call of EvictPages may examine, besides two for each page loaded since the last.
-const minEvictionSteps = 1024
-
-// pager keeps the pages of idle accounts out of memory. An absent page has not been modified since the version of table,
+// pager keeps the pages of idle accounts out of memory. An absent page is its content in table with its delta on top,
 // and its accounts are not in the accountIndex. The first page, and a last page that is not full, are never absent.
 type pager struct {
-	// mutex is held while a page is installed or table changes, and by a Snapshot while it looks at either.
+	// mutex is held while a page is installed or evicted or table changes, and by a Snapshot while it looks at them.
 	mutex   sync.Mutex
 	table   *PageTable // Nil if the state has no indexed checkpoint.
 	changes *ChangeSet // Since the version of table.
 
-	absentCount int
+	deltas           map[uint32]pageDelta // By page index.
+	deltaRecordCount int
+
+	absentCount      int
+	maxResidentCount int // Zero means no limit.
 	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
 	queue          []uint32
 	lastQueuedPage uint32
 	loadedCount    int // Since the last eviction.
 	readerCount    int
+	// runUnlocked is set while a block executes. It lets the snapshots advance during a read.
+	runUnlocked func(read func())
 }
 
 // SetReaderCount lets readerCount goroutines read absent accounts at a time. It changes no result.
 func (s *State) SetReaderCount(readerCount int) { s.accounts.pager.readerCount = readerCount }
-
-// CountResidentAccounts returns the number of accounts in memory.
-func (s *State) CountResidentAccounts() int {
-	return s.accounts.size - 1 - s.accounts.pager.absentCount*recordsPerPage
-}
 
 // ExtendPageTable adds the records of encoder, which must all be in the table's storage.
 func (s *State) ExtendPageTable(table *PageTable, encoder *CheckpointEncoder) {
@@ -58,6 +56,7 @@ func (s *State) UsePageTable(table *PageTable, changes *ChangeSet) {
 	changes.referenceCount++
 	p.changes.Release()
 	p.table, p.changes = table, changes
+	p.trimDeltas()
 	s.accounts.order.replaceRuns(table.order)
 	for int(p.lastQueuedPage)+1 < table.size/recordsPerPage {
 		if p.lastQueuedPage++; s.accounts.pages[p.lastQueuedPage] != nil {
@@ -66,43 +65,26 @@ func (s *State) UsePageTable(table *PageTable, changes *ChangeSet) {
 	}
 }
 
-// EvictPages frees accounts that the page table holds, towards maxResidentCount. One call takes a few milliseconds at most,
-// or a fraction of the time that loading has taken since the previous call.
-func (s *State) EvictPages(maxResidentCount int) {
-	t, p := s.accounts, &s.accounts.pager
-	stepCount := min(len(p.queue), minEvictionSteps+2*p.loadedCount)
-	if p.loadedCount = 0; stepCount == 0 || s.CountResidentAccounts() <= maxResidentCount {
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	clear(t.guesses[:])
-	for ; stepCount > 0 && s.CountResidentAccounts() > maxResidentCount; stepCount-- {
-		pageIndex := p.queue[0]
-		if p.queue = p.queue[1:]; p.changes.modified.getPageMask(pageIndex) != 0 {
-			p.queue = append(p.queue, pageIndex)
-			continue
-		}
-		t.index.visitPage(&t.recordStore, pageIndex, (*keySet).deleteSlot)
-		t.pages[pageIndex], t.extensions[pageIndex] = nil, nil
-		t.tree.SetPage(pageIndex, nil)
-		p.absentCount++
-	}
-}
-
-// loadBody loads the accounts that the transactions and credits of body name.
-func (t *accountTable) loadBody(body *protocol.Body) {
+// loadParties loads the senders and recipients of transactions.
+func (t *accountTable) loadParties(transactions []*protocol.Transaction) {
 	if t.pager.absentCount == 0 {
 		return
 	}
-	addresses := make([]protocol.Address, 0, 2*len(body.Transactions))
-	for _, transaction := range body.Transactions {
+	addresses := make([]protocol.Address, 0, 2*len(transactions))
+	for _, transaction := range transactions {
 		addresses = append(addresses, transaction.Sender, transaction.Recipient)
 	}
-	for index := range body.Slices {
-		for position := range body.Slices[index].Entries {
-			addresses = append(addresses, body.Slices[index].Entries[position].Recipient)
-		}
+	t.loadAccounts(addresses)
+}
+
+// loadRecipients loads the accounts that entries credit.
+func (t *accountTable) loadRecipients(entries []protocol.OutboxEntry) {
+	if t.pager.absentCount == 0 {
+		return
+	}
+	addresses := make([]protocol.Address, len(entries))
+	for position := range entries {
+		addresses[position] = entries[position].Recipient
 	}
 	t.loadAccounts(addresses)
 }
@@ -131,8 +113,11 @@ func (t *accountTable) loadAccounts(addresses []protocol.Address) {
 	t.loadRecords(slices.Concat(candidates...))
 }
 
-// loadRecords loads the pages of the records at indexes.
+// loadRecords loads the pages of the records at indexes. Outside a block it can evict any other page.
 func (t *accountTable) loadRecords(indexes []uint32) {
+	if t.pager.runUnlocked == nil {
+		t.evictPages()
+	}
 	var pageIndexes []uint32
 	for _, index := range indexes {
 		if t.pages[index/recordsPerPage] == nil {
@@ -156,17 +141,26 @@ func (t *accountTable) loadRecords(indexes []uint32) {
 // runReads is parallel.RunIndexes for tasks that can panic with ErrUnreadableState. It moves a panic to the caller's goroutine.
 func (t *accountTable) runReads(taskCount int, runTask func(index int)) {
 	failures := make([]any, taskCount)
-	parallel.RunIndexes(t.pager.readerCount, taskCount, func(index int) {
-		defer func() { failures[index] = recover() }()
-		runTask(index)
-	})
+	runTasks := func() {
+		parallel.RunIndexes(t.pager.readerCount, taskCount, func(index int) {
+			defer func() { failures[index] = recover() }()
+			runTask(index)
+		})
+	}
+	if t.pager.runUnlocked != nil && taskCount > 1 {
+		t.pager.runUnlocked(runTasks)
+	} else {
+		runTasks()
+	}
 	if failure := cmp.Or(failures...); failure != nil {
 		panic(failure)
 	}
 }
 
 func (t *accountTable) prepareRead(pageIndex uint32) *pageRead {
-	return new(t.pager.table.prepareRead(t.shard, t.tree, pageIndex))
+	read := t.pager.table.prepareRead(t.shard, t.tree, pageIndex)
+	read.delta = t.pager.deltas[pageIndex]
+	return &read
 }
 
 func (t *accountTable) readAbsentPage(pageIndex uint32) *pageRead {
@@ -181,6 +175,7 @@ func (t *accountTable) installPage(read *pageRead) {
 	t.pages[read.pageIndex], t.extensions[read.pageIndex] = read.records.pages[0], read.records.extensions[0]
 	t.tree.SetPage(read.pageIndex, read.nodes)
 	t.index.visitPage(&t.recordStore, read.pageIndex, (*keySet).insertSlot)
+	t.pager.setDelta(read.pageIndex, nil)
 	t.pager.absentCount--
 }
 

@@ -37,12 +37,12 @@ func TestPagedStateEqualsAResidentOne(t *testing.T) {
 				builder.beginRecords(paged)
 			}
 			expected, actual := resident.Snapshot(), paged.Snapshot()
-			paged.EvictPages(0)
+			paged.SetResidentLimit(1)
 			paged.Rollback()
 			executeBody(t, resident, body)
 			executeBody(t, paged, body)
 			require.Equal(t, resident.Head().Hash, paged.Head().Hash)
-			paged.EvictPages(0)
+			paged.SetResidentLimit(1)
 			require.Equal(t, listSnapshotParts(expected), listSnapshotParts(actual), "round %d", round)
 			for _, allocations := range w.network.Allocations {
 				address := allocations[200*round].Address
@@ -54,7 +54,7 @@ func TestPagedStateEqualsAResidentOne(t *testing.T) {
 		opened, err := builder.openState(w.network.Genesis, true)
 		require.NoError(t, err)
 		for _, state := range []*ledger.State{paged, opened} {
-			state.EvictPages(0)
+			state.SetResidentLimit(1)
 			require.Less(t, state.CountResidentAccounts(), 64)
 			require.Equal(t, listSnapshotParts(resident.Snapshot()), listSnapshotParts(state.Snapshot()))
 			require.Equal(t, resident.SumHoldings(), state.SumHoldings())

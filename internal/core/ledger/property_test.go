@@ -235,7 +235,7 @@ func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts 
 			},
 			"replace checkpoint": func(*rapid.T) { m.checkpoint.beginSnapshot(m.state) },
 			"open checkpoint":    m.openCheckpoint,
-			"evict":              func(*rapid.T) { m.state.EvictPages(0); m.follower.EvictPages(0) },
+			"evict":              func(*rapid.T) { m.state.SetResidentLimit(1); m.follower.SetResidentLimit(1) },
 			"restore":            func(t *rapid.T) { m.follower = restoreSnapshot(t, network.Genesis, m.state.Snapshot()) },
 		})
 		for _, snapshot := range m.snapshots {

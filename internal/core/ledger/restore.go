@@ -9,10 +9,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Restorer rebuilds a State from an untrusted snapshot. It is not safe for concurrent use.
+// Restorer rebuilds a State in memory from an untrusted snapshot. It is not safe for concurrent use.
 type Restorer struct {
 	genesis  *protocol.Genesis
-	manifest manifest
+	manifest *manifest
 	store    recordStore
 	leaves   []protocol.Hash
 	hasChunk []bool
@@ -21,17 +21,14 @@ type Restorer struct {
 // NewRestorer verifies a result of Snapshot.EncodeManifest against the trusted header. Errors in the
 // manifest wrap ErrInvalidSnapshot.
 func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, encodedManifest []byte) (*Restorer, error) {
-	if err := validateHeader(genesis, trustedHeader); err != nil {
+	verified, err := verifyManifest(genesis, trustedHeader, encodedManifest)
+	if err != nil {
 		return nil, err
 	}
-	r := &Restorer{genesis: genesis, store: recordStore{shard: trustedHeader.Shard}}
-	r.manifest.version.Header = *trustedHeader
-	if err := r.loadManifest(encodedManifest); err != nil {
-		return nil, fmt.Errorf("%w: manifest for height %d: %w", ErrInvalidSnapshot, trustedHeader.Height, err)
-	}
-	r.store.isBlinded = !r.manifest.version.isVersion1()
-	r.store.growStore(r.manifest.version.countRecords())
-	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, len(r.manifest.chunks)+len(r.manifest.keyQueue))
+	r := &Restorer{genesis: genesis, manifest: verified, store: recordStore{shard: trustedHeader.Shard}}
+	r.store.isBlinded = !verified.version.isVersion1()
+	r.store.growStore(verified.version.countRecords())
+	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, verified.countChunks())
 	return r, nil
 }
 
@@ -45,15 +42,25 @@ func validateHeader(genesis *protocol.Genesis, header *protocol.Header) error {
 	return nil
 }
 
-func (r *Restorer) loadManifest(encoded []byte) error {
-	if err := codec.Decode(encoded, &r.manifest); err != nil {
-		return err
+func verifyManifest(genesis *protocol.Genesis, trustedHeader *protocol.Header, encoded []byte) (*manifest, error) {
+	if err := validateHeader(genesis, trustedHeader); err != nil {
+		return nil, err
 	}
-	if err := r.manifest.version.verifyVersion(len(r.genesis.Shards)); err != nil {
-		return err
+	decoded := &manifest{version: Version{Header: *trustedHeader}}
+	err := codec.Decode(encoded, decoded)
+	if err == nil {
+		err = decoded.version.verifyVersion(len(genesis.Shards))
 	}
-	return r.manifest.verifyChunks()
+	if err == nil {
+		err = decoded.verifyChunks()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: manifest for height %d: %w", ErrInvalidSnapshot, trustedHeader.Height, err)
+	}
+	return decoded, nil
 }
+
+func (m *manifest) countChunks() int { return len(m.chunks) + len(m.keyQueue) }
 
 // Version returns the verified version that the snapshot holds.
 func (r *Restorer) Version() *Version { return &r.manifest.version }
@@ -64,23 +71,30 @@ func (r *Restorer) CountChunks() int { return len(r.hasChunk) }
 // AddChunk verifies and stores the chunk at index. Chunks may arrive in any order, and only the first
 // valid copy of each is read. After an error, which wraps ErrInvalidSnapshot, another copy can be added.
 func (r *Restorer) AddChunk(index int, encoded []byte) error {
-	if index < 0 || index >= len(r.hasChunk) || len(encoded) > MaxChunkBytes {
-		return fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
-			ErrInvalidSnapshot, index, len(encoded), len(r.hasChunk), MaxChunkBytes)
-	}
-	if r.hasChunk[index] {
+	if index >= 0 && index < len(r.hasChunk) && r.hasChunk[index] {
 		return nil
 	}
-	var err error
-	if segmentIndex := index - len(r.manifest.chunks); segmentIndex >= 0 {
-		err = addKeySegment(&r.manifest.keyQueue[segmentIndex], encoded)
-	} else if err = r.addRecords(&r.manifest.chunks[index], encoded); err != nil {
-		r.clearChunk(&r.manifest.chunks[index])
+	err := r.manifest.decodeChunk(index, encoded, &r.store, r.leaves)
+	if err == nil {
+		r.hasChunk[index] = true
+	}
+	return err
+}
+
+// decodeChunk verifies the chunk at index. It decodes recent keys into m, and accounts into store and its leaves.
+func (m *manifest) decodeChunk(index int, encoded []byte, store *recordStore, leaves []protocol.Hash) (err error) {
+	if index < 0 || index >= m.countChunks() || len(encoded) > MaxChunkBytes {
+		return fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
+			ErrInvalidSnapshot, index, len(encoded), m.countChunks(), MaxChunkBytes)
+	}
+	if segmentIndex := index - len(m.chunks); segmentIndex >= 0 {
+		err = addKeySegment(&m.keyQueue[segmentIndex], encoded)
+	} else {
+		err = (&chunk{store, &m.chunks[index]}).decodeRecords(encoded, leaves)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
 	}
-	r.hasChunk[index] = true
 	return nil
 }
 
@@ -91,22 +105,21 @@ func addKeySegment(segment *keySegment, encoded []byte) error {
 	return codec.Decode(encoded, segment)
 }
 
-func (r *Restorer) addRecords(descriptor *chunkDescriptor, encoded []byte) error {
-	if err := codec.Decode(encoded, &chunk{&r.store, descriptor}); err != nil {
-		return err
+// decodeRecords overwrites the chunk's records in the store and in leaves, and verifies them.
+func (k *chunk) decodeRecords(encoded []byte, leaves []protocol.Hash) error {
+	firstIndex, count := k.descriptor.firstIndex-k.store.firstLeaf, 1<<k.descriptor.level
+	err := codec.Decode(encoded, k)
+	if err == nil {
+		leaves = leaves[firstIndex:][:count]
+		k.store.hashRange(leaves, firstIndex)
+		if root := protocol.NewTree(leaves).Root; root != k.descriptor.root {
+			err = fmt.Errorf("its accounts have the root %s, expected %s", root, k.descriptor.root)
+		}
 	}
-	leaves := r.leaves[descriptor.firstIndex:][:1<<descriptor.level]
-	r.store.hashRange(leaves, descriptor.firstIndex)
-	if root := protocol.NewTree(leaves).Root; root != descriptor.root {
-		return fmt.Errorf("its accounts have the root %s, expected %s", root, descriptor.root)
+	for offset := 0; err != nil && offset < count; offset++ { // This frees what an invalid chunk has allocated.
+		k.store.writeAccount(uint32(firstIndex+offset), &protocol.Account{}, protocol.Hash{})
 	}
-	return nil
-}
-
-func (r *Restorer) clearChunk(descriptor *chunkDescriptor) {
-	for offset := range 1 << descriptor.level {
-		r.store.writeAccount(uint32(descriptor.firstIndex+offset), &protocol.Account{}, protocol.Hash{})
-	}
+	return err
 }
 
 // Finish returns the state, committed at the trusted header. It fails if a chunk is missing. The

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/signature"
@@ -124,11 +125,17 @@ func (v *Version) advanceChannel(slice *protocol.Slice, inbox protocol.Frontier)
 }
 
 func (e *execution) creditSlice(slice *protocol.Slice) {
-	for index := range slice.Entries {
-		if index%prefetchCount == 0 {
-			e.accounts.prefetchCredits(slice.Entries, index)
+	outboxIndex := slice.FirstIndex
+	for round := range slices.Chunk(slice.Entries, e.accounts.getRoundLength()) {
+		e.extendRound(len(round))
+		e.accounts.loadRecipients(round)
+		for position := range round {
+			if position%prefetchCount == 0 {
+				e.accounts.prefetchCredits(round, position)
+			}
+			e.creditTransfer(&round[position]).OutboxIndex = outboxIndex
+			outboxIndex++
 		}
-		e.creditTransfer(&slice.Entries[index]).OutboxIndex = slice.FirstIndex + uint64(index)
 	}
 	e.result.Block.Body.Slices = append(e.result.Block.Body.Slices, *slice)
 }

@@ -23,6 +23,7 @@ type Snapshot struct {
 	// The state's snapshotMutex guards the next group.
 	savedSet     indexSet   // The records that are in savedRecords.
 	savedRecords []undoList // By span.
+	savedCount   int
 	// firstSpan is the oldest span that can still be read.
 	firstSpan int
 
@@ -47,7 +48,7 @@ func (s *State) takeSnapshot(selected indexSet) *Snapshot {
 		snapshot.spanRoots = s.readCommittedSpanRoots()
 	}
 	for index := range s.speculative {
-		snapshot.saveRecords(&s.speculative[index].undo)
+		snapshot.saveRecords(&s.speculative[index].undo, 0)
 	}
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
@@ -80,14 +81,39 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 	return roots
 }
 
-// saveRecords keeps the earlier values of the records that a block is the first to modify.
-func (s *Snapshot) saveRecords(undo *undoLog) {
-	for entry := range undo.listEntries() {
+// saveRecords keeps the earlier values of the records that a block is the first to modify, from firstPosition in undo on.
+func (s *Snapshot) saveRecords(undo *undoLog, firstPosition int) {
+	for entry := range undo.listEntriesFrom(firstPosition) {
 		isHeld := int(entry.index) < s.size && s.getSelectedMask(entry.index/recordsPerPage) != 0
 		if span := int(entry.index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
 			*s.savedRecords[span].appendEntry() = *entry
+			s.savedCount++
 		}
 	}
+}
+
+// saveForSnapshots gives every snapshot the entries that undo has gained since the previous call. It needs snapshotMutex.
+func (s *State) saveForSnapshots(undo *undoLog) {
+	for _, snapshot := range s.snapshots {
+		snapshot.saveRecords(undo, undo.savedLength)
+	}
+	undo.savedLength = undo.length
+}
+
+// runUnlocked releases snapshotMutex in the middle of a block, while read runs. A block that mostly reads pages would otherwise
+// starve the checkpoint that frees its memory.
+func (s *State) runUnlocked(read func()) {
+	s.saveForSnapshots(&s.accounts.undo)
+	s.snapshotMutex.Unlock()
+	defer s.snapshotMutex.Lock()
+	read()
+}
+
+// CountSavedRecords returns the number of records that stay in memory for the snapshot.
+func (s *Snapshot) CountSavedRecords() int {
+	s.state.snapshotMutex.Lock()
+	defer s.state.snapshotMutex.Unlock()
+	return s.savedCount
 }
 
 // Version returns the version that the snapshot holds.
@@ -114,6 +140,7 @@ func (s *Snapshot) Release() {
 
 func (s *Snapshot) releaseSpans(endSpan int) {
 	for ; s.firstSpan < endSpan; s.firstSpan++ {
+		s.savedCount -= s.savedRecords[s.firstSpan].length
 		s.savedRecords[s.firstSpan].releasePages()
 	}
 }

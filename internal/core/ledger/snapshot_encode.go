@@ -35,14 +35,18 @@ func (s *Snapshot) EncodeChunk(index int) []byte {
 func (s *Snapshot) encodeAccounts(descriptor *chunkDescriptor, encodeRecords func(*spanCopy, uint32, uint32, *codec.Codec)) []byte {
 	records := s.copySpan(descriptor.firstIndex/spanSize, copyAllPages)
 	defer spanPool.Put(records)
-	var c codec.Codec
-	c.Reset(make([]byte, 0, typicalRecordBytes<<descriptor.level))
-	c.ExtensibleTag(tagChunk, records.isBlinded)
+	return records.encodeChunk(descriptor, encodeRecords)
+}
+
+func (c *spanCopy) encodeChunk(descriptor *chunkDescriptor, encodeRecords func(*spanCopy, uint32, uint32, *codec.Codec)) []byte {
+	var output codec.Codec
+	output.Reset(make([]byte, 0, typicalRecordBytes<<descriptor.level))
+	output.ExtensibleTag(tagChunk, c.isBlinded)
 	begin, count := uint32(descriptor.firstIndex%spanSize), uint32(1)<<descriptor.level
 	for index := begin; index < begin+count; index += recordsPerPage {
-		encodeRecords(records, index-index%recordsPerPage, (1<<min(count, recordsPerPage)-1)<<(index%recordsPerPage), &c)
+		encodeRecords(c, index-index%recordsPerPage, (1<<min(count, recordsPerPage)-1)<<(index%recordsPerPage), &output)
 	}
-	return c.Buffer()
+	return output.Buffer()
 }
 
 func (s *Snapshot) listChunks() []chunkDescriptor {

@@ -75,17 +75,20 @@ func (s *Snapshot) copyResidentPages(copied *spanCopy, scope copyScope) (reads [
 		} else {
 			recordMask = math.MaxUint32
 		}
-		switch {
+		switch delta := live.pager.deltas[pageIndex]; {
 		case live.pages[pageIndex] != nil:
 			for ; recordMask != 0; recordMask &= recordMask - 1 {
 				index := pageIndex*recordsPerPage + uint32(bits.TrailingZeros32(recordMask))
 				*copied.getRecord(index % spanSize) = *live.getRecord(index)
 				copied.setExtension(index%spanSize, live.getExtension(index))
 			}
+		case recordMask&^delta.getRecordMask() == 0:
+			delta.restoreRecords(&copied.recordStore)
 		case scope == copyAllPages || live.pager.table.largePages.containsIndex(pageIndex):
 			reads = append(reads, live.prepareRead(pageIndex))
 		default:
 			*copied.pages[offset] = page{}
+			delta.restoreRecords(&copied.recordStore)
 		}
 	}
 	return reads

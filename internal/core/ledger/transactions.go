@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -17,6 +19,15 @@ func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.
 }
 
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
+	for round := range slices.Chunk(candidates, e.accounts.getRoundLength()) {
+		e.extendRound(len(round))
+		e.accounts.loadParties(round)
+		e.executeRound(round, len(candidates))
+	}
+}
+
+// executeRound executes some of the block's candidateCount transactions.
+func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCount int) {
 	body := &e.result.Block.Body
 	checker := authorizer{
 		accounts: e.accounts, recentKeys: e.recentKeys, parent: e.parent, blockTime: e.version.Header.Time, isVersion1: body.IsVersion1,
@@ -34,7 +45,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 			continue
 		}
 		if body.Transactions == nil {
-			body.Transactions = make([]*protocol.Transaction, 0, len(candidates))
+			body.Transactions = make([]*protocol.Transaction, 0, candidateCount)
 		}
 		body.Transactions = append(body.Transactions, transaction)
 		e.transactionIDs = append(e.transactionIDs, transaction.ID[:]...)

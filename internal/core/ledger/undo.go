@@ -40,9 +40,11 @@ func (l *undoList) appendEntry() *undoEntry {
 	return &l.pages[len(l.pages)-1][offset]
 }
 
-func (l *undoList) listEntries() iter.Seq[*undoEntry] {
+func (l *undoList) listEntries() iter.Seq[*undoEntry] { return l.listEntriesFrom(0) }
+
+func (l *undoList) listEntriesFrom(firstPosition int) iter.Seq[*undoEntry] {
 	return func(yield func(*undoEntry) bool) {
-		for position := range l.length {
+		for position := firstPosition; position < l.length; position++ {
 			if !yield(&l.pages[position/undoPageLength][position%undoPageLength]) {
 				return
 			}
@@ -62,4 +64,6 @@ func (l *undoList) releasePages() {
 type undoLog struct {
 	undoList
 	storeSize int
+	// savedLength is the number of entries that State.saveForSnapshots has seen.
+	savedLength int
 }

@@ -1,0 +1,60 @@
+package chain
+
+import "fmt"
+
+// The state's memory has two bounded parts. Resident pages can be evicted at any time. Pinned records wait for a checkpoint that is
+// being written, or for a download. Above half their limit a checkpoint is written without pauses, and above the limit no block is added.
+const (
+	// Config.GetMemoryLimit first reserves reservedMemoryBytes for batches, blocks in flight and the garbage collector's headroom, and
+	// absentAccountBytes for each account's share of the roots and locations.
+	reservedMemoryBytes = 384 << 20
+	absentAccountBytes  = 12
+	// Of the rest, resident accounts of about 300 bytes get 3/5. Pinned records have 192 bytes, so checkpoints and downloads get 1/8 each.
+	bytesPerResidentAccount = 512
+	bytesPerPinnedRecord    = 1536
+	// minRecordLimit exceeds the records that the largest block modifies.
+	minRecordLimit = 1 << 17
+)
+
+// applyMemoryLimit returns count, or less if Config.GetMemoryLimit does not leave itemBytes for each. It is safe off the loop.
+func (c *Chain) applyMemoryLimit(count int, itemBytes uint64) int {
+	if c.config.GetMemoryLimit == nil {
+		return count
+	}
+	limitBytes, reservedBytes := c.config.GetMemoryLimit(), reservedMemoryBytes+absentAccountBytes*c.GetCommitted().CountAccounts()
+	return int(min(uint64(count), max(minRecordLimit, (limitBytes-min(limitBytes, reservedBytes))/itemBytes)))
+}
+
+func (c *Chain) getResidentLimit() int {
+	return c.applyMemoryLimit(c.config.Limits.ResidentAccounts, bytesPerResidentAccount)
+}
+
+func (c *Chain) getPinnedLimit() int {
+	return c.applyMemoryLimit(c.config.Limits.PinnedRecords, bytesPerPinnedRecord)
+}
+
+// countPinnedRecords returns the number of records that finishing the due checkpoints would free.
+func (c *Chain) countPinnedRecords() (count int) {
+	for _, job := range c.maintenance.listJobs() {
+		count += job.encoder.CountSavedRecords()
+	}
+	// Otherwise the state's pinned records are those of unfinalized blocks, which only further blocks can finalize.
+	if c.state.Committed().Header.Height > c.manifest.Load().restart.header.Height {
+		count += c.state.CountPinnedRecords()
+	}
+	return count
+}
+
+// isCheckpointUrgent reports whether only a finished checkpoint frees the memory that the state is about to need.
+func (c *Chain) isCheckpointUrgent() bool {
+	canEvict := c.files.accounts != nil
+	return c.countPinnedRecords() > c.getPinnedLimit()/2 || (!canEvict && c.state.CountResidentAccounts() > c.getResidentLimit())
+}
+
+// checkPinnedRecords fails while the checkpoints must catch up before another block.
+func (c *Chain) checkPinnedRecords() error {
+	if count, limit := c.countPinnedRecords(), c.getPinnedLimit(); count > limit {
+		return fmt.Errorf("%w: %d account records wait for it, the limit is %d", ErrCheckpointBehind, count, limit)
+	}
+	return nil
+}

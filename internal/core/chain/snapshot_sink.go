@@ -1,0 +1,96 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
+)
+
+// snapshotSink verifies the chunks of a Restore, and stores them as its checkpoint.
+type snapshotSink interface {
+	Version() *ledger.Version
+	CountChunks() int
+	AddChunk(index int, encoded []byte) error
+	// finishState makes the checkpoint durable, and sets Restore.state.
+	finishState() error
+}
+
+func (r *Restore) newSink(encodedManifest []byte) (snapshotSink, error) {
+	c, header := r.chain, &r.tip.Header
+	indexed := &indexedSink{restore: r}
+	var err error
+	indexed.CheckpointImporter, err = ledger.NewCheckpointImporter(c.config.Genesis, header, encodedManifest, indexed, c.getSortRunLength())
+	if err != nil {
+		return nil, err
+	}
+	if version := indexed.Version(); version.SupportsIncrements() && c.isLargeState(version.CountAccounts()) {
+		return indexed, nil
+	}
+	restorer, err := ledger.NewRestorer(c.config.Genesis, header, encodedManifest)
+	return plainSink{restorer, r}, err
+}
+
+// getSortRunLength returns the number of addresses that a download sorts at a time. Each takes 1/15 of the memory of a resident account.
+func (c *Chain) getSortRunLength() int { return 2 * c.getResidentLimit() }
+
+// plainSink builds a small state in memory.
+type plainSink struct {
+	*ledger.Restorer
+	restore *Restore
+}
+
+func (s plainSink) AddChunk(index int, encoded []byte) error {
+	if err := s.Restorer.AddChunk(index, encoded); err != nil {
+		return err
+	}
+	return s.restore.writer.writeRecord(encoded)
+}
+
+func (s plainSink) finishState() (err error) {
+	if err = s.restore.writer.segments.Sync(); err == nil {
+		s.restore.state, err = s.Finish()
+	}
+	return err
+}
+
+// indexedSink leaves the accounts of a large state on disk. It implements ledger.RecordWriter.
+type indexedSink struct {
+	*ledger.CheckpointImporter
+	restore *Restore
+	runs    runStorage
+}
+
+// runStorage reads the checkpoint while it is unfinished. It implements ledger.Storage.
+type runStorage struct{ store.PayloadReader }
+
+// ReportFailure does nothing, because the importer returns the error.
+func (*runStorage) ReportFailure(error) {}
+
+func (s *indexedSink) GetPosition() uint64 { return s.restore.writer.segments.GetPayloadPosition() }
+
+func (s *indexedSink) WriteRecord(record []byte) error { return s.restore.writer.writeRecord(record) }
+
+func (s *indexedSink) OpenStorage() (ledger.Storage, error) {
+	if err := s.restore.writer.segments.Sync(); err != nil {
+		return nil, err
+	}
+	segments, err := s.restore.chain.openCheckpoint(new(s.restore.getCheckpoint()))
+	if err == nil {
+		s.runs.SetSegments(segments)
+	}
+	return &s.runs, err
+}
+
+func (s *indexedSink) finishState() (err error) {
+	r := s.restore
+	if err := errors.Join(s.Finish(), s.runs.Close(), r.writer.segments.Sync()); err != nil {
+		return err
+	}
+	s.CheckpointImporter = nil // The state needs as much memory again.
+	if r.state, r.paged, _, err = r.chain.openIndexedState(r.getCheckpoint()); err == nil && r.state == nil {
+		err = fmt.Errorf("%w: checkpoint %d has no footer after it was written", store.ErrDamaged, r.id)
+	}
+	return err
+}
