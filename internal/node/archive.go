@@ -25,6 +25,8 @@ const (
 	// A gateway uploads a segment within gatewayUploadDelay. A validator waits 1 to 2 times validatorUploadDelay for a gateway to do so.
 	gatewayUploadDelay   = time.Second
 	validatorUploadDelay = 8 * time.Second
+	// standbyDelay exceeds the time that a busy gateway needs for a segment.
+	standbyDelay = 3 * time.Second
 )
 
 // OpenArchive returns the archive of a node, or nil if it has none. It sends no request, and later requests end with ctx.
@@ -68,7 +70,7 @@ func loadArchiveIdentity(path string) (*age.HybridIdentity, error) {
 
 func openArchiveCopy(entry config.ArchiveCopy) (objectstore.Store, error) {
 	if entry.Directory != "" {
-		return objectstore.Directory(entry.Directory), nil
+		return objectstore.NewInterruptible(objectstore.Directory(entry.Directory)), nil
 	}
 	var credentials config.ArchiveCredentials
 	endpoint, err := entry.ParseEndpoint()
@@ -97,7 +99,7 @@ func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 		delay = time.Duration((1 + n.getStagger()) * float64(validatorUploadDelay))
 	}
 	n.archiver = n.Archive.NewArchiver(coldstore.ArchiverConfig{
-		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay,
+		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay, StandbyDelay: standbyDelay,
 		WindowBytes: n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
 		SegmentSpan: time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
 	})

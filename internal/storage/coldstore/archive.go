@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync/atomic"
+	"time"
 
 	"filippo.io/age"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -20,6 +21,9 @@ import (
 const (
 	// RequiredCopies is the number of verified copies without which nothing is deleted.
 	RequiredCopies = 2
+
+	// After a read that takes slowReadTime, the next one tries another copy.
+	slowReadTime = time.Second
 
 	cachedObjectCount = 384
 	cachedFrameCount  = 512 // About 60 MiB of decoded receipts.
@@ -53,11 +57,12 @@ type Archive struct {
 	config           Config
 	prefix           string
 	blocks, receipts *catalog
-	preferredCopy    atomic.Int32 // The copy that served the last read.
+	preferredCopy    atomic.Int32 // The copy that served the last read, unless that was slow.
+	suspensions      suspensions
 
-	objects    *lru.Cache[objectID, *object]
-	frames     *lru.Cache[frameID, []Entry]
-	lastBlocks atomic.Pointer[[]*protocol.Block]
+	objects     *lru.Cache[objectID, *object]
+	frames      *lru.Cache[frameID, []frameEntry]
+	lastSegment blockCache
 
 	releasedHeight  atomic.Uint64
 	isReplayNeeded  atomic.Bool
@@ -79,9 +84,10 @@ func New(ctx context.Context, config Config) *Archive {
 		format = fmt.Sprintf("v1-age-%x", fingerprint[:8])
 	}
 	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
+	a.suspensions.ends = map[int]time.Time{}
 	a.blocks, a.receipts = newCatalog(a.prefix+"blocks/"), newCatalog(a.prefix+"receipts/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
-	a.frames, _ = lru.New[frameID, []Entry](cachedFrameCount)
+	a.frames, _ = lru.New[frameID, []frameEntry](cachedFrameCount)
 	return a
 }
 
@@ -107,8 +113,12 @@ func (a *Archive) readAnyCopy(ctx context.Context, name string, reportFailure fu
 	first := int(a.preferredCopy.Load())
 	for offset := range a.config.Copies {
 		id := objectID{copyIndex: (first + offset) % len(a.config.Copies), name: name}
+		startedAt := time.Now()
 		err := a.readObject(ctx, id, read)
-		if err == nil {
+		if err == nil && time.Since(startedAt) > slowReadTime {
+			a.preferredCopy.Store(int32(id.copyIndex + 1))
+			return nil
+		} else if err == nil {
 			a.preferredCopy.Store(int32(id.copyIndex))
 			return nil
 		} else if errors.Is(err, chain.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.

@@ -39,6 +39,8 @@ type ArchiverConfig struct {
 	WindowBytes uint64
 	// UploadDelay, in block time, lets another node upload a complete segment first.
 	UploadDelay time.Duration
+	// StandbyDelay is added to UploadDelay while another node uploads, so that only one builds the objects.
+	StandbyDelay time.Duration
 	// SegmentSpan bounds the block time of a segment. Zero selects the default, on which all writers should agree.
 	SegmentSpan time.Duration
 }
@@ -60,10 +62,7 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 	config.SegmentSpan = cmp.Or(config.SegmentSpan, defaultSegmentSpan)
 	archiver := &Archiver{archive: a, config: config}
 	archiver.addSeries(a.blocks, func(heights segment) ([][]byte, error) { return buildBlockFrames(config.Chain, heights) },
-		func(heights segment, source *object) error {
-			_, err := decodeBlocks(config.Chain, heights, source)
-			return err
-		})
+		func(heights segment, source *object) error { return verifyBlocks(config.Chain, heights, source) })
 	if config.Receipts != nil {
 		archiver.addSeries(a.receipts, archiver.buildReceipts, archiver.verifyReceipts)
 	}
@@ -82,21 +81,37 @@ func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("receipts are %w: %w", chain.ErrUnavailable, err)
 	}
-	blocks := make([][]Entry, len(receipts))
-	for offset := range blocks {
-		blocks[offset] = newEntries(heights.Begin+uint64(offset), receipts[offset])
+	blocks, err := a.readBlocks(heights)
+	if err != nil {
+		return nil, err
 	}
-	return buildReceiptFrames(blocks), nil
-}
-
-func (a *Archiver) verifyReceipts(heights segment, source *object) (err error) {
-	headers := make([]*protocol.Header, heights.End-heights.Begin)
-	for offset := range headers {
-		if headers[offset], err = a.archive.readHeader(a.archive.ctx, a.config.Chain, heights.Begin+uint64(offset)); err != nil {
-			return err
+	for offset, block := range blocks {
+		if expected := block.Header.Receipts.Size; uint64(len(receipts[offset])) != expected {
+			return nil, fmt.Errorf("the node has %d receipts at height %d, expected %d", len(receipts[offset]), block.Header.Height, expected)
 		}
 	}
-	return verifyReceipts(headers, heights, source)
+	return buildReceiptFrames(blocks, receipts), nil
+}
+
+func (a *Archiver) verifyReceipts(heights segment, source *object) error {
+	blocks, err := a.readBlocks(heights)
+	if err != nil {
+		return err
+	}
+	return verifyReceipts(blocks, heights, source)
+}
+
+func (a *Archiver) readBlocks(heights segment) (blocks []*protocol.Block, _ error) {
+	for height := heights.Begin; height < heights.End; height++ {
+		block, err := a.config.Chain.ReadBlock(height)
+		if err != nil {
+			if block, err = a.archive.ReadBlock(a.config.Chain, height); err != nil {
+				return nil, wrapUnavailable(height, err)
+			}
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, nil
 }
 
 // Run works until ctx ends.
@@ -182,7 +197,7 @@ func (a *Archiver) checkIndependence(copies copySet) error {
 		}
 	}
 	for index, probe := range probes {
-		value, err := probe.downloadAll()
+		value, err := probe.downloadAll(nil)
 		if err == nil && !bytes.Equal(value, values[index]) {
 			err = errors.New("it is the same store as another copy")
 		}

@@ -109,18 +109,25 @@ func (a *Archive) refreshCatalog(c *catalog, firstHeight uint64) error {
 	var tasks sync.WaitGroup
 	for index, listed := range a.config.Copies {
 		tasks.Go(func() {
-			ctx, cancel := context.WithCancel(a.ctx)
-			defer cancel()
-			idleTimer, nameCount := time.AfterFunc(requestTimeout, cancel), 0
+			ctx, cancel := context.WithCancelCause(a.ctx)
+			defer cancel(nil)
+			idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), 0
 			defer idleTimer.Stop()
 			startAfter := c.getName(segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)})
-			if err := listed.List(ctx, c.prefix, startAfter, func(name string) {
+			visitName := func(name string) {
 				if nameCount++; nameCount <= maxListedSegments {
 					idleTimer.Reset(requestTimeout)
 				}
 				if heights, isValid := c.parseName(name); isValid && nameCount <= maxListedSegments {
 					c.addCopies(heights, 1<<index)
 				}
+			}
+			if err := a.runUnlessSuspended(index, func() error {
+				err := listed.List(ctx, c.prefix, startAfter, visitName)
+				if err != nil {
+					err = cmp.Or(context.Cause(ctx), err)
+				}
+				return err
 			}); err != nil {
 				failures[index] = fmt.Errorf("list %s: %w", listed, err)
 			}

@@ -32,6 +32,8 @@ const (
 	minBytesPerSecond = 256 << 10
 )
 
+var errFramesTooLarge = fmt.Errorf("%w: its frames exceed %d bytes", errInvalid, maxObjectBytes)
+
 // The options are constant and valid, so neither constructor fails.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
@@ -81,12 +83,13 @@ func (r remoteObject) ReadAt(buffer []byte, offset int64) (int, error) {
 	return len(buffer), nil
 }
 
-func (r remoteObject) downloadAll() ([]byte, error) {
+// downloadAll reuses the memory of buffer.
+func (r remoteObject) downloadAll(buffer []byte) ([]byte, error) {
 	size, err := r.getSize()
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, size)
+	data := slices.Grow(buffer[:0], int(size))[:size]
 	_, err = r.ReadAt(data, 0)
 	return data, err
 }
@@ -129,8 +132,8 @@ type object struct {
 	reader  io.ReaderAt
 	offsets []int64 // Of each frame, and of the end of the last.
 	// One of the next two caches the first frame.
-	headers   atomic.Pointer[headerList]
-	frameKeys atomic.Pointer[frameKeys]
+	blockDirectory   atomic.Pointer[blockDirectory]
+	receiptDirectory atomic.Pointer[receiptDirectory]
 }
 
 func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err error) {
@@ -183,10 +186,30 @@ func (o *object) readFrames(begin, end int) (frames [][]byte, _ error) {
 		var frame []byte
 		frame, err = getDecoder().DecodeAll(compressed[o.offsets[index]-o.offsets[begin]:o.offsets[index+1]-o.offsets[begin]], nil)
 		if frames, totalBytes = append(frames, frame), totalBytes+len(frame); totalBytes > maxObjectBytes {
-			err = fmt.Errorf("%w: its frames exceed %d bytes", errInvalid, maxObjectBytes)
+			err = errFramesTooLarge
 		}
 	}
 	return frames, err
+}
+
+// visitFrames passes the frames from begin on to visit, stride at a time, in buffers that it then reuses. It is for an object in memory.
+func (o *object) visitFrames(begin, stride int, visit func(frames [][]byte) error) (err error) {
+	var compressed []byte
+	frames, totalBytes := make([][]byte, stride), 0
+	for index := begin; index < o.countFrames() && err == nil; index++ {
+		frame, byteCount := &frames[(index-begin)%stride], int(o.offsets[index+1]-o.offsets[index])
+		compressed = slices.Grow(compressed[:0], byteCount)[:byteCount]
+		if _, err := io.ReadFull(io.NewSectionReader(o.reader, o.offsets[index], int64(byteCount)), compressed); err != nil {
+			return err
+		}
+		*frame, err = getDecoder().DecodeAll(compressed, (*frame)[:0])
+		if totalBytes += len(*frame); totalBytes > maxObjectBytes {
+			return errFramesTooLarge
+		} else if err == nil && (index+1-begin)%stride == 0 {
+			err = visit(frames)
+		}
+	}
+	return err
 }
 
 func (o *object) decodeFrame(index int, value codec.Value) error {

@@ -23,6 +23,7 @@ type Reader struct {
 	tipHeight uint64
 	segments  []segment
 	endHeight uint64
+	lastGroup blockCache
 }
 
 // NewReader returns a Reader of the receipts up to tipHeight.

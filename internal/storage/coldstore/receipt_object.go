@@ -2,7 +2,6 @@ package coldstore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -29,68 +28,130 @@ func (r *Reader) readReceipts(heights segment, read func(receiptObject) error) e
 	})
 }
 
-func (o receiptObject) readEntries(number int) ([]Entry, error) {
-	id := frameID{source: o.source, number: number}
+func (o receiptObject) readDirectory() (*receiptDirectory, error) {
+	directory := o.source.receiptDirectory.Load()
+	if directory == nil {
+		directory = new(receiptDirectory)
+		if err := o.source.decodeFrame(directoryFrame, directory); err != nil {
+			return nil, err
+		}
+		o.source.receiptDirectory.Store(directory)
+	}
+	return directory, nil
+}
+
+// frameEntry is a decoded element of a frame. It is immutable.
+type frameEntry struct {
+	*storedEntry
+	entry Entry // Zero if it is linked.
+}
+
+func (o receiptObject) readFrame(number uint64) ([]frameEntry, error) {
+	id := frameID{source: o.source, number: int(min(number, maxFrames))}
 	if entries, isCached := o.archive.frames.Get(id); isCached {
 		return entries, nil
 	}
 	var frame entryFrame
-	err := o.source.decodeFrame(getFirstEntryFrame(o.heights)+number, &frame)
+	directory, err := o.readDirectory()
 	if err == nil {
-		o.archive.frames.Add(id, frame)
+		err = o.source.decodeFrame(getFirstEntryFrame(o.heights)+id.number, &frame)
 	}
-	return frame, err
+	if err != nil {
+		return nil, err
+	}
+	entries, previous := make([]frameEntry, len(frame)), Entry{}
+	for index := range frame {
+		stored := &frame[index]
+		if stored.blockOffset >= min(uint64(len(directory.blockTimes)), o.heights.End-o.heights.Begin) {
+			return nil, fmt.Errorf("%w: it has an entry of block %d of its segment", errInvalid, stored.blockOffset)
+		}
+		stored.receipt.Time, entries[index].storedEntry = directory.blockTimes[stored.blockOffset], stored
+		if stored.flags&isLinked == 0 {
+			if err := stored.completeUnlinked(&stored.receipt, previous.Receipt, &previous.hash); err != nil {
+				return nil, err
+			}
+			entries[index].entry = stored.newEntry(o.heights, &stored.receipt)
+		}
+		previous = entries[index].entry
+	}
+	o.archive.frames.Add(id, entries)
+	return entries, nil
 }
 
-// findFrames returns the range of frames that can hold the entries of account from firstSequence on.
-func (o receiptObject) findFrames(account protocol.Address, firstSequence uint64) (begin, end int, err error) {
-	keys := o.source.frameKeys.Load()
-	if keys == nil {
-		keys = new(frameKeys)
-		if err := o.source.decodeFrame(keysFrame, keys); err != nil {
-			return 0, 0, err
-		}
-		o.source.frameKeys.Store(keys)
+// completeEntry reads the block of a linked entry.
+func (o receiptObject) completeEntry(stored *frameEntry) (*Entry, error) {
+	if stored.flags&isLinked == 0 {
+		return new(stored.entry), nil
+	}
+	height := o.heights.Begin + stored.blockOffset
+	block, err := o.lastGroup.readBlock(height, func() ([]*protocol.Block, error) { return o.archive.readGroup(o.ctx, o.trusted, height) })
+	if err != nil {
+		return nil, err
+	}
+	receipt := new(stored.receipt)
+	if err := stored.completeLinked(receipt, new(listTransfers(&block.Body))); err != nil {
+		return nil, err
+	}
+	return new(stored.newEntry(o.heights, receipt)), nil
+}
+
+// visitEntries visits the entries of account from firstSequence on and up to the tip, until visit returns false.
+func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint64, isBackward bool, visit func(*Entry) bool) error {
+	directory, err := o.readDirectory()
+	if err != nil {
+		return err
 	}
 	countFramesUpTo := func(sequence uint64) int {
-		return sort.Search(len(*keys), func(index int) bool { return compareKeys((*keys)[index], entryKey{account, sequence}) > 0 })
+		keys := directory.frameKeys
+		return sort.Search(len(keys), func(index int) bool { return compareKeys(keys[index], entryKey{account, sequence}) > 0 })
 	}
-	return max(0, countFramesUpTo(firstSequence)-1), countFramesUpTo(math.MaxUint64), nil
-}
-
-// findNewest returns the newest entry of account that satisfies isMatch, or nil.
-func (o receiptObject) findNewest(account protocol.Address, isMatch func(*protocol.Receipt) bool) (*Entry, error) {
-	begin, end, err := o.findFrames(account, 0)
-	for number := end - 1; err == nil && number >= begin; number-- {
-		var entries []Entry
-		entries, err = o.readEntries(number)
-		for index := len(entries) - 1; err == nil && index >= 0; index-- {
-			if receipt := entries[index].Receipt; entries[index].Height <= o.tipHeight && receipt.Account == account && isMatch(receipt) {
-				return &entries[index], nil
+	selectIndex := func(begin, end, step int) int {
+		if isBackward {
+			return end - 1 - step
+		}
+		return begin + step
+	}
+	begin, end := max(0, countFramesUpTo(firstSequence)-1), countFramesUpTo(math.MaxUint64)
+	for frameStep := range end - begin {
+		frame, err := o.readFrame(uint64(selectIndex(begin, end, frameStep)))
+		if err != nil {
+			return err
+		}
+		for step := range frame {
+			stored := &frame[selectIndex(0, len(frame), step)]
+			if stored.accountPrefix != getAccountPrefix(&account) || stored.receipt.Sequence < firstSequence || !o.isBelowTip(stored) {
+				continue
+			}
+			if entry, err := o.completeEntry(stored); err != nil || (entry.Receipt.Account == account && !visit(entry)) {
+				return err
 			}
 		}
 	}
-	return nil, err
+	return nil
+}
+
+func (o receiptObject) isBelowTip(stored *frameEntry) bool {
+	return o.heights.Begin+stored.blockOffset <= o.tipHeight
+}
+
+// findNewest returns the newest entry of account that satisfies isMatch, or nil.
+func (o receiptObject) findNewest(account protocol.Address, isMatch func(*protocol.Receipt) bool) (found *Entry, _ error) {
+	err := o.visitEntries(account, 0, true, func(entry *Entry) bool {
+		if isMatch(entry.Receipt) {
+			found = entry
+		}
+		return found == nil
+	})
+	return found, err
 }
 
 // readRun returns the verified entries of account from firstSequence on, up to the one that satisfies isLast or the end of the segment.
 func (o receiptObject) readRun(account protocol.Address, firstSequence uint64, isLast func(*protocol.Receipt) bool) (run []Entry, _ error) {
-	begin, end, err := o.findFrames(account, firstSequence)
-	if err != nil {
+	if err := o.visitEntries(account, firstSequence, false, func(entry *Entry) bool {
+		run = append(run, *entry)
+		return !isLast(entry.Receipt)
+	}); err != nil {
 		return nil, err
-	}
-	for number := begin; number < end; number++ {
-		entries, err := o.readEntries(number)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			if entry.Height <= o.tipHeight && entry.Receipt.Account == account && entry.Receipt.Sequence >= firstSequence {
-				if run = append(run, entry); isLast(entry.Receipt) {
-					return run, o.verifyRun(run)
-				}
-			}
-		}
 	}
 	return run, o.verifyRun(run)
 }
@@ -110,24 +171,28 @@ func (o receiptObject) verifyRun(run []Entry) error {
 }
 
 // findByHash returns an entry with hash that satisfies isMatch, or nil.
-func (o receiptObject) findByHash(hash lookupHash, isMatch func(*protocol.Receipt) bool) (*Entry, error) {
+func (o receiptObject) findByHash(hash lookupHash, isMatch func(*protocol.Receipt) bool) (found *Entry, _ error) {
 	frames, err := o.source.readFrames(firstBucketFrame+hash.getBucket(), firstBucketFrame+hash.getBucket()+1)
 	if err != nil {
 		return nil, err
 	}
-	for records := frames[0]; err == nil && len(records) >= recordBytes; records = records[recordBytes:] {
-		if !bytes.HasPrefix(records, hash[1:]) {
-			continue
+	visitRecords(frames[0], func(suffix []byte, ordinal uint64) bool {
+		if !bytes.Equal(suffix, hash[1:]) {
+			return true
 		}
-		var entries []Entry
-		entries, err = o.readEntries(int(binary.BigEndian.Uint16(records[suffixBytes:])))
-		for index := 0; err == nil && index < len(entries); index++ {
-			if entries[index].Height <= o.tipHeight && isMatch(entries[index].Receipt) {
-				return &entries[index], nil
+		var frame []frameEntry
+		var entry *Entry
+		if frame, err = o.readFrame(ordinal / frameEntries); err == nil && ordinal%frameEntries >= uint64(len(frame)) {
+			err = fmt.Errorf("%w: it has no entry %d", errInvalid, ordinal)
+		}
+		if err == nil && o.isBelowTip(&frame[ordinal%frameEntries]) {
+			if entry, err = o.completeEntry(&frame[ordinal%frameEntries]); err == nil && isMatch(entry.Receipt) {
+				found = entry
 			}
 		}
-	}
-	return nil, err
+		return err == nil && found == nil
+	})
+	return found, err
 }
 
 // proveEntries verifies entries of one block, and returns the size of its tree and the nodes that prove them.
@@ -152,7 +217,7 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 	leavesByGroup := map[uint64][]protocol.Hash{}
 	for _, entry := range append(slices.Clone(entries), Entry{Index: size}) { // The last group has no stored root.
 		if group := entry.Index / groupReceipts; leavesByGroup[group] == nil {
-			if leavesByGroup[group], err = o.readGroup(height, &tree, group); err != nil {
+			if leavesByGroup[group], err = o.readGroupLeaves(height, &tree, group); err != nil {
 				return 0, nil, err
 			}
 		}
@@ -173,17 +238,23 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 	return size, readNode, nil
 }
 
-func (o receiptObject) readGroup(height uint64, tree *blockTree, group uint64) (leaves []protocol.Hash, _ error) {
+func (o receiptObject) readGroupLeaves(height uint64, tree *blockTree, group uint64) (leaves []protocol.Hash, _ error) {
 	for index := group * groupReceipts; index < min((group+1)*groupReceipts, uint64(len(tree.frameNumbers))); index++ {
-		entries, err := o.readEntries(int(tree.frameNumbers[index]))
+		frame, err := o.readFrame(tree.frameNumbers[index])
 		if err != nil {
 			return nil, err
 		}
-		slot := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Height == height && entry.Index == index })
+		slot := slices.IndexFunc(frame, func(stored frameEntry) bool {
+			return o.heights.Begin+stored.blockOffset == height && stored.index == index
+		})
 		if slot < 0 {
 			return nil, fmt.Errorf("%w: it lacks receipt %d of height %d", errInvalid, index, height)
 		}
-		leaves = append(leaves, entries[slot].hash)
+		entry, err := o.completeEntry(&frame[slot])
+		if err != nil {
+			return nil, err
+		}
+		leaves = append(leaves, entry.hash)
 	}
 	return leaves, nil
 }

@@ -1,12 +1,8 @@
 package coldstore
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -39,11 +35,12 @@ type series struct {
 	lastErr                        atomic.Pointer[error]
 
 	isListed            bool // Every copy has been listed from the genesis.
+	isStandby           bool // Another node has uploaded the previous segment.
 	open                openSegment
 	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
 	scrubAt             time.Time
 	uploadErr, scrubErr error
-	// digests holds the SHA-256 of recently verified objects, so that a release need not decode its own upload again.
+	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
 }
 
@@ -108,7 +105,11 @@ func (s *series) findSegmentEnd(begin uint64) (isDue bool, err error) {
 		open.firstTime, open.lastTime = cmp.Or(open.firstTime, header.Time), header.Time
 		open.End, open.receiptCount = open.End+1, open.receiptCount+header.Receipts.Size
 	}
-	return open.lastTime.Add(s.config.UploadDelay) <= tip.Time, nil
+	return s.isOpenSegmentOlderThan(s.config.UploadDelay), nil
+}
+
+func (s *series) isOpenSegmentOlderThan(age time.Duration) bool {
+	return s.open.lastTime.Add(age) <= s.config.Chain.GetCommitted().Header.Time
 }
 
 // uploadNext stores the first segment that the copies lack, once it is complete.
@@ -120,7 +121,11 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	}
 	listErr := s.archive.refreshCatalog(s.catalog, height)
 	if s.skipArchived() > height {
+		s.isStandby = true
 		return true, nil
+	}
+	if err == nil && s.isStandby && !s.isOpenSegmentOlderThan(s.config.UploadDelay+s.config.StandbyDelay) {
+		return false, listErr
 	}
 	if listed, isFound := s.findSegment(height); isFound {
 		_, err = s.ensureCopies(listed.segment)
@@ -178,94 +183,4 @@ func (s *series) scrubNext(now time.Time) {
 		}
 	}
 	_, s.scrubErr = s.ensureCopies(heights)
-}
-
-// ensureCopies downloads and verifies every copy of a segment, and writes those that are missing or damaged, from another or from the
-// node. It returns the copies that it has verified, and an error unless those are all.
-func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
-	var valid []byte // An object that has been verified.
-	verifyData := func(data []byte) error {
-		if bytes.Equal(data, valid) {
-			return nil
-		}
-		err := s.verifyEncoded(heights, data)
-		if err == nil {
-			valid = data
-		}
-		return err
-	}
-	checkCopy := func(remote remoteObject) error {
-		data, err := remote.downloadAll()
-		if err != nil {
-			return err
-		}
-		return verifyData(data)
-	}
-	copies, name := s.archive.config.Copies, s.catalog.getName(heights)
-	remotes, failures := make([]remoteObject, len(copies)), make([]error, len(copies))
-	for index, store := range copies {
-		remotes[index] = remoteObject{ctx: s.archive.ctx, store: store, name: name}
-		failures[index] = checkCopy(remotes[index])
-	}
-	listed, _ := s.catalog.findSegment(heights.Begin)
-	var buildErr error
-	for index, remote := range remotes {
-		if needsUpload(failures[index]) {
-			if valid == nil && buildErr == nil {
-				buildErr = s.buildObject(heights, verifyData)
-			}
-			if failures[index] = errors.Join(failures[index], buildErr); valid != nil {
-				if failures[index] = remote.uploadAll(valid); failures[index] == nil {
-					failures[index] = checkCopy(remote)
-				}
-			}
-			if failures[index] == nil && listed.copies&(1<<index) != 0 {
-				s.repairedCount.Add(1)
-			}
-		}
-		if failures[index] == nil {
-			verified |= 1 << index
-		} else {
-			failures[index] = fmt.Errorf("%s/%s: %w", remote.store, name, failures[index])
-		}
-	}
-	if verified != 0 {
-		s.catalog.addCopies(heights, verified)
-	}
-	return verified, errors.Join(failures...)
-}
-
-// needsUpload reports whether err shows that an object is missing or damaged, rather than that its store or this node has failed.
-func needsUpload(err error) bool {
-	return (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid)) && !errors.Is(err, chain.ErrUnavailable)
-}
-
-func (s *series) verifyEncoded(heights segment, data []byte) error {
-	digest := protocol.Hash(sha256.Sum256(data))
-	if known, _ := s.digests.Get(heights); known == digest {
-		return nil
-	}
-	opened, err := s.archive.openObject(bytes.NewReader(data), int64(len(data)))
-	if err == nil {
-		err = s.verifyObject(heights, opened)
-	}
-	if err == nil {
-		s.digests.Add(heights, digest)
-	} else if !errors.Is(err, chain.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
-		err = fmt.Errorf("%w: %w", errInvalid, err)
-	}
-	return err
-}
-
-// buildObject passes the object of the node's own data to verifyData.
-func (s *series) buildObject(heights segment, verifyData func([]byte) error) error {
-	frames, err := s.buildFrames(heights)
-	if err != nil {
-		return err
-	}
-	data, err := s.archive.encodeObject(frames)
-	if err != nil {
-		return err
-	}
-	return verifyData(data)
 }

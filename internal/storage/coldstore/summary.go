@@ -51,11 +51,12 @@ func (a *Archive) buildSummary(group []segment) ([]byte, error) {
 		}); err != nil {
 			return nil, err
 		}
-		for bucket, records := range bucketsBySegment[index] { // Dropping the frame numbers saves 40% of the memory.
-			suffixes := make([]byte, 0, len(records)/recordBytes*suffixBytes)
-			for ; len(records) >= recordBytes; records = records[recordBytes:] {
-				suffixes = append(suffixes, records[:suffixBytes]...)
-			}
+		for bucket, records := range bucketsBySegment[index] { // Dropping the ordinals saves a quarter of the memory.
+			suffixes := make([]byte, 0, len(records)/(suffixBytes+1)*suffixBytes)
+			visitRecords(records, func(suffix []byte, _ uint64) bool {
+				suffixes = append(suffixes, suffix...)
+				return true
+			})
 			bucketsBySegment[index][bucket] = suffixes
 		}
 	}

@@ -1,0 +1,93 @@
+package objectstore
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// maxBlockedCalls bounds the threads that an unresponsive file system can hold.
+const maxBlockedCalls = 64
+
+// interruptible runs the calls of its Store on other goroutines, which own all the memory that those calls use.
+type interruptible struct {
+	Store
+	slots chan struct{}
+}
+
+// NewInterruptible returns a Store whose methods return when their context ends, even if those of blocking do not. A system call on a
+// network file system can block for ever.
+func NewInterruptible(blocking Store) Store {
+	return &interruptible{Store: blocking, slots: make(chan struct{}, maxBlockedCalls)}
+}
+
+func (s *interruptible) runCall(ctx context.Context, call func() error) error {
+	select {
+	case s.slots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	result := make(chan error, 1)
+	go func() {
+		result <- call()
+		<-s.slots
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Put implements Store.
+func (s *interruptible) Put(ctx context.Context, name string, data []byte) error {
+	owned := slices.Clone(data)
+	return s.runCall(ctx, func() error { return s.Store.Put(ctx, name, owned) })
+}
+
+// GetSize implements Store.
+func (s *interruptible) GetSize(ctx context.Context, name string) (int64, error) {
+	var size int64
+	if err := s.runCall(ctx, func() (err error) {
+		size, err = s.Store.GetSize(ctx, name)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return size, nil
+}
+
+var readBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// ReadAt implements Store.
+func (s *interruptible) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
+	owned := readBufferPool.Get().(*[]byte)
+	*owned = slices.Grow((*owned)[:0], len(buffer))[:len(buffer)]
+	if err := s.runCall(ctx, func() error { return s.Store.ReadAt(ctx, name, *owned, offset) }); err != nil {
+		return err
+	}
+	copy(buffer, *owned)
+	readBufferPool.Put(owned)
+	return nil
+}
+
+// List implements Store.
+func (s *interruptible) List(ctx context.Context, prefix, startAfter string, visit func(name string)) error {
+	var mutex sync.Mutex
+	isAbandoned := false
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isAbandoned = true
+	}()
+	return s.runCall(ctx, func() error {
+		return s.Store.List(ctx, prefix, startAfter, func(name string) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !isAbandoned {
+				visit(name)
+			}
+		})
+	})
+}
