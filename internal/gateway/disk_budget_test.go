@@ -22,6 +22,7 @@ import (
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/storage/diskbudget"
+	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -122,4 +123,34 @@ func TestDiskBudgetHoldsThroughAnOutageOfTheArchiveWhichThenServesANewGateway(t 
 	require.NoError(t, err)
 	require.Zero(t, report.Shards[0].ExecutedFrom)
 	require.EqualValues(t, paidCount+2, report.Shards[0].TransactionCount)
+}
+
+func TestGatewayWithRoomRefusesTransfersWhileValidatorsAreAtTheirBudget(t *testing.T) {
+	copies := []config.ArchiveCopy{{Directory: t.TempDir()}, {Directory: t.TempDir()}}
+	c := newCluster(t, func(c *cluster) {
+		for _, member := range c.Nodes {
+			member.Config.Archive.Copies, member.Config.Testing.ArchiveSegmentMillis = copies, 200
+		}
+		for _, member := range c.ListNodes(devnet.RoleValidator)[:2] {
+			member.Config.DiskBudgetMiB = 4
+		}
+	})
+	require.NoError(t, os.Remove(copies[1].Directory))
+	c.startNodes(c.gateways[0])
+	payer := c.openAccount(c.gateways[0], client.Options{})
+	oldest, stopPaying := c.settlePayment(payer), c.payUntilStopped(payer)
+
+	var nonce uint64
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		nonce++
+		transfer, err := payer.SignPayment(c.ctx, client.Payment{Recipient: oldest.Receipt.Counterparty, Amount: 1, Nonce: nonce})
+		require.NoError(attempt, err)
+		_, err = connectAPI(c.gateways[0]).SubmitOne(c.ctx, &api.SubmitOneRequest{Transaction: transfer.Bytes()})
+		require.ErrorContains(attempt, err, "disk")
+	}, testTimeout, 100*time.Millisecond)
+	c.waitForStatus(c.gateways[0], hasConditions(health.CodeArchiveFailing))
+
+	require.NoError(t, os.Mkdir(copies[1].Directory, 0o700))
+	stopPaying()
+	c.settlePayment(payer)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +23,10 @@ const (
 	// RequiredCopies is the number of verified copies without which nothing is deleted.
 	RequiredCopies = 2
 
-	// After a read that takes slowReadTime, the next one tries another copy.
-	slowReadTime = time.Second
+	maxCopies = 8
+	// After a read that takes slowReadTime, the next one tries another copy, unless that has failed within failurePenalty.
+	slowReadTime   = time.Second
+	failurePenalty = time.Minute
 
 	cachedObjectCount = 384
 	cachedFrameCount  = 512 // About 60 MiB of decoded receipts.
@@ -45,7 +48,7 @@ func (s copySet) countCopies() int { return bits.OnesCount8(uint8(s)) }
 type Config struct {
 	Network  protocol.NetworkID
 	Shard    protocol.ShardID
-	Copies   []objectstore.Store // 1 to 8.
+	Copies   []objectstore.Store // 1 to maxCopies.
 	Identity *age.HybridIdentity // Encrypts the objects, unless it is nil. It is post-quantum, because they are kept for decades.
 	// GroupSegments lets a test lower the number of segments per summary.
 	GroupSegments int
@@ -57,8 +60,9 @@ type Archive struct {
 	config           Config
 	prefix           string
 	blocks, receipts *catalog
-	preferredCopy    atomic.Int32 // The copy that served the last read, unless that was slow.
-	suspensions      suspensions
+	// penaltyEnds holds a time in Unix nanoseconds for each copy. Reads try the copies in the order of these times.
+	penaltyEnds [maxCopies]atomic.Int64
+	suspensions suspensions
 
 	objects     *lru.Cache[objectID, *object]
 	frames      *lru.Cache[frameID, []frameEntry]
@@ -105,29 +109,40 @@ func (a *Archive) IsReplayNeeded() bool { return a.isReplayNeeded.Load() }
 
 // readSegment calls read, which verifies what it uses, with each copy of a segment until it succeeds.
 func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segment, read func(*object) error) error {
-	return a.readAnyCopy(ctx, series.getName(heights), func() { series.reportSuspect(heights) }, read)
-}
-
-func (a *Archive) readAnyCopy(ctx context.Context, name string, reportFailure func(), read func(*object) error) error {
+	name := series.getName(heights)
 	var failures []error
-	first := int(a.preferredCopy.Load())
-	for offset := range a.config.Copies {
-		id := objectID{copyIndex: (first + offset) % len(a.config.Copies), name: name}
-		startedAt := time.Now()
-		err := a.readObject(ctx, id, read)
-		if err == nil && time.Since(startedAt) > slowReadTime {
-			a.preferredCopy.Store(int32(id.copyIndex + 1))
-			return nil
-		} else if err == nil {
-			a.preferredCopy.Store(int32(id.copyIndex))
+	for _, copyIndex := range a.rankCopies() {
+		err := a.readCopy(ctx, objectID{copyIndex, name}, read)
+		if err == nil {
 			return nil
 		} else if errors.Is(err, chain.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		reportFailure()
-		failures = append(failures, fmt.Errorf("%s: %w", a.config.Copies[id.copyIndex], err))
+		series.reportSuspect(heights)
+		a.penaltyEnds[copyIndex].Store(time.Now().Add(failurePenalty).UnixNano())
+		failures = append(failures, fmt.Errorf("%s: %w", a.config.Copies[copyIndex], err))
 	}
 	return fmt.Errorf("%w of %s: %w", ErrUnavailable, name, errors.Join(failures...))
+}
+
+// rankCopies returns the indexes of the copies in the order in which a read tries them.
+func (a *Archive) rankCopies() (indexes []int) {
+	var ends [maxCopies]int64
+	for index := range a.config.Copies {
+		indexes, ends[index] = append(indexes, index), a.penaltyEnds[index].Load()
+	}
+	slices.SortStableFunc(indexes, func(first, second int) int { return cmp.Compare(ends[first], ends[second]) })
+	return indexes
+}
+
+// readCopy is readObject, and penalizes a slow copy.
+func (a *Archive) readCopy(ctx context.Context, id objectID, read func(*object) error) error {
+	startedAt := time.Now()
+	err := a.readObject(ctx, id, read)
+	if end := &a.penaltyEnds[id.copyIndex]; time.Since(startedAt) >= slowReadTime {
+		end.Store(max(end.Load(), time.Now().UnixNano()))
+	}
+	return err
 }
 
 func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object) error) error {

@@ -3,18 +3,27 @@ package coldstore
 import (
 	"bytes"
 	"errors"
+	"flag"
+	"fmt"
+	"math"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"filippo.io/age"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
 )
+
+var shouldUpdateSample = flag.Bool("update-sample", false, "rewrite testdata/version3, which is allowed only before its release")
 
 var firstSegment = segment{Begin: 1, End: 4}
 
@@ -64,9 +73,9 @@ func TestNothingIsDeletedWithoutTwoVerifiedCopies(t *testing.T) {
 			}
 			second.put = nil
 			f.requireRelease()
-			f.archive.preferredCopy.Store(1)
+			f.archive.penaltyEnds[0].Store(math.MaxInt64)
 			f.requireArchivedHistory()
-			require.EqualValues(t, 1, f.archive.preferredCopy.Load(), "the second copy must be complete")
+			require.Less(t, f.archive.penaltyEnds[1].Load(), time.Now().UnixNano(), "no read of the second copy may fail")
 		})
 	}
 }
@@ -152,4 +161,134 @@ func TestSummariesSkipSegmentsAndAreOptional(t *testing.T) {
 	}
 	f.requireArchivedHistory()
 	require.Equal(t, segments[:3], *f.archive.unreadableGroup.Load())
+}
+
+// The node loses power at each upload in turn. That upload is lost, torn or complete, and a directory keeps its staging file.
+func TestPowerLossDuringAnyUploadLosesNothing(t *testing.T) {
+	const uploadCount = 2 * 2 * 10
+	for lostUpload := 0; lostUpload < uploadCount; lostUpload += 7 {
+		t.Run(fmt.Sprint(lostUpload), func(t *testing.T) {
+			f, first, second := newDirectoryFixture(t)
+			var startedCount atomic.Int64
+			for _, store := range []*faultyStore{first, second} {
+				store.put = func(name string, data []byte) error {
+					switch index := int(startedCount.Add(1)) - 1; {
+					case index < lostUpload:
+						return store.Directory.Put(t.Context(), name, data)
+					case index == lostUpload:
+						require.NoError(t, store.Directory.Put(t.Context(), path.Dir(name)+"/.staging-1", data[:1]))
+						require.NoError(t, store.Directory.Put(t.Context(), name, data[:len(data)*(lostUpload%3)/2]))
+					}
+					return syscall.EIO
+				}
+			}
+			require.Error(t, f.runArchiver())
+			require.Less(t, f.GetFirstHeight(), uint64(archivedEnd))
+			first.put, second.put = nil, nil
+			f.restartNode()
+			f.requireRelease()
+			for _, store := range []*faultyStore{first, second} {
+				f.archive.config.Copies = []objectstore.Store{store}
+				f.restartNode()
+				f.requireRelease()
+				f.requireArchivedHistory()
+			}
+		})
+	}
+}
+
+func TestStoppedStoreKeepsTheDataAndReadsUseTheOther(t *testing.T) {
+	f, first, _ := newDirectoryFixture(t)
+	renameStore := func(from, to string) { require.NoError(t, os.Rename(first.String()+from, first.String()+to)) }
+	f.archiver.config.WindowBytes = 1 << 30
+	require.NoError(t, f.runArchiver())
+	renameStore("", ".stopped")
+	f.archiver.config.WindowBytes = 0
+	require.ErrorContains(t, f.runArchiver(), first.String())
+	require.EqualValues(t, 1, f.GetFirstHeight(), "both copies were complete, but only one can be verified")
+	renameStore(".stopped", "")
+	f.requireRelease()
+	renameStore("", ".stopped")
+	f.restartNode()
+	require.ErrorContains(t, f.runArchiver(), first.String())
+	f.requireArchivedHistory()
+	renameStore(".stopped", "")
+}
+
+// Bytes of every frame are altered with valid checksums. The verification must fail, unless the object still reads the same.
+func TestAlteredObjectIsRefusedOrReadsTheSame(t *testing.T) {
+	f, first, _ := newDirectoryFixture(t)
+	f.archiver.config.WindowBytes = 1 << 30
+	require.NoError(t, f.runArchiver())
+	heights := segment{Begin: 28, End: 31}
+	for _, checked := range f.archiver.series {
+		frames, err := checked.buildFrames(heights)
+		require.NoError(t, err)
+		refusedCount := 0
+		for _, frame := range frames {
+			for offset := 0; offset < len(frame); offset += 1 + offset/64 {
+				frame[offset] ^= 1 << (offset % 8)
+				data, err := f.archive.encodeObject(frames)
+				require.NoError(t, err)
+				frame[offset] ^= 1 << (offset % 8)
+				if err := (&segmentCheck{series: checked, heights: heights}).verifyData(data); err != nil {
+					require.ErrorIs(t, err, errInvalid)
+					refusedCount++
+					continue
+				}
+				require.NoError(t, first.Put(t.Context(), checked.catalog.getName(heights), data))
+				f.requireSegmentInCopy(first, heights)
+			}
+		}
+		require.Greater(t, refusedCount, 300)
+	}
+}
+
+func TestOnlyOneNodeBuildsWhileItKeepsUp(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.archiver.config.WindowBytes = 1 << 30
+	standby := New(t.Context(), f.archive.config).NewArchiver(ArchiverConfig{
+		Chain: f.Chain, WindowBytes: 1 << 30, SegmentSpan: 2 * time.Second, StandbyDelay: 10 * time.Second,
+	}).series[0]
+	standby.isListed = true
+	for range 7 {
+		_, err := f.archiver.series[0].runStep(f.Now)
+		require.NoError(t, err)
+	}
+	runStandby := func() {
+		for hasProgressed := true; hasProgressed; {
+			hasProgressed, _ = standby.runStep(f.Now)
+		}
+	}
+	runStandby()
+	require.EqualValues(t, 22, standby.archivedHeight.Load(), "the next segment is 8 s old")
+	standby.config.StandbyDelay = 8 * time.Second
+	runStandby()
+	require.EqualValues(t, archivedEnd, standby.archivedHeight.Load(), "a node that has taken over no longer waits")
+	for _, store := range []*faultyStore{first, second} {
+		readObjectFile(t, store, f.archive.blocks.getName(segment{Begin: 28, End: 31}))
+	}
+}
+
+func TestCommittedSampleIsVerifiedAndServed(t *testing.T) {
+	const sampleDirectory = "testdata/version3"
+	f, first, second := newDirectoryFixture(t)
+	if *shouldUpdateSample {
+		f.requireRelease()
+		f.writeSummaries()
+		require.NoError(t, os.RemoveAll(sampleDirectory))
+		require.NoError(t, os.CopyFS(sampleDirectory, os.DirFS(filepath.Join(first.String(), f.archive.prefix))))
+		require.NoError(t, os.RemoveAll(sampleDirectory+"/probes"))
+		return
+	}
+	for _, store := range []*faultyStore{first, second} {
+		require.NoError(t, os.CopyFS(filepath.Join(store.String(), f.archive.prefix), os.DirFS(sampleDirectory)))
+		store.put = func(name string, data []byte) error {
+			assert.Contains(t, name, "/probes/")
+			return store.Directory.Put(t.Context(), name, data)
+		}
+	}
+	f.requireRelease()
+	f.requireArchivedHistory()
+	require.Nil(t, f.archive.unreadableGroup.Load())
 }

@@ -86,8 +86,8 @@ func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
 		return nil, err
 	}
 	for offset, block := range blocks {
-		if expected := block.Header.Receipts.Size; uint64(len(receipts[offset])) != expected {
-			return nil, fmt.Errorf("the node has %d receipts at height %d, expected %d", len(receipts[offset]), block.Header.Height, expected)
+		if count, header := uint64(len(receipts[offset])), &block.Header; count != header.Receipts.Size {
+			return nil, fmt.Errorf("the node has %d receipts at height %d, expected %d", count, header.Height, header.Receipts.Size)
 		}
 	}
 	return buildReceiptFrames(blocks, receipts), nil

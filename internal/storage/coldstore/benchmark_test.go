@@ -45,8 +45,9 @@ func newTrafficBuilder(t testing.TB, description traffic) *trafficBuilder {
 		stakes[index] = 1
 	}
 	b := &trafficBuilder{
-		traffic: description, network: ledgertest.NewNetwork(ledgertest.Options{ShardCount: description.shardCount, Stakes: stakes, Fee: 1}),
-		nonces: map[protocol.Address]uint64{}, source: rand.NewChaCha8([32]byte{}),
+		traffic: description,
+		network: ledgertest.NewNetwork(ledgertest.Options{ShardCount: description.shardCount, Stakes: stakes, Fee: 1}),
+		nonces:  map[protocol.Address]uint64{}, source: rand.NewChaCha8([32]byte{}),
 	}
 	b.random = rand.New(b.source)
 	for index := range 187_500 {
@@ -90,7 +91,8 @@ func (b *trafficBuilder) makeTransfer(from, to protocol.ShardID, now protocol.Ti
 	}
 	content := protocol.TransactionContent{
 		Network: b.network.ID, Sender: senders[sides[0]].Address, Key: b.getKey(from, sides[0]), Recipient: recipients[sides[1]].Address,
-		Amount: 1 + b.random.Uint64N(100_000), ValidUntil: now.Add(time.Hour - time.Duration(b.random.IntN(1e8))), HasMaxFee: true, MaxFee: 1,
+		Amount: 1 + b.random.Uint64N(100_000), ValidUntil: now.Add(time.Hour - time.Duration(b.random.IntN(1e8))),
+		HasMaxFee: true, MaxFee: 1,
 	}
 	if b.random.IntN(2) == 0 {
 		account, _ := b.chains[from].State.GetAccount(content.Sender)
@@ -156,15 +158,11 @@ func (b *trafficBuilder) appendBlocks(t testing.TB) *ledgertest.Chain {
 
 // BenchmarkSegment reports the time and the stored bytes per transfer of the two objects of a segment, and their growth per day.
 func BenchmarkSegment(b *testing.B) {
-	for _, benchmark := range []struct {
-		name string
-		traffic
-	}{
-		{"saturated", traffic{blockCount: 16, blockTransfers: 4096, blockInterval: 34 * time.Millisecond, shardCount: 1, signerCount: 3}},
-		{"peak-3-signers", traffic{blockCount: 1024, blockTransfers: 39, blockInterval: 25 * time.Millisecond, shardCount: 16, signerCount: 3}},
-		{"peak-17-signers", traffic{blockCount: 1024, blockTransfers: 39, blockInterval: 25 * time.Millisecond, shardCount: 16, signerCount: 17}},
-	} {
-		b.Run(benchmark.name, func(b *testing.B) { benchmarkSegment(b, benchmark.traffic) })
+	saturated := traffic{blockCount: 16, blockTransfers: 4096, blockInterval: 34 * time.Millisecond, shardCount: 1, signerCount: 3}
+	b.Run("saturated", func(b *testing.B) { benchmarkSegment(b, saturated) })
+	peak := traffic{blockCount: 1024, blockTransfers: 39, blockInterval: 25 * time.Millisecond, shardCount: 16}
+	for _, peak.signerCount = range []int{3, 17} {
+		b.Run(fmt.Sprintf("peak-%d-signers", peak.signerCount), func(b *testing.B) { benchmarkSegment(b, peak) })
 	}
 }
 
@@ -172,7 +170,8 @@ func benchmarkSegment(b *testing.B, description traffic) {
 	f := &fixture{Node: chaintest.NewNode(b, newTrafficBuilder(b, description).appendBlocks(b), chain.Config{})}
 	f.FinalizeThrough(uint64(warmUpBlocks + description.blockCount + 1))
 	require.NoError(b, f.Sync())
-	f.archive = New(b.Context(), Config{Copies: []objectstore.Store{objectstore.Directory(b.TempDir()), objectstore.Directory(b.TempDir())}})
+	newCopy := func() objectstore.Store { return objectstore.NewInterruptible(objectstore.Directory(b.TempDir())) }
+	f.archive = New(b.Context(), Config{Copies: []objectstore.Store{newCopy(), newCopy()}})
 	heights, transferCount := segment{Begin: warmUpBlocks + 1}, description.blockCount*description.blockTransfers
 	heights.End = heights.Begin + uint64(description.blockCount)
 	for index, name := range []string{"blocks", "receipts"} {
@@ -194,7 +193,8 @@ func benchmarkSegment(b *testing.B, description traffic) {
 				}))
 			})
 			b.ReportMetric(byteCount/float64(transferCount), "B/transfer")
-			b.ReportMetric(byteCount/1e9*float64(24*time.Hour)/float64(time.Duration(description.blockCount)*description.blockInterval), "GB/day")
+			segmentsPerDay := 24 / description.blockInterval.Hours() / float64(description.blockCount)
+			b.ReportMetric(byteCount/1e9*segmentsPerDay, "GB/day")
 		})
 		verifyCopies := func(s *series) {
 			_, err := s.ensureCopies(heights)

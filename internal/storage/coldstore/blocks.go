@@ -76,7 +76,8 @@ func readBlockDirectory(trusted *chain.Chain, heights segment, source *object) (
 	}
 	if groupCount == 0 || !slices.IsSorted(d.groupEnds) || d.groupEnds[groupCount-1] != blockCount ||
 		source.countFrames() != getFirstGroupFrame(groupCount) {
-		return nil, fmt.Errorf("%w: its %d groups do not match its %d blocks and %d frames", errInvalid, groupCount, blockCount, source.countFrames())
+		return nil, fmt.Errorf("%w: its %d groups do not match its %d blocks and %d frames",
+			errInvalid, groupCount, blockCount, source.countFrames())
 	}
 	for index := 1; index < len(d.headers); index++ {
 		d.headers[index].ParentHash = protocol.HashValue(&d.headers[index-1])
@@ -127,7 +128,9 @@ func (a *Archive) findBlockSegment(height uint64) (segment, error) {
 }
 
 // readBlockObject calls read with a copy of the segment that has the block at height.
-func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, height uint64, read func(*blockDirectory, *object) error) error {
+func (a *Archive) readBlockObject(
+	ctx context.Context, trusted *chain.Chain, height uint64, read func(*blockDirectory, *object) error,
+) error {
 	heights, err := a.findBlockSegment(height)
 	if err != nil {
 		return err

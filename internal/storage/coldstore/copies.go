@@ -72,7 +72,8 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 		defer downloadPool.Put(copies[index].data)
 	}
 	check.verifyCopies(copies, nil)
-	if faulty := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool { return !needsUpload(other.err) }); len(faulty) > 0 {
+	faulty := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool { return !needsUpload(other.err) })
+	if len(faulty) > 0 {
 		check.writeCopies(faulty)
 	}
 	var failures []error

@@ -123,7 +123,8 @@ func (e *storedEntry) completeLinked(receipt *protocol.Receipt, transfers *trans
 	case e.transferIndex < creditCount:
 		credit := transfers.credits[e.transferIndex]
 		receipt.Kind, receipt.Account, receipt.Counterparty = protocol.ReceiptCredit, credit.Recipient, credit.Sender
-		receipt.TransactionID, receipt.Nonce, receipt.Amount, receipt.Reference = credit.TransactionID, credit.Nonce, credit.Amount, credit.Reference
+		receipt.TransactionID, receipt.Nonce = credit.TransactionID, credit.Nonce
+		receipt.Amount, receipt.Reference = credit.Amount, credit.Reference
 	case e.transferIndex-creditCount < uint64(len(transfers.transactions)):
 		sent := transfers.transactions[e.transferIndex-creditCount]
 		receipt.TransactionID, receipt.Nonce, receipt.Amount, receipt.Reference = sent.ID, sent.Nonce, sent.Amount, sent.Payload

@@ -154,3 +154,25 @@ func (f *fixture) requireLookups(reader *Reader, header *protocol.Header, debit 
 		requireEntry(reader.FindByKey(debit.Account, debit.PaymentKey, debit.GetKeyNumber()-1))
 	}
 }
+
+// requireSegmentInCopy compares the blocks and entries of one segment in store with the reference.
+func (f *fixture) requireSegmentInCopy(store objectstore.Store, heights segment) {
+	config := f.archive.config
+	config.Copies = []objectstore.Store{store}
+	archive := New(f.t.Context(), config)
+	require.NoError(f.t, archive.refreshCatalog(archive.receipts, 1))
+	reader := archive.NewReader(f.t.Context(), f.Chain, tipHeight)
+	for _, result := range f.Reference.Results[heights.Begin:heights.End] {
+		block, err := archive.ReadBlock(f.Chain, result.Block.Header.Height)
+		require.NoError(f.t, err)
+		require.Equal(f.t, codec.Encode(result.Block), codec.Encode(block))
+		for _, receipt := range result.Receipts {
+			require.NoError(f.t, reader.readReceipts(heights, func(source receiptObject) error {
+				run, err := source.readRun(receipt.Account, receipt.Sequence, func(*protocol.Receipt) bool { return true })
+				require.NoError(f.t, err)
+				require.Equal(f.t, codec.Encode(&receipt), run[0].Encoded)
+				return nil
+			}))
+		}
+	}
+}

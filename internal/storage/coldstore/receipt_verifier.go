@@ -28,7 +28,8 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	v := &receiptVerifier{blocks: blocks, indexes: newIndexBuilder(blocks)}
 	var receiptCount uint64
 	for _, block := range blocks {
-		v.transfers, v.leaves = append(v.transfers, listTransfers(&block.Body)), append(v.leaves, make([]protocol.Hash, block.Header.Receipts.Size))
+		v.transfers = append(v.transfers, listTransfers(&block.Body))
+		v.leaves = append(v.leaves, make([]protocol.Hash, block.Header.Receipts.Size))
 		receiptCount += block.Header.Receipts.Size
 	}
 	indexFrames, err := source.readFrames(0, getFirstEntryFrame(heights))
@@ -108,7 +109,9 @@ func (v *receiptVerifier) completeLinked() error {
 		}
 	}
 	var hashes [frameEntries]protocol.Hash
-	protocol.HashMessages(hashes[:len(v.linked)], func(output []byte, index int) []byte { return v.linked[index].receipt.AppendEncoding(output) })
+	protocol.HashMessages(hashes[:len(v.linked)], func(output []byte, index int) []byte {
+		return v.linked[index].receipt.AppendEncoding(output)
+	})
 	for index, stored := range v.linked {
 		v.leaves[stored.blockOffset][stored.index] = hashes[index]
 	}

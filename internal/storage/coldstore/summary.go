@@ -144,7 +144,8 @@ func (r *Reader) readSummary(first int, hashes []lookupHash) (isCandidate []bool
 		return nil
 	}
 	group := r.segments[first:][:size]
-	if r.archive.readAnyCopy(r.ctx, r.archive.getSummaryName(group), func() {}, func(source *object) error {
+	// A summary is optional, so it is not worth waiting for another copy.
+	if r.archive.readCopy(r.ctx, objectID{r.archive.rankCopies()[0], r.archive.getSummaryName(group)}, func(source *object) error {
 		isCandidate = make([]bool, size)
 		for _, hash := range hashes {
 			var frame summaryFrame
