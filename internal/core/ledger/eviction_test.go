@@ -59,6 +59,23 @@ func TestBlockThatModifiesEveryPageStaysWithinTheResidentLimit(t *testing.T) {
 	require.Equal(t, listSnapshotParts(resident.Snapshot()), listSnapshotParts(paged.Snapshot()))
 }
 
+func TestSkippedTransactionsLoadNoRecipient(t *testing.T) {
+	w := newWorkload(workloadOptions{accountCount: 5000, blockSize: 100, senderCount: 20})
+	builder, _ := buildCheckpoint(t, w, 0)
+	paged, err := builder.openState(w.network.Genesis, false)
+	require.NoError(t, err)
+	residentCount, body := paged.CountResidentAccounts(), w.makeBody(t)
+	for index, transaction := range body.Transactions {
+		content := transaction.TransactionContent
+		content.Key = protocol.PublicKey{1}
+		body.Transactions[index] = content.AttachSignature(protocol.Signature{})
+	}
+	result, err := paged.Execute(paged.Head().Header.Time+1, body)
+	require.NoError(t, err)
+	require.Len(t, result.Skipped, w.blockSize)
+	require.Equal(t, residentCount, paged.CountResidentAccounts(), "the senders are on the first page")
+}
+
 // The race detector needs this test, because the others encode between blocks.
 func TestCheckpointsAreEncodedWhilePagedBlocksExecute(t *testing.T) {
 	for _, coreCount := range []int{1, 3} {

@@ -65,16 +65,26 @@ func (s *State) UsePageTable(table *PageTable, changes *ChangeSet) {
 	}
 }
 
-// loadParties loads the senders and recipients of transactions.
-func (t *accountTable) loadParties(transactions []*protocol.Transaction) {
-	if t.pager.absentCount == 0 {
+// loadParties loads the senders of transactions, and the recipients of those that checker accepts now. The others pay no fee.
+func (t *accountTable) loadParties(transactions []*protocol.Transaction, checker *authorizer) {
+	if t.loadSenders(transactions); t.pager.absentCount == 0 {
 		return
 	}
-	addresses := make([]protocol.Address, 0, 2*len(transactions))
+	var addresses []protocol.Address
 	for _, transaction := range transactions {
-		addresses = append(addresses, transaction.Sender, transaction.Recipient)
+		if !t.isUnknown(&transaction.Recipient) {
+			continue
+		}
+		if _, err := checker.authorizeTransaction(transaction); err == nil {
+			addresses = append(addresses, transaction.Recipient)
+		}
 	}
 	t.loadAccounts(addresses)
+}
+
+// isUnknown reports whether address is of this shard and has no resident account.
+func (t *accountTable) isUnknown(address *protocol.Address) bool {
+	return address.Shard == t.shard && t.index.findRecord(&t.recordStore, &address.KeyHash) == listHeadIndex
 }
 
 // loadRecipients loads the accounts that entries credit.
@@ -105,9 +115,7 @@ func (t *accountTable) loadSenders(transactions []*protocol.Transaction) {
 
 // loadAccounts loads those of the accounts at addresses that exist. It overwrites addresses.
 func (t *accountTable) loadAccounts(addresses []protocol.Address) {
-	addresses = slices.DeleteFunc(addresses, func(address protocol.Address) bool {
-		return address.Shard != t.shard || t.index.findRecord(&t.recordStore, &address.KeyHash) != listHeadIndex
-	})
+	addresses = slices.DeleteFunc(addresses, func(address protocol.Address) bool { return !t.isUnknown(&address) })
 	hashes, candidates := protocol.HashEach(addresses), make([][]uint32, len(addresses))
 	t.runReads(len(hashes), func(position int) { candidates[position] = t.order.listCandidates(&hashes[position]) })
 	t.loadRecords(slices.Concat(candidates...))

@@ -21,7 +21,6 @@ func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	for round := range slices.Chunk(candidates, e.accounts.getRoundLength()) {
 		e.extendRound(len(round))
-		e.accounts.loadParties(round)
 		e.executeRound(round, len(candidates))
 	}
 }
@@ -32,6 +31,7 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 	checker := authorizer{
 		accounts: e.accounts, recentKeys: e.recentKeys, parent: e.parent, blockTime: e.version.Header.Time, isVersion1: body.IsVersion1,
 	}
+	e.accounts.loadParties(candidates, &checker)
 	for position, transaction := range candidates {
 		if position%prefetchCount == 0 {
 			e.prefetchTransactions(candidates, position)
