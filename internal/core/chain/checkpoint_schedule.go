@@ -78,7 +78,7 @@ func (s *checkpointSchedule) listJobs() (jobs []*unfinishedCheckpoint) {
 
 // isLargeState is safe off the loop.
 func (c *Chain) isLargeState(accountCount uint64) bool {
-	return accountCount*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes
+	return accountCount*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes || accountCount > uint64(c.getResidentLimit())
 }
 
 func (c *Chain) canWriteIncrements() bool {

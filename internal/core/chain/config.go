@@ -68,7 +68,8 @@ type Limits struct {
 	// once the block log or the increments have grown by the previous one's size, clamped to 1 to 2 times CheckpointBytes.
 	CheckpointBlocks, CheckpointBytes uint64
 	// The checkpoint of a large state gets an increment after CheckpointBlocks blocks, or after 1/256 of them if the block log
-	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes.
+	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes,
+	// or if it exceeds ResidentAccounts.
 	IncrementBytes uint64
 	// ResidentAccounts is the number of accounts of a large state that stay in memory once read; 2^21.
 	ResidentAccounts int
