@@ -48,6 +48,17 @@ func TestSuddenRiseOfTheRoundTripLeavesNoGapOfThreeSeconds(t *testing.T) {
 	assert.Less(t, c.requireBlocks(5, 6*time.Second), livenessBound)
 }
 
+// The round trip rises after the first ping, while the members wait for a witness.
+func TestFirstTermAfterAStartUsesTheRoundTripOfTheProbes(t *testing.T) {
+	c := newTestCluster(t, []uint64{1, 1, 1, 1})
+	c.hasSilentWitness = true
+	c.startNodes(c.nodes...)
+	c.RunFor(100 * time.Millisecond)
+	c.getDelay = fixDelay(100 * time.Millisecond)
+	c.requireBlocks(1, livenessBound)
+	assert.EqualValues(t, fenceTerms, GetTerm(c.finalized[0].Certificate.Vote.View))
+}
+
 func TestTimeoutsFollowSlowDisks(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.syncDelay = 400 * time.Millisecond

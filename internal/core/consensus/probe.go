@@ -44,7 +44,8 @@ func (e *Engine) sendProbe(now time.Time) {
 		return
 	}
 	probe.sentAt = now
-	payload := e.encodeMessage(&Message{ProbeNonce: probe.nonce})
+	// The first ping is outdated by the end of the probe, or was lost, and the first terms would time out over a long round trip.
+	payload := e.encodeMessage(&Message{ProbeNonce: probe.nonce, PingTime: e.getPingTime(now)})
 	for _, id := range e.epoch.otherMemberIDs {
 		e.config.Network.Send(id, peer.TopicConsensus, payload)
 	}
