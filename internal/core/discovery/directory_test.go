@@ -49,6 +49,21 @@ func TestAddressesSpreadSoonAfterAPartitionSinceTheStart(t *testing.T) {
 	}
 }
 
+// Every known member of the other shard has left, so only a seed can respond.
+func TestShardsThatWereReplacedDuringAPartitionConvergeAfterOnePoll(t *testing.T) {
+	for duration := 4 * time.Second; duration < 6*time.Second; duration += 250 * time.Millisecond {
+		c := startCluster(t, 2, 4)
+		c.isPartitioned = true
+		retired := c.closeEpochsWithNewMembers()
+		for _, node := range retired {
+			node.stop()
+		}
+		c.runFor(duration)
+		c.isPartitioned = false
+		c.waitForConvergence(maxIncompletePollInterval + 6*stepDuration)
+	}
+}
+
 func TestCandidatesKnowAllAddressesAndConnectBeforeTheBoundary(t *testing.T) {
 	c := startCluster(t, 3, 4)
 	candidates := c.addCandidates(1, 3)

@@ -257,8 +257,8 @@ func (c *cluster) closeEpoch(shard int, members []*testNode) {
 	}
 }
 
-// replaceCommittees runs to the next epoch boundary, replaces every member of every shard, and stops the retired ones.
-func (c *cluster) replaceCommittees() {
+// closeEpochsWithNewMembers runs to the next epoch boundary, and replaces every member of every shard.
+func (c *cluster) closeEpochsWithNewMembers() (retired []*testNode) {
 	retired, candidates := slices.Concat(c.committees...), make([][]*testNode, len(c.committees))
 	for shard := range candidates {
 		candidates[shard] = c.addCandidates(shard, len(c.committees[shard]))
@@ -267,6 +267,12 @@ func (c *cluster) replaceCommittees() {
 	for shard := range candidates {
 		c.closeEpoch(shard, candidates[shard])
 	}
+	return retired
+}
+
+// replaceCommittees also waits until all nodes know the new members, and then stops the retired ones.
+func (c *cluster) replaceCommittees() {
+	retired := c.closeEpochsWithNewMembers()
 	c.waitForConvergence(overdueDelay)
 	for _, node := range retired {
 		node.stop()

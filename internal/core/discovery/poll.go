@@ -106,8 +106,8 @@ func (d *Directory) listIncompleteShards(now time.Time) (incomplete []protocol.S
 	return incomplete
 }
 
-// choosePollTargets returns one node of the own shard. While something is missing, and occasionally otherwise,
-// it adds a seed and a member of another shard in turn.
+// choosePollTargets returns one node of the own shard, and occasionally a seed or a member of another shard. While something
+// is missing it returns both of those, because every member that this node knows may have left.
 func (d *Directory) choosePollTargets(incompleteShards []protocol.ShardID) []peer.ID {
 	neighbors := listContactKeys(d.config.Upstreams)
 	if len(neighbors) == 0 {
@@ -120,20 +120,28 @@ func (d *Directory) choosePollTargets(incompleteShards []protocol.ShardID) []pee
 	if len(targets) == 0 {
 		targets = d.appendRandomPeer(nil, neighbors)
 	}
-	shards, turn := incompleteShards, d.poller.pollCount
-	if len(shards) == 0 {
-		if turn%remotePollPeriod != 0 {
-			return targets
-		}
-		shards = append(shards, protocol.ShardID(d.config.Random.IntN(len(d.shards))))
-		turn /= remotePollPeriod
+	switch turn := d.poller.pollCount % (2 * remotePollPeriod); {
+	case len(incompleteShards) > 0:
+		shard := incompleteShards[d.config.Random.IntN(len(incompleteShards))]
+		return d.appendSeed(d.appendMember(targets, shard), neighbors)
+	case turn == remotePollPeriod && len(d.config.Upstreams) == 0:
+		return d.appendMember(targets, protocol.ShardID(d.config.Random.IntN(len(d.shards))))
+	case turn%remotePollPeriod == 0:
+		return d.appendSeed(targets, neighbors)
 	}
-	if turn%2 == 1 && len(d.config.Upstreams) == 0 {
-		shard := shards[d.config.Random.IntN(len(shards))]
-		if extended := d.appendRandomPeer(targets, d.shards[shard].listMembers()); len(extended) > len(targets) {
-			return extended
-		}
+	return targets
+}
+
+// appendMember appends a random member of shard, unless this node has upstreams.
+func (d *Directory) appendMember(targets []peer.ID, shard protocol.ShardID) []peer.ID {
+	if len(d.config.Upstreams) > 0 {
+		return targets
 	}
+	return d.appendRandomPeer(targets, d.shards[shard].listMembers())
+}
+
+// appendSeed appends a random seed that is none of neighbors.
+func (d *Directory) appendSeed(targets, neighbors []peer.ID) []peer.ID {
 	seeds := slices.DeleteFunc(listContactKeys(d.config.Seeds), func(id peer.ID) bool { return slices.Contains(neighbors, id) })
 	return d.appendRandomPeer(targets, seeds)
 }
