@@ -17,21 +17,21 @@ const recordHeaderBytes = 8
 
 // votedBlock is an unfinalized block that an honest validator has voted to notarize.
 type votedBlock struct {
-	hash           protocol.Hash
+	vote           protocol.Vote
 	block          *protocol.Block
 	damagedRecords [][]byte // Its records with their headers, after a bit has flipped in them.
 }
 
-func (p *process) recordVotedBlock(hash protocol.Hash) {
+func (p *process) recordVotedBlock(vote protocol.Vote) {
 	s := p.host.shard
 	s.votedBlocks = slices.DeleteFunc(s.votedBlocks, func(voted *votedBlock) bool {
 		return voted.block.Header.Height <= uint64(len(s.history))
 	})
-	if slices.ContainsFunc(s.votedBlocks, func(voted *votedBlock) bool { return voted.hash == hash }) {
+	if slices.ContainsFunc(s.votedBlocks, func(voted *votedBlock) bool { return voted.vote == vote }) {
 		return
 	}
-	if block := p.replica.Chain().GetPendingBlock(hash); block != nil {
-		s.votedBlocks = append(s.votedBlocks, &votedBlock{hash: hash, block: block})
+	if block := p.replica.Chain().GetPendingBlock(vote.HeaderHash); block != nil {
+		s.votedBlocks = append(s.votedBlocks, &votedBlock{vote: vote, block: block})
 	}
 }
 
@@ -57,7 +57,7 @@ func (v *votedBlock) findRecord(content []byte) (begin, end int) {
 
 // isHeldBy reports whether h has an intact copy of the block in memory or in any file.
 func (v *votedBlock) isHeldBy(h *host) bool {
-	if h.process != nil && h.process.replica.Chain().HasPendingBlock(v.hash) {
+	if h.process != nil && h.process.replica.Chain().HasPendingBlock(v.vote.HeaderHash) {
 		return true
 	}
 	return slices.ContainsFunc(listFiles(h.disk.memory, "/"), func(path string) bool {
@@ -68,12 +68,19 @@ func (v *votedBlock) isHeldBy(h *host) bool {
 	})
 }
 
-// hasHaltedAtDestroyedBlock reports whether a flipped bit has left no honest host with a copy of an unfinalized block, and an honest
-// member that has the block's notarization reports blocks_missing. Without that report, the stall violates LIVENESS.
+// isNotarized reports whether the signers of vote, with the faulty validators, are a quorum.
+func (s *shard) isNotarized(vote protocol.Vote) bool {
+	return slices.ContainsFunc(s.votes.votes[viewKey{vote.Epoch, vote.View}], func(signed *signedVote) bool {
+		return signed.vote == vote && s.canFormCertificate(vote.Epoch, signed.signerMask)
+	})
+}
+
+// hasHaltedAtDestroyedBlock reports whether a flipped bit has left no honest host with a copy of a notarized block, and an honest
+// member reports blocks_missing. Without that report, the stall violates LIVENESS.
 func (s *shard) hasHaltedAtDestroyedBlock() bool {
 	isHonest := func(h *host) bool { return h.shard == s && !h.isByzantine() }
 	return slices.ContainsFunc(s.votedBlocks, func(voted *votedBlock) bool {
-		if len(voted.damagedRecords) == 0 || voted.block.Header.Height <= uint64(len(s.history)) ||
+		if len(voted.damagedRecords) == 0 || voted.block.Header.Height <= uint64(len(s.history)) || !s.isNotarized(voted.vote) ||
 			slices.ContainsFunc(s.hosts, func(h *host) bool { return isHonest(h) && voted.isHeldBy(h) }) {
 			return false
 		}

@@ -17,11 +17,12 @@ import (
 func (s *shard) damageNotarizedBlock(t *testing.T, damagedCount int) {
 	t.Helper()
 	var voted *votedBlock
+	hasVotedFinalize := func(h *host) bool { return h.newestVotes[protocol.VoteFinalize].HeaderHash == voted.vote.HeaderHash }
 	require.True(t, s.RunUntil(time.Second, func() bool {
 		voted = s.votedBlocks[len(s.votedBlocks)-1]
 		return voted.block.Header.Height > uint64(len(s.history)) &&
 			!slices.ContainsFunc(s.validators, func(h *host) bool { return !voted.isHeldBy(h) }) &&
-			slices.ContainsFunc(s.validators, func(h *host) bool { return h.newestVotes[protocol.VoteFinalize].HeaderHash == voted.hash })
+			slices.ContainsFunc(s.validators, hasVotedFinalize)
 	}))
 	for _, h := range s.validators {
 		h.restartProcess(100 * time.Millisecond)

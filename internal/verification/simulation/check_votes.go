@@ -123,7 +123,7 @@ func (p *process) observeVote(vote protocol.Vote) {
 		s.checkLock(h, &vote, memberIndex)
 	}
 	if vote.Kind == protocol.VoteNotarize {
-		p.recordVotedBlock(vote.HeaderHash)
+		p.recordVotedBlock(vote)
 	}
 	s.votes.addSigner(vote, memberIndex)
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
