@@ -13,15 +13,18 @@ This is a model's review of the tests and checkers that changed from faa490a to 
 
 The second case violated `LIVENESS` on both builds. The first fix alone would have made it more likely.
 
-## Still looser
+## Tests that had become looser
 
-| Test | Finding |
-| --- | --- |
-| `TestBurstOfOneSenderDoesNotStarveOthers`, `TestThreefoldOverload…` | A wallet may wait for 28,672 transactions instead of 4,096, and 24,576 may be outstanding instead of 16,384. With the window controller of faa490a both earlier limits pass, but `TestManySendersDoNotStarveABusyOne` fails with 32,768 against 32,085. At 120,000/s on four validators of a shared machine, p99 was 124, 103 and 125 ms with the controller, and 124, 96 and 117 ms without. That load did not saturate the shard, so the controller's cost is unknown and it was not restored. |
-| `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` | After a rise to 600 ms the longest gap is 2.4 to 2.9 s instead of 1.6 to 2.4 s. Five blocks take 4.5 to 5.3 s instead of 4.6 to 6.0 s. Both were measured before the fixes above. |
-| `TestThreeVotingSourcesOutpaceTheChain` | It checks only a formula. Above 8 MiB/s of growth one validator serves less than the chain grows, and this test does not show that a requester uses three. |
-| `TestSenderOfAnInvalidCertificateIsIgnoredForAGrowingTime` | It allows 11 checks in 10 s instead of 5, so that a repaired member is heard within 1 s. That has its own test. |
-| `TestClientThatSendsBadSignaturesIsThrottledAlone` | Its replacement requires that forgeries never reach the pool, but no throttling of their sender. |
+A second reviewer, also a model that wrote none of them, closed all but the first.
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `TestBurstOfOneSenderDoesNotStarveOthers`, `TestThreefoldOverload…` | A wallet may wait for 28,672 transactions instead of 4,096, and 24,576 may be outstanding instead of 16,384. With the window controller of faa490a both earlier limits pass, but `TestManySendersDoNotStarveABusyOne` fails with 32,768 against 32,085. At 120,000/s on four validators of a shared machine, p99 was 124, 103 and 125 ms with the controller, and 124, 96 and 117 ms without. That load did not saturate the shard, so the controller's cost is unknown and it was not restored. | **Still looser.** The window now counts cost, so the wait is at most that of 28,672 transfers whatever the burst holds: about 0.4 s at 70,000/s (computed). |
+| `TestTimeoutsFollowASuddenRiseOfTheRoundTrip` | After a rise to 600 ms the longest gap is 2.4 to 2.9 s instead of 1.6 to 2.4 s. Five blocks take 4.5 to 5.3 s instead of 4.6 to 6.0 s. | Neither version bounded the gap. `TestSuddenRiseOfTheRoundTripLeavesNoGapOfThreeSeconds` does, and measures 2.58 s. |
+| `TestThreeVotingSourcesOutpaceTheChain` | It checked only a formula, and its claim was false: [a requester fell behind for ever](share-review.md#second-review). | `TestRequesterKeepsUpWithThreeSaturatedVoters` sends real requests, and fails with the earlier budget. |
+| `TestSenderOfAnInvalidCertificateIsIgnoredForAGrowingTime` | It allows 11 checks in 10 s instead of 5, so that a repaired member is heard within 1 s. | Accepted. The earlier limit contradicted `LIVENESS`, and eight faulty members cost eight failed checks a second. |
+| `TestClientThatSendsBadSignaturesIsThrottledAlone` | Its replacement requires that forgeries never reach the pool, but no throttling of their sender. | `TestForgeriesReturnAClientWithResultsToItsOwnShare` fails if forgeries do not cancel a client's results. |
+| `TestLeadersCannotKeepTheParentFromAnHonestLeader` | Its text is unchanged, but with terms it passes without `fetchDueParent`, as does every test of `consensus`. | `TestMemberAsksAThirdOfTheSignersForAWithheldParentOnceABlockIsDue` fails without that rule. It shows that the rule runs, not that the bound still needs it. |
 
 ## The others
 
@@ -36,3 +39,15 @@ The second case violated `LIVENESS` on both builds. The first fix alone would ha
 | Duplicate processes | The three removed tests exist in other files. Only their names were compared. |
 | The mirror | Four new seeded bugs replace "no fsync of a fetched parent". They were not run again. |
 | Admission | The pacer's tests went with the pacer. The scheduler has tests for floods and refused requests, of which only the names were compared. |
+
+## Later commits
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 431e0ee | The budget of sync | The test of the budget's size is as strict. The one of its purpose was a formula, and is replaced above. |
+| c8aeff3 | The time of a large first block | It only adds tests, with a case on each side of the limit. |
+| b1204e5 | A mutation's run ends at its first expected violation | As strict. It still needs that tag, and the same seed must pass without the mutation. Ordinary runs do not set the flag. |
+| 05d391e | The walk-through waits up to 30 s for the audit to show a redemption. The ledger's model runs further rounds until rare outcomes have occurred. | As strict. No promise bounds the audit's lag, the page now mentions it, and the output is compared as before. Every round must match the model, so the rounds add cases and hide no failure. |
+| 39d98aa | The accepted fork runs on one shard | Stricter: it needs 30 violations instead of one. |
+| 72d75ac | Five consensus tests adapt to a tenth leader | Their limits are unchanged. The two tests of the back-off still fail without their rules, and the test of eight faulty leaders still requires that the ninth leads. |
+| 888815f | A simulated run ends at a notarized block of which a flipped bit has left no copy | Accepted. It needs the flip in that record, no copy on any honest host, and a member's report. Such a run skips the final balances, so it is no evidence for `LIVENESS` or `EXACTLY-ONCE` from then on. |

@@ -104,3 +104,39 @@ A wallet that has reached one honest witness must accept no fork. In strict mode
 witness's document proves that the source's document is its ancestor, whatever keys have leaked. Equal epochs are compared directly. If the witness's page is the earlier one, the link
 starts from a true document, and a fork after it needs a committee that this witness has not seen retire, which [the witness rule](witness-rule.md) states as its limit. No finding.
 `TestForkThatHopsBackToTheTrueHistoryIsRefused` fails without the strict mode.
+
+## Second review
+
+Another model that wrote none of the code read it at b1204e5, with the changes since faa490a in mind: terms, complaints, lists of waiting batches, stored notarizations, probes, the gateway's
+admission, idle feeds, the gateway list, reads from the archive, paged accounts and orders. For each request it asked what the smallest input is that causes the most work, and who pays.
+Discovery and the transport had hardly changed, and were not read again. The machine had a load of 100 to 300 on 32 cores, so real times are comparisons only.
+
+| | Party | Finding | Before | After | Test |
+| --- | --- | --- | --- | --- | --- |
+| 1 | A client | An order cost 1 of a block's limit, and its execution verifies up to 16 signatures. The smallest block could hold 4,096 such checks, and the gateway's window 24,576 orders. One gateway's orders also used up the ledger's 256 per block, so another's freeze was skipped. | Beside 4,096 pending orders, a wallet's median was 1.8, 2.8 and 3.6 s, and its worst 7.0 s | Orders, resolutions and staking transactions cost 64, in the validators and in the gateway's pool and window. No proposal reaches the ledger's limit. Medians of 1.1 and 1.0 s, worst 1.5 s. | `TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped`, `TestOrdersFillThePoolAndTheWindowByTheirCost`, `BenchmarkPaymentsBesideOrders` |
+| 2 | A client | Every request that waited for a receipt earned its address a result and prepaid CPU time. One fee bought the largest weight for any number of addresses. | 100 requests for one transfer earned 100 results | One | `TestOneFeeEarnsOneOfManyRequestsAResult` |
+| 3 | A validator or candidate | A request for entries could repeat one range 2,048 times, and each selected a whole segment. The rate limiter reserves nothing for more than its burst, so such a response was free. | 87 MB encoded on the event loop for 500 buffered entries | 43 kB | `TestRepeatedRangesDoNotMultiplyAnOffer` |
+| 4 | Eight validators | Each had its own budget for batches and blocks. | 256 MiB/s from each honest member | 88 MiB/s, and each requester keeps 8 MiB/s | `TestEightFloodersLeaveAGigabitLinkFreeAndAnotherPeerItsOwnRate` |
+| 5 | Any requester of sync | Once the burst of all sources was used up, a request timed out, was repeated, and was served by each of them. The requester got one source's budget, half of the chain's growth. | At 14 MiB/s with three sources it was 71 blocks behind after 11 s, and with four 47 | The minimum rate follows the number of sources. It stays within one poll of the tip with 3, 4, 7 and 13. | `TestRequesterKeepsUpWithThreeSaturatedVoters` |
+| 6 | A candidate | Its probe reset the back-off, although no quorum needs it. | | Only a member's does | `TestOnlyTheProbeOfAMemberResetsTheBackoff` |
+
+Finding 1 also made members count blocks of orders as mostly skipped work once their cost rose, and so complain about an honest leader. The executed share now uses the same cost.
+A flat cost was chosen over one per approval, because it needs no decoding and makes the ledger's limit unreachable.
+
+For finding 4, serving each item only once per requester was rejected on paper: a colluding gateway supplies new batches at tens of MiB/s.
+
+### Not fixed
+
+| Party | Finding | Why it stays |
+| --- | --- | --- |
+| Eight validators | If every honest proposal is 200 ms late, the shard needs the back-off, and faulty members that probe in turn reset it. The longest gap was 59 s, against 5.1 s with one such member and 2.2 s with none (virtual time). | Such proposals are outside the bound's assumptions. A false return looks like the return of the only honest leader, after which the 3 s need the reset. One reset per member and stall would give about 20 s (computed), but fails a leader that is cut off twice. |
+| A gateway or a leader | In a shard that evicts accounts, a transaction that is skipped and pays nothing still loads the pages that it names. 2,048 of them loaded up to 51,000 accounts in 27 to 32 ms of CPU time, against 6 ms for resident transfers. | The sender's page decides whether it is skipped. Paid transfers to idle accounts cost as much. |
+| A leader | Members do not enforce the least interval between blocks, so a leader can write empty blocks as fast as fsync allows (by reading). | Transfers still settle, and the archive bounds the disk. Enforcing it would slow a member that trails. |
+| Most gateways together | Their skipped transactions look like a backlog beside idle members, which then complain about each honest leader (by reading). | Each term must still finalize the due work before it can be judged. |
+| A client | One address can occupy all 8 lookups in the archive with IDs that do not exist, and each is charged at most 1 ms. Another client waits for one of them to end, and is refused after 3 s (by reading). | It affects only history that has left the gateway. |
+
+### Safety of the last changes to consensus
+
+3f97d67, ae3b1a3, 2871269, 72d75ac and 888815f change only penalties, timeouts, the leader of a term and a status. No rule of voting reads any of those except to vote nullify, which is always allowed
+and locks its signer. 0aedd9b splits `recordVote` and the probe's quorum into a test and an effect, with the same conditions in the same order. The lock's argument was checked against `castVote`, `addCertificate` and
+`executeProposal`: a finalize vote needs an unlocked view above the fence, and only a finalization at or above the nullify vote unlocks. No finding, by reading alone.
