@@ -55,6 +55,7 @@ func (s *shard) checkLiveness() {
 // another shard within the bound again.
 func (s *shard) checkTransferWaits() {
 	s.progress.waits = slices.DeleteFunc(s.progress.waits, func(wait *transferWait) bool {
+		wait.request.ensureSent()
 		destination := s.shards[wait.submitted.Recipient.Shard]
 		switch {
 		case !wait.request.isResolved:

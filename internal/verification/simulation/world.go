@@ -53,7 +53,7 @@ type shard struct {
 	accounts    []*account
 	firm        *firm // Nil unless the plan has firms.
 	validators  []*host
-	// gateways never crash. The first is honest, and is the other shards' seed.
+	// gateways stop only at a damaged checkpoint. The first is honest, and is the other shards' seed.
 	gateways []*host
 	sent     []*protocol.Transaction
 
