@@ -22,6 +22,8 @@ type link struct {
 	roundTrip time.Duration
 	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
 	retestTime uint64
+	// hasWithheldNullify lasts until this validator has recovered, so that the member delays the probes of only one epoch.
+	hasWithheldNullify bool
 }
 
 // watchMembers replaces the watched members by ids. It keeps the record of each that was watched before.

@@ -93,7 +93,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	switch {
 	case message.Sender.isActiveIn(message.Sender.View):
 		probe.responders[memberIndex] = responderActive
-		member := &e.epoch.members[memberIndex]
+		member := e.detector.links[e.epoch.members[memberIndex].id]
 		member.hasWithheldNullify = member.hasWithheldNullify || e.isNullifyOverdue(now, memberIndex)
 		if member.hasWithheldNullify {
 			probe.responders[memberIndex] = responderComplete

@@ -189,6 +189,9 @@ func (e *Engine) confirmRecoveryAtClosing(closing *protocol.Certificate) {
 
 func (e *Engine) finishRecovery() {
 	e.recovery = recoveryState{fence: e.recovery.fence, probedView: e.recovery.probedView, hasCaughtUp: true}
+	for _, member := range e.detector.links {
+		member.hasWithheldNullify = false
+	}
 	e.log.setComplete(true)
 	e.setPhase(PhaseRecovered)
 }

@@ -172,6 +172,26 @@ func TestResponderThatWithholdsItsVotesCannotMakeTheShardLookRunning(t *testing.
 	c.requireBlocks(1, 4*time.Second)
 }
 
+// The restart follows the notarization of the closing block, so the members must recover again in the next epoch.
+func TestResponderThatWithholdsItsVotesDelaysARecoveryOnlyOnce(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.epochDuration = time.Second
+	c.dropVotes(func(vote *protocol.Vote) bool {
+		header := c.nodes[0].headers[vote.HeaderHash]
+		return vote.Kind == protocol.VoteFinalize && header != nil && header.IsClosing()
+	})
+	epoch := c.nodes[6].engine.epoch
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return epoch.views[epoch.notarizedView].isClosing }))
+	c.RunFor(10 * time.Millisecond)
+	c.nodes[0].withholdsVotes = true
+	c.startNodes(c.nodes[2:]...)
+	c.RunFor(10 * time.Millisecond)
+	c.dropVotes(func(*protocol.Vote) bool { return false })
+	c.requireBlocks(1, 2*activeReplyTimeout)
+	require.True(t, c.finalized[len(c.finalized)-1].Header.IsClosing())
+	c.requireBlocks(1, activeReplyTimeout)
+}
+
 func TestPeersExposeAnOldVoteLog(t *testing.T) {
 	c := startTestCluster(t, stallStakes)
 	node := c.nodes[4]
