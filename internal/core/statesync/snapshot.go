@@ -16,6 +16,9 @@ const (
 	slowFactor = 4
 	// One request in comparisonPeriod, at random, also goes to an alternate although the source is not slow.
 	comparisonPeriod = 4
+	// A source that has been fast enough may pause for retry.MaxTimeout, or for 1/pauseDivisor of the download so far, which another
+	// source would have to repeat.
+	pauseDivisor = 4
 )
 
 type snapshotState uint8
@@ -42,6 +45,7 @@ type snapshotDownload struct {
 	alternates       []peer.ID // The other sources that have not refused or failed, in the order of their turns.
 	restore          *chain.Restore
 	hasVerifiedParts bool
+	startedAt        time.Time
 	awaitedSince     time.Time
 	resendAt         time.Time
 	fastestResponse  time.Duration // Zero before the first valid response.
@@ -129,7 +133,7 @@ func (s *Syncer) beginSnapshot(now time.Time, source peer.ID) {
 	d.source, d.restore, d.offers, d.allowance = source, s.chain.BeginRestore(), nil, retry.MaxTimeout
 	d.alternates = slices.DeleteFunc(slices.Clone(s.config.ListSources()), func(id peer.ID) bool { return id == source })
 	d.SortSources(now, peer.ID{}, d.alternates)
-	d.fastestResponse, d.needsComparison = 0, true
+	d.startedAt, d.fastestResponse, d.needsComparison = now, 0, true
 	d.awaitParts(now)
 }
 
@@ -147,7 +151,8 @@ func (s *Syncer) handleParts(receivedAt time.Time, from peer.ID, header Envelope
 		s.removeSnapshotSource(receivedAt, from, errRefused)
 		return
 	}
-	d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), retry.MaxTimeout)
+	maxAllowance := max(retry.MaxTimeout, receivedAt.Sub(d.startedAt)/pauseDivisor)
+	d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), maxAllowance)
 	d.restore.AddParts(body, func(now time.Time, isFinished bool, err error) {
 		switch {
 		case isFinished:

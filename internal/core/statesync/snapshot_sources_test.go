@@ -90,6 +90,19 @@ func TestSlowSourceOfASnapshotThatNoOtherHoldsIsReplaced(t *testing.T) {
 	r.waitForTip(r.joiner, 1300*time.Millisecond)
 }
 
+func TestOnlyALongDownloadOutlastsAPauseOfItsSources(t *testing.T) {
+	for elapsed, isKept := range map[time.Duration]bool{0: false, time.Minute: true} {
+		r := startSnapshotRun(t)
+		download := &r.joiner.snapshot
+		download.startedAt, download.deadline = download.startedAt.Add(-elapsed), download.deadline.Add(time.Minute)
+		requestID := download.requestID
+		r.runUntil(time.Second, func() bool { return download.requestID > requestID+1 })
+		r.filterMessage = func(message *peertest.Message, header Envelope) bool { return !r.isPartResponse(message, header) }
+		r.runFor(3 * time.Second)
+		require.Equal(t, isKept, r.countAttempts() == 1, "after a download of %s", elapsed)
+	}
+}
+
 func TestFaultyAlternateDoesNotEndASnapshot(t *testing.T) {
 	for name, alterParts := range map[string]func(chain.PartList) chain.PartList{
 		"empty": func(chain.PartList) chain.PartList { return nil },
