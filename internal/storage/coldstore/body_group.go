@@ -28,6 +28,9 @@ const (
 	maxVariableBytes = 2 * protocol.MaxPayloadBytes
 )
 
+// tagAddress is that of protocol.NewAddress, whose result the decoder computes for many keys at once.
+var tagAddress = codec.Tag{Domain: "AD", Version: 1}
+
 // bodyPrefix is a body without its transactions.
 type bodyPrefix struct {
 	body             protocol.Body
@@ -87,7 +90,7 @@ func encodeGroup(bodies []*protocol.Body) [][]byte {
 		encoded := transaction.Bytes()
 		signatureOffset := len(encoded) - signatureBytes
 		stored := transactionFields{head: encoded[:keyHashOffset], variable: encoded[keyOffset+partyBytes : signatureOffset]}
-		if transaction.Sender != protocol.NewAddress(transaction.Sender.Shard, transaction.Key) {
+		if !transaction.HasFirstKey() {
 			stored.keyHash = encoded[keyHashOffset:keyOffset]
 		}
 		stored.Code(&fields)
@@ -101,6 +104,9 @@ type groupDecoder struct {
 	prefixes            prefixList
 	fields              *codec.Codec
 	parties, signatures []byte
+	// keyHashes holds the hashes of the keys of the next transactions, in keyHashBuffer.
+	keyHashes     []protocol.Hash
+	keyHashBuffer [64]protocol.Hash
 }
 
 // decodeGroup passes the frames of a group to decode, which must take all its transactions.
@@ -136,14 +142,18 @@ func (f codeFunc) Code(c *codec.Codec) { f(c) }
 // appendTransaction appends the encoding of the next transaction to output.
 func (d *groupDecoder) appendTransaction(output []byte) []byte {
 	var stored transactionFields
-	if stored.Code(d.fields); len(stored.keyHash) == 0 {
-		sender := protocol.NewAddress(0, protocol.PublicKey(d.parties))
-		output = append(append(output, stored.head...), sender.KeyHash[:]...)
-	} else {
-		output = append(append(output, stored.head...), stored.keyHash...)
+	if len(d.keyHashes) == 0 {
+		d.keyHashes = d.keyHashBuffer[:min(len(d.keyHashBuffer), len(d.parties)/partyBytes)]
+		protocol.HashMessages(d.keyHashes, func(input []byte, index int) []byte {
+			return append(tagAddress.AppendEncoding(input), d.parties[index*partyBytes:][:len(protocol.PublicKey{})]...)
+		})
 	}
+	if stored.Code(d.fields); len(stored.keyHash) == 0 {
+		stored.keyHash = d.keyHashes[0][:keyOffset-keyHashOffset]
+	}
+	output = append(append(output, stored.head...), stored.keyHash...)
 	output = append(append(append(output, d.parties[:partyBytes]...), stored.variable...), d.signatures[:signatureBytes]...)
-	d.parties, d.signatures = d.parties[partyBytes:], d.signatures[signatureBytes:]
+	d.parties, d.signatures, d.keyHashes = d.parties[partyBytes:], d.signatures[signatureBytes:], d.keyHashes[1:]
 	return output
 }
 

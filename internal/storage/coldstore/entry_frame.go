@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -86,10 +87,13 @@ func (f *entryFrame) Code(c *codec.Codec) {
 	}
 }
 
+const noTransfer = math.MaxUint64
+
 // transferList is the credits and the transactions of one body.
 type transferList struct {
 	credits      []*protocol.OutboxEntry
 	transactions []*protocol.Transaction
+	encodings    []byte // The buffer of canLink.
 }
 
 func listTransfers(body *protocol.Body) transferList {
@@ -102,7 +106,7 @@ func listTransfers(body *protocol.Body) transferList {
 	return list
 }
 
-// findTransfer returns the first index from begin on of a transfer with id, or math.MaxUint64.
+// findTransfer returns the first index from begin on of a transfer with id, or noTransfer.
 func (l *transferList) findTransfer(id *protocol.Hash, begin uint64) uint64 {
 	for index := int(begin); index < len(l.credits)+len(l.transactions); index++ {
 		if index < len(l.credits) {
@@ -113,7 +117,7 @@ func (l *transferList) findTransfer(id *protocol.Hash, begin uint64) uint64 {
 			return uint64(index)
 		}
 	}
-	return math.MaxUint64
+	return noTransfer
 }
 
 // completeLinked turns receipt, which must be a copy of that of the linked entry e, into the whole receipt apart from its time.
@@ -144,8 +148,8 @@ func (e *storedEntry) completeLinked(receipt *protocol.Receipt, transfers *trans
 	return nil
 }
 
-// linkReceipt makes e a linked entry for receipt, and reports whether that loses nothing. e.transferIndex must be set.
-func (e *storedEntry) linkReceipt(receipt *protocol.Receipt, transfers *transferList) bool {
+// linkReceipt makes e a linked entry for receipt. e.transferIndex must be set.
+func (e *storedEntry) linkReceipt(receipt *protocol.Receipt, transfers *transferList) {
 	e.flags = isLinked
 	e.receipt = protocol.Receipt{Sequence: receipt.Sequence, PreviousHash: receipt.PreviousHash, OutboxIndex: receipt.OutboxIndex}
 	if receipt.Kind == protocol.ReceiptCredit {
@@ -159,11 +163,20 @@ func (e *storedEntry) linkReceipt(receipt *protocol.Receipt, transfers *transfer
 	if receipt.OutboxIndex != 0 {
 		e.flags |= hasOutboxIndex
 	}
-	completed := e.receipt
-	completed.Time = receipt.Time
-	var expected, actual [512]byte
-	return e.completeLinked(&completed, transfers) == nil &&
-		string(completed.AppendEncoding(actual[:0])) == string(receipt.AppendEncoding(expected[:0]))
+}
+
+// canLink reports whether a link to the transfer at transferIndex restores all of receipt.
+func (l *transferList) canLink(receipt *protocol.Receipt, transferIndex uint64) bool {
+	stored := storedEntry{transferIndex: transferIndex}
+	stored.linkReceipt(receipt, l)
+	stored.receipt.Time = receipt.Time
+	if stored.completeLinked(&stored.receipt, l) != nil {
+		return false
+	}
+	l.encodings = receipt.AppendEncoding(l.encodings[:0])
+	length := len(l.encodings)
+	l.encodings = stored.receipt.AppendEncoding(l.encodings)
+	return bytes.Equal(l.encodings[:length], l.encodings[length:])
 }
 
 // completeUnlinked is completeLinked for the other entries. previous is the frame's previous entry, or nil if that is linked.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
@@ -148,25 +147,35 @@ func (b *indexBuilder) encodeFrames(leaves [][]protocol.Hash, checkTree func(blo
 type receiptPosition struct {
 	receipt            *protocol.Receipt
 	blockOffset, index uint32
-	transferIndex      uint64
+	transferIndex      uint64 // It is noTransfer if the receipt cannot be linked.
+}
+
+// appendPositions links in the order of the block, which is that of its transfers, so that it reads both from the processor's cache.
+func appendPositions(
+	positions []receiptPosition, blockOffset uint32, receipts []protocol.Receipt, transfers *transferList,
+) []receiptPosition {
+	var lastFound uint64
+	for index := range receipts {
+		position := receiptPosition{&receipts[index], blockOffset, uint32(index), noTransfer}
+		if id := &position.receipt.TransactionID; !id.IsZero() {
+			if found := transfers.findTransfer(id, lastFound); found != noTransfer {
+				if lastFound = found; transfers.canLink(position.receipt, found) {
+					position.transferIndex = found
+				}
+			}
+		}
+		positions = append(positions, position)
+	}
+	return positions
 }
 
 // buildReceiptFrames takes the blocks of a segment and their receipts, whose numbers must match the headers.
 func buildReceiptFrames(blocks []*protocol.Block, receipts [][]protocol.Receipt) [][]byte {
 	transfers, leaves := make([]transferList, len(blocks)), make([][]protocol.Hash, len(blocks))
-	var positions []receiptPosition
+	positions := make([]receiptPosition, 0, maxSegmentReceipts)
 	for offset, block := range blocks {
 		transfers[offset], leaves[offset] = listTransfers(&block.Body), protocol.HashEach(receipts[offset])
-		var lastFound uint64 // The receipts are in the order of their transfers.
-		for index := range receipts[offset] {
-			position := receiptPosition{&receipts[offset][index], uint32(offset), uint32(index), math.MaxUint64}
-			if id := &position.receipt.TransactionID; !id.IsZero() {
-				if position.transferIndex = transfers[offset].findTransfer(id, lastFound); position.transferIndex != math.MaxUint64 {
-					lastFound = position.transferIndex
-				}
-			}
-			positions = append(positions, position)
-		}
+		positions = appendPositions(positions, uint32(offset), receipts[offset], &transfers[offset])
 	}
 	positions = sortByAccount(positions)
 
@@ -189,8 +198,10 @@ func buildReceiptFrames(blocks []*protocol.Block, receipts [][]protocol.Receipt)
 			transferIndex: position.transferIndex,
 		})
 		stored := &frame[len(frame)-1]
-		if runLength > maxLinkedEntries || !stored.linkReceipt(receipt, &transfers[position.blockOffset]) {
-			stored.flags, stored.receipt = 0, *receipt
+		if runLength <= maxLinkedEntries && position.transferIndex != noTransfer {
+			stored.linkReceipt(receipt, &transfers[position.blockOffset])
+		} else {
+			stored.receipt = *receipt
 			if stored.receipt.Time = 0; !isRunStart && len(frame) > 1 && frame[len(frame)-2].flags&isLinked == 0 {
 				stored.flags = continuesRun
 				stored.receipt.Account, stored.receipt.Sequence, stored.receipt.PreviousHash = protocol.Address{}, 0, protocol.Hash{}

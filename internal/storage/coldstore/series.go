@@ -40,6 +40,9 @@ type series struct {
 	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
 	scrubAt             time.Time
 	uploadErr, scrubErr error
+	// Every copy lists the segments below completeHeight. completeNext pauses until completeAt after a failure.
+	completeHeight uint64
+	completeAt     time.Time
 	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
 }
@@ -60,12 +63,13 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	isUploaded, uploadErr := s.uploadNext(now)
 	isReleased, releaseErr := s.releaseNext()
 	s.scrubNext(now)
+	isCompleted := s.completeNext(now)
 	err = cmp.Or(uploadErr, releaseErr, listErr)
 	if isUploaded { // With more copies than required, an upload can succeed although one fails.
 		s.uploadErr = uploadErr
 	}
 	s.lastErr.Store(new(cmp.Or(err, s.uploadErr, s.scrubErr)))
-	return isUploaded || isReleased, err
+	return isUploaded || isReleased || isCompleted, err
 }
 
 // findSegment ignores a segment that ends above the tip, which this node cannot verify.
@@ -166,6 +170,27 @@ func (s *series) releaseNext() (hasProgressed bool, _ error) {
 		s.archive.isReplayNeeded.Store(false)
 	}
 	return true, nil
+}
+
+// completeNext writes the oldest archived segment that a spare copy has missed. Only the gateway that uploads does that.
+func (s *series) completeNext(now time.Time) (hasProgressed bool) {
+	if s.config.Receipts == nil || s.isStandby || !s.isListed || now.Before(s.completeAt) {
+		return false
+	}
+	for s.completeHeight = max(1, s.completeHeight); s.completeHeight < s.archivedHeight.Load(); {
+		listed, isFound := s.findSegment(s.completeHeight)
+		if !isFound {
+			return false
+		} else if listed.copies.countCopies() == len(s.archive.config.Copies) {
+			s.completeHeight = listed.End
+			continue
+		}
+		if _, s.uploadErr = s.ensureCopies(listed.segment); s.uploadErr != nil {
+			s.completeAt = now.Add(suspensionTime)
+		}
+		return s.uploadErr == nil
+	}
+	return false
 }
 
 // scrubNext verifies and repairs a segment of which a read has failed, or else now and then a random one.

@@ -90,11 +90,20 @@ func TestBlockedStoreIsReportedAndNothingIsDeleted(t *testing.T) {
 	})
 }
 
-func TestBlockedSpareCopyDoesNotSlowTheOthers(t *testing.T) {
+func TestBlockedSpareCopyDoesNotSlowTheOthersAndIsCompletedLater(t *testing.T) {
 	runWithSlowStores(t, 3, func(t *testing.T, f *fixture, stores []*slowStore) {
 		stores[0].delay.Store(int64(blockedDelay))
 		require.Equal(t, requestTimeout, measureTime(func() { require.ErrorContains(t, f.runArchiver(), stores[0].String()) }))
 		require.EqualValues(t, archivedEnd, f.GetFirstHeight())
+
+		stores[0].delay.Store(0)
+		time.Sleep(2 * suspensionTime)
+		f.Now = f.Now.Add(2 * suspensionTime)
+		f.requireRelease()
+		f.archive.config.Copies = f.archive.config.Copies[:1]
+		f.restartNode()
+		f.requireRelease()
+		f.requireArchivedHistory()
 	})
 }
 
