@@ -16,12 +16,12 @@ const environment = { ...process.env, GOOS: "js", GOARCH: "wasm", GOTOOLCHAIN: `
 const runProgram = (program, ...parameters) =>
   execFileSync(program, parameters, { env: environment, maxBuffer: Infinity, stdio: ["ignore", "pipe", "inherit"] });
 
-/** @type {(compressed: Buffer) => Promise<Buffer>} */
+/** @type {(compressed: Buffer<ArrayBuffer>) => Promise<Buffer>} */
 const decompressModule = (compressed) => buffer(new xz.XzReadableStream(new Blob([compressed]).stream()));
 
 /**
  * Returns the compressed module. Versions of xz compress differently, so previous is kept if it has the same content.
- * @param {Buffer | undefined} previous
+ * @param {Buffer<ArrayBuffer> | undefined} previous
  */
 async function buildModule(previous) {
   // Inlining is a tenth of the download, so only the packages that verify signatures and hashes keep it.
