@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -71,7 +72,10 @@ func (*demoteLeaders) filterInbound(n *Node, from peer.ID, topic peer.Topic, pay
 // censor leads at full speed, but hides the batches of the honest gateway with the lowest key, and all credits.
 type censor struct{ victim *peer.ID }
 
-func (b *censor) filterInbound(n *Node, from peer.ID, topic peer.Topic, _ []byte) bool {
+func (b *censor) filterInbound(n *Node, from peer.ID, topic peer.Topic, payload []byte) bool {
+	if topic == peer.TopicNotice && mempool.IsWaitingList(payload) { // It would fetch and propose the listed batches.
+		return false
+	}
 	if topic == peer.TopicBatch && n.isHonest(from) && (b.victim == nil || bytes.Compare(from[:], b.victim[:]) <= 0) {
 		b.victim = &from
 		return false
