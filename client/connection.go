@@ -78,6 +78,17 @@ func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
 	return opened
 }
 
+// findShortestRoundTrip measures the link by the fastest gateway, so that a slow one cannot postpone its own hedge.
+// It returns 0 if none has been reached.
+func findShortestRoundTrip(gateways []*connection) (shortest time.Duration) {
+	for _, gateway := range gateways {
+		if measured := gateway.getRoundTripTime(); measured > 0 && (shortest == 0 || measured < shortest) {
+			shortest = measured
+		}
+	}
+	return shortest
+}
+
 // GetHealth implements failover.Endpoint.
 func (n *connection) GetHealth() *failover.Health { return n.source.GetHealth() }
 

@@ -26,8 +26,9 @@ const (
 	closeWaitTimeout = time.Second
 	// A search ends without a list when gateways of searchOperatorCount operators have stated that they have no newer one.
 	searchOperatorCount = 3
-	// A search doubles the number of gateways that it asks when all have failed, or after searchHedgeDelay.
-	searchHedgeDelay = 500 * time.Millisecond
+	// A search doubles the number of gateways that it asks when all have failed, or after searchHedgeDelay plus the
+	// round trips of TCP, TLS and the request.
+	searchHedgeDelay, searchRoundTrips = 500 * time.Millisecond, 3
 	// searchInterval is the least time between two searches. While they follow each other, it doubles up to maxSearchInterval.
 	searchInterval    = 10 * time.Second
 	maxSearchInterval = 40 * time.Second
@@ -277,7 +278,7 @@ func (d *discovery) searchList(operatorCount int, isRepeated bool) bool {
 				responses <- source
 			}(candidates[askedCount])
 		}
-		timer.Reset(searchHedgeDelay)
+		timer.Reset(searchHedgeDelay + searchRoundTrips*findShortestRoundTrip(d.client.gateways.Load().all))
 	}
 	for d.list.Load() == initial && len(operators) < operatorCount && responseCount < len(candidates) {
 		if responseCount == askedCount {

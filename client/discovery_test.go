@@ -266,6 +266,19 @@ func TestShortOverloadCausesNoSearch(t *testing.T) {
 	})
 }
 
+func TestPhoneThatWaitsBesideADeadGatewayAsksFewGatewaysForTheList(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const stall = 5 * time.Minute
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		n.shards[0].isStalled.Store(true)
+		require.NoError(t, n.shards[0].gateways[0].server.Close())
+		time.AfterFunc(stall, func() { n.shards[0].isStalled.Store(false) })
+		wallet.settlePayment(0)
+		require.LessOrEqual(t, n.countListRequests(), int64(stall/(40*time.Second)))
+	})
+}
+
 func TestSampleGatewayListsOpen(t *testing.T) {
 	ledger := ledgertest.NewNetwork(ledgertest.Options{})
 	list, err := genesis.LoadGatewayList("testdata/gateways.json")

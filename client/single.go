@@ -124,9 +124,12 @@ func (s *singleTransfer) awaitResult() Result {
 				s.startAttempt(time.Now())
 			}
 		case <-searchTicker.C:
-			isPostponed := s.overloadCount > 0 && time.Since(startedAt) < overloadSearchDelay
-			if !isPostponed && (s.hasFailed || s.overloadCount > 0 || s.hasUnconnectedAttempt()) {
+			switch {
+			case s.overloadCount > 0 && time.Since(startedAt) < overloadSearchDelay:
+			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
+			case s.hasFailed:
+				s.client.discovery.startSearch(1)
 			}
 			s.hasFailed = false
 		case <-s.gatewaySet.replaced:
@@ -142,15 +145,16 @@ func (s *singleTransfer) awaitResult() Result {
 	}
 }
 
-func (s *singleTransfer) hasUnconnectedAttempt() bool {
-	return slices.ContainsFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.stage < stageWaiting })
+// isWaiting reports whether a gateway holds the request. The shard is then probably stalled, with many phones that wait.
+func (s *singleTransfer) isWaiting() bool {
+	return slices.ContainsFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.stage >= stageWaiting })
 }
 
 // shouldProbe reports whether a request for the gateway list replaces the hedge that is due. Servers that accept a request and
 // never respond look like a stalled shard, in which a phone must send few requests. So every second late hedge is such a probe.
 func (s *singleTransfer) shouldProbe() bool {
 	return s.retryAt.IsZero() && s.hedgeCount%2 == 1 && s.hedgeCount >= min(max(len(s.gateways), minProbeHedge), maxProbeHedge) &&
-		!s.hasUnconnectedAttempt()
+		s.isWaiting()
 }
 
 // selectShard orders the gateways of shard randomly, except that an open connection comes first and failing gateways last.
@@ -174,14 +178,8 @@ func (s *singleTransfer) findNextStart() time.Time {
 	return slices.MaxFunc(s.attempts, func(left, right *singleAttempt) int { return left.hedgeAt.Compare(right.hedgeAt) }).hedgeAt
 }
 
-// scheduleHedge measures the link by the fastest gateway, so that a slow one cannot postpone its own hedge.
 func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, reached stage) {
-	var roundTripTime time.Duration
-	for _, gateway := range s.gateways {
-		if measured := gateway.getRoundTripTime(); measured > 0 && (roundTripTime == 0 || measured < roundTripTime) {
-			roundTripTime = measured
-		}
-	}
+	roundTripTime := findShortestRoundTrip(s.gateways)
 	delay := (hedgeDelays[reached] + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
 	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
 	if reached >= stageWaiting && attempt.overdueAt.IsZero() {

@@ -27,6 +27,21 @@ The handshakes remain. With all three changes, one shard ran at 1,560 transfers/
 102,000 of 195,000 transfers had no verified result when the run ended, 40 s after the stall. The load machines were saturated, so the run does not show how fast the gateways alone would drain. Eight balance reads were
 recorded with headers of up to 13.2 s. The SDK checks the age as its last step, so the starved load process probably recorded them late.
 
+## Searches for the gateway list
+
+A run with only a tenth of the wallets' transfers from phones saturated its load machines too. A profile showed more time in searches for the gateway list than in payments. Each `pending` refusal, and any attempt that was
+still connecting at a tick, started a search that needed three operators, among the gateways of all shards. The search doubled its requests every 0.5 s, so a slow link or a starved client asked every gateway of the network.
+
+While a gateway holds the request, one operator now ends the search, and a search waits three round trips before it doubles. These are the counts for 587 phones in a stall of 60 s, with 8 gateways and no overload.
+
+| Build | Payment requests | List requests | Connections |
+| --- | --- | --- | --- |
+| Before | 3,510 | 1,551 | 5,022 |
+| After | 3,501 | 192 | 3,731 |
+| `pending` starts no search | 3,507 | 8 | 3,557 |
+
+The last was dropped, because servers that respond `pending` for ever would keep a phone from the new list. The gain under overload was not measured by itself.
+
 ## Options that were not built
 
 | Option | Why not |
