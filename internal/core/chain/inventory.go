@@ -37,18 +37,26 @@ func (c *Chain) hasBlockInRange(first, end uint64) bool {
 	return c.FindStoredHeight(first) < min(end, c.GetCommitted().Header.Height+1)
 }
 
-// CanFillGap reports whether this node stores the block at which it would continue one of the gaps of other.
+// hasMissingHashes reports whether gap lacks header hashes, and this node stores all of them. It keeps those of deleted blocks too.
+func (c *Chain) hasMissingHashes(gap Gap) bool {
+	return gap.NextHash < gap.End && gap.End <= c.GetCommitted().Header.Height+1 &&
+		!slices.ContainsFunc(c.ListGaps(), func(own Gap) bool { return max(own.NextHash, gap.NextHash) < min(own.End, gap.End) })
+}
+
+// CanFillGap reports whether this node stores the header hashes or the block with which one of the gaps of other continues.
 func (c *Chain) CanFillGap(other *BlockInventory) bool {
 	return slices.ContainsFunc(other.Gaps, func(gap Gap) bool {
 		first := max(gap.NextBlock, c.GetFirstHeight())
-		return c.hasBlockInRange(first, min(first+1, gap.End))
+		return c.hasMissingHashes(gap) || c.hasBlockInRange(first, min(first+1, gap.End))
 	})
 }
 
-// IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block that this
+// IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block and header hash that this
 // node does. Blocks that its retention has deleted count as stored if this node has a retention too, or if they are archived.
 func (c *Chain) IsCoveredBy(other *BlockInventory) bool {
-	isStoredHere := func(gap Gap) bool { return c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End) }
+	isStoredHere := func(gap Gap) bool {
+		return c.hasMissingHashes(gap) || c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End)
+	}
 	var archivedHeight uint64
 	if c.config.Archive != nil {
 		archivedHeight = c.config.Archive.GetArchivedHeight()

@@ -29,7 +29,9 @@ type cluster struct {
 	nodes     []*testNode
 	sources   []*testNode
 	random    *rand.Rand
-	limits    chain.Limits // Of the nodes that are added from now on.
+	// limits and archive are those of the nodes that are added from now on.
+	limits  chain.Limits
+	archive chain.Archive
 	// filterMessage may alter a message in flight, and returns false to drop it.
 	filterMessage func(message *peertest.Message, header Envelope) bool
 	// getDelay returns the extra time that a message is in flight.
@@ -75,7 +77,8 @@ func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountC
 }
 
 func (c *cluster) addNode(config Config) *testNode {
-	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chain.Config{Limits: c.limits}), id: peer.ID{byte(len(c.nodes) + 1)}}
+	chainConfig := chain.Config{Limits: c.limits, Archive: c.archive}
+	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chainConfig), id: peer.ID{byte(len(c.nodes) + 1)}}
 	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
 	c.startSyncer(node, config)
 	return node

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -81,6 +82,47 @@ func TestMembersBackfillFromTheirFollower(t *testing.T) {
 		c.runUntil(time.Minute, member.IsHistoryComplete)
 		member.RequireHistory()
 	}
+}
+
+// completeArchive has released every height, so a node backfills only the header hashes of a gap.
+type completeArchive struct{ chain.Archive }
+
+func (completeArchive) GetReleasedHeight() uint64 { return math.MaxUint64 }
+func (completeArchive) GetArchivedHeight() uint64 { return math.MaxUint64 }
+
+// Without the hashes no node can verify the archive, or prove that the tip extends a wallet's checkpoint.
+func TestMembersWithAnArchiveGetTheHeaderHashesFromTheirFollower(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	holder := c.sources[0]
+	c.appendEpochs(3)
+	c.archive = completeArchive{}
+	c.filterMessage = func(_ *peertest.Message, header Envelope) bool { return header.Kind != KindGetHashes }
+	members := []*testNode{c.addNode(Config{MaxCatchUpBytes: snapshotLag}), c.addNode(Config{MaxCatchUpBytes: snapshotLag})}
+	for _, member := range members {
+		c.waitForTip(member, time.Second)
+	}
+	c.sources = members
+	c.runFor(10 * time.Second)
+	gap := members[0].ListGaps()[0]
+	require.True(t, gap.NextHash < gap.End && gap.NextBlock >= gap.End, "expected only missing hashes in %+v", gap)
+	require.False(t, members[1].CanFillGap(members[0].GetInventory()))
+
+	holder.SetFollowing(true)
+	c.filterMessage = nil
+	for _, member := range members {
+		c.runUntil(time.Minute, member.IsHistoryComplete)
+	}
+}
+
+func TestHeaderHashesOfDeletedBlocksMustBeReplicatedToo(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.appendEpochs(3)
+	c.archive = completeArchive{}
+	retired := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.waitForTip(retired, time.Second)
+	c.runUntil(time.Minute, func() bool { return retired.IsHistoryComplete() && retired.GetFirstHeight() > 10 })
+	require.True(t, retired.IsCoveredBy(&chain.BlockInventory{FirstHeight: 10}))
+	require.False(t, retired.IsCoveredBy(&chain.BlockInventory{FirstHeight: 10, Gaps: []chain.Gap{{NextHash: 1, NextBlock: 10, End: 10}}}))
 }
 
 func TestMembersThatAllLostTheirDataSyncFromTheirFollower(t *testing.T) {
