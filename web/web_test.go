@@ -23,6 +23,7 @@ import (
 	"github.com/nalora/nalora/internal/testnet/clienttest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/codec/codectest"
 	"github.com/nalora/nalora/web"
 )
 
@@ -39,8 +40,15 @@ func runScript(t *testing.T, name string, arguments ...string) []byte {
 // historyGateway serves the wallet requests for a chain without consensus.
 type historyGateway struct {
 	api.UnimplementedGatewayServiceHandler
-	shard     *clienttest.Shard
-	alterView func(*protocol.AccountView)
+	shard              *clienttest.Shard
+	corruptsSignatures bool
+}
+
+// alterHeader applies to every response, since a client that has verified a header in one accepts it in another.
+func (g historyGateway) alterHeader(header *protocol.CertifiedHeader) {
+	if g.corruptsSignatures {
+		header.Certificate.Signatures[0][0]++
+	}
 }
 
 func (g historyGateway) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
@@ -50,13 +58,15 @@ func (g historyGateway) GetAccount(ctx context.Context, request *api.GetAccountR
 	}
 	g.shard.Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(protocol.NewTimestamp(time.Now()), protocol.Body{}) })
 	view, err := g.shard.FetchAccount(ctx, &token, request.GetCheckpointHeight(), 0)
-	g.alterView(view)
+	g.alterHeader(&view.Header)
 	return &api.GetAccountResponse{AccountView: codec.Encode(view)}, err
 }
 
 func (g historyGateway) GetTariff(context.Context, *api.GetTariffRequest) (response *api.GetTariffResponse, _ error) {
 	g.shard.Update(func(chain *ledgertest.Chain) {
 		proof, _ := chain.State.Head().ProveTariff(chain.CertifyTip())
+		proof = codectest.CloneValue(proof)
+		g.alterHeader(&proof.Header)
 		response = &api.GetTariffResponse{TariffProof: codec.Encode(proof)}
 	})
 	return response, nil
@@ -95,12 +105,10 @@ func TestExternalPageWakesAfterEighteenMonths(t *testing.T) {
 		t.Logf("%s: %s", pageURL, output)
 		return report.Verdict
 	}
-	honestURL := historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
+	honestURL := historyGateway{shard: shard}.servePage(t)
 	require.Contains(t, readVerdict(honestURL), "has no account yet at epoch 548")
 	require.Contains(t, readVerdict(honestURL+"?strict"), "has no account yet at epoch 548")
-	byzantineURL := historyGateway{shard: shard, alterView: func(view *protocol.AccountView) {
-		view.Header.Certificate.Signatures[0][0]++
-	}}.servePage(t)
+	byzantineURL := historyGateway{shard: shard, corruptsSignatures: true}.servePage(t)
 	require.Regexp(t, "(?s)^Not verified. The network gives no valid answer.*invalid signature", readVerdict(byzantineURL))
 }
 
@@ -112,7 +120,7 @@ func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 		shard.Update(func(chain *ledgertest.Chain) {
 			chain.AppendBlockAt(chain.State.Head().Header.Time.Add(delay), protocol.Body{})
 		})
-		return historyGateway{shard: shard, alterView: func(*protocol.AccountView) {}}.servePage(t)
+		return historyGateway{shard: shard}.servePage(t)
 	}
 	runScript(t, "fork.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
 }
