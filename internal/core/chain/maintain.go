@@ -64,7 +64,7 @@ func (c *Chain) Tick(now time.Time) time.Time {
 func (c *Chain) Maintain(now time.Time) {
 	c.startFlush(now)
 	c.startEviction(now)
-	c.state.SetResidentLimit(c.getResidentLimit())
+	c.limitResidents()
 	c.advanceCheckpoint(now)
 	c.startRelease(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {

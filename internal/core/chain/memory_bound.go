@@ -1,6 +1,9 @@
 package chain
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // The state's memory has two bounded parts. Resident pages can be evicted at any time. Pinned records wait for a checkpoint that is
 // being written, or for a download. Above half their limit a checkpoint is written without pauses, and above the limit no block is added.
@@ -9,7 +12,8 @@ const (
 	// absentAccountBytes for each account's share of the roots and locations.
 	reservedMemoryBytes = 384 << 20
 	absentAccountBytes  = 12
-	// Of the rest, resident accounts of about 300 bytes get 3/5. Pinned records have 192 bytes, so checkpoints and downloads get 1/8 each.
+	// Of the rest, resident accounts of about 300 bytes get 3/5. Pinned records have 192 bytes, so checkpoints get 1/8.
+	// Downloads can pin as many records as accounts may be resident, and two of theirs displace one of those accounts.
 	bytesPerResidentAccount = 512
 	bytesPerPinnedRecord    = 1536
 	// minRecordLimit exceeds the records that the largest block modifies.
@@ -27,6 +31,23 @@ func (c *Chain) applyMemoryLimit(count int, itemBytes uint64) int {
 
 func (c *Chain) getResidentLimit() int {
 	return c.applyMemoryLimit(c.config.Limits.ResidentAccounts, bytesPerResidentAccount)
+}
+
+func (c *Chain) getServedLimit() int {
+	return c.applyMemoryLimit(c.config.Limits.PinnedRecords, bytesPerResidentAccount)
+}
+
+func (c *Chain) countServedRecords() (count int) {
+	for _, snapshot := range c.served {
+		count += snapshot.state.CountSavedRecords()
+	}
+	return count
+}
+
+// limitResidents applies getResidentLimit, less what downloads take of the same memory.
+func (c *Chain) limitResidents() {
+	sharedLimit := c.applyMemoryLimit(math.MaxInt32, bytesPerResidentAccount)
+	c.state.SetResidentLimit(min(c.config.Limits.ResidentAccounts, max(sharedLimit/2, sharedLimit-c.countServedRecords()/2)))
 }
 
 func (c *Chain) getPinnedLimit() int {

@@ -167,5 +167,5 @@ func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 		next.tip = &protocol.CertifiedHeader{Header: version.Header, Certificate: *point.certificate}
 	}
 	c.published.Store(next)
-	state.SetResidentLimit(c.getResidentLimit())
+	c.limitResidents()
 }

@@ -149,18 +149,12 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 // expireSnapshots also applies Limits.PinnedRecords. Above half of it the snapshots free what they have served, and so can no
 // longer be joined. Above all of it the one that has been idle longest ends.
 func (c *Chain) expireSnapshots(now time.Time) {
-	countSavedRecords := func() (count int) {
-		for _, snapshot := range c.served {
-			count += snapshot.state.CountSavedRecords()
-		}
-		return count
-	}
 	for _, snapshot := range c.served {
-		if snapshot.jobCount == 0 && countSavedRecords() > c.getPinnedLimit()/2 {
+		if snapshot.jobCount == 0 && c.countServedRecords() > c.getServedLimit()/2 {
 			snapshot.releaseServedChunks()
 		}
 	}
-	if countSavedRecords() > c.getPinnedLimit() {
+	if c.countServedRecords() > c.getServedLimit() {
 		clear(slices.MinFunc(c.served, func(first, second *servedSnapshot) int { return first.usedAt.Compare(second.usedAt) }).requests)
 	}
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
