@@ -9,29 +9,28 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Faults can combine to destroy every copy of a notarized block: some of its signers lose their disks, and a bit flips in that record
-// on the others. The block may be final, so no protocol may continue, and the promise's download time is unbounded.
+// Faults can combine to destroy every copy of a notarized block that no node's state includes: some of its holders lose their disks, and
+// a bit flips in that record on the others. The block is or may be final, so no protocol may continue, and the promise's download
+// time is unbounded.
 
 // recordHeaderBytes is the length and checksum that precede a stored block.
 const recordHeaderBytes = 8
 
-// votedBlock is an unfinalized block that an honest validator has voted to notarize.
+// votedBlock is a block that an honest validator has voted to notarize.
 type votedBlock struct {
 	vote           protocol.Vote
-	block          *protocol.Block
+	height         uint64
+	encoded        []byte
 	damagedRecords [][]byte // Its records with their headers, after a bit has flipped in them.
 }
 
 func (p *process) recordVotedBlock(vote protocol.Vote) {
 	s := p.host.shard
-	s.votedBlocks = slices.DeleteFunc(s.votedBlocks, func(voted *votedBlock) bool {
-		return voted.block.Header.Height <= uint64(len(s.history))
-	})
 	if slices.ContainsFunc(s.votedBlocks, func(voted *votedBlock) bool { return voted.vote == vote }) {
 		return
 	}
 	if block := p.replica.Chain().GetPendingBlock(vote.HeaderHash); block != nil {
-		s.votedBlocks = append(s.votedBlocks, &votedBlock{vote: vote, block: block})
+		s.votedBlocks = append(s.votedBlocks, &votedBlock{vote: vote, height: block.Header.Height, encoded: codec.Encode(block)})
 	}
 }
 
@@ -48,9 +47,8 @@ func (s *shard) recordBlockDamage(content []byte, offset int) {
 
 // findRecord returns the range of the block's last record in content, which is empty if there is none.
 func (v *votedBlock) findRecord(content []byte) (begin, end int) {
-	encoded := codec.Encode(v.block)
-	if index := bytes.LastIndex(content, encoded); index >= recordHeaderBytes {
-		return index - recordHeaderBytes, index + len(encoded)
+	if index := bytes.LastIndex(content, v.encoded); index >= recordHeaderBytes {
+		return index - recordHeaderBytes, index + len(v.encoded)
 	}
 	return 0, 0
 }
@@ -75,16 +73,21 @@ func (s *shard) isNotarized(vote protocol.Vote) bool {
 	})
 }
 
-// hasHaltedAtDestroyedBlock reports whether a flipped bit has left no honest host with a copy of a notarized block, and an honest
-// member reports blocks_missing. Without that report, the stall violates LIVENESS.
+// hasHaltedAtDestroyedBlock reports whether a flipped bit has left no honest host with a copy of a notarized block or with a later state,
+// and an honest member reports blocks_missing. Without that report, the stall violates LIVENESS.
 func (s *shard) hasHaltedAtDestroyedBlock() bool {
-	isHonest := func(h *host) bool { return h.shard == s && !h.isByzantine() }
+	existsHonest := func(predicate func(h *host) bool) bool {
+		return slices.ContainsFunc(s.hosts, func(h *host) bool { return h.shard == s && !h.isByzantine() && predicate(h) })
+	}
 	return slices.ContainsFunc(s.votedBlocks, func(voted *votedBlock) bool {
-		if len(voted.damagedRecords) == 0 || voted.block.Header.Height <= uint64(len(s.history)) || !s.isNotarized(voted.vote) ||
-			slices.ContainsFunc(s.hosts, func(h *host) bool { return isHonest(h) && voted.isHeldBy(h) }) {
-			return false
+		mayHaveLaterState := func(h *host) bool {
+			if h.process == nil { // It may have a checkpoint.
+				return voted.height <= uint64(len(s.history))
+			}
+			return h.getHeight() >= voted.height
 		}
-		return slices.ContainsFunc(s.validators, func(h *host) bool {
+		return len(voted.damagedRecords) > 0 && s.isNotarized(voted.vote) && !existsHonest(mayHaveLaterState) &&
+			!existsHonest(voted.isHeldBy) && existsHonest(func(h *host) bool {
 			return h.isHealthy() && s.isMember(h) && slices.Contains(h.listConditionCodes(), health.CodeBlocksMissing)
 		})
 	})

@@ -20,16 +20,20 @@ func (s *shard) damageNotarizedBlock(t *testing.T, damagedCount int) {
 	hasVotedFinalize := func(h *host) bool { return h.newestVotes[protocol.VoteFinalize].HeaderHash == voted.vote.HeaderHash }
 	require.True(t, s.RunUntil(time.Second, func() bool {
 		voted = s.votedBlocks[len(s.votedBlocks)-1]
-		return voted.block.Header.Height > uint64(len(s.history)) &&
+		return voted.height > uint64(len(s.history)) &&
 			!slices.ContainsFunc(s.validators, func(h *host) bool { return !voted.isHeldBy(h) }) &&
 			slices.ContainsFunc(s.validators, hasVotedFinalize)
 	}))
 	for _, h := range s.validators {
 		h.restartProcess(100 * time.Millisecond)
 	}
-	for _, h := range s.validators[:damagedCount] {
+	voted.damageCopies(s.validators[:damagedCount])
+}
+
+func (v *votedBlock) damageCopies(hosts []*host) {
+	for _, h := range hosts {
 		for _, path := range listFiles(h.disk.memory, "/") {
-			if begin, end := voted.findRecord(readFile(h.disk.memory, path)); begin < end {
+			if begin, end := v.findRecord(readFile(h.disk.memory, path)); begin < end {
 				h.flipBit(path, end-1)
 			}
 		}
@@ -47,6 +51,25 @@ func TestShardReportsANotarizedBlockWithoutAnyCopyAndCertifiesNothing(t *testing
 	assert.True(t, s.hasHaltedAtDestroyedBlock())
 	s.RunFor(5 * time.Second)
 	assert.Len(t, s.history, height)
+}
+
+func TestShardReportsAFinalBlockWithoutAnyCopyOrLaterState(t *testing.T) {
+	s := startQuietWorld(t, 1, 24*time.Hour)
+	s.plan.checkpointBlocks = 1 << 20
+	hosts := slices.Concat(s.validators, s.gateways)
+	for _, h := range hosts {
+		h.restartProcess(time.Millisecond)
+	}
+	s.RunFor(3 * time.Second)
+	s.votedBlocks[len(s.votedBlocks)-5].damageCopies(hosts)
+	assert.False(t, s.hasHaltedAtDestroyedBlock(), "the running nodes have a later state")
+	for _, h := range hosts {
+		h.restartProcess(100 * time.Millisecond)
+	}
+	s.RunFor(certificationLimit)
+	require.Nil(t, s.violation)
+	s.requireMissingBlocks(t)
+	assert.True(t, s.hasHaltedAtDestroyedBlock())
 }
 
 func TestShardResumesFromTheLastCopyOfANotarizedBlock(t *testing.T) {
