@@ -100,8 +100,9 @@ func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 	}
 	n.archiver = n.Archive.NewArchiver(coldstore.ArchiverConfig{
 		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay, StandbyDelay: standbyDelay,
-		WindowBytes: n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
-		SegmentSpan: time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
+		WindowBytes:     n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
+		IsBudgetReached: func() bool { return n.Budget.GetUsage().IsReached() },
+		SegmentSpan:     time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
 	})
 	factory := promauto.With(n.Metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

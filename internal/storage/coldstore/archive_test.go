@@ -80,6 +80,18 @@ func TestNothingIsDeletedWithoutTwoVerifiedCopies(t *testing.T) {
 	}
 }
 
+// The window counts only the block log. A gateway that backfill and receipts have filled would otherwise stay stopped for good.
+func TestWindowIsReleasedOnceTheBudgetIsReached(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	isBudgetReached := false
+	f.archiver.config.WindowBytes, f.archiver.config.IsBudgetReached = 1<<30, func() bool { return isBudgetReached }
+	require.NoError(t, f.runArchiver())
+	require.EqualValues(t, 1, f.GetFirstHeight())
+	isBudgetReached = true
+	f.requireRelease()
+	f.requireArchivedHistory()
+}
+
 func TestOneStoreIsNotTwoCopies(t *testing.T) {
 	store := newStore(t)
 	single := newFixture(t, Config{Copies: []objectstore.Store{store}})

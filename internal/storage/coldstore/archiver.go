@@ -35,8 +35,10 @@ type ArchiverConfig struct {
 	Chain    *chain.Chain
 	Receipts ReceiptSource // Nil on a validator.
 	NodeKey  protocol.PublicKey
-	// WindowBytes is the size of the newest blocks, which are never released.
-	WindowBytes uint64
+	// WindowBytes is the size of the newest blocks, which are released only while IsBudgetReached, if set, holds. A gateway without
+	// room adds no blocks, so its window would never move.
+	WindowBytes     uint64
+	IsBudgetReached func() bool
 	// UploadDelay, in block time, lets another node upload a complete segment first.
 	UploadDelay time.Duration
 	// StandbyDelay is added to UploadDelay while another node uploads, so that only one builds the objects.
@@ -173,8 +175,12 @@ func (a *Archiver) publishRelease() {
 // because the archive replaces the backfill.
 func (a *Archiver) isOutsideWindow(end uint64) bool {
 	source := a.config.Chain
-	return end <= source.GetCommitted().Header.Height &&
-		(!source.IsHistoryComplete() || source.EstimateBytesFrom(end) == 0 || source.EstimateBytesFrom(end) >= a.config.WindowBytes)
+	if end > source.GetCommitted().Header.Height {
+		return false
+	}
+	laterBytes := source.EstimateBytesFrom(end)
+	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= a.config.WindowBytes ||
+		(a.config.IsBudgetReached != nil && a.config.IsBudgetReached())
 }
 
 // checkIndependence fails unless RequiredCopies of copies are different stores. It writes another value to one name in each, so
