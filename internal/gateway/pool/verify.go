@@ -9,14 +9,19 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
-// verifierJobEntries is the size of one signature check, and of one request's turn. Small requests share
-// a check, and do not wait for all of a large one.
-const verifierJobEntries = 256
+// A signature check takes requests in turns of verifierTurnEntries, until it has verifierJobEntries. So small requests share
+// a check, and do not wait for all of a large one. A signature costs a quarter less in a check of 1,024 than in one of 256.
+const (
+	verifierTurnEntries = 256
+	verifierJobEntries  = 1024
+)
 
-// Fewer than minPromptEntries wait for their check until verificationLead before the next batch, which they could not
-// precede anyway. A signature costs several times as much alone as in a group.
+// Entries wait for their check until verificationLead before the next batch, which they could not precede anyway, or until they
+// amount to 1/checksPerBatch of the previous batch, and to at least minPromptEntries. A signature costs several times as much alone
+// as in a group.
 const (
 	minPromptEntries = 64
+	checksPerBatch   = 2
 	verificationLead = 2 * time.Millisecond
 )
 
@@ -24,7 +29,7 @@ const (
 func (p *Pool) findVerificationTime() time.Time {
 	entryCount := 0
 	for _, request := range p.unverified {
-		if entryCount += len(request); entryCount >= minPromptEntries {
+		if entryCount += len(request); entryCount >= max(minPromptEntries, p.newestBatchSize/checksPerBatch) {
 			return time.Time{}
 		}
 	}
@@ -61,7 +66,7 @@ func (p *Pool) startVerifiers(now time.Time) {
 func (p *Pool) takeVerifierJob() (job []*poolEntry) {
 	for len(job) < verifierJobEntries && len(p.unverified) > 0 {
 		request := p.unverified[0]
-		count := min(len(request), verifierJobEntries)
+		count := min(len(request), verifierTurnEntries)
 		p.unverified[0] = nil
 		job = append(job, request[:count]...)
 		p.unverified = p.unverified[1:]
