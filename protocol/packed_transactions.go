@@ -67,8 +67,19 @@ func (p *PackedTransactions) CodeWithLimit(c *codec.Codec, limit int) {
 	}
 }
 
+// indexCache is a direct-mapped cache from a key or a key hash to the index of the newest transaction with it. A collision only
+// repeats a field in the output.
+type indexCache [1 << 13]uint16
+
+// swapIndex stores index for field, and returns the previous index of its slot, which can belong to another field.
+func (c *indexCache) swapIndex(field []byte, index int) (previous uint16) {
+	slot := &c[binary.LittleEndian.Uint16(field)%uint16(len(c))]
+	previous, *slot = *slot, uint16(index)
+	return previous
+}
+
 func (p *PackedTransactions) appendPacked(output []byte) []byte {
-	keyIndexes, recipientIndexes := make(map[PublicKey]int, len(p.Transactions)), make(map[Address]int, len(p.Transactions))
+	var keyIndexes, recipientIndexes indexCache
 	for index, transaction := range p.Transactions {
 		var hint signature.Hint
 		if p.Hints != nil {
@@ -86,17 +97,17 @@ func (p *PackedTransactions) appendPacked(output []byte) []byte {
 		header := encoded[:keyHashOffset]
 		appendUnless(index > 0 && bytes.HasPrefix(p.Transactions[index-1].encoded, header), packedSameHeader, header)
 		appendUnless(transaction.hasFirstKey, packedFirstKey, encoded[keyHashOffset:keyOffset])
-		earlier, isRepeated := keyIndexes[transaction.Key]
+		earlier := keyIndexes.swapIndex(transaction.Key[:], index)
+		isRepeated := index > 0 && p.Transactions[earlier].Key == transaction.Key
 		if appendUnless(isRepeated, packedRepeatedKey, encoded[keyOffset:recipientOffset]); isRepeated {
-			output = binary.BigEndian.AppendUint16(output, uint16(earlier))
+			output = binary.BigEndian.AppendUint16(output, earlier)
 		} else {
-			output, keyIndexes[transaction.Key] = append(output, hint[halfHintBytes:]...), index
+			output = append(output, hint[halfHintBytes:]...)
 		}
-		earlier, isRepeated = recipientIndexes[transaction.Recipient]
+		earlier = recipientIndexes.swapIndex(transaction.Recipient.KeyHash[:], index)
+		isRepeated = index > 0 && p.Transactions[earlier].Recipient == transaction.Recipient
 		if appendUnless(isRepeated, packedRepeatedRecipient, encoded[recipientOffset:amountOffset]); isRepeated {
-			output = binary.BigEndian.AppendUint16(output, uint16(earlier))
-		} else {
-			recipientIndexes[transaction.Recipient] = index
+			output = binary.BigEndian.AppendUint16(output, earlier)
 		}
 		output = append(binary.AppendUvarint(output, uint64(len(encoded)-amountOffset)), encoded[amountOffset:]...)
 		output = append(output, hint[:halfHintBytes]...)
