@@ -42,6 +42,16 @@ func reportTransferTime(b *testing.B, transactionCount int) {
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*transactionCount), "us/transfer")
 }
 
+func BenchmarkEncodeBatch(b *testing.B) {
+	payload := encodeRealisticBatch(rand.New(rand.NewPCG(1, 1)))
+	batch, err := decodeBatch(payload)
+	require.NoError(b, err)
+	for b.Loop() {
+		payload = codec.Append(payload[:0], batch)
+	}
+	reportTransferTime(b, benchmarkBatchTransactions)
+}
+
 func BenchmarkDecodeBatch(b *testing.B) {
 	payload := encodeRealisticBatch(rand.New(rand.NewPCG(1, 1)))
 	for b.Loop() {
