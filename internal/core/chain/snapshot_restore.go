@@ -45,6 +45,14 @@ func (r *Restore) GetNextRequest() PartRequest {
 	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotResponseBytes}
 }
 
+// GetCertifiedHeight returns the height of the snapshot once its certificate is verified, and until then 0.
+func (r *Restore) GetCertifiedHeight() uint64 {
+	if !r.isTipVerified {
+		return 0
+	}
+	return r.tip.Header.Height
+}
+
 // AddParts verifies and stores an encoded PartList off the loop, and then calls done. No other method may be
 // called in between. The Restore has ended if done receives isFinished. An error without it means that the response to
 // an interchangeable request was invalid, and that another source may respond to the next request.

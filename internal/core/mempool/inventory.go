@@ -35,18 +35,22 @@ func hasTag(payload []byte, tag codec.Tag) bool {
 }
 
 // CompareInventory restarts the lifetime of the batches in a gateway's encoded Inventory. It returns an encoded
-// Inventory of those that are neither in that gateway's queue nor consumed, or nil if there are none.
+// Inventory of those that are neither in that gateway's queue nor consumed, or nil if there are none. It omits those for which
+// the queue has no room, because the gateway would repeat its whole window for a validator that trails.
 func (p *Pool) CompareInventory(now time.Time, gateway peer.ID, payload []byte) ([]byte, error) {
 	var offered, missing BatchInventory
 	if err := codec.Decode(payload, &offered); err != nil {
 		return nil, err
 	}
 	queue := p.ensureSource(gateway, true)
+	freeCount := MaxGatewayTransactions - queue.transactionCount
 	for _, id := range offered.IDs {
 		if present := p.entries[id]; present != nil && slices.Contains(present.sources, queue) {
 			present.renewedAt = now
 		} else if !p.isConsumed(id) {
-			missing.IDs = append(missing.IDs, id)
+			if freeCount -= GetBatchCost(id); freeCount >= 0 || p.isLagging {
+				missing.IDs = append(missing.IDs, id)
+			}
 		}
 	}
 	if len(missing.IDs) == 0 {

@@ -32,4 +32,31 @@ func TestInventoryRequestsOnlyMissingBatchesAndRenewsPresentOnes(t *testing.T) {
 	require.Nil(t, reply)
 }
 
+func TestInventoryRequestsOnlyBatchesThatTheQueueHasRoomFor(t *testing.T) {
+	f := newFixture()
+	f.addBatches(t, 1, MaxGatewayTransactions/MaxBatchTransactions-1, MaxBatchTransactions)
+	offeredIDs := newFixture().addBatches(t, 1, 2, MaxBatchTransactions-1)
+	payload := codec.Encode(&BatchInventory{IDs: offeredIDs})
+	reply, err := f.CompareInventory(startTime, peer.ID{1}, payload)
+	require.NoError(t, err)
+	require.Equal(t, codec.Encode(&BatchInventory{IDs: offeredIDs[:1]}), reply)
+
+	f.SetLagging(true) // New batches then displace old ones.
+	reply, err = f.CompareInventory(startTime, peer.ID{1}, payload)
+	require.NoError(t, err)
+	require.Equal(t, payload, reply)
+}
+
+func TestClearedBatchesAreRequestedAgain(t *testing.T) {
+	f := newFixture()
+	payload := codec.Encode(&BatchInventory{IDs: f.addBatches(t, 1, 2, 1)})
+	f.StartVerifiers(startTime)
+	f.Clear()
+	f.verifyAll()
+	require.Zero(t, f.CountTransactions())
+	reply, err := f.CompareInventory(startTime, peer.ID{1}, payload)
+	require.NoError(t, err)
+	require.Equal(t, payload, reply)
+}
+
 func FuzzInventory(f *testing.F) { codectest.Fuzz(f, &BatchInventory{IDs: []protocol.Hash{{1}}}) }

@@ -257,6 +257,22 @@ func TestOvertakenSnapshotIsAbandoned(t *testing.T) {
 	c.waitForTip(member, 10*stepDuration)
 }
 
+func TestOnlyACertifiedSnapshotFarAheadCountsAsSkippingBlocks(t *testing.T) {
+	for _, blockCount := range []int{minSkippedBlocks - 1, minSkippedBlocks} {
+		c := newCluster(t, 1, 1)
+		c.appendBlocks(blockCount - int(c.getTipHeight()))
+		member, wasSkipping := c.addNode(Config{MaxCatchUpBytes: 1}), false
+		c.runUntil(time.Second, func() bool {
+			wasSkipping = wasSkipping || member.IsSkippingBlocks()
+			require.True(t, member.snapshot.hasVerifiedParts || !member.IsSkippingBlocks())
+			return member.GetHeight() == c.getTipHeight()
+		})
+		require.Contains(t, member.log.String(), "downloading a snapshot")
+		require.Equal(t, blockCount == minSkippedBlocks, wasSkipping, "%d blocks behind", blockCount)
+		require.False(t, member.IsSkippingBlocks())
+	}
+}
+
 func TestSnapshotWaitsForSlowSource(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.appendEpochs(3)

@@ -19,6 +19,8 @@ const (
 	// A source that has been fast enough may pause for retry.MaxTimeout, or for 1/pauseDivisor of the download so far, which another
 	// source would have to repeat.
 	pauseDivisor = 4
+	// minSkippedBlocks exceeds the lag that a faulty member can cause by withholding proposals and certificates.
+	minSkippedBlocks = 16
 )
 
 type snapshotState uint8
@@ -46,6 +48,7 @@ type snapshotDownload struct {
 	restore          *chain.Restore
 	hasVerifiedParts bool
 	startedAt        time.Time
+	certifiedHeight  uint64 // Of restore, or 0. The loop must not read restore while it stores parts.
 	awaitedSince     time.Time
 	resendAt         time.Time
 	fastestResponse  time.Duration // Zero before the first valid response.
@@ -65,6 +68,11 @@ func (d *snapshotDownload) getPartInterval() time.Duration {
 func (d *snapshotDownload) canAskAlternate() bool {
 	request := d.restore.GetNextRequest()
 	return len(d.alternates) > 0 && (request.Kind == chain.PartHeader || request.IsInterchangeable())
+}
+
+// IsSkippingBlocks reports whether the node is downloading a certified snapshot that is at least minSkippedBlocks ahead of it.
+func (s *Syncer) IsSkippingBlocks() bool {
+	return s.snapshot.certifiedHeight >= s.getHeight()+minSkippedBlocks
 }
 
 func (s *Syncer) recordSnapshotOffer(now time.Time, source peer.ID) {
@@ -163,6 +171,7 @@ func (s *Syncer) handleParts(receivedAt time.Time, from peer.ID, header Envelope
 			d.awaitParts(now)
 			s.removeSnapshotSource(now, from, err)
 		default:
+			d.certifiedHeight = d.restore.GetCertifiedHeight()
 			d.recordResponse(from, receivedAt.Sub(d.awaitedSince))
 			d.needsComparison = d.needsComparison || s.config.Random.IntN(comparisonPeriod) == 0
 			d.awaitParts(now)
@@ -201,7 +210,7 @@ func (s *Syncer) abortSnapshot(now time.Time, cause error) {
 
 func (s *Syncer) endSnapshot(now time.Time, err error) {
 	d := &s.snapshot
-	d.state, d.restore, d.hasVerifiedParts = snapshotIdle, nil, false
+	d.state, d.restore, d.hasVerifiedParts, d.certifiedHeight = snapshotIdle, nil, false, 0
 	d.attemptCount++
 	if err != nil {
 		s.failSource(now, &d.requester, d.source, err)
