@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -87,14 +89,39 @@ type OutboxEntry struct {
 
 // Code implements codec.Value.
 func (e *OutboxEntry) Code(c *codec.Codec) {
-	if c.IsDecoding() {
-		e.codeFields(c)
-	} else {
+	if !c.IsDecoding() {
 		c.Reset(e.AppendEncoding(c.Buffer()))
+	} else if length := e.parseEntry(c.Buffer()); length > 0 {
+		c.Alias(new([]byte), length)
+	} else {
+		e.codeFields(c) // The definition of the format finds the cause.
 	}
 }
 
-// codeFields defines the format that AppendEncoding writes.
+// CodeOutboxEntries is codec.List for at most limit entries, with one allocation for all of them or for their encodings.
+func CodeOutboxEntries(c *codec.Codec, entries *[]OutboxEntry, limit int) {
+	count := c.Length(len(*entries), limit)
+	switch {
+	case !c.IsDecoding():
+		byteCount := 0
+		for index := range *entries {
+			byteCount += entryNonceOffset + 2*binary.MaxVarintLen64 + len((*entries)[index].Reference)
+		}
+		c.Reset(slices.Grow(c.Buffer(), byteCount))
+	case count > len(c.Buffer())/entryNonceOffset:
+		c.Failf("%d bytes cannot hold %d outbox entries", len(c.Buffer()), count)
+		return
+	case count == 0:
+		*entries = nil
+	default:
+		*entries = make([]OutboxEntry, count)
+	}
+	for index := 0; index < count && c.Err() == nil; index++ {
+		(*entries)[index].Code(c)
+	}
+}
+
+// codeFields defines the format that AppendEncoding writes and parseEntry reads.
 func (e *OutboxEntry) codeFields(c *codec.Codec) {
 	c.Tag(tagOutboxEntry)
 	e.TransactionID.Code(c)
@@ -126,7 +153,7 @@ func (s *Slice) Code(c *codec.Codec) {
 	s.Source.Code(c)
 	s.Channel.Code(c)
 	c.Varint(&s.FirstIndex)
-	codec.List(c, &s.Entries, MaxBlockCredits, (*OutboxEntry).Code)
+	CodeOutboxEntries(c, &s.Entries, MaxBlockCredits)
 	s.Remainder.Code(c)
 	codec.Optional(c, &s.NextDocument, (*StakeDocument).Code)
 }

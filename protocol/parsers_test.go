@@ -75,3 +75,54 @@ func FuzzParseTransaction(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) { requireParserMatchesDefinition(t, input) })
 }
+
+// definedEntries decodes field by field.
+type definedEntries []OutboxEntry
+
+func (d *definedEntries) Code(c *codec.Codec) {
+	codec.List(c, (*[]OutboxEntry)(d), MaxBlockCredits, (*OutboxEntry).codeFields)
+}
+
+type parsedEntries []OutboxEntry
+
+func (p *parsedEntries) Code(c *codec.Codec) {
+	CodeOutboxEntries(c, (*[]OutboxEntry)(p), MaxBlockCredits)
+}
+
+func requireEntriesMatchDefinition(t *testing.T, input []byte) (isWellFormed bool) {
+	var expected definedEntries
+	actual := parsedEntries{{Reference: []byte{1}}}
+	isWellFormed = codec.Decode(input, &expected) == nil
+	if err := codec.Decode(input, &actual); (err == nil) != isWellFormed {
+		t.Fatalf("CodeOutboxEntries returned %v for %x", err, input)
+	}
+	if isWellFormed {
+		require.Equal(t, parsedEntries(expected), actual)
+		require.Equal(t, input, codec.Encode(&actual))
+	}
+	return isWellFormed
+}
+
+func TestEntryParserMatchesTheDefinitionAfterEveryEditOfOneByte(t *testing.T) {
+	require.True(t, requireEntriesMatchDefinition(t, []byte{0}))
+	random := rand.NewChaCha8([32]byte{})
+	for _, number := range []uint64{0, 1, 127, 128, 1 << 14, 1<<64 - 1} {
+		for _, referenceBytes := range []int{0, 1, MaxReferenceBytes, MaxReferenceBytes + 1} {
+			entry := OutboxEntry{
+				Sender: Address{Shard: 0x102}, Recipient: Address{Shard: 0x304}, Nonce: number, Amount: number / 2,
+				Reference: make([]byte, referenceBytes),
+			}
+			for _, field := range [][]byte{entry.TransactionID[:], entry.Sender.KeyHash[:], entry.Recipient.KeyHash[:], entry.Reference} {
+				_, _ = random.Read(field)
+			}
+			input := codec.Encode(&definedEntries{entry, entry})
+			require.Equal(t, referenceBytes <= MaxReferenceBytes, requireEntriesMatchDefinition(t, input))
+			for offset := range input {
+				require.False(t, requireEntriesMatchDefinition(t, input[:offset]))
+				for _, replacement := range []byte{0, 1, 2, 0x80, 0xff} {
+					requireEntriesMatchDefinition(t, slices.Concat(input[:offset], []byte{replacement}, input[offset+1:]))
+				}
+			}
+		}
+	}
+}

@@ -2,7 +2,8 @@ package protocol
 
 import "encoding/binary"
 
-// Every node decodes every transaction. parseTransaction reads the same format as TransactionContent.Code, with no call per field.
+// Every node decodes every transaction and credit. These parsers read the same formats as TransactionContent.Code and
+// OutboxEntry.codeFields, with no call per field.
 
 // Offsets of the fields that precede the first one of variable length.
 const (
@@ -99,4 +100,35 @@ func (t *Transaction) parseExtension(reader *varintReader) (isWellFormed bool) {
 	reader.offset += len(PaymentKey{})
 	t.KeyPoint = reader.readVarint()
 	return binary.LittleEndian.Uint64(remaining[1:])|binary.LittleEndian.Uint64(remaining[9:]) != 0
+}
+
+// Offsets of the fields of an OutboxEntry, up to the first one of variable length.
+const (
+	entryIDOffset        = 4
+	entrySenderOffset    = entryIDOffset + len(Hash{})
+	entryRecipientOffset = entrySenderOffset + addressBytes
+	entryNonceOffset     = entryRecipientOffset + addressBytes
+)
+
+// parseEntry sets e from the start of input and returns the length of its encoding. It returns 0 if that is malformed, and also
+// for an entry without a reference at the end of input, which varintReader cannot tell from a truncated one.
+func (e *OutboxEntry) parseEntry(input []byte) (length int) {
+	if len(input) < entryNonceOffset || input[0] != 'N' || input[1] != tagOutboxEntry.Domain[0] || input[2] != tagOutboxEntry.Domain[1] ||
+		input[3] != tagOutboxEntry.Version {
+		return 0
+	}
+	e.TransactionID = Hash(input[entryIDOffset:])
+	parseAddress(&e.Sender, (*[addressBytes]byte)(input[entrySenderOffset:]))
+	parseAddress(&e.Recipient, (*[addressBytes]byte)(input[entryRecipientOffset:]))
+	reader := varintReader{input: input, offset: entryNonceOffset}
+	e.Nonce, e.Amount = reader.readVarint(), reader.readVarint()
+	referenceBytes := reader.readVarint()
+	end := reader.offset + int(referenceBytes)
+	if reader.offset == len(input) || referenceBytes > MaxReferenceBytes || end > len(input) {
+		return 0
+	}
+	if e.Reference = nil; referenceBytes > 0 {
+		e.Reference = input[reader.offset:end:end]
+	}
+	return end
 }
