@@ -1,8 +1,8 @@
 package chain
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -14,6 +14,8 @@ const (
 	outboxPageLevel   = 8
 	outboxPageEntries = 1 << outboxPageLevel
 	maxOutboxPages    = 2 * protocol.MaxChannelBacklog / outboxPageEntries
+	// referenceBufferBytes is the size of the allocations that references share.
+	referenceBufferBytes = 4096
 )
 
 // outbox holds the entries of one channel from the page with the first unacknowledged entry onwards.
@@ -26,6 +28,8 @@ type outbox struct {
 	spilled  []spilledPage
 	resident []*outboxPage // Full pages after the spilled ones.
 	tail     outboxPage    // Never full.
+	// references ends with the reference of the newest entry, and has capacity for later ones.
+	references []byte
 }
 
 type spilledPage struct {
@@ -41,7 +45,7 @@ type outboxPage struct {
 
 func (p *outboxPage) Code(c *codec.Codec) {
 	c.Tag(tagOutboxPage)
-	codec.List(c, &p.entries, outboxPageEntries, (*protocol.OutboxEntry).Code)
+	protocol.CodeOutboxEntries(c, &p.entries, outboxPageEntries)
 }
 
 // Code serves the manifest.
@@ -56,7 +60,7 @@ func (o *outbox) Code(c *codec.Codec) {
 		entries = append(entries, page.entries...)
 	}
 	entries = append(entries, o.tail.entries...)
-	codec.List(c, &entries, maxOutboxPages*outboxPageEntries, (*protocol.OutboxEntry).Code)
+	protocol.CodeOutboxEntries(c, &entries, maxOutboxPages*outboxPageEntries)
 	if c.IsDecoding() {
 		o.appendEntries(entries, protocol.HashEach(entries))
 	}
@@ -68,7 +72,7 @@ func (o *outbox) getSize() uint64 {
 
 func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol.Hash) {
 	for index, entry := range entries {
-		entry.Reference = bytes.Clone(entry.Reference) // It would otherwise keep its whole block in memory.
+		entry.Reference = o.copyReference(entry.Reference)
 		o.tail.entries = append(o.tail.entries, entry)
 		o.tail.leaves = append(o.tail.leaves, leaves[index])
 		if len(o.tail.entries) == outboxPageEntries {
@@ -83,6 +87,18 @@ func (o *outbox) appendEntries(entries []protocol.OutboxEntry, leaves []protocol
 			}
 		}
 	}
+}
+
+// copyReference returns a copy of reference, which would otherwise keep its whole block in memory.
+func (o *outbox) copyReference(reference []byte) []byte {
+	if len(reference) == 0 {
+		return nil
+	}
+	if len(o.references)+len(reference) > cap(o.references) {
+		o.references = make([]byte, 0, referenceBufferBytes)
+	}
+	o.references = append(o.references, reference...)
+	return slices.Clip(o.references[len(o.references)-len(reference):])
 }
 
 // dropAcknowledged drops the pages whose entries are all below acknowledged.

@@ -118,6 +118,6 @@ type outboxPart struct {
 
 func (p *outboxPart) Code(c *codec.Codec) {
 	p.base.Code(c)
-	codec.List(c, &p.entries, outboxEntriesPerPart, (*protocol.OutboxEntry).Code)
+	protocol.CodeOutboxEntries(c, &p.entries, outboxEntriesPerPart)
 	p.remainder.Code(c)
 }
