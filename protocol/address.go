@@ -40,6 +40,11 @@ func NewAddress(shard ShardID, key PublicKey) Address {
 	return Address{Shard: shard, KeyHash: [20]byte(digest[:20])}
 }
 
+// AppendAddressPreimage appends the message that NewAddress hashes, so that HashMessages can hash many keys at once.
+func AppendAddressPreimage(output []byte, key *PublicKey) []byte {
+	return append(tagAddress.AppendEncoding(output), key[:]...)
+}
+
 // ParseAddress parses the text form of an address. Errors wrap ErrInvalidAddress.
 func ParseAddress(text string) (Address, error) {
 	var address Address

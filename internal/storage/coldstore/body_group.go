@@ -28,9 +28,6 @@ const (
 	maxVariableBytes = 2 * protocol.MaxPayloadBytes
 )
 
-// tagAddress is that of protocol.NewAddress, whose result the decoder computes for many keys at once.
-var tagAddress = codec.Tag{Domain: "AD", Version: 1}
-
 // bodyPrefix is a body without its transactions.
 type bodyPrefix struct {
 	body             protocol.Body
@@ -145,7 +142,7 @@ func (d *groupDecoder) appendTransaction(output []byte) []byte {
 	if len(d.keyHashes) == 0 {
 		d.keyHashes = d.keyHashBuffer[:min(len(d.keyHashBuffer), len(d.parties)/partyBytes)]
 		protocol.HashMessages(d.keyHashes, func(input []byte, index int) []byte {
-			return append(tagAddress.AppendEncoding(input), d.parties[index*partyBytes:][:len(protocol.PublicKey{})]...)
+			return protocol.AppendAddressPreimage(input, (*protocol.PublicKey)(d.parties[index*partyBytes:]))
 		})
 	}
 	if stored.Code(d.fields); len(stored.keyHash) == 0 {
