@@ -169,10 +169,12 @@ func TestByzantineProcessesActOnlyWithinTheirRoles(t *testing.T) {
 
 // runWakeWithByzantineGateways wakes wallets after 70 epochs, while the named gateways of the last shard falsify their responses.
 func runWakeWithByzantineGateways(t *testing.T, shardCount int, gateways, modes string, overrides ...string) (*report.Report, error) {
-	directory, err := tryScenario(t, append(overrides, fmt.Sprint("network.shards=", shardCount),
+	directory, err := tryScenario(t, append([]string{
+		fmt.Sprint("network.shards=", shardCount),
 		"network.history_epochs=70", "network.history_turnover=0.25", "network.epoch_duration=24h",
 		"network.gateways_per_shard=3", `wake=[{at="1s", wallets=30, min_sleep_epochs=60, max_sleep_epochs=70}]`,
-		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[%d], gateways=%s, modes=%s}]`, shardCount-1, gateways, modes))...)
+		fmt.Sprintf(`fault=[{at="0s", type="lie", shards=[%d], gateways=%s, modes=%s}]`, shardCount-1, gateways, modes),
+	}, overrides...)...)
 	return readReport(t, directory), err
 }
 
@@ -192,10 +194,11 @@ func TestOneHonestWitnessExposesARetiredQuorum(t *testing.T) {
 }
 
 // A retired quorum whose fork every witness confirms is outside the trust assumption, so wallets accept it. The network has
-// one shard, because a wallet whose witnesses are slow also asks the honest gateways of another shard, and then halts.
+// one shard, because a wallet whose witnesses are slow also asks the honest gateways of another shard, and then halts. The fault
+// outlasts the load, because a slow wallet that also receives the true chain halts too.
 func TestRunFailsWhenWalletsAcceptAFork(t *testing.T) {
 	t.Parallel()
-	result, err := runWakeWithByzantineGateways(t, 1, "[0, 1, 2]", `["retired_fork"]`, "load.cross_shard_share=0")
+	result, err := runWakeWithByzantineGateways(t, 1, "[0, 1, 2]", `["retired_fork"]`, "load.cross_shard_share=0", "fault.0.duration=10s")
 	require.Equal(t, 30, result.Wakes[0].Verified, "failures: %v", result.Wakes[0].Failures)
 	require.ErrorContains(t, err, "the run failed")
 	assert.False(t, result.Promises[check.LightClient].Held)
