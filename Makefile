@@ -39,10 +39,11 @@ web: web/node_modules
 	scripts/fetch-tools xz
 	cd web && $(WITH_TOOLS) npm run build
 
-# The scenarios check the promised times, and instrumented nodes are several times slower. So they run last, two at a time.
+# The scenarios of nalora-bench check the promised 3 s, which `make test` enforces. Instrumented nodes take four times the CPU time,
+# so here only a race fails them.
 race:
 	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v /cmd/nalora-bench)
-	scripts/check-races -short -timeout 60m -parallel 2 ./cmd/nalora-bench
+	scripts/check-races --only-races -short -timeout 60m -parallel 4 ./cmd/nalora-bench
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:
