@@ -99,6 +99,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 ## Checks
 
 - [The simulator](simulator.md)
+- [Finding rare liveness faults from near misses](near-misses.md)
 - [Generating 548 epochs of history](history.md)
 - [What the benchmark observes, and how it checks it](history-check.md)
 - [Liveness checks that follow transfers](liveness-checks.md)
