@@ -31,7 +31,7 @@ These variants count towards no sweep. Long seeds had been five of the six failu
 The first two rows were measured with both fixes in one build, each on its own variant. Asking both peers also when nothing is missing raised the idle messages from at most 616 to 704, and a test refused it.
 
 Three of the earlier faults already had fixes: the penalty of a repaired member (3f97d67), the download in the bound (697aa6e), and the mirror's previous generation on a full disk (da794d1).
-Seed 7200200 had failed at an unknown commit. It passed at each of the five that we tried, so its cause is unknown.
+Seed 7200200 fails at 3f97d67 and passes at 697aa6e, which changes only the check, so it too waited for a download.
 
 ## A tenth leader
 
