@@ -13,7 +13,7 @@ const (
 	// memoryLimitInterval is how often the limit is read, because a container can be resized while it runs.
 	memoryLimitInterval = time.Second
 	// softLimitPercent leaves the rest to fragmentation, thread stacks and allocations during a collection.
-	softLimitPercent = 80
+	softLimitPercent = 75
 )
 
 // memoryLimit holds the last result of readMemoryLimit.
