@@ -25,7 +25,7 @@ type connectionKey struct{}
 // New returns a server for handler. It must serve a Listener.
 func New(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: trackRequests(handler), ConnContext: attachConnection,
+		Handler: trackRequests(handler), ConnContext: attachConnection, ConnState: trackIdleState,
 		ReadTimeout: ReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 	}
 }
@@ -40,17 +40,29 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
+// trackIdleState ignores cleartext connections, whose clients may close their own direction and still read a response.
+func trackIdleState(connection net.Conn, state http.ConnState) {
+	if secured, isTLS := connection.(*tls.Conn); isTLS && state == http.StateIdle {
+		secured.NetConn().(*Connection).isBetweenRequests.Store(true)
+	}
+}
+
 // trackRequests applies WriteTimeout, and marks a connection as busy from the end of a request's body to the end of its handler.
 func trackRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := &trackedBody{ReadCloser: request.Body, connection: GetConnection(request.Context())}
+		body.connection.isBetweenRequests.Store(false)
 		if request.ContentLength == 0 {
 			body.markComplete()
 		}
 		defer body.endRequest()
 		tracked := *request // The server inspects the type of the original's Body.
 		tracked.Body = body
-		next.ServeHTTP(&timedWriter{ResponseWriter: writer}, &tracked)
+		timed := &timedWriter{ResponseWriter: writer}
+		if request.ProtoMajor == 1 {
+			timed.serial = body.connection
+		}
+		next.ServeHTTP(timed, &tracked)
 		if request.ProtoMajor == 1 {
 			// The server writes the buffered rest of the response after the handler returns.
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(WriteTimeout))

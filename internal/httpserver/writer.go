@@ -5,10 +5,14 @@ import (
 	"time"
 )
 
+// minCorkedBytes is the size from which a write consists of at least three TLS records, each of which would end a packet.
+const minCorkedBytes = 20 << 10
+
 // timedWriter aborts a response whose client stops reading. A deadline for each write would cost an
 // HTTP/2 stream two messages to its connection's goroutine, so a timer sets one only when it is due.
 type timedWriter struct {
 	http.ResponseWriter
+	serial  *Connection // Nil under HTTP/2, whose own goroutine writes.
 	timer   *time.Timer
 	aborted chan struct{}
 }
@@ -35,6 +39,10 @@ func (w *timedWriter) stopTimer() {
 func (w *timedWriter) Write(data []byte) (int, error) {
 	w.startTimer()
 	defer w.stopTimer()
+	if w.serial != nil && len(data) >= minCorkedBytes {
+		setCork(w.serial.TCPConn, true)
+		defer setCork(w.serial.TCPConn, false)
+	}
 	return w.ResponseWriter.Write(data)
 }
 
