@@ -51,11 +51,14 @@ const (
 	requestOverheadBytes = 16 << 10
 	// serialOverheadBytes applies to an incomplete HTTP/1.1 request, whose goroutine and buffers the limit on connections bounds.
 	serialOverheadBytes = 1 << 10
-	bufferExpansion     = 2 // The chunks of an arriving body, and their concatenation.
-	bodyExpansion       = 5
-	responseExpansion   = 2                       // A message and its encoding.
-	maxReflectionBytes  = 4 << 10                 // Of all messages of one reflection stream.
-	maxBodyBytes        = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
+	// creditStreamBytes is an extra charge that limits WatchCredits to 2,048 streams. Anyone can hold one without an account, each
+	// needs a heartbeat per second, and the garbage collector scans each one's stack.
+	creditStreamBytes  = 112 << 10
+	bufferExpansion    = 2 // The chunks of an arriving body, and their concatenation.
+	bodyExpansion      = 5
+	responseExpansion  = 2                       // A message and its encoding.
+	maxReflectionBytes = 4 << 10                 // Of all messages of one reflection stream.
+	maxBodyBytes       = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
 )
 
 func newOverloadRefusal() *api.Refusal {
