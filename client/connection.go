@@ -20,7 +20,7 @@ import (
 const (
 	maxResponseBytes     = 32 << 20 // Of one message or chain page.
 	maxPreallocatedBytes = 1 << 20
-	// busyRetryDelay is the delay after a 429 or 503 response to a plain GET.
+	// busyRetryDelay is the delay after a refused TLS handshake, or a 429 or 503 response to a plain GET.
 	busyRetryDelay = 500 * time.Millisecond
 )
 

@@ -26,7 +26,7 @@ const (
 	immediateRetryCount = 2
 	minRetryDelay       = 50 * time.Millisecond
 	maxRetryDelay       = 500 * time.Millisecond
-	// An overloaded gateway pays for each connection that it refuses, so those delays start higher and keep doubling.
+	// An overloaded gateway pays for each connection that it refuses, so those delays start higher and quadruple.
 	minOverloadDelay = 500 * time.Millisecond
 	maxOverloadDelay = 16 * time.Second
 	maxDoublings     = 10
@@ -315,7 +315,7 @@ func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, ca
 		if s.overloadCount++; s.overloadCount == 1 { // Another gateway may have capacity.
 			return 0
 		}
-		return max(s.findRequestedDelay(now, cause), min(minOverloadDelay<<min(s.overloadCount-2, maxDoublings), maxOverloadDelay))
+		return max(s.findRequestedDelay(now, cause), min(minOverloadDelay<<min(2*(s.overloadCount-2), maxDoublings), maxOverloadDelay))
 	}
 	if s.failureCount++; s.failureCount <= immediateRetryCount {
 		return 0

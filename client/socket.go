@@ -3,6 +3,7 @@
 package client
 
 import (
+	"errors"
 	"net"
 	"slices"
 	"sync"
@@ -11,6 +12,33 @@ import (
 
 // finishedHoldTime is far below a round trip, and far above the time from a TLS handshake to its first request.
 const finishedHoldTime = 5 * time.Millisecond
+
+// errHandshakeRefused means that a server has closed the connection without any response to the ClientHello.
+var errHandshakeRefused error = handshakeRefusedError{}
+
+type handshakeRefusedError struct{}
+
+func (handshakeRefusedError) Error() string {
+	return "the server closed the connection before the TLS handshake, as an overloaded gateway does"
+}
+
+// GetRetryAfter implements failover.TransientError.
+func (handshakeRefusedError) GetRetryAfter() time.Duration { return busyRetryDelay }
+
+// refusableConn is a TLS client's connection whose Read fails with errHandshakeRefused.
+type refusableConn struct {
+	net.Conn
+	hasReceived bool
+}
+
+func (c *refusableConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.hasReceived = c.hasReceived || count > 0
+	if err != nil && !c.hasReceived && !errors.Is(err, net.ErrClosed) {
+		return 0, errHandshakeRefused
+	}
+	return count, err
+}
 
 // coalescingConn sends the last flight of a TLS 1.3 handshake in one packet with the first request.
 type coalescingConn struct {
