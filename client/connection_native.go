@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -16,6 +18,9 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
 )
+
+// maxJoinedBodyBytes bounds the body of an RPC that is copied so that it shares one write with its headers.
+const maxJoinedBodyBytes = 2048
 
 // The types of the options that configure connections.
 type (
@@ -31,6 +36,13 @@ func (n *connection) newService() api.GatewayServiceClient {
 
 // Do implements connect.HTTPClient.
 func (n *connection) Do(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > 0 && request.ContentLength <= maxJoinedBodyBytes {
+		body, err := io.ReadAll(request.Body)
+		if err := errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body)) // net/http sends any other type in a packet after the headers.
+	}
 	return n.sendThrough(n.roundTrip, request)
 }
 
