@@ -64,7 +64,7 @@ before a gateway had fetched the block. The simulator flips a bit on every node 
 A node stops when it reads a damaged checkpoint. The wallet's read did not expect that (seed 8003557), and the clients assumed that a gateway never stops, so they lost their requests or panicked.
 
 The check demanded a block within 3 s from an honest shard whose round trips had grown by 200 ms, where the promise gives a formula of over 8 s. One start took 2.9 s: 1.3 s for silent witnesses, two terms, two timeouts and a dead leader.
-The bound there is now 4 s. No seed had failed it since the probes' pings.
+The bound there was raised to 4 s. No seed had failed it since the probes' pings, so [the review](replaced-tests.md#later-commits) restored the 3 s.
 
 ## Not fixed
 

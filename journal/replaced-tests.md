@@ -24,7 +24,7 @@ A second reviewer, also a model that wrote none of them, closed all but the firs
 | `TestThreeVotingSourcesOutpaceTheChain` | It checked only a formula, and its claim was false: [a requester fell behind for ever](share-review.md#second-review). | `TestRequesterKeepsUpWithThreeSaturatedVoters` sends real requests, and fails with the earlier budget. |
 | `TestSenderOfAnInvalidCertificateIsIgnoredForAGrowingTime` | It allows 11 checks in 10 s instead of 5, so that a repaired member is heard within 1 s. | Accepted. The earlier limit contradicted `LIVENESS`, and eight faulty members cost eight failed checks a second. |
 | `TestClientThatSendsBadSignaturesIsThrottledAlone` | Its replacement requires that forgeries never reach the pool, but no throttling of their sender. | `TestForgeriesReturnAClientWithResultsToItsOwnShare` fails if forgeries do not cancel a client's results. |
-| `TestLeadersCannotKeepTheParentFromAnHonestLeader` | Its text is unchanged, but with terms it passes without `fetchDueParent`, as does every test of `consensus`. | `TestMemberAsksAThirdOfTheSignersForAWithheldParentOnceABlockIsDue` fails without that rule. It shows that the rule runs, not that the bound still needs it. |
+| `TestLeadersCannotKeepTheParentFromAnHonestLeader` | Its text is unchanged, but with terms it passed without `fetchDueParent`, as did every test of `consensus`. The cause was the behavior `censor`: it fetched and proposed the batches that the members listed, so it censored none and stayed the leader. | `censor` ignores those lists, and the test fails without the rule again. So does the new `TestMemberAsksAThirdOfTheSignersForAWithheldParentOnceABlockIsDue`. Results for `censor` between terms and 50a72cb cover only credits. |
 
 ## The others
 
@@ -51,3 +51,10 @@ A second reviewer, also a model that wrote none of them, closed all but the firs
 | 39d98aa | The accepted fork runs on one shard | Stricter: it needs 30 violations instead of one. |
 | 72d75ac | Five consensus tests adapt to a tenth leader | Their limits are unchanged. The two tests of the back-off still fail without their rules, and the test of eight faulty leaders still requires that the ninth leads. |
 | 888815f | A simulated run ends at a notarized block of which a flipped bit has left no copy | Accepted. It needs the flip in that record, no copy on any honest host, and a member's report. Such a run skips the final balances, so it is no evidence for `LIVENESS` or `EXACTLY-ONCE` from then on. |
+| f5b1a2d, f22b987 | That rule needs a quorum of notarize votes, and also covers a final block if no honest host has a later state | Accepted. A host that is down counts as having one. |
+| 103b9f9 | Simulated clients repeat a request to a restarted gateway | As strict: the wait still counts from the first submission. |
+| f465e0e | Under an added delay, a shard without Byzantine validators gets 4 s for a block instead of 3 s | **Rejected and reverted.** The promise allows more, but no seed had failed: the longest wait was 2.9 s. The change also covered every wait, not only that of a restart. |
+| 27b8525 | The archive's test reads the copies' penalties instead of the preferred copy | As strict, since a failed read is penalized for a minute. |
+| 6568065, 3c32a4e | Two Byzantine mocks falsify a further response, and for longer | The assertions are unchanged. In both the client had been right. |
+| a4979b0 | Four sweeps move from `make test` to `make test-sweeps` | As strict in continuous integration, which runs both. |
+| ff651d8 | Under the race detector, only a race fails the scenarios | Looser: it also ignores a violated promise there. Accepted, because `make test` runs the same scenarios with every check. |

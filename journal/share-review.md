@@ -130,13 +130,14 @@ For finding 4, serving each item only once per requester was rejected on paper: 
 | Party | Finding | Why it stays |
 | --- | --- | --- |
 | Eight validators | If every honest proposal is 200 ms late, the shard needs the back-off, and faulty members that probe in turn reset it. The longest gap was 59 s, against 5.1 s with one such member and 2.2 s with none (virtual time). | Such proposals are outside the bound's assumptions. A false return looks like the return of the only honest leader, after which the 3 s need the reset. One reset per member and stall would give about 20 s (computed), but fails a leader that is cut off twice. |
-| A gateway or a leader | In a shard that evicts accounts, a transaction that is skipped and pays nothing still loads the pages that it names. 2,048 of them loaded up to 51,000 accounts in 27 to 32 ms of CPU time, against 6 ms for resident transfers. | The sender's page decides whether it is skipped. Paid transfers to idle accounts cost as much. |
+| A gateway or a leader | In a shard that evicts accounts, a transaction that is skipped and pays nothing loaded the pages that it names. 2,048 of them loaded up to 51,000 accounts in 27 to 32 ms of CPU time, against 6 ms for resident transfers. | Since 27b8525 it loads no recipient. The sender's page decides whether it is skipped, and a paid transfer costs more. |
 | A leader | Members do not enforce the least interval between blocks, so a leader can write empty blocks as fast as fsync allows (by reading). | Transfers still settle, and the archive bounds the disk. Enforcing it would slow a member that trails. |
-| Most gateways together | Their skipped transactions look like a backlog beside idle members, which then complain about each honest leader (by reading). | Each term must still finalize the due work before it can be judged. |
+| A gateway | Its skipped transactions fill the blocks, and do not count as work. If the other gateways then wait, the members complain about honest leaders: 10 to 12 terms ended so in 15 s, with 25 validators on about five cores. With four validators none did. | No transfer waited for 3 s. A smaller share for a gateway whose transactions are mostly skipped was built and dropped: a client can cause that at an honest gateway, whose window would then take 12 to 60 blocks instead of 2 to 6 (computed). |
 | A client | One address can occupy all 8 lookups in the archive with IDs that do not exist, and each is charged at most 1 ms. Another client waits for one of them to end, and is refused after 3 s (by reading). | It affects only history that has left the gateway. |
 
 ### Safety of the last changes to consensus
 
-3f97d67, ae3b1a3, 2871269, 72d75ac and 888815f change only penalties, timeouts, the leader of a term and a status. No rule of voting reads any of those except to vote nullify, which is always allowed
-and locks its signer. 0aedd9b splits `recordVote` and the probe's quorum into a test and an effect, with the same conditions in the same order. The lock's argument was checked against `castVote`, `addCertificate` and
+3f97d67, ae3b1a3, 2871269, 72d75ac, 888815f and 956a07d change only penalties, timeouts, the leader of a term and a status. No rule of voting reads any of those except to vote nullify, which is always allowed
+and locks its signer. 0aedd9b splits `recordVote` and the probe's quorum into a test and an effect, with the same conditions in the same order.
+5b33b82 counts a responder as restarted instead of active for longer. That only keeps a probe from finding the shard running, as a late reply does. The lock's argument was checked against `castVote`, `addCertificate` and
 `executeProposal`: a finalize vote needs an unlocked view above the fence, and only a finalization at or above the nullify vote unlocks. No finding, by reading alone.

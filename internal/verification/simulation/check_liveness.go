@@ -10,11 +10,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	certificationLimit = 3 * time.Second
-	// restartRoundTrips are those of a stopped shard until its first block: two probes, two nullified terms and the first view.
-	restartRoundTrips = 5
-)
+const certificationLimit = 3 * time.Second
 
 // progressState is what the liveness and isolation checkers know about a shard.
 type progressState struct {
@@ -47,9 +43,9 @@ func (s *shard) checkLiveness() {
 		s.progress.stalledAt = s.Now()
 		return
 	}
-	bound := s.computeBound()
-	if !slices.ContainsFunc(s.validators, (*host).isByzantine) { // The promised bound under shardDelay is mostly for faulty leaders.
-		bound = min(bound, certificationLimit+restartRoundTrips*2*shardDelay)
+	bound := certificationLimit // Without Byzantine leaders it holds under shardDelay too.
+	if slices.ContainsFunc(s.validators, (*host).isByzantine) {
+		bound = s.computeBound()
 	}
 	s.checkFact(TagLiveness, !s.hasExceeded(bound, s.progress.committedAt),
 		"shard %d has had a connected quorum for %s, but has certified nothing since %s", s.id, bound, s.progress.committedAt)
