@@ -63,6 +63,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The cost of a phone's transfer](phones.md)
 - [Phones in a long stall](phones-in-a-stall.md)
 - [Admission by the gateway's own saturation](admission.md)
+- [Refusing handshakes, and what else a connection costs](handshake-overload.md)
 - [Idle feeds](idle-feeds.md)
 - [A gateway's cost per transfer](gateway-cost.md)
 - [Gateway index: sorted runs over a receipt log](gateway-index.md)

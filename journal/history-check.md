@@ -65,3 +65,11 @@ On its first day against real processes the benchmark found:
 
 It also failed two runs with gaps of 7 to 9 s that were no bug: the machine's load average was above 500. `LIVENESS` cannot
 tell a starved process from a stuck one, so timing runs need their own cores.
+
+## A run in which no wallet accepted the fork
+
+`TestRunFailsWhenWalletsAcceptAFork` once reported `LIGHT-CLIENT` as held on a loaded machine. The check had missed nothing: no wallet had accepted a balance. With two tests and four busy loops on two cores, 2 of 2 runs
+had 0 of 30 wallets verified. Their process ran at the lowest priority, got 2% of a core, and every read timed out. With `--pin=false` it now keeps its priority.
+
+In 2 of the next 6 runs, 3 and 6 wallets halted with valid evidence, which is also right. We blamed the honest gateways of the second shard, which a wallet asks when its witnesses are slow, and removed that shard. 10 of 10 runs
+then passed, but a race build still had 14 halts: the fault ended 2 s after the wake-up, and slower wallets received the true chain. The fault now outlasts them. The test requires 30 accepted balances and 30 violations.
