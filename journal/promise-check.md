@@ -174,3 +174,78 @@ and the assertion is older than `8d67270`. The expiry test that this commit repl
 - Certificates' stake, agreement between nodes, certification gaps and the balances read under load rest on the benchmark's own check. Its loads had no invalid transfers. No run had power loss or Byzantine validators other than a twin.
 
 The web test's failure was in the test: its wallet had compared the right clock with one gateway before the clock was set back. It now uses a wallet that has sent no request, with the same assertion, and passed 16 of 16 runs.
+
+## The check of version 3
+
+A model that wrote none of the product's code wrote a new recorder and checker from the brief and the documents. They are not in this repository. The recorder uses the public
+packages and the `nalora` command. The checker is a Python program that sees only the record. It caught each of 15 doctored records with the expected rule.
+
+### Method
+
+- **Network.** `nalora genesis` creates three shards of 7, 4 and 5 validators with 3 gateways each, a fee and an archive of two directories. Each node has its own network namespace, and a
+  partition drops packets silently. Every process has a shifted clock, so that 00:00 UTC falls in the middle of the 120 s of load.
+- **Clients.** Three SDK clients pay 400 times a second, open-loop and skewed, by key and by nonce, with concurrent repeats, conflicts, cancellations, overdrafts and repeats of old keys. New clients
+  pay as phones do. Others read balances, statements and feeds. Two hosts run each `pay` batch at once, and are killed and wiped or restored.
+- **Firms.** Four accounts are under 2 of 3 keys, and are offered more than their daily limit. Two of them pay through three proxies each on one operating key, which are killed, wiped and restored. The other two
+  replace their keys under load. Each gets rival, repeated, altered and under-approved orders, changes of its limit, freezes and redemptions. The union issues money, and every resolution is submitted twice.
+- **Faults**, seeded and overlapping, about 85 per run in two shards: SIGKILL of a minority, of a third, of the committee or of the whole shard, with current, empty, old, `--restored` and damaged disks; a second kill during
+  recovery; SIGSTOP; partitions; isolation; damage to a running node; an absent or damaged copy of the archive. The third shard has no fault, and replaces 40% of its stake.
+- **The final ledger** is read after a SIGKILL of every node, from each gateway alone. One of them has just lost its data.
+
+| Profile | Differs by |
+| --- | --- |
+| `default` | The product's thresholds, epochs of 10 s and a disk budget of 128 MiB |
+| `small` | A build with a day of 12 s, a checkpoint every 256 blocks and 2,048 resident accounts of 20,000. Epochs last 5 s, and the ledger remembers 4,096 keys. |
+| `outage` | A budget of 20 MiB. One copy of the archive is absent for 75 s, so nodes reach the budget, and then the other copy is erased. |
+| `large` | The product's thresholds, with 2.4 million accounts in one shard, which is therefore paged |
+
+### Findings before the last fixes
+
+There were 26 runs, from `fc5e6d4` to `3f31057`. None showed a fork, a wrong result or balance, a lost or repeated payment, a limit or a freeze that was exceeded, or a wrong supply.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | A gateway read a damaged checkpoint, logged that it stops, and stayed alive without its event loop. The panic waited in a deferred call for tasks that end only with their context. Any panic on any node's loop did that, and printed nothing. | Fixed in `673072b` |
+| 2 | All validators lost `data/` and took a snapshot from a gateway. They never got the header hashes, so no new gateway could verify the archive, and old statements depended on one disk. A node offered help with a gap only if it had the gap's next block, and with an archive a gap lacks only hashes. A retired validator could stop with the only copy for the same reason. | Fixed in `23735af` |
+| 3 | During an outage of the archive, backfill and receipts filled a gateway's budget. It stopped following, and still deleted nothing when both copies were back: its window of recent blocks counts only the block log, which had stopped growing. | Fixed in `6a7902e`. On the kept disk the old build stays at 19.2 MiB, and the new one falls to 7.4 MiB. |
+| 4 | With 2.4 million accounts in the genesis, a quorum that needs an empty disk resumed after 6.7 s and 10.4 s. Such a node builds the genesis state before it syncs, which is not the download that `LIVENESS` excepts. | **Not fixed.** It cost 2.5 to 4.4 µs per account, which would be under 1 s for a shard's 187,500. |
+| 5 | A gateway exceeded a budget of 20 MiB by up to 0.5 MiB in two runs. Its use is sampled, and in one of them the backfill of blocks, which does not check the budget, was running. | **Not fixed** |
+
+The first 8 runs shared a disk and 32 cores with other jobs, at load averages of 137 to 221 and with fsyncs of up to 0.8 s. Seven of them missed a timing rule, with certification gaps of up to 11.5 s apart from finding 4,
+and with waits of up to 9.7 s in the undisturbed shard. The longest gaps that were examined followed a lost disk, whose first vote needs a series of fsyncs. Those runs say nothing about the 3 s on a quiet machine, but they
+show that a slow disk multiplies the time of such a recovery. The other 18 ran on tmpfs with a higher scheduling priority, and missed a timing rule only by finding 4.
+
+Two changes to the checker followed its first runs. A transfer gets 5 s instead of 3 s from the SDK's call while a gateway is down, since the SDK may wait 2 s for that gateway. And the documented exit on a damaged checkpoint is no violation.
+
+### Do the project's tests cover shared control?
+
+Eleven bugs were seeded into the rules for quorums, limits and freezes, and each test ran once against each.
+
+| Test | Caught | Missed |
+| --- | --- | --- |
+| The ledger's property test | 9 | An operating key that replaces its own key, and a change of keys that resets the day's count. Few of its runs got any account under a quorum, so a whole test had 1 to 5 rejections at the limit. |
+| The same since `1e6dc76`, where most runs start with quorums | 11 | It has 77 to 113 such rejections. |
+| The simulator, with 15 seeds that have firms | 7 | Those two, and both bugs of the day's boundary. Its clock never reaches midnight, and its firms never replace their keys. |
+
+`TestExternalSharedControlWalkThrough` and `TestGeneratedClientPaysAndReadsStatement` pass.
+
+### Earlier reproducers
+
+| Reproducers | Result |
+| --- | --- |
+| 12 of 13 for payments, all 8 for operations, 3 of 4 for clients | Pass as written |
+| A corrected row from another host | Its setup appends a row to a batch, which is now refused. The adapted script requires that a refused file pays nothing, and adds two cases that edit a paid row. It passes, and is as strict. |
+| A port in `X-Forwarded-For` | Its control expects a default rate limit, which no longer exists. It passes unchanged otherwise with `client_requests_per_second` set. |
+| The ceremony, the censored transfer, payouts under a retention, the clock warning, and the two comparisons of vector code | Pass with today's import paths and names, and the same assertions. Seed 3635 no longer runs as it did, so `TestCeremonyTrials` is the stronger evidence. |
+| The fork after two lost disks | Its setup fails, because a second process with one key is now refused. The repository's version lets those processes claim one instance. It passes, and finds the fork if a third may end a probe. |
+| Header streams, silent connections, incomplete bodies, the proxy's timeouts, a faulty gateway, sparse nonces | Their faults are gone. With the faulty gateway, the honest p99 rose from 93 ms to at most 161 ms. |
+| Idle feeds | 5,000 are served without a refusal. They still raise the gateway's CPU use from 0.30 to 0.67 cores. |
+| Free overdrafts | The honest p99 rose from 73 ms to 213 ms under 83,000 rejections a second. At a fee of 0 these still fill the disk, as `nalora genesis` warns. |
+| Account growth under 512 MiB | On `8abca4c` validators crashed in a loop. On `80491a5`, built without cgo, none exits, but other senders' p99 is up to 4.8 s. |
+| The restart with 1,875,000 accounts | On `80491a5` and the shared disk the shard resumed in 1.1 s, but **`LIVENESS` failed** for 765 of 900,646 transfers. The longest wait for a result was 3.8 s. |
+
+### Not checked
+
+- Power loss, clock skew and Byzantine validators, including conflicting histories for `LIGHT-CLIENT`. Only the simulator and the benchmark cover them.
+- That serving wallets does not slow agreement, delay and loss on links, TLS, S3 stores, encryption of the archive, the browser, and a retention.
+- Committees of 25, and the union's rates.
