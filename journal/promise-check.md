@@ -188,7 +188,7 @@ packages and the `nalora` command. The checker is a Python program that sees onl
   pay as phones do. Others read balances, statements and feeds. Two hosts run each `pay` batch at once, and are killed and wiped or restored.
 - **Firms.** Four accounts are under 2 of 3 keys, and are offered more than their daily limit. Two of them pay through three proxies each on one operating key, which are killed, wiped and restored. The other two
   replace their keys under load. Each gets rival, repeated, altered and under-approved orders, changes of its limit, freezes and redemptions. The union issues money, and every resolution is submitted twice.
-- **Faults**, seeded and overlapping, about 85 per run in two shards: SIGKILL of a minority, of a third, of the committee or of the whole shard, with current, empty, old, `--restored` and damaged disks; a second kill during
+- **Faults**, seeded and overlapping, about 100 per run in two shards: SIGKILL of a minority, of a third, of the committee or of the whole shard, with current, empty, old, `--restored` and damaged disks; a second kill during
   recovery; SIGSTOP; partitions; isolation; damage to a running node; an absent or damaged copy of the archive. The third shard has no fault, and replaces 40% of its stake.
 - **The final ledger** is read after a SIGKILL of every node, from each gateway alone. One of them has just lost its data.
 
@@ -209,11 +209,11 @@ There were 26 runs, from `fc5e6d4` to `3f31057`. None showed a fork, a wrong res
 | 2 | All validators lost `data/` and took a snapshot from a gateway. They never got the header hashes, so no new gateway could verify the archive, and old statements depended on one disk. A node offered help with a gap only if it had the gap's next block, and with an archive a gap lacks only hashes. A retired validator could stop with the only copy for the same reason. | Fixed in `23735af` |
 | 3 | During an outage of the archive, backfill and receipts filled a gateway's budget. It stopped following, and still deleted nothing when both copies were back: its window of recent blocks counts only the block log, which had stopped growing. | Fixed in `6a7902e`. On the kept disk the old build stays at 19.2 MiB, and the new one falls to 7.4 MiB. |
 | 4 | With 2.4 million accounts in the genesis, a quorum that needs an empty disk resumed after 6.7 s and 10.4 s. Such a node builds the genesis state before it syncs, which is not the download that `LIVENESS` excepts. | **Not fixed.** It cost 2.5 to 4.4 µs per account, which would be under 1 s for a shard's 187,500. |
-| 5 | A gateway exceeded a budget of 20 MiB by up to 0.5 MiB in two runs. Its use is sampled, and in one of them the backfill of blocks, which does not check the budget, was running. | **Not fixed** |
+| 5 | A gateway exceeded a budget of 20 MiB by up to 0.9 MiB in three runs, for a few seconds. The one that was examined was catching up after a snapshot, and the backfill of blocks does not check the budget. | **Not fixed** |
 
 The first 8 runs shared a disk and 32 cores with other jobs, at load averages of 137 to 221 and with fsyncs of up to 0.8 s. Seven of them missed a timing rule, with certification gaps of up to 11.5 s apart from finding 4,
-and with waits of up to 9.7 s in the undisturbed shard. The longest gaps that were examined followed a lost disk, whose first vote needs a series of fsyncs. Those runs say nothing about the 3 s on a quiet machine, but they
-show that a slow disk multiplies the time of such a recovery. The other 18 ran on tmpfs with a higher scheduling priority, and missed a timing rule only by finding 4.
+and with waits of up to 9.7 s in the undisturbed shard. One gap of 9 s was examined: two members had lost their disks, and their first votes left over 3 s after their snapshots, probably behind a series of fsyncs. Those runs say nothing about the 3 s on a quiet machine, but they
+suggest that a slow disk multiplies the time of such a recovery. The other 18 ran on tmpfs with a higher scheduling priority, and missed a timing rule only by finding 4.
 
 Two changes to the checker followed its first runs. A transfer gets 5 s instead of 3 s from the SDK's call while a gateway is down, since the SDK may wait 2 s for that gateway. And the documented exit on a damaged checkpoint is no violation.
 
@@ -236,7 +236,7 @@ Eleven bugs were seeded into the rules for quorums, limits and freezes, and each
 | 12 of 13 for payments, all 8 for operations, 3 of 4 for clients | Pass as written |
 | A corrected row from another host | Its setup appends a row to a batch, which is now refused. The adapted script requires that a refused file pays nothing, and adds two cases that edit a paid row. It passes, and is as strict. |
 | A port in `X-Forwarded-For` | Its control expects a default rate limit, which no longer exists. It passes unchanged otherwise with `client_requests_per_second` set. |
-| The ceremony, the censored transfer, payouts under a retention, the clock warning, and the two comparisons of vector code | Pass with today's import paths and names, and the same assertions. Seed 3635 no longer runs as it did, so `TestCeremonyTrials` is the stronger evidence. |
+| The ceremony, the censored transfer, payouts under a retention, the clock warning, and the two comparisons of vector code | Pass with today's import paths and names, and the same assertions. Consensus has changed since seed 3635 failed, so `TestCeremonyTrials` is the stronger evidence. |
 | The fork after two lost disks | Its setup fails, because a second process with one key is now refused. The repository's version lets those processes claim one instance. It passes, and finds the fork if a third may end a probe. |
 | Header streams, silent connections, incomplete bodies, the proxy's timeouts, a faulty gateway, sparse nonces | Their faults are gone. With the faulty gateway, the honest p99 rose from 93 ms to at most 161 ms. |
 | Idle feeds | 5,000 are served without a refusal. They still raise the gateway's CPU use from 0.30 to 0.67 cores. |
