@@ -275,7 +275,7 @@ var require_xz_decompress = __commonJS({
   }
 });
 
-// ../../../../usr/local/go/lib/wasm/wasm_exec.js
+// go:wasm_exec
 (() => {
   const enosys = () => {
     const err = new Error("not implemented");
@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-2cdb8616eeeae87d.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-a03b61151ddb0196.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(

@@ -151,7 +151,7 @@ export interface KeyResult extends PaymentResult {
  * - invalid_input: an option or a payment is invalid, and nothing was sent.
  * - unconfirmed: too few witnesses agreed on a new epoch.
  * - conflict: the shard has two certified histories. The storage holds the evidence, under a key that ends in "/evidence".
- * - unavailable: no gateway gave a valid answer, or the module failed to load. Repeat the call.
+ * - unavailable: no gateway gave a valid response, or the module failed to load. Repeat the call.
  */
 export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "unavailable";
 export declare class NaloraError extends Error {
