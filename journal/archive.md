@@ -27,13 +27,48 @@ Unless stated otherwise, the figures below are single runs on a busy 32-core mac
 | 10,000/s for 100 s. One copy absent for 20 s, four objects truncated and two deleted, five nodes killed, of which two lost their disks. | p99 90 ms, at most 244 MiB, every promise held, and the audit passed from the genesis |
 | 40,000/s for 45 s, one copy absent for 22 s | Refusals began after about 12 s, at most 482 MiB. All 1,799,938 transfers settled, and the audit passed. The benchmark counts the refusals against `LIVENESS` and `ISOLATION`. |
 
-A full store and torn uploads are covered only by unit tests. A slow store was not run.
+A later run with the present format had 8,000/s for 90 s, one copy absent for 15 s, two objects truncated and two deleted, and three nodes killed, of which two lost their disks. Afterwards the two copies were equal,
+a gateway with an empty disk served five statements, and the audit passed from the genesis. The machine had a load average of 240, the p99 was 7.1 s, and `LIVENESS` was violated for some seconds after the two disks were lost. The cause was not isolated.
 
-## Missed targets
+## Slow stores
 
-**30 GB a day.** A shard archives at least 59 GB, of which blocks are 30 and receipts 29, with committees of only 4. The hash of a body covers the certificates of its slices, so a committee of 25 adds more, and
-they cannot be dropped without a new block format. Untried: receipts that point to their transaction instead of repeating its ID and addresses, which costs a statement one more read per entry.
+Tests on a simulated clock found four faults.
 
-**Under 5% at saturation.** On a quiet machine, alternating, one-core validators settled 112,437, 123,623 and 130,734 a second without an archive, and 108,407, 114,253 and 106,162 with one and a budget of 4 GiB.
-The medians differ by 12%. In an earlier profile at 40,000/s, verifying the copies took 6.5% of a validator. A gateway's CPU time doubles, partly because all three build the same object at once.
-Untried: comparing an object with the local bytes instead of decoding it, reusing its buffers, and giving each segment one gateway that goes first.
+| Fault | Change |
+| --- | --- |
+| A directory ignored its timeout, so a blocked mount stopped the archiver without an alert, and blocked readers | Its calls run on other goroutines, at most 64. |
+| With three copies, a blocked one cost every segment several timeouts, and never got the objects that it had missed | It is skipped for a minute, and completed later. |
+| The copies were accessed one after the other | They are accessed concurrently. |
+| Readers stayed with a slow copy. A first fix, which moved one preferred index, failed its test: nested reads moved it back, and a missing summary was sought in the blocked copy each time. | Each copy has a penalty, and a summary is sought in one copy only. |
+
+A slow store, a full one and a power loss at a chosen upload are covered by tests without load.
+
+## Bytes
+
+`BenchmarkSegment` builds one segment at 1,560/s with a third across 15 shards. It first gave 58.6 GB a day, and a network had given 59. Both were too low: in a young chain most accounts have no previous receipt, and that hash of zeros compresses.
+
+| Bytes per transfer | Before | At 94d6de1 | Changes |
+| --- | --- | --- | --- |
+| Blocks, 3 signatures per slice | 228 | 214 | The sender's address, parent hashes and the hashes in votes are computed. Signatures and small fields have separate frames. Groups of 1,024 transfers lose some repetition. |
+| Blocks, 17 signatures per slice | 300 | 286 | The same |
+| Receipts | 248 | 130 | The receipts of an account with at most four in the segment point to their transfer. Times are stored once per block, and an index record has 4 bytes instead of 5. |
+| GB a day, with 3 and with 17 signatures | 64 and 74 | 46 and 56 | |
+
+The changes of one row were not measured separately. Pointing from all receipts was not chosen, because a firm's statement would then read every block.
+
+**The target of 30 GB is missed, and this block format cannot meet it.** It allows 222 bytes per transfer. By their encodings, a transaction has about 120 that do not compress, the credits add 26, and 120 slices a second add about 115 with 17 signatures.
+The hash of a body covers the slices, so they cannot be dropped. One slice per source every 360 ms instead of 120 would save an estimated 10 GB, and add 120 ms to the mean cross-shard transfer. It was not tried.
+
+## Cycles
+
+At f023e07, on a quiet machine and alternating, one-core validators settled 112,437, 123,623 and 130,734 a second without an archive, and 108,407, 114,253 and 106,162 with one and a budget of 4 GiB. The medians differ by 12%.
+
+| Nanoseconds per transfer, three alternating runs at a load average above 100 | Before | After | Change |
+| --- | --- | --- | --- |
+| Verifying blocks, which every node does | 1,058; 504; 772 | 400; 253; 493 | Transactions are hashed without being decoded, in reused buffers: 43 instead of 930 bytes are allocated for each. |
+| Verifying receipts, which gateways do | 6,893; 7,603; 6,981 | 1,650; 2,029; 1,438 | One pass, without sorting and encoding them again |
+| Building blocks | 3,560; 1,822; 2,558 | 1,059; 1,224; 1,615 | |
+| Building receipts | 6,545; 4,828; 7,257 | 3,232; 2,674; 3,849 | |
+
+Only one gateway now builds. In one pair of runs at 25,000/s on that machine, before the last two optimizations, the archive's share of the CPU profile went from 47 to 49% on all three gateways to 48% on one and 28 to 29% on the others,
+and from 8.6 to 7.0% on a validator. The p99 was 2.0 s before and 2.7 s after, and the second run violated `LIVENESS` by 50 ms. The capacity has not been measured again on a quiet machine, so the target of 5% is not shown to be met.
