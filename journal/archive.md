@@ -72,3 +72,9 @@ At f023e07, on a quiet machine and alternating, one-core validators settled 112,
 
 Only one gateway now builds. In one pair of runs at 25,000/s on that machine, before the last two optimizations, the archive's share of the CPU profile went from 47 to 49% on all three gateways to 48% on one and 28 to 29% on the others,
 and from 8.6 to 7.0% on a validator. The p99 was 2.0 s before and 2.7 s after, and the second run violated `LIVENESS` by 50 ms. The capacity has not been measured again on a quiet machine, so the target of 5% is not shown to be met.
+
+## The disk budget with the present format
+
+At f023e07, `disk-budget.toml` passed with a p99 of 285 ms and at most 231 and 329 MiB. A statement of 1,668,613 entries took 8.7 s, and the audit 60 s.
+One run of 5d80371, on a far busier machine, kept the budget and failed on latency; docs/performance.md has it. Its backlog was about 2,000 transfers while the load average was near 55, and grew when that rose to 137.
+Its statement took 2.3 times as long per entry, and its audit 1.9 times. How much of that is the machine and how much the links from receipts to blocks was not separated. The run must be repeated on a quiet machine.
