@@ -39,11 +39,12 @@ web: web/node_modules
 	scripts/fetch-tools xz
 	cd web && $(WITH_TOOLS) npm run build
 
-# The scenarios of nalora-bench check the promised 3 s, which `make test` enforces. Instrumented nodes take four times the CPU time,
-# so here only a race fails them.
+# The tests that run networks in real time have timeouts, which `make test` enforces. Instrumented nodes take four times the CPU time,
+# so here only a race fails those tests. The simulator runs each network in one goroutine, and is left out.
+REAL_TIME_PACKAGES = cmd/nalora-bench internal/cli internal/gateway
 race:
-	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v /cmd/nalora-bench)
-	scripts/check-races --only-races -short -timeout 60m -parallel 4 ./cmd/nalora-bench
+	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
+	scripts/check-races --only-races -short -timeout 15m -parallel 2 $(REAL_TIME_PACKAGES:%=./%)
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:
