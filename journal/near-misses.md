@@ -66,6 +66,16 @@ A node stops when it reads a damaged checkpoint. The wallet's read did not expec
 The check demanded a block within 3 s from an honest shard whose round trips had grown by 200 ms, where the promise gives a formula of over 8 s. One start took 2.9 s: 1.3 s for silent witnesses, two terms, two timeouts and a dead leader.
 The bound there was raised to 4 s. No seed had failed it since the probes' pings, so [the review](replaced-tests.md#later-commits) restored the 3 s.
 
+## Sweeps
+
+| Commits | Plain seeds | Failed |
+| --- | --- | --- |
+| Thirteen from 8abca4c to 7cb66c2, on one machine | 13,200, and 880 long ones | 8003557, the simulator's own fault |
+| 103b9f9, on 23 machines | 33,178 | 20000613, with every copy destroyed |
+| e8a21bb | 5,000 | None |
+
+One of the 23 machines had not exited 30 s after its interrupt. All its 1,100 candidate seeds end, but a long one took 87 s on a busy machine.
+
 ## Not fixed
 
 - Faulty members that probe in turn reset the back-off. If honest proposals are 200 ms late and so need it, a gap of 2.2 s becomes 59 s. Each limit on resets that we considered keeps raised timeouts after a real return, and breaks the 3 s within the promise.
