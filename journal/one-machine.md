@@ -1,0 +1,77 @@
+# Saturation on one machine, and validators that are far behind
+
+## Problem
+
+Paged state, the archive and account controls had landed without a timing at saturation. Five targets were also open: 1.4 times the rate of 1753165, three times the rate with four cores,
+a large firm's 60,000/s, 85% of the capacity under overload, and a validator's peak memory. [Performance](../docs/performance.md#one-machine) has the final figures.
+
+## Method
+
+Runs were on otherwise idle 32-core Zen 3 virtual machines (AVX2), unless a figure names Zen 5. Consecutive runs of one build differed by up to 40% there (80,260 and 112,813/s), so alternating runs cannot show
+a gain of a few percent. Two or three builds therefore ran at the same time, each with four validators on its own 10 or 16 cores, and took turns on those cores. Saturated runs were not drained.
+Microbenchmarks ran as concurrent processes on one Zen 5 core, and report user time.
+
+@REGRESSION@
+
+## Looking for a cliff
+
+These are single runs of 5 or 6 s, after the first change below. No shape was much worse than the plain scenario.
+
+| `realistic-shard.toml` with | Offered | Settled per second | µs per transfer: a validator, all gateways |
+| --- | --- | --- | --- |
+| 7 validators | 150,000 | 80,260; 112,813 | 12.1, 58; 8.7, 42 |
+| The same, one recipient | 150,000 | 114,112 | 8.7, 43 |
+| The same, one sender with payment keys | 150,000 | 141,095 | 6.6, 30 |
+| The same, half of the recipients new | 150,000 | 106,985 | 9.2, 42 |
+| The same, one gateway | 150,000 | 120,021 | 7.8, 22 |
+| 2 shards of 7 in two regions, half crossing | 140,000 | 129,270, p99 900 ms | 14.2, 52 |
+| 2 shards of 10, a third crossing | 200,000 | 146,387 | 13.3, 56 |
+| 16 shards of 4 with one gateway each, a third crossing | 120,000 | 103,034, p99 1,049 ms | 36.0, 70 |
+| 4 validators, and all processes on 4 cores | 45,000 | 43,038, p99 459 ms | 11.0, 37 |
+
+A validator's profile on Zen 5 is flat. Signatures take 23%, execution 46% (a quarter of it stalled in prefetch instructions), decoding 8%, and the log, TLS and the collector 3 to 5% each.
+
+## A validator that is far behind
+
+We stopped one of five validators for 0.3 s in every 0.4 s, and took a heap profile at its peak. Its pool was full of batches that the shard had long consumed, so it refused every new one. It then reported those as missing,
+each gateway resent its whole window every second, and it decoded and refused them again. During its snapshot it also fetched and verified unfinalized blocks. Decoding took 24% of its CPU time, and those blocks 8%.
+After the snapshot no commit released the old batches, which stayed until new ones displaced them or for 30 s.
+
+A validator now requests only the batches that fit its queue. While it downloads a certified snapshot that is 16 blocks ahead, it clears its pool, drops batches undecoded and fetches no block. Without the
+distance of 16 blocks, two faulty members that refuse blocks and offer a snapshot could have cleared the pool of a validator that was one block behind.
+
+## Changes, each by itself
+
+| Change | Before | After |
+| --- | --- | --- |
+| The load generator builds due transfers on all cores. One goroutine had built them, and signed again those whose point was unconfirmed. | Its own limit was about 220,000/s on Zen 5 (4.5 µs per row in a profile) | It was not run alone. With four cores per validator it offered 300,000/s, at most 1.4 s late. |
+| The validator that is far behind, on a busy Zen 5 machine, one run each | 505 MiB, 4 snapshots begun | 430 MiB, 2 begun. The other validators took 324 to 384 MiB in both runs. |
+| A direct-mapped cache instead of two maps when a gateway packs a batch, ns per transfer | 187, 154, 209 | 67, 66, 74 |
+| A slice's entries are encoded into one allocation, ns per entry | 128, 157, 177 | 53, 60, 67 |
+| They are decoded by a parser, into one allocation | 176, 207, 187 | 60, 73, 64 |
+| Outbox references share buffers instead of one allocation each, as a share of a validator's profile with 90% crossing | 2.6% | 1.0%, in a run that settled less |
+| A gateway's signature checks take up to 1,024 instead of 256, and wait for half a batch | See below | |
+
+| All of them, in concurrent runs | Before | After |
+| --- | --- | --- |
+| One shard: gateways, µs per transfer | 63.7, 44.6, 44.2 | 57.9, 42.2, 40.0 |
+| One shard: settled per second | 68,631; 84,666; 86,048 | 73,276; 84,379; 95,598 |
+| Two shards, 90% crossing: gateways, µs | 32.3, 31.6, 32.1 | 29.6, 30.0, 28.8 |
+| Two shards: a validator, µs | 13.3, 12.7, 12.7 | 13.0, 13.1, 12.9 |
+| Two shards: settled per second | 140,726; 145,497; 145,520 | 143,299; 143,398; 143,530 |
+
+Gateways cost 5 to 10% less in every pair. Packing and slices explain at most 0.5 µs of the 1.6 to 5.8, so the rest is the larger signature checks. **The validators' cost and the shard's rate did not measurably change.**
+
+## What gained nothing
+
+| Option | Result |
+| --- | --- |
+| Profile-guided optimization, from the profiles of validators, gateways and the load | 73,047, 87,730 and 86,861/s against 73,276, 84,379 and 95,598 in the same runs, and a slower build |
+| Sums of 4,096 or 8,192 signatures instead of 2,048 | 3 to 5% and 3 to 7% of the signatures' time with either kernel. That is 1 to 2% of a validator, and a check would delay its first batch two or four times as long. |
+| Keeping the outbox pages of the last 3 s in memory, up to 256 per channel | A channel with 30,000 entries a second writes every page to disk before its acknowledgement, which takes 2% of a validator and more in syncs. But the heap of the backlog test grew by 40 MB against its limit of 8, and the manifest holds the resident pages. The channels of 16 shards are too light to spill. |
+
+## Why four cores do not give three times the rate
+
+With four cores per validator, the validators used 2.2 to 2.3 cores and committed within 1 ms of each other, while the gateways used 3.0 and trailed by 62 to 84 ms. A third of a gateway's time is on its event loop,
+which is 5 µs per transfer on Zen 3 and so allows 200,000/s. Of that, 55% executes blocks and 36% is the pool, which reads the state and so shares the loop. The next steps are a pool on its own goroutine, and decoding a
+validator's batches off its loop. With four validators, three times the rate would also need 30 of the machine's 32 cores.
