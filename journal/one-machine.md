@@ -11,7 +11,16 @@ Runs were on otherwise idle 32-core Zen 3 virtual machines (AVX2), unless a figu
 a gain of a few percent. Two or three builds therefore ran at the same time, each with four validators on its own 10 or 16 cores, and took turns on those cores. Saturated runs were not drained.
 Microbenchmarks ran as concurrent processes on one Zen 5 core, and report user time.
 
-@REGRESSION@
+## No regression
+
+| 4 validators, concurrent runs of 7 s at 130,000/s | 697aa6e | Before account controls (0199973) | With them and this entry's changes (a2b37be) |
+| --- | --- | --- | --- |
+| Settled per second | 65,672; 86,817; 88,054 | 63,077; 88,949; 90,683 | 69,307; 81,640; 92,620 |
+| A validator, µs per transfer | 14.3, 11.3, 11.1 | 14.6, 11.0, 10.9 | 13.8, 11.6, 10.6 |
+| Largest validator, MiB | 356, 346, 341 | 352, 363, 344 | 349, 349, 368 |
+
+With 25 validators and 190,000/s offered for 8 s, 697aa6e settled 78,934, 84,905 and 75,241/s, and 8abca4c, which has none of this entry's changes, 94,980, 88,740 and 78,008/s in alternating runs.
+Its largest validator took 568, 476 and 363 MiB, against 426, 553 and 364.
 
 ## Looking for a cliff
 
