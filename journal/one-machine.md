@@ -84,3 +84,17 @@ Gateways cost 5 to 10% less in every pair. Packing and slices explain at most 0.
 With four cores per validator, the validators used 2.2 to 2.3 cores and committed within 1 ms of each other, while the gateways used 3.0 and trailed by 62 to 84 ms. A third of a gateway's time is on its event loop,
 which is 5 µs per transfer on Zen 3 and so allows 200,000/s. Of that, 55% executes blocks and 36% is the pool, which reads the state and so shares the loop. The next steps are a pool on its own goroutine, and decoding a
 validator's batches off its loop. With four validators, three times the rate would also need 30 of the machine's 32 cores.
+
+## Long overload
+
+| One run each | Offered | Settled per second until 14 s, after the first | Afterwards |
+| --- | --- | --- | --- |
+| 13 validators for 45 s (a2b37be) | 140,000 | About 110,000 | About 80,000. The worst 2 s had 66% of the run's mean. |
+| Two networks of 7 on one disk, for 28 s, twice. One of each pair takes no snapshots. | 130,000 each | About 95,000 in all four | About 40,000 to 50,000 in all four, with idle cores |
+| Two networks of 7 for 26 s, one on the disk and one in memory (87cefef) | 130,000 each | 76,000 and 79,000 | The same. The worst 2 s had 89% and 85% of the mean. |
+
+In the first run four validators trailed by 10 s or more and began 27 snapshots, and the largest took 611 MiB, so we blamed the serving of snapshots. The second row refuted that: three of its four runs had none.
+The drop came in the same second in both networks, and did not come once only one of them wrote to the disk. That points to a limit on the virtual disk's sustained rate. It does not prove it, because the third machine
+was also slower and we did not sample the disk during a drop. The 69% on [separate machines](saturation.md) was not measured again.
+
+A validator that keeps up takes about 340 MiB at saturation, against at most 274 in version 1: about 160 MB of live heap, and the collector's headroom of 128 MiB. Halving the headroom would double the collector's 2.5 to 3.5% of the core, so we left it.
