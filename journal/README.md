@@ -101,6 +101,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 
 ## Checks
 
+- [What continuous integration runs, and what it costs](continuous-integration.md)
 - [The simulator](simulator.md)
 - [Finding rare liveness faults from near misses](near-misses.md)
 - [Generating 548 epochs of history](history.md)
