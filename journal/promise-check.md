@@ -209,7 +209,7 @@ There were 26 runs, from `fc5e6d4` to `3f31057`. None showed a fork, a wrong res
 | 2 | All validators lost `data/` and took a snapshot from a gateway. They never got the header hashes, so no new gateway could verify the archive, and old statements depended on one disk. A node offered help with a gap only if it had the gap's next block, and with an archive a gap lacks only hashes. A retired validator could stop with the only copy for the same reason. | Fixed in `23735af` |
 | 3 | During an outage of the archive, backfill and receipts filled a gateway's budget. It stopped following, and still deleted nothing when both copies were back: its window of recent blocks counts only the block log, which had stopped growing. | Fixed in `6a7902e`. On the kept disk the old build stays at 19.2 MiB, and the new one falls to 7.4 MiB. |
 | 4 | With 2.4 million accounts in the genesis, a quorum that needs an empty disk resumed after 6.7 s and 10.4 s. Such a node builds the genesis state before it syncs, which is not the download that `LIVENESS` excepts. | **Not fixed.** It cost 2.5 to 4.4 µs per account, which would be under 1 s for a shard's 187,500. |
-| 5 | A gateway exceeded a budget of 20 MiB by up to 0.9 MiB in three runs, for a few seconds. The one that was examined was catching up after a snapshot, and the backfill of blocks does not check the budget. | **Not fixed** |
+| 5 | A gateway exceeded a budget of 20 MiB by up to 0.9 MiB in three runs, for a few seconds. One was backfilling blocks after a snapshot, and one was rebuilding its log of payment keys. The backfill of blocks does not check the budget. | **Not fixed** |
 
 The first 8 runs shared a disk and 32 cores with other jobs, at load averages of 137 to 221 and with fsyncs of up to 0.8 s. Seven of them missed a timing rule, with certification gaps of up to 11.5 s apart from finding 4,
 and with waits of up to 9.7 s in the undisturbed shard. One gap of 9 s was examined: two members had lost their disks, and their first votes left over 3 s after their snapshots, probably behind a series of fsyncs. Those runs say nothing about the 3 s on a quiet machine, but they
@@ -243,6 +243,36 @@ Eleven bugs were seeded into the rules for quorums, limits and freezes, and each
 | Free overdrafts | The honest p99 rose from 73 ms to 213 ms under 83,000 rejections a second. At a fee of 0 these still fill the disk, as `nalora genesis` warns. |
 | Account growth under 512 MiB | On `8abca4c` validators crashed in a loop. On `80491a5`, built without cgo, none exits, but other senders' p99 is up to 4.8 s. |
 | The restart with 1,875,000 accounts | On `80491a5` and the shared disk the shard resumed in 1.1 s, but **`LIVENESS` failed** for 765 of 900,646 transfers. The longest wait for a result was 3.8 s. |
+
+### The repeat after the last fixes
+
+One command ran five recorded runs with new seeds and all reproducers on `14d445d`, at load averages of 86 to 151. No run was repeated. The table adds up the five runs, which had 533 faults
+of nodes and the archive, 252 epoch changes and 322 freezes. The promises have the brief's wording.
+
+| Promise | What was checked | Facts | Result |
+| --- | --- | --- | --- |
+| `FINALITY`: a transfer is saved once its shard certifies it with more than 2/3 of that epoch's committee stake. It is never reverted. | Each result of the SDK, each result of a proxy, and each verified receipt agrees with the final ledger | 354,357; 46,208; 494,738 | Held |
+| `EXACTLY-ONCE`: a cross-shard transfer leaves the source once and is credited at the destination once. Nothing is lost or duplicated. | Each debit, also within a shard, has one equal credit, and each credit a debit | 383,210 | Held |
+| `LIVENESS`: a shard with more than 2/3 of its stake online and connected certifies within 3 s. | Gaps between certificates, and each transfer's wait for its block, counted from process start | 27,001; 276,122 | **Violated in `large`** by finding 4: gaps of 4.0 and 4.9 s, and 1,253 transfers. In the other four runs the longest gap was 1.3 s, and the longest wait 1.6 s, or 3.6 s with a gateway down. |
+| `THRESHOLD`: a shard without that stake refuses to certify and never lowers its threshold. | The stake of certificates, with `crypto/ed25519`, and periods without a quorum | 27,064; 119 | Held |
+| `LIGHT-CLIENT`: a light client accepts a balance only with a proof that chains through signed stake documents to its last trusted epoch, and never accepts a conflicting history. | Each accepted balance equals the model at its header, which is in the one history | 40,524 | Held, with honest gateways only |
+| `ISOLATION`: a stalled shard blocks no other shard. Serving wallets does not slow agreement. | A transfer within the undisturbed shard settles within 3 s, also during its turnover | 31,370 | The first sentence held, with at most 0.7 s. The second was not checked. |
+| The ledger pays a name once, from any number of hosts and on any disk. | Payment keys and nonces, and the rows of `pay` | 420,583; 64,680 | Held |
+| The limit covers the amounts and the fees of everything that the operating key signs, on all hosts together. | The day's sum after each entry, and the truth of each `daily_limit` | 96,197; 693 | Held |
+| A frozen account receives money as before, and nothing leaves it, not even a fee. | Entries during a freeze | 3,883 | Held |
+| An account's orders execute in the order of their nonce, and each number executes once. | Executed orders, which also had the quorum's approvals, and payments by the current operating key only | 1,490; 94,985 | Held |
+| The supply is that of the genesis plus the union's issues minus its redemptions. | Executed resolutions, the sum of the balances, and `nalora audit` | 2,734; 5; 10 | Held |
+| A gateway with an empty disk serves old history from the archive, and a node keeps to its budget. | Statements of gateways that lost or damaged their data, and sizes of data directories | 2,580; 6,318 | Held |
+| Statements and feeds are complete. | Periods read under faults, and entries of feeds | 1,204; 103,970 | Held |
+
+The longest wait for a verified result, while its shards had a quorum and two gateways, was 9.4 s against the checker's 10 s. It was not examined.
+
+The reproducers gave the results above again, with these figures:
+
+- **The restart with 1,875,000 accounts fails `LIVENESS` again**, also on tmpfs and with priority, for 2,299 of 900,646 transfers. The shard resumed in 0.9 s, but settled only 1,280, 6,682 and 12,288 of the offered 15,000 transfers in the first three
+  seconds, and the longest wait was 4.3 s. A likely cause is that the restarted validators read each account's page from disk at its first use. It is not fixed.
+- Under account growth no validator exited, and other senders' p99 was up to 5.9 s.
+- The honest p99 rose from 93 ms to 398 ms under the faulty gateway, and from 78 ms to 712 ms under free overdrafts. These two ran without priority on the loaded machine.
 
 ### Not checked
 
