@@ -11,6 +11,7 @@ was 100 to 300 from other work, so the wall times are upper bounds.
 | Without `go vet`, with empty caches, including the downloads | 18 min 18 s | 1,305 s |
 | With `-short` too, with the dependencies compiled | 11 min 21 s | 788 s |
 | The same at 14d445d | 10 min 33 s | 928 s |
+| The same at dd36388, at a load average of 35 to 60 | 9 min 10 s | 827 s |
 
 The simulator's package took 300 core-seconds, `internal/cli` 166 and `nalora-bench` 98. Four sweeps held half of the first: the determinism check, whose seed 0 is a long run (53 s),
 every Byzantine behavior (42 s), 100 losses of every data directory (31 s), and withheld parents among 25 members (21 s). They now run unchanged in `make test-sweeps`, and the package takes 153 s.
@@ -43,6 +44,7 @@ All 32 bugs of the protocol and all 4 of the client were caught, in 28 core-minu
   The build now takes Go's version from `go.mod`, and keeps the committed archive if it decompresses to the same module. The check then passed in another directory, as another user, with empty caches and with conda-forge's Node.js.
 - **The wallet page accepted a corrupt certificate.** The mock corrupted it only in the balance's response. When the tariff arrived first, with the valid certificate of the same header, the page was right to accept the balance.
 - **Wallets refused a fork that they should accept.** The gateways' fault ended with the load, 2 s after the wake-up, so a slow wallet saw both chains. The first guess, that the proxy relays the truth when its gateway is overloaded, was not needed: a fault of 1,050 ms reproduced it.
+- **A closed client got a TLS alert instead of a reset,** in 31 of 1,500 runs on a shared core. The test closed before the server had finished the request. It now waits for that, and passed 1,500 of 1,500.
 
 ## The CometBFT comparison
 
