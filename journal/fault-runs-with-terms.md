@@ -1,6 +1,6 @@
 # Crash trials, empty disks and Byzantine behaviors with one leader per term
 
-A model that wrote none of the consensus code repeated these scenarios after the change to [terms](terms.md). All ran unpinned on one 32-core machine that other work kept at a load of 50 to 330.
+A model that wrote none of the consensus code repeated these scenarios after the change to [terms](terms.md). All ran unpinned on one 32-core machine that other work kept at a load of 26 to 330.
 A run got about four to five cores while the machine was contended, and the 100 validators of the crash trials need about ten. So the runs show how the shard behaves when it is short of CPU time, and say nothing about capacity.
 
 ## Crash trials
@@ -12,8 +12,10 @@ The target is no gap above 2.5 s in 200 trials. R is the round trip that the val
 | b1204e5 | 4 | 53 to 299 | 886 ms | 15,661 ms | 34 | 117; 1,758 ms |
 | 23735af | 2, at the same rate per shard | 79 to 330 | 590 ms | 12,975 ms | 41 | 113; 2,229 ms |
 | 14d445d | 4 | 71 to 256 | 606 ms | 6,028 ms | 29 | 119; 2,833 ms |
+| 14d445d | 4 | 26 to 95 | 121 ms | 1,390 ms | 0 | 154; 1,390 ms. The other 46 ended no term. |
 
-These three runs violated `LIVENESS` and `ISOLATION`, and held every other promise. The misses came in the same minutes on independent shards:
+The last run repeated the third unchanged once the other work had mostly ended, in order to test the diagnosis below. It held every promise, and no transfer waited over 1,697 ms.
+The first three violated `LIVENESS` and `ISOLATION`, and held every other promise. The misses came in the same minutes on independent shards:
 
 - In most of those minutes the median R was 60 to 220 ms. Eight dead leaders cost eight rounds of nullify votes, which then took up to 0.7 s each.
 - A restart took up to 13 s instead of under 1 s. The next trial then stopped eight more members while the earlier ones were still replaying, so no quorum could vote. The check counts a process as online from its start.
