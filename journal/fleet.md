@@ -104,6 +104,18 @@ for 548 epochs and for ages from 1 to 548.
 The ratio is of little use at this size. The validators shared six machines, on which steal time reached 20%, and in the slow seconds that we examined the
 block rate fell while the gateways' commit lag stayed flat. Ratios of 0.53 and 1.96 came from the same setting.
 
+## The fleet with terms
+
+87cefef ran on 480 machines, because the budget did not cover 1,000 again. `docs/operate/fleet.md` has the figures. The run cost about 206 core-hours. Its logs and reports were lost before they had been
+read in full, so only the summaries that had been printed remain, and nothing below could be checked against a log.
+
+- **The rates were chosen from one and two shards, and were all too high.** One shard had settled 93,000 to 120,000/s, and two 78,000 to 85,000/s each, so we started at 400,000/s and went up. No lower rate was run, which leaves no
+  rate within the latency limits. Version 1 had kept 350,000/s of plain traffic. A search should start from a rate that is known to hold.
+- **The settled rate rose with the offered rate**, at 82 to 85% of it, so most shards kept up and the busiest did not. Shard 0 collapsed in the first two runs. Validators' processes stayed under half a core.
+  Steal time, the tunnel and the first use of memory pages are the suspects, and none was confirmed. A rehearsal of one shard at 70,000/s had a p99 of 2,996 ms in one run and 721 ms in the next.
+- **The combined run used a tenth of the phones**, because the rehearsal had shown that [phones in a stall](phones-in-a-stall.md) saturate the gateways.
+- **Its four gaps above 3 s had not appeared in any smaller run.** The two in the Byzantine shard fell under `demote_leaders`, and between `partial_blocks` and `withhold_certificates`.
+
 ## Ten times larger, on paper
 
 ### 160 shards, at the same load per shard
