@@ -12,9 +12,11 @@ WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 build:
 	go build -o bin/ ./cmd/...
 
-# Needs only Go. `make lint` runs go vet.
+# Needs only Go. `make lint` runs go vet. The scenarios of nalora-bench check the 3 s bound in real time,
+# so they run after the other packages, whose linkers and tests saturate the cores and the disk.
 test:
-	go test -short -vet=off -timeout 30m ./...
+	go test -short -vet=off -timeout 30m $$(go list ./... | grep -v '/cmd/nalora-bench$$')
+	go test -short -vet=off -timeout 30m ./cmd/nalora-bench
 
 # The simulator's tests, with the long sweeps that -short leaves out.
 test-sweeps:

@@ -20,6 +20,9 @@ every Byzantine behavior (42 s), 100 losses of every data directory (31 s), and 
 At 14d445d two stall scenarios missed their 3 s, with gaps of 2.8 and 3.9 s, while a race run with 32 parallel networks shared their cores. At a load average of 34 their gaps were 0.7 to 1.0 s in ten runs.
 Tests that check real time cannot pass on starved cores.
 
+`make test` starved them by itself. In the first complete `.ci/run` of a clean clone, at 7bb4de4, three stall scenarios resumed after 3.1, 3.1 and 3.6 s while about a hundred other test programs were being linked and run.
+Their nodes had taken 7 to 9 s to start. Alone on the same machine, the package's six stalls resumed in 8 to 313 ms. It now runs after the other packages, with unchanged limits. Whether the cores or the disk delayed it was not measured.
+
 ## The race pass
 
 `go test -race` does not see a race in a process that a test starts: the report goes to a node's log, and the exit code is lost when the node is killed. `scripts/check-races` collects the
