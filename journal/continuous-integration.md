@@ -12,6 +12,7 @@ was 100 to 300 from other work, so the wall times are upper bounds.
 | With `-short` too, with the dependencies compiled | 11 min 21 s | 788 s |
 | The same at 14d445d | 10 min 33 s | 928 s |
 | The same at dd36388, at a load average of 35 to 60 | 9 min 10 s | 827 s |
+| The same at 7017dbc, on a Xeon at a load average of 14 to 95. Every test passed. | 8 min 34 s | 646 s, without system time |
 
 The simulator's package took 300 core-seconds, `internal/cli` 166 and `nalora-bench` 98. Four sweeps held half of the first: the determinism check, whose seed 0 is a long run (53 s),
 every Byzantine behavior (42 s), 100 losses of every data directory (31 s), and withheld parents among 25 members (21 s). They now run unchanged in `make test-sweeps`, and the package takes 153 s.
