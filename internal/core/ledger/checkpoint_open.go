@@ -150,7 +150,7 @@ func (o *CheckpointOpener) readAll(accounts *accountTable, coreCount int) error 
 		for index := begin; index < end && *err == nil; index++ {
 			// There are no more blocks than pages.
 			if *err = accounts.prepareRead(uint32(index)).readPage(); *err == nil && index < len(o.order.blocks) {
-				_, *err = o.order.readBlock(index)
+				_, *err = o.order.readBlock(index, new([]byte))
 			}
 		}
 	})

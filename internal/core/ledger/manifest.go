@@ -158,6 +158,10 @@ type recordCoder struct {
 func (r *recordCoder) codeRecord(index uint32, c *codec.Codec) {
 	// Decoding must not read the record: a read and then a write of new memory are two page faults.
 	if c.IsDecoding() {
+		if byteCount := r.decodePlain(index, c.Buffer()); byteCount > 0 {
+			c.Alias(new([]byte), byteCount)
+			return
+		}
 		r.account = protocol.Account{}
 		r.account.Address.Shard = r.store.shard
 	} else {
@@ -177,4 +181,15 @@ func (r *recordCoder) codeRecord(index uint32, c *codec.Codec) {
 		r.store.writeAccount(index, &r.account, r.linkHash)
 		r.store.getRecord(index).blind = r.blind
 	}
+}
+
+// decodePlain applies decodePlainRecord to the record at index.
+func (r *recordCoder) decodePlain(index uint32, encoded []byte) (byteCount int) {
+	if !r.store.isBlinded || r.store.isListHead(index) {
+		return 0
+	}
+	if byteCount = decodePlainRecord(encoded, r.store.shard, r.store.getRecord(index)); byteCount > 0 {
+		r.store.setExtension(index, nil)
+	}
+	return byteCount
 }

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -98,9 +99,14 @@ func (r *storedRun) Code(c *codec.Codec) {
 	})
 }
 
-func (r *storedRun) readBlock(blockIndex int) ([]byte, error) {
+var orderBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// readBlock returns the content of a block in *buffer.
+func (r *storedRun) readBlock(blockIndex int, buffer *[]byte) ([]byte, error) {
 	block := r.blocks[blockIndex]
-	encoded := make([]byte, block.entryCount*encodedEntryBytes)
+	byteCount := int(block.entryCount * encodedEntryBytes)
+	*buffer = slices.Grow((*buffer)[:0], byteCount)
+	encoded := (*buffer)[:byteCount]
 	if _, err := r.storage.ReadAt(encoded, int64(block.position)); err != nil {
 		return nil, err
 	}
@@ -112,8 +118,10 @@ func (r *storedRun) readBlock(blockIndex int) ([]byte, error) {
 
 // visitEntries visits the entries after the last one before pivot if step is 1, and the others in reverse if step is -1.
 func (r *storedRun) visitEntries(pivot orderEntry, step int, visitEntry func(orderEntry) bool) {
+	buffer := orderBufferPool.Get().(*[]byte)
+	defer orderBufferPool.Put(buffer)
 	for blockIndex := max(0, r.firstEntries.countBefore(pivot)-1); blockIndex >= 0 && blockIndex < len(r.blocks); blockIndex += step {
-		encoded, err := r.readBlock(blockIndex)
+		encoded, err := r.readBlock(blockIndex, buffer)
 		abortOnError(r.storage, err)
 		count := len(encoded) / encodedEntryBytes
 		position := sort.Search(count, func(index int) bool { return !decodeOrderEntry(encoded[index*encodedEntryBytes:]).isBefore(pivot) })

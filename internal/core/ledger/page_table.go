@@ -102,22 +102,28 @@ func (t *PageTable) setOrder(run *storedRun) {
 	}
 }
 
-// pageRead is the read of one page. It holds all that the read needs, so that it can run without a lock.
-type pageRead struct {
-	storage   Storage
-	pageIndex uint32
-	extents   []extent      // Newest first.
-	root      protocol.Hash // The expected one, if the page is full.
-	delta     pageDelta
-	records   recordStore
-	nodes     *merkle.Page
+// countExtents returns the number of extents of the pages at pageIndexes, of which there are at most maxGroupPages. It follows
+// all their lists in turns, so that the cache misses overlap, which prepareRead then does not have.
+func (t *PageTable) countExtents(pageIndexes []uint32) (count int) {
+	cursors := make([]uint32, 0, maxGroupPages)
+	for _, pageIndex := range pageIndexes {
+		cursors = append(cursors, *t.newestExtents.GetElement(pageIndex))
+	}
+	for len(cursors) > 0 {
+		cursors = slices.DeleteFunc(cursors, func(cursor uint32) bool { return cursor == 0 })
+		for position, cursor := range cursors {
+			cursors[position] = t.extents.GetElement(cursor - 1).previous
+		}
+		count += len(cursors)
+	}
+	return count
 }
 
-// prepareRead lists the extents that hold the newest encoding of a record of the page at pageIndex.
-func (t *PageTable) prepareRead(shard protocol.ShardID, tree *merkle.PagedTree, pageIndex uint32) pageRead {
+// prepareRead appends to extents, which must be empty, those that hold the newest encoding of a record of the page at pageIndex.
+func (t *PageTable) prepareRead(shard protocol.ShardID, tree *merkle.PagedTree, pageIndex uint32, extents []extentRead) pageRead {
 	firstLeaf := int(pageIndex) * recordsPerPage
 	read := pageRead{
-		storage: t.storage, pageIndex: pageIndex,
+		storage: t.storage, pageIndex: pageIndex, extents: extents,
 		records: recordStore{shard: shard, firstLeaf: firstLeaf, isBlinded: true, size: min(recordsPerPage, t.size-firstLeaf)},
 	}
 	if read.records.size == recordsPerPage {
@@ -127,47 +133,12 @@ func (t *PageTable) prepareRead(shard protocol.ShardID, tree *merkle.PagedTree, 
 	for next := *t.newestExtents.GetElement(pageIndex); next != 0; {
 		found := t.extents.GetElement(next - 1)
 		if found.recordMask&^coveredMask != 0 {
-			read.extents = append(read.extents, *found)
+			read.extents = append(read.extents, extentRead{extent: *found})
 		}
 		coveredMask, next = coveredMask|found.recordMask, found.previous
 	}
 	return read
 }
-
-// readPage sets records and nodes, and verifies a full page against root.
-func (r *pageRead) readPage() error {
-	r.records.allocatePages(r.records.size)
-	decoder := extentDecoder{coder: recordCoder{store: &r.records}}
-	var encoded []byte
-	for _, stored := range slices.Backward(r.extents) {
-		encoded = slices.Grow(encoded[:0], int(stored.byteCount))[:stored.byteCount]
-		if _, err := r.storage.ReadAt(encoded, int64(stored.position)); err != nil {
-			return err
-		}
-		decoder.recordMask = stored.recordMask
-		if err := codec.Decode(encoded, &decoder); err != nil {
-			// The error is not wrapped, because damage can look like the encoding of a newer release.
-			return fmt.Errorf("%w: accounts at position %d: %s", ErrInvalidSnapshot, stored.position, err.Error())
-		}
-	}
-	r.delta.restoreRecords(&r.records)
-	var leaves [recordsPerPage]protocol.Hash
-	var root protocol.Hash
-	r.records.hashRange(leaves[:r.records.size], 0)
-	if r.nodes, root = merkle.NewPage(leaves[:r.records.size]); r.records.size == recordsPerPage && root != r.root {
-		return fmt.Errorf("%w: page %d of the accounts has the root %s, expected %s", ErrInvalidSnapshot, r.pageIndex, root, r.root)
-	}
-	return nil
-}
-
-// extentDecoder decodes the records in recordMask into a store of one page.
-type extentDecoder struct {
-	coder      recordCoder
-	recordMask uint32
-}
-
-// Code implements codec.Value, only for decoding.
-func (d *extentDecoder) Code(c *codec.Codec) { d.coder.codeRecords(0, d.recordMask, c) }
 
 // codeRecords codes the records in recordMask of the page that starts at firstIndex.
 func (r *recordCoder) codeRecords(firstIndex, recordMask uint32, c *codec.Codec) {

@@ -117,7 +117,11 @@ func (t *accountTable) loadSenders(transactions []*protocol.Transaction) {
 func (t *accountTable) loadAccounts(addresses []protocol.Address) {
 	addresses = slices.DeleteFunc(addresses, func(address protocol.Address) bool { return !t.isUnknown(&address) })
 	hashes, candidates := protocol.HashEach(addresses), make([][]uint32, len(addresses))
-	t.runReads(len(hashes), func(position int) { candidates[position] = t.order.listCandidates(&hashes[position]) })
+	t.runReads(len(hashes), func(begin, end int) {
+		for position := begin; position < end; position++ {
+			candidates[position] = t.order.listCandidates(&hashes[position])
+		}
+	})
 	t.loadRecords(slices.Concat(candidates...))
 }
 
@@ -137,25 +141,27 @@ func (t *accountTable) loadRecords(indexes []uint32) {
 	}
 	slices.Sort(pageIndexes)
 	pageIndexes = slices.Compact(pageIndexes)
-	reads := make([]*pageRead, len(pageIndexes))
-	t.runReads(len(reads), func(position int) { reads[position] = t.readAbsentPage(pageIndexes[position]) })
-	for _, read := range reads {
-		t.installPage(read)
+	reads := make([]pageRead, len(pageIndexes))
+	t.runReads(len(reads), func(begin, end int) { t.readAbsentPages(reads[begin:end], pageIndexes[begin:end]) })
+	for position := range reads {
+		t.installPage(&reads[position])
 	}
 	t.pager.queue = append(t.pager.queue, pageIndexes...)
 	t.pager.loadedCount += len(reads)
 }
 
-// runReads is parallel.RunIndexes for tasks that can panic with ErrUnreadableState. It moves a panic to the caller's goroutine.
-func (t *accountTable) runReads(taskCount int, runTask func(index int)) {
-	failures := make([]any, taskCount)
+// runReads is parallel.RunRanges for tasks that can panic with ErrUnreadableState. It moves a panic to the caller's goroutine.
+// A range has at most maxGroupPages reads.
+func (t *accountTable) runReads(readCount int, runTask func(begin, end int)) {
+	rangeLength := min(maxGroupPages, 1+readCount/max(1, t.pager.readerCount))
+	failures := make([]any, 1+readCount/rangeLength)
 	runTasks := func() {
-		parallel.RunIndexes(t.pager.readerCount, taskCount, func(index int) {
-			defer func() { failures[index] = recover() }()
-			runTask(index)
+		parallel.RunRanges(t.pager.readerCount, readCount, rangeLength, func(begin, end int) {
+			defer func() { failures[begin/rangeLength] = recover() }()
+			runTask(begin, end)
 		})
 	}
-	if t.pager.runUnlocked != nil && taskCount > 1 {
+	if t.pager.runUnlocked != nil && readCount > 1 {
 		t.pager.runUnlocked(runTasks)
 	} else {
 		runTasks()
@@ -166,7 +172,7 @@ func (t *accountTable) runReads(taskCount int, runTask func(index int)) {
 }
 
 func (t *accountTable) prepareRead(pageIndex uint32) *pageRead {
-	read := t.pager.table.prepareRead(t.shard, t.tree, pageIndex)
+	read := t.pager.table.prepareRead(t.shard, t.tree, pageIndex, nil)
 	read.delta = t.pager.deltas[pageIndex]
 	return &read
 }

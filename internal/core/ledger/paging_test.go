@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"io"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,4 +96,39 @@ func TestDamagedStorageGivesNoWrongResponse(t *testing.T) {
 		checkDamage(position, readSnapshot)
 	}
 	require.Greater(t, int(storage.failureCount.Load()), len(storage.content)/stride/2)
+}
+
+// countingStorage counts its reads, and fails those of more than maxReadBytes.
+type countingStorage struct {
+	*memoryStorage
+	readCount, maxReadBytes int
+}
+
+func (s *countingStorage) ReadAt(buffer []byte, position int64) (int, error) {
+	if s.readCount++; len(buffer) > s.maxReadBytes {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return s.memoryStorage.ReadAt(buffer, position)
+}
+
+func TestFirstBlockAfterAStartReadsEachIncrementOnce(t *testing.T) {
+	const accountCount, incrementCount, pageCount = 16_000, 40, 500
+	w := newWorkload(workloadOptions{accountCount: accountCount, blockSize: 200})
+	builder, resident := buildCheckpoint(t, w, incrementCount)
+	result, err := resident.Execute(resident.Head().Header.Time+1, w.makeBody(t))
+	require.NoError(t, err)
+	replayBlock := func(maxReadBytes int) (readCount int) {
+		storage := &countingStorage{memoryStorage: builder.storage, maxReadBytes: maxReadBytes}
+		state, err := builder.openStorage(w.network.Genesis, storage, false)
+		require.NoError(t, err)
+		_, err = state.Replay(result.Block)
+		require.NoError(t, err)
+		return storage.readCount
+	}
+	readCount := replayBlock(math.MaxInt)
+	require.Less(t, readCount, 2*pageCount+4*incrementCount, "a page needs its address and its extent in the snapshot")
+
+	separateCount := replayBlock(5000)
+	require.Greater(t, separateCount, 2*readCount, "each extent of a merged read that failed is read by itself")
+	require.Zero(t, builder.storage.failureCount.Load())
 }
