@@ -3,6 +3,8 @@
 package genesis
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 
@@ -50,11 +52,31 @@ func LoadAllocations(path string) (protocol.Allocations, error) {
 	if err != nil {
 		return nil, fmt.Errorf(`read the allocations file (key "allocations"): %w`, err)
 	}
-	var allocations protocol.Allocations
-	if err := codec.Decode(data, &allocations); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	allocations := decodeValidAllocations(data)
+	if allocations == nil {
+		if err := codec.Decode(data, &allocations); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	return allocations, nil
+}
+
+// decodeValidAllocations is codec.Decode with one allocation of memory, which the size of data justifies.
+// It returns nil if data is invalid.
+func decodeValidAllocations(data []byte) protocol.Allocations {
+	const addressBytes, allocationBytes = 22, 30
+	count, empty := len(data)/allocationBytes, codec.Encode(new(protocol.Allocations))
+	data, hasPrefix := bytes.CutPrefix(data, binary.AppendUvarint(empty[:len(empty)-1], uint64(count)))
+	if !hasPrefix || count == 0 || len(data) != count*allocationBytes {
+		return nil
+	}
+	allocations := make(protocol.Allocations, count)
+	for index := range allocations {
+		target, encoded := &allocations[index], data[index*allocationBytes:]
+		target.Address.Shard = protocol.ShardID(binary.BigEndian.Uint16(encoded))
+		target.Address.KeyHash, target.Balance = [20]byte(encoded[2:]), binary.BigEndian.Uint64(encoded[addressBytes:])
+	}
+	return allocations
 }
 
 // WriteAllocations atomically writes an allocations file that only its owner can read.

@@ -37,7 +37,7 @@ func (c *Chain) loadState(stored checkpoint) (state *ledger.State, snapshotBytes
 		if err != nil {
 			return nil, 0, err
 		}
-		state, err = ledger.NewState(c.config.Genesis, c.config.Shard, allocations)
+		state, err = ledger.NewState(c.config.Genesis, c.config.Shard, allocations, c.config.CoreCount)
 		return state, 0, err
 	}
 	loader, err := ledger.NewCheckpointLoader(c.config.Genesis, &stored.header, c.config.CoreCount)

@@ -17,7 +17,7 @@ func newNumberedAddress(number int) (address protocol.Address) {
 }
 
 func newEmptyTable(t require.TestingT) *accountTable {
-	table, err := allocateAccounts(0, nil)
+	table, err := allocateAccounts(0, nil, 1)
 	require.NoError(t, err)
 	table.isBlinded = true
 	return table

@@ -30,7 +30,7 @@ func (t *accountTable) prepareMigration() {
 	if t.isBlinded || t.migration != nil {
 		return
 	}
-	secret, indexes, leaves := t.computeFirstSecret(), listIndexes(0, t.size), make([]protocol.Hash, t.size)
+	secret, indexes, leaves := computeFirstSecret(t.size, t.appendHashInput), listIndexes(0, t.size), make([]protocol.Hash, t.size)
 	for _, index := range indexes {
 		t.getRecord(index).needsBlind = true
 	}
@@ -40,13 +40,13 @@ func (t *accountTable) prepareMigration() {
 	t.migration = &migration{secret: secret, inactiveTree: merkle.NewPagedTree(leaves)}
 }
 
-// computeFirstSecret hashes the contents of all accounts. Their hashes would not do: proofs of version 1 disclose them.
-func (s *recordStore) computeFirstSecret() protocol.Hash {
+// computeFirstSecret hashes the contents of the accounts of size records. Their hashes would not do: proofs of version 1 disclose them.
+func computeFirstSecret(size int, appendHashInput func(output []byte, index uint32) []byte) protocol.Hash {
 	hasher := sha256.New()
 	var c codec.Codec
 	c.Tag(tagFirstSecret)
-	for index := uint32(listHeadIndex + 1); int(index) < s.size; index++ {
-		if c.Reset(s.appendHashInput(c.Buffer(), index)); len(c.Buffer()) >= 1<<14 {
+	for index := uint32(listHeadIndex + 1); int(index) < size; index++ {
+		if c.Reset(appendHashInput(c.Buffer(), index)); len(c.Buffer()) >= 1<<14 {
 			hasher.Write(c.Buffer())
 			c.Reset(c.Buffer()[:0])
 		}

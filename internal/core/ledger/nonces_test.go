@@ -33,7 +33,7 @@ func listGroupHashes(set *nonceSet) (hashes []byte) {
 func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const index = 1
-		table, err := allocateAccounts(0, make(protocol.Allocations, 1))
+		table, err := allocateAccounts(0, make(protocol.Allocations, 1), 1)
 		require.NoError(t, err)
 		var expected protocol.Nonces
 		for range 12 {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // orderEntry is the position of one leaf in the list that is sorted by address hash. It holds only the first
@@ -82,39 +81,23 @@ func (s *recordStore) computePrefixes(prefixes []uint64, firstIndex int) {
 }
 
 // sortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
-func sortAddresses(addressHashes []protocol.Hash) []orderEntry {
+func sortAddresses(addressHashes []protocol.Hash, coreCount int) []orderEntry {
 	prefixes := make([]uint64, len(addressHashes))
 	for index := range addressHashes {
 		prefixes[index] = binary.BigEndian.Uint64(addressHashes[index][:])
 	}
-	entries := sortPrefixes(prefixes, 1)
-	// This takes linear time unless two hashes share a prefix.
-	slices.SortFunc(entries, func(first, second orderEntry) int {
-		if order := cmp.Compare(first.getPrefix(), second.getPrefix()); order != 0 {
-			return order
+	entries := sortPrefixes(prefixes, coreCount)
+	for begin, end := 0, 1; begin < len(entries); begin, end = end, end+1 {
+		for end < len(entries) && entries[end].getPrefix() == entries[begin].getPrefix() {
+			end++
 		}
-		return bytes.Compare(addressHashes[first.index][:], addressHashes[second.index][:])
-	})
-	return entries
-}
-
-// linkRecords sets the link hash of every record from the results of listLinkStarts and sortAddresses.
-func linkRecords(store *recordStore, addressHashes []protocol.Hash, sorted []orderEntry) {
-	var linkHashes [1024]protocol.Hash
-	for len(sorted) > 0 {
-		batch := linkHashes[:min(len(linkHashes), len(sorted))]
-		protocol.HashValues(batch, func(position int, c *codec.Codec) {
-			link := protocol.AccountLink{AddressHash: addressHashes[sorted[position].index]}
-			if position+1 < len(sorted) {
-				link.NextHash = addressHashes[sorted[position+1].index]
-			}
-			link.Code(c)
-		})
-		for position := range batch {
-			store.getRecord(sorted[position].index).linkHash = batch[position]
+		if end-begin > 1 {
+			slices.SortFunc(entries[begin:end], func(first, second orderEntry) int {
+				return bytes.Compare(addressHashes[first.index][:], addressHashes[second.index][:])
+			})
 		}
-		sorted = sorted[len(batch):]
 	}
+	return entries
 }
 
 // addressOrder finds the links of protocol.AccountLink, and the accounts that are absent from memory.

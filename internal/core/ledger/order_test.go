@@ -20,7 +20,7 @@ func TestSelectLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 		addressHashes := append([]protocol.Hash{{}}, rapid.SliceOfDistinct(hashes, rapid.ID).Draw(t, "addresses")...)
 		sought := hashes.Draw(t, "sought")
 		initialCount := rapid.IntRange(1, len(addressHashes)).Draw(t, "initialCount")
-		order := newAddressOrder(sortAddresses(addressHashes[:initialCount]), initialCount)
+		order := newAddressOrder(sortAddresses(addressHashes[:initialCount], 1), initialCount)
 		for index := initialCount; index < len(addressHashes); index++ {
 			order.created.Set(newOrderEntry(&addressHashes[index], uint32(index)))
 		}

@@ -123,10 +123,6 @@ func (s *recordStore) setExtension(index uint32, value *extension) {
 
 func (s *recordStore) isListHead(index uint32) bool { return s.firstLeaf+int(index) == listHeadIndex }
 
-func (s *recordStore) getAddress(index uint32) protocol.Address {
-	return protocol.Address{Shard: s.shard, KeyHash: s.getRecord(index).keyHash}
-}
-
 // hashAddresses sets each hashes[position] to the hash of the address of the record at indexes[position].
 func (s *recordStore) hashAddresses(hashes []protocol.Hash, indexes []uint32) {
 	// Encoding an address right after building it would stall on the forwarding of its unaligned stores.

@@ -178,13 +178,13 @@ func TestNewStateChecksTheAllocations(t *testing.T) {
 	} {
 		network := ledgertest.NewNetwork(ledgertest.Options{})
 		alter(network.Allocations[0])
-		_, err := ledger.NewState(network.Genesis, 0, network.Allocations[0])
+		_, err := ledger.NewState(network.Genesis, 0, network.Allocations[0], 1)
 		require.ErrorContains(t, err, "allocations have the hash")
 		network.Genesis.Shards[0].AllocationsHash = protocol.HashValue(&network.Allocations[0])
-		_, err = ledger.NewState(network.Genesis, 0, network.Allocations[0])
+		_, err = ledger.NewState(network.Genesis, 0, network.Allocations[0], 1)
 		require.ErrorIs(t, err, protocol.ErrInvalidGenesis)
 		require.ErrorContains(t, err, expected)
-		_, err = ledger.NewState(network.Genesis, 2, nil)
+		_, err = ledger.NewState(network.Genesis, 2, nil, 1)
 		require.ErrorIs(t, err, protocol.ErrUnknownShard)
 	}
 }

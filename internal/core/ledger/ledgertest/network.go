@@ -123,7 +123,7 @@ func (n *Network) GetConsensusKey(shard protocol.ShardID, index int) *protocol.P
 
 // NewState returns the state of shard at height 0.
 func (n *Network) NewState(t require.TestingT, shard protocol.ShardID) *ledger.State {
-	state, err := ledger.NewState(n.Genesis, shard, n.Allocations[shard])
+	state, err := ledger.NewState(n.Genesis, shard, n.Allocations[shard], 1)
 	require.NoError(t, err)
 	return state
 }

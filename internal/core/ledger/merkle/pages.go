@@ -1,8 +1,6 @@
 package merkle
 
 import (
-	"slices"
-
 	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/digest"
@@ -40,13 +38,52 @@ type PagedTree struct {
 
 // NewPagedTree builds the tree over leaves.
 func NewPagedTree(leaves []protocol.Hash) *PagedTree {
-	pages, roots := make([]*Page, 0, len(leaves)/PageLeafCount+1), make([]protocol.Hash, 0, len(leaves)/PageLeafCount+1)
-	for pageLeaves := range slices.Chunk(leaves, PageLeafCount) {
-		page, root := NewPage(pageLeaves)
-		pages, roots = append(pages, page), append(roots, root)
+	builder := NewBuilder(len(leaves))
+	for begin := 0; begin < len(leaves); begin += GroupLength {
+		builder.AddLeaves(leaves[begin:min(len(leaves), begin+GroupLength)], begin)
 	}
-	t := NewTreeOfRoots(len(leaves), roots)
-	t.pages = pages
+	return builder.Finish()
+}
+
+// GroupLength is the number of leaves whose pages are hashed together, so that their roots fill all lanes of digest.SumPairs.
+const GroupLength = 16 * PageLeafCount
+
+// Builder builds a PagedTree from groups of leaves, in any order and concurrently.
+type Builder struct {
+	size  int
+	pages []*Page
+	roots []protocol.Hash
+}
+
+// NewBuilder returns the builder of a tree of size leaves.
+func NewBuilder(size int) *Builder {
+	pageCount := (size + PageLeafCount - 1) / PageLeafCount
+	return &Builder{size: size, pages: make([]*Page, pageCount), roots: make([]protocol.Hash, pageCount)}
+}
+
+// AddLeaves sets the leaves from firstIndex on, which is a multiple of GroupLength. Only the last group can have fewer than that.
+func (b *Builder) AddLeaves(leaves []protocol.Hash, firstIndex int) {
+	var nodes [GroupLength]protocol.Hash
+	copy(nodes[:], leaves)
+	pages := b.pages[firstIndex/PageLeafCount:][:(len(leaves)+PageLeafCount-1)/PageLeafCount]
+	for index := range pages {
+		page := new(Page) // The write comes first: a nil check and then a write of new memory are two page faults.
+		copy(page[PageLeafCount:], nodes[index*PageLeafCount:])
+		pages[index] = page
+	}
+	for count := PageLeafCount / 2; count > 0; count /= 2 {
+		digest.SumPairs(nodes[:len(pages)*count], nodes[:])
+		for index, page := range pages {
+			copy(page[count:2*count], nodes[index*count:])
+		}
+	}
+	copy(b.roots[firstIndex/PageLeafCount:], nodes[:len(pages)])
+}
+
+// Finish returns the tree, once all leaves have been added.
+func (b *Builder) Finish() *PagedTree {
+	t := NewTreeOfRoots(b.size, b.roots)
+	t.pages = b.pages
 	return t
 }
 
