@@ -14,15 +14,23 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
 )
 
 func openTestStorage(t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, executor *peertest.Executor) *storage {
+	return openBudgetedStorage(t, network, fileSystem, executor, nil)
+}
+
+func openBudgetedStorage(
+	t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, executor *peertest.Executor, budget store.Budget,
+) *storage {
 	opened, err := openStorage(chain.Config{
 		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
 		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
 		Limits:          chain.Limits{CheckpointBlocks: 4},
-	}, receiptstore.Config{}, nil)
+	}, receiptstore.Config{Budget: budget}, nil)
 	require.NoError(t, err)
 	opened.chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 		follower.StoreReceipts(opened.receipts, results[0])
@@ -51,6 +59,32 @@ func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, result.Receipts[0], *match.Receipt)
 	}
+}
+
+func TestRecomputedReceiptsWaitForRoomInTheDiskBudget(t *testing.T) {
+	network, fileSystem, executor := ledgertest.NewNetwork(ledgertest.Options{}), vfs.NewMem(), &peertest.Executor{}
+	source, now, budget := network.NewChain(t, 0), network.Genesis.Time.Time(), new(storetest.Budget)
+	running := openBudgetedStorage(t, network, fileSystem, executor, budget)
+	for amount := range uint64(14) {
+		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, amount+1))
+		require.NoError(t, running.chain.Import(added.Block))
+		require.NoError(t, running.chain.Finalize(now, &source.CertifyTip().Certificate))
+		executor.RunAll(now)
+	}
+	require.NoError(t, fileSystem.RemoveAll("data/archive/receipts/0000000000000000.v1"))
+	require.NoError(t, running.receipts.Scrub(func(int) error { return nil }))
+	countMissingAfterTick := func(maxBytes uint64) int {
+		budget.MaxBytes.Store(maxBytes)
+		now = now.Add(checkInterval)
+		running.tick(now)
+		executor.RunAll(now)
+		return int(running.receipts.ListMissingHeights(1, 14).CountMembers())
+	}
+	lostCount := countMissingAfterTick(0)
+	require.Greater(t, lostCount, 8)
+	require.InDelta(t, lostCount-4, countMissingAfterTick(4000), 3)
+	require.Zero(t, running.getHealth().FailedWrites)
+	require.Zero(t, countMissingAfterTick(1<<20))
 }
 
 // Only checkpoints sync the receipt store here, so every receipt after the last one must come from the chain's replay.

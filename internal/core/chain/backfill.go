@@ -93,6 +93,9 @@ func (c *Chain) storeHashes(gap Gap, run *HashRun) error {
 	return c.files.history.Sync()
 }
 
+// HasBackfillRoom reports whether Config.Budget has room for runs of byteCount.
+func (c *Chain) HasBackfillRoom(byteCount uint64) bool { return c.config.Budget.HasRoom(byteCount) }
+
 // BackfillBlocks verifies and stores consecutive runs that start at gap.NextBlock off the loop, and then calls
 // done. With a retention, they may start later if the first block has expired. There must be at least one.
 func (c *Chain) BackfillBlocks(gap Gap, runs []Run, done func(now time.Time, err error)) {
@@ -165,6 +168,8 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 
 // appendBackfill writes block and its commit record to the backfill log, and points the height index to them.
 func (c *Chain) appendBackfill(block codec.Value, record *commitRecord) (err error) {
+	begin := c.files.backfill.GetEnd()
+	defer func() { c.config.Budget.RecordWrite(c.files.backfill.GetEnd() - begin) }()
 	if record.blockPosition, err = c.files.backfill.Append(block); err != nil {
 		return err
 	}

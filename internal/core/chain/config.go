@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	Retention time.Duration
 	// Archive, unless nil, decides which blocks are deleted. Retention must then be zero.
 	Archive Archive
+	// Budget limits the backfill of blocks.
+	Budget store.Budget
 	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
 	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
 	ShouldOmitReceipts bool
@@ -87,6 +90,7 @@ type Limits struct {
 
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.Budget = cmp.Or[store.Budget](c.Budget, store.UnlimitedBudget{})
 	c.Limits = Limits{
 		SegmentBytes:          cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
 		MirrorBytes:           cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),

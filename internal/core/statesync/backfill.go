@@ -14,6 +14,8 @@ const (
 	// quarters of the core and the disk to consensus.
 	backfillPauseFactor = 3
 	roundsBeforeWarning = 5
+	// budgetCheckInterval is the pause of a backfill for which the disk budget has no room.
+	budgetCheckInterval = 250 * time.Millisecond
 )
 
 // backfill fetches what a snapshot skipped, one response at a time.
@@ -41,6 +43,12 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 	}
 	if !b.request.IsDue(now) {
 		return b.request.GetRetryTime(now)
+	}
+	// Header hashes do not wait for room: without them the node cannot verify the archive, and so cannot delete anything.
+	if !s.chain.HasBackfillRoom(targetRunBytes) {
+		if gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap chain.Gap) bool { return gap.NextHash >= gap.End }); len(gaps) == 0 {
+			return now.Add(budgetCheckInterval)
+		}
 	}
 	// After a turnover every current source may have joined by snapshot too.
 	sources := slices.Clone(s.config.ListSources())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -58,6 +59,28 @@ func TestBackfillPausesForLongerThanItStores(t *testing.T) {
 	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
 	c.runFor(2 * storingDuration)
 	require.Equal(t, 1, c.sentCounts[joiner.id][KindGetBackfill])
+}
+
+func TestBackfillOfBlocksWaitsForRoomInTheDiskBudget(t *testing.T) {
+	c, budget := newCluster(t, 2, 1), new(storetest.Budget)
+	c.appendBlocks(20)
+	c.budget = budget
+	budget.MaxBytes.Store(targetRunBytes - 1)
+	joiner := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
+	c.waitForTip(joiner, time.Second)
+	c.runFor(10 * time.Second)
+	gap := joiner.ListGaps()[0]
+	require.Equal(t, gap.End, gap.NextHash, "the header hashes must not wait")
+	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
+
+	budget.MaxBytes.Store(targetRunBytes)
+	c.runUntil(time.Second, joiner.IsHistoryComplete)
+	joiner.RequireHistory()
+	blockBytes := 0
+	for _, result := range c.reference.Results[1:gap.End] {
+		blockBytes += len(codec.Encode(result.Block))
+	}
+	require.Greater(t, int(budget.RecordedBytes.Load()), blockBytes)
 }
 
 func TestBackfillWaitsForANewerSnapshot(t *testing.T) {

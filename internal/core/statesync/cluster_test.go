@@ -15,6 +15,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 // stepDuration is the one-way delay of every message.
@@ -29,9 +30,10 @@ type cluster struct {
 	nodes     []*testNode
 	sources   []*testNode
 	random    *rand.Rand
-	// limits and archive are those of the nodes that are added from now on.
+	// limits, archive and budget are those of the nodes that are added from now on.
 	limits  chain.Limits
 	archive chain.Archive
+	budget  store.Budget
 	// filterMessage may alter a message in flight, and returns false to drop it.
 	filterMessage func(message *peertest.Message, header Envelope) bool
 	// getDelay returns the extra time that a message is in flight.
@@ -77,7 +79,7 @@ func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountC
 }
 
 func (c *cluster) addNode(config Config) *testNode {
-	chainConfig := chain.Config{Limits: c.limits, Archive: c.archive}
+	chainConfig := chain.Config{Limits: c.limits, Archive: c.archive, Budget: c.budget}
 	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chainConfig), id: peer.ID{byte(len(c.nodes) + 1)}}
 	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
 	c.startSyncer(node, config)

@@ -8,16 +8,21 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// findHoles returns the damaged positions of the key log whose keys have not been written again.
-func (k *keyLog) findHoles(pace func(int) error) (holes store.RangeSet, err error) {
+// findHoles returns the damaged positions of the key log whose keys have not been written again, and about the size of the log
+// and its index, which is what adding all keys again takes.
+func (k *keyLog) findHoles(pace func(int) error) (holes store.RangeSet, storedBytes uint64, err error) {
 	_, err = k.log.Scan(k.index.GetMinValue(), math.MaxUint64, store.Visitor{
-		VisitRecord: func(_ store.Position, record []byte) error { return pace(len(record)) },
+		VisitRecord: func(_ store.Position, record []byte) error {
+			storedBytes += indexEntryBytes
+			return pace(len(record))
+		},
 		VisitDamage: func(damaged store.Range) error {
 			holes = holes.AddRange(damaged.Begin, damaged.End)
 			return nil
 		},
 	})
-	return holes.RemoveRange(0, k.index.GetMinValue()).RemoveSet(k.getHoles()), err
+	floor, end := k.index.GetMinValue(), k.log.GetEnd()
+	return holes.RemoveRange(0, floor).RemoveSet(k.getHoles()), storedBytes + end - min(floor, end), err
 }
 
 func (k *keyLog) getHoles() store.RangeSet {

@@ -15,6 +15,9 @@ const (
 	maxQueuedReceipts = 1 << 18
 )
 
+// ErrBudgetExhausted reports a write that must wait for room in the disk budget.
+var ErrBudgetExhausted = errors.New("the disk budget is exhausted")
+
 type queuedBlock struct {
 	height   uint64
 	receipts []protocol.Receipt
@@ -42,8 +45,8 @@ func (s *Store) Add(height uint64, receipts []protocol.Receipt, readNode protoco
 // CheckCapacity returns an error from the time that a failing disk has let Config.MaxBufferedBytes wait until a Sync has written them.
 // It also fails while the disk budget is exhausted.
 func (s *Store) CheckCapacity() error {
-	if s.config.IsBudgetExhausted != nil && s.config.IsBudgetExhausted() {
-		return errors.New("the disk budget is exhausted")
+	if s.isBudgetExhausted() {
+		return ErrBudgetExhausted
 	}
 	if err := s.GetSyncError(); err != nil {
 		if bufferedBytes := s.log.CountBufferedBytes(); bufferedBytes >= s.config.MaxBufferedBytes {
@@ -51,6 +54,25 @@ func (s *Store) CheckCapacity() error {
 		}
 	}
 	return nil
+}
+
+// ReserveRoom records the receipts of a recomputed block in Config.Budget, or returns false if they must wait. They can use part of
+// the reserve, because the archive may need them before anything can be deleted.
+func (s *Store) ReserveRoom(receipts []protocol.Receipt) bool {
+	const receiptBytes = 320 // With the entries of the indexes.
+	byteCount := uint64(receiptBytes * (1 + len(receipts)))
+	for index := range receipts {
+		byteCount += uint64(len(receipts[index].Reference))
+	}
+	hasRoom := s.config.Budget.HasRoomWithReserve(byteCount)
+	if hasRoom {
+		s.config.Budget.RecordWrite(byteCount)
+	}
+	return hasRoom
+}
+
+func (s *Store) isBudgetExhausted() bool {
+	return s.config.IsBudgetExhausted != nil && s.config.IsBudgetExhausted()
 }
 
 func (s *Store) listQueued() []queuedBlock {

@@ -1,6 +1,7 @@
 package receiptstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,14 +74,17 @@ func (s *Store) scrubUntilDone(ctx context.Context, reportError func(error)) {
 		}
 		return limiter.WaitN(ctx, min(byteCount+scrubReadBytes, scrubBytesPerSecond))
 	}
-	for {
+	for pause := repairPause; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(repairPause):
+		case <-time.After(pause):
 		}
-		if s.repair.isDamaged.Load() || time.Now().After(nextAt) {
-			reportError(s.Scrub(pace))
+		if pause = repairPause; s.repair.isDamaged.Load() || time.Now().After(nextAt) {
+			err := s.Scrub(pace)
+			if reportError(err); errors.Is(err, ErrBudgetExhausted) {
+				pause = scrubPause
+			}
 			nextAt = time.Now().Add(scrubPause)
 		}
 	}
@@ -90,12 +94,17 @@ func (s *Store) scrubUntilDone(ctx context.Context, reportError func(error)) {
 // damaged index from its log, and lost keys from the receipts. It drops the blocks that have lost a record, which
 // ListMissingHeights then names. Calls must not overlap.
 func (s *Store) Scrub(pace func(byteCount int) error) error {
-	keyHoles, err := s.keys.findHoles(pace)
+	keyHoles, keyBytes, err := s.keys.findHoles(pace)
 	if err != nil {
 		return err
 	}
+	var postponedErr error
 	if len(keyHoles) > 0 {
-		s.repair.isDamaged.Store(true)
+		if s.repair.isDamaged.Store(true); s.config.Budget.HasRoom(keyBytes) {
+			s.config.Budget.RecordWrite(keyBytes)
+		} else { // The other repairs continue, because deletion can depend on them.
+			keyHoles, postponedErr = nil, fmt.Errorf("%w: rebuilding the log of payment keys needs %d bytes", ErrBudgetExhausted, keyBytes)
+		}
 	}
 	if err = s.keys.index.Verify(pace); errors.Is(s.checkRead(err), store.ErrDamaged) {
 		err = s.countRepair("the index of payment keys", s.keys.index.Rebuild(func() error { return s.keys.indexLog(pace) }))
@@ -111,7 +120,7 @@ func (s *Store) Scrub(pace func(byteCount int) error) error {
 	if len(keyHoles) > 0 {
 		err = s.countRepair("the log of payment keys", err)
 	}
-	if err == nil {
+	if err = cmp.Or(err, postponedErr); err == nil {
 		s.repair.isDamaged.Store(false)
 	}
 	return err
@@ -170,6 +179,9 @@ func (s *Store) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles s
 
 // restoreBlock adds the index entries or the keys of a stored block again.
 func (s *Store) restoreBlock(block *storedBlock, shouldIndex, shouldAddKeys, isHighest bool) error {
+	if shouldAddKeys && s.isBudgetExhausted() { // New blocks have taken the room since the start of the scrub.
+		return ErrBudgetExhausted
+	}
 	entries, err := block.decodeEntries(func(receipts []protocol.Receipt) {
 		if shouldAddKeys {
 			s.keys.addKeys(receipts)

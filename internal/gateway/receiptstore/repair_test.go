@@ -140,6 +140,40 @@ func TestLostKeysAreRestoredEvenIfTheirReceiptsHaveExpired(t *testing.T) {
 	}
 }
 
+func TestRebuildOfTheKeysWaitsForRoomInTheDiskBudget(t *testing.T) {
+	blocks, disk, budget := generateKeyedBlocks(100, 100, 100, 100), storetest.NewDisk(), new(storetest.Budget)
+	config := Config{FS: disk, Directory: "archive", FlushEntries: 1, SegmentBytes: 1, Budget: budget}
+	target, err := Open(config)
+	require.NoError(t, err)
+	for height := range uint64(4) {
+		blocks.addHeights(target, height+1)
+		require.NoError(t, target.Sync())
+	}
+	measureKeyLog := func() (byteCount int) {
+		for _, path := range storetest.ListFiles(t, disk, "archive/keys") {
+			byteCount += len(storetest.ReadFile(t, disk, path))
+		}
+		return byteCount
+	}
+	require.NoError(t, target.Close())
+	storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, "archive/keys")[0], 40)
+	storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, "archive/index")[0], 40)
+	target, err = Open(config)
+	require.NoError(t, err)
+	initialBytes := measureKeyLog()
+	budget.MaxBytes.Store(uint64(initialBytes / 2))
+	require.ErrorIs(t, target.Scrub(func(int) error { return nil }), ErrBudgetExhausted)
+	require.NoError(t, target.Sync())
+	require.Equal(t, initialBytes, measureKeyLog())
+	require.Equal(t, store.Health{DamagedRecords: 1, RepairedRecords: 1}, target.GetHealth(), "the index of receipts must not wait")
+
+	budget.MaxBytes.Store(uint64(2 * initialBytes))
+	scrubStore(t, target)
+	blocks.requireKeys(t, target)
+	require.Zero(t, target.GetHealth().DamagedRecords)
+	require.GreaterOrEqual(t, int(budget.RecordedBytes.Load()), measureKeyLog()-initialBytes)
+}
+
 func TestRetentionKeepsOnlyTheNewestExpiredEntryOfEachAccount(t *testing.T) {
 	source, firstHeight := buildChain(t, 30, 2, 1, 0, 3, 1, 0, 0, 2, 1, 0, 0), uint64(0)
 	fileSystem := vfs.NewMem()

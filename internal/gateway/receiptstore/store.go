@@ -32,6 +32,7 @@ const (
 	defaultMaxBufferedBytes = store.MaxBufferedBytes / 2
 	// defaultFlushEntries is about 6 MiB of index entries in memory, and 25 MiB of log to read after a restart.
 	defaultFlushEntries = 1 << 18
+	indexEntryBytes     = 24
 	// maxRecoveredEntries bounds the memory of an Open that rebuilds the index.
 	maxRecoveredEntries = 4 * defaultFlushEntries
 )
@@ -47,11 +48,18 @@ type Config struct {
 	MaxBufferedBytes int
 	// IsBudgetExhausted, if set, makes CheckCapacity fail while it holds.
 	IsBudgetExhausted func() bool
+	// Budget, if set, limits ReserveRoom and the rebuild of the payment keys.
+	Budget store.Budget
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
 	// NewColdReader, if set, reads the receipts below GetFirstHeight. No anchor or payment key of those is then kept.
 	NewColdReader func(ctx context.Context, height uint64) *coldstore.Reader
 	Logger        *slog.Logger // Optional.
+}
+
+// LimitFlushEntries returns the Config.FlushEntries at which a flush writes about twice maxFileBytes at most.
+func LimitFlushEntries(maxFileBytes uint64) int {
+	return int(min(defaultFlushEntries, 1+2*maxFileBytes/indexEntryBytes))
 }
 
 // Store is safe for concurrent use. Add never waits for the disk.
@@ -83,6 +91,7 @@ func Open(config Config) (*Store, error) {
 	config.FlushEntries = cmp.Or(config.FlushEntries, defaultFlushEntries)
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, DefaultSegmentBytes)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, defaultMaxBufferedBytes)
+	config.Budget = cmp.Or[store.Budget](config.Budget, store.UnlimitedBudget{})
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s, point := &Store{config: config, queued: make(chan struct{}, 1)}, new(recoveryPoint)
 	s.coldErrorLog.Interval = errorLogInterval

@@ -25,6 +25,8 @@ const (
 	minPause    = 250 * time.Millisecond
 	maxPause    = 10 * time.Second
 	pauseFactor = 20
+	// writeDelay is the time within which a recorded write reaches its file.
+	writeDelay = time.Second
 	// The growth is measured over minGrowthPeriod to twice maxGrowthPeriod.
 	minGrowthPeriod = time.Minute
 	maxGrowthPeriod = 10 * time.Minute
@@ -69,6 +71,10 @@ type Monitor struct {
 	maxBytes     uint64
 	older, newer sample
 	usage        atomic.Pointer[Usage]
+
+	// recordedBytes is the sum of all recorded writes, and measuredBytes that of those that usage includes for certain.
+	recordedBytes, measuredBytes atomic.Uint64
+	recordedSums                 []sample // The values of recordedBytes above measuredBytes, oldest first.
 }
 
 // Open measures directory once. Its budget is what the file system has room for, and at most maxBytes unless that is zero.
@@ -79,6 +85,27 @@ func Open(directory string, maxBytes uint64) (*Monitor, error) {
 
 // GetUsage returns the newest measurement. It is safe for concurrent use.
 func (m *Monitor) GetUsage() Usage { return *m.usage.Load() }
+
+// RecordWrite makes HasRoom count byteCount until a measurement includes them. A task that writes as fast as the disk
+// allows needs it, because it can fill the reserve between two measurements. It is safe for concurrent use.
+func (m *Monitor) RecordWrite(byteCount uint64) { m.recordedBytes.Add(byteCount) }
+
+// projectUsage returns the usage after the recorded writes and byteCount more. It counts the newest writes twice for
+// about writeDelay. It is safe for concurrent use.
+func (m *Monitor) projectUsage(byteCount uint64) Usage {
+	measuredBytes := m.measuredBytes.Load() // A measurement stores usage first.
+	usage := m.GetUsage()
+	usage.UsedBytes += m.recordedBytes.Load() - measuredBytes + byteCount
+	return usage
+}
+
+// HasRoom reports whether the recorded writes and byteCount more leave the reserve untouched. It is safe for concurrent use.
+func (m *Monitor) HasRoom(byteCount uint64) bool { return !m.projectUsage(byteCount).IsReached() }
+
+// HasRoomWithReserve is HasRoom for a write that may use half of the reserve.
+func (m *Monitor) HasRoomWithReserve(byteCount uint64) bool {
+	return !m.projectUsage(byteCount).IsExhausted()
+}
 
 // Run measures until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -95,6 +122,7 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) measureUsage(now time.Time) error {
+	recordedBytes := m.recordedBytes.Load()
 	usedBytes, err := MeasureDirectory(m.directory)
 	disk, diskErr := vfs.Default.GetDiskUsage(m.directory)
 	if err := errors.Join(err, diskErr); err != nil {
@@ -113,6 +141,10 @@ func (m *Monitor) measureUsage(now time.Time) error {
 		usage.BytesPerSecond = float64(usedBytes-m.older.usedBytes) / period.Seconds()
 	}
 	m.usage.Store(&usage)
+	for m.recordedSums = append(m.recordedSums, sample{now, recordedBytes}); now.Sub(m.recordedSums[0].at) >= writeDelay; {
+		m.measuredBytes.Store(m.recordedSums[0].usedBytes)
+		m.recordedSums = m.recordedSums[1:]
+	}
 	return nil
 }
 

@@ -35,3 +35,26 @@ func TestBudgetIsLimitedByTheFileSystem(t *testing.T) {
 		require.Less(t, monitor.GetUsage().BudgetBytes, uint64(1<<62))
 	}
 }
+
+func TestRecordedWritesCountUntilAMeasurementIncludesThem(t *testing.T) {
+	directory := t.TempDir()
+	monitor, err := Open(directory, 1200)
+	require.NoError(t, err)
+	start := monitor.older.at
+	requireRoom := func(expected uint64) {
+		require.True(t, monitor.HasRoom(expected-1))
+		require.False(t, monitor.HasRoom(expected))
+		require.True(t, monitor.HasRoomWithReserve(expected+99))
+		require.False(t, monitor.HasRoomWithReserve(expected+100))
+	}
+	monitor.RecordWrite(300)
+	requireRoom(700)
+	require.NoError(t, monitor.measureUsage(start.Add(minPause)))
+	requireRoom(700)
+	require.Zero(t, monitor.GetUsage().UsedBytes, "a recorded write must not refuse transfers")
+
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "log"), make([]byte, 250), 0o600))
+	monitor.RecordWrite(10)
+	require.NoError(t, monitor.measureUsage(start.Add(minPause+writeDelay)))
+	requireRoom(740)
+}

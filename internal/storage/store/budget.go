@@ -1,0 +1,23 @@
+package store
+
+// Budget limits the writes that can wait, such as those of a backfill. Its methods are safe for concurrent use.
+type Budget interface {
+	// HasRoom reports whether byteCount fit after the recorded writes.
+	HasRoom(byteCount uint64) bool
+	// HasRoomWithReserve is HasRoom for a write on which the deletion of other data can depend.
+	HasRoomWithReserve(byteCount uint64) bool
+	// RecordWrite announces a write of about byteCount.
+	RecordWrite(byteCount uint64)
+}
+
+// UnlimitedBudget is a Budget that always has room.
+type UnlimitedBudget struct{}
+
+// HasRoom implements Budget.
+func (UnlimitedBudget) HasRoom(uint64) bool { return true }
+
+// HasRoomWithReserve implements Budget.
+func (UnlimitedBudget) HasRoomWithReserve(uint64) bool { return true }
+
+// RecordWrite implements Budget.
+func (UnlimitedBudget) RecordWrite(uint64) {}
