@@ -50,7 +50,7 @@ func (h *History) buildConditions(shard *Shard) (conditions []Condition) {
 			})
 		}
 		hasCompleteLog := func(member benchmark.Process) bool {
-			return !hasIncompleteLog[member] && len(h.listActiveFaults(member, offset, benchmark.FaultByzantine)) == 0
+			return !hasIncompleteLog[member] && !h.IsByzantineAt(member, micros)
 		}
 		h.completeLogs(shard, micros, hasCompleteLog, hasIncompleteLog)
 		condition := Condition{Interval: Interval{micros, h.EndMicros}}
@@ -126,6 +126,11 @@ func (h *History) describeGateways(shard *Shard, condition *Condition, isDownloa
 			condition.FaultyGatewayCount++
 		}
 	}
+}
+
+// IsByzantineAt reports whether a byzantine fault that names node is in force at micros.
+func (h *History) IsByzantineAt(node benchmark.Process, micros int64) bool {
+	return len(h.listActiveFaults(node, time.Duration(micros)*time.Microsecond, benchmark.FaultByzantine)) > 0
 }
 
 func (h *History) listActiveFaults(node benchmark.Process, offset time.Duration, types ...benchmark.FaultType) (faults []*benchmark.Fault) {

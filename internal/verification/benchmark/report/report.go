@@ -67,6 +67,8 @@ type Shard struct {
 	MaxBoundaryGap  Number `json:"max_boundary_gap_ms"`
 	BlocksPerSecond Number `json:"blocks_per_second"`
 	EpochChanges    int    `json:"epoch_changes"`
+	// MaxByzantineShare is the largest share of a committee's stake that was Byzantine. From 1/3 on, no promise covers the gaps.
+	MaxByzantineShare Number `json:"max_byzantine_stake_share"`
 }
 
 // Build checks the promises and computes every figure.
@@ -113,6 +115,7 @@ func buildShard(h *history.History, shard *history.Shard) Shard {
 		Shard: shard.Index, Latencies: measureLatencies(h, wholeRun, func(source, _ int) bool { return source == shard.Index }),
 		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) /
 			toSeconds(loadPeriod.EndMicros),
+		MaxByzantineShare: findMaxByzantineShare(h, shard),
 	}
 	for _, period := range shard.Periods {
 		if !period.HasQuorum {
@@ -139,6 +142,21 @@ func buildShard(h *history.History, shard *history.Shard) Shard {
 		}
 	}
 	return result
+}
+
+// findMaxByzantineShare examines every committee of the run, because a replacement that is completed in part changes the shares.
+func findMaxByzantineShare(h *history.History, shard *history.Shard) (maxShare Number) {
+	for _, condition := range shard.Conditions {
+		var byzantineStake, totalStake uint64
+		for _, member := range h.GetMembers(shard, condition.BeginMicros) {
+			totalStake += member.Stake
+			if h.IsByzantineAt(member.Process, condition.BeginMicros) {
+				byzantineStake += member.Stake
+			}
+		}
+		maxShare = max(maxShare, divide(Number(byzantineStake), Number(totalStake)))
+	}
+	return maxShare
 }
 
 func getLoadPeriod(h *history.History) history.Interval {

@@ -56,6 +56,35 @@ func TestHandoffsUnderTheOldCommitteeAreCounted(t *testing.T) {
 	assert.Equal(t, 1, r.Shards[0].EpochChanges)
 }
 
+func TestByzantineShareCoversCommitteeWithoutHonestSuccessor(t *testing.T) {
+	h := ideal.New(t)
+	h.Scenario.Faults = append(h.Scenario.Faults, benchmark.Fault{
+		Type: benchmark.FaultByzantine, Behavior: "censor", Shards: []int{0}, Validators: []int{0},
+		Duration: benchmark.Duration{Duration: 10 * time.Second},
+	})
+	var members []record.Member
+	for index, stake := range []uint64{31, 54, 15} {
+		members = append(members, record.Member{Process: benchmark.Process{Role: benchmark.RoleValidator, Index: index}, Stake: stake})
+	}
+	for _, node := range h.Shards[0].Nodes {
+		node.Committees = []record.Committee{{Members: members}, {Epoch: 1, Members: members[:2]}}
+		for position := 30; position < len(node.Commits); position++ {
+			node.Commits[position].Epoch = 1
+		}
+	}
+	h.Analyze()
+	r := report.Build(h)
+	assert.InDelta(t, 31.0/85, float64(r.Shards[0].MaxByzantineShare), 1e-9)
+	assert.Zero(t, r.Shards[1].MaxByzantineShare)
+	var summary strings.Builder
+	r.WriteSummary(&summary)
+	assert.Contains(t, summary.String(), "shard 0: up to 36.47% of a committee's stake was Byzantine")
+
+	h.Scenario.Faults[1].Duration.Duration = 2 * time.Second
+	h.Analyze()
+	assert.InDelta(t, 0.31, float64(report.Build(h).Shards[0].MaxByzantineShare), 1e-9, "the fault ends before the epoch")
+}
+
 func TestStartUpCPUIsNotCounted(t *testing.T) {
 	h := ideal.New(t)
 	for _, node := range h.Nodes {

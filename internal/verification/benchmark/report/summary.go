@@ -62,6 +62,12 @@ func (w summaryWriter) printAgreement(r *Report) {
 		maxLoadedGap = max(maxLoadedGap, shard.MaxLoadedGap)
 	}
 	w.printLine("certification", "longest gap %s ms, %s ms under load, outside stalls", maxGap, maxLoadedGap)
+	for _, shard := range r.Shards {
+		if shard.MaxByzantineShare > 0 {
+			w.printLine("fault model", "shard %d: up to %s%% of a committee's stake was Byzantine; the promises assume less than a third",
+				shard.Shard, 100*shard.MaxByzantineShare)
+		}
+	}
 	for _, stall := range r.Stalls {
 		w.printLine("stall", "shard %d from %s to %s s: resumed in %s ms, backlog of %d drained at %s per second",
 			stall.Shard, stall.Begin, stall.End, stall.Resume, stall.Backlog, stall.DrainPerSecond)
