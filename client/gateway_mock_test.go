@@ -44,6 +44,9 @@ type gatewayFault struct {
 	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
 	lacksKeys         bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
 	lacksOldBlocks    bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
+	reportInterval    time.Duration         // If not 0, it separates the stall reports that a single request gets in a stall.
+	claimsStall       bool                  // Sends those reports without a stall too.
+	releasesRequests  bool                  // Ends a response a second after its first report.
 	alterKeys         func([]byte) []byte
 	alterProof        func(*api.ProvenReceipts)
 	selectEntries     func([]receiptLocation) []receiptLocation
@@ -52,20 +55,21 @@ type gatewayFault struct {
 type mockGateway struct {
 	feedCount atomic.Int64 // Of all calls to StreamEntries.
 	api.UnimplementedGatewayServiceHandler
-	shard            *mockShard
-	name             string
-	listener         *pipeListener
-	server           *http.Server
-	fault            atomic.Pointer[gatewayFault]
-	network          *mockNetwork
-	openRequestCount atomic.Int64
-	requestCount     atomic.Int64
-	streamCount      atomic.Int64
-	streamTimes      []time.Time  // The lock of shard guards it.
-	elementCount     atomic.Int64 // In all requests for result streams.
-	list             atomic.Pointer[protocol.GatewayList]
-	listRequestCount atomic.Int64
-	listedKeyCount   atomic.Int64 // In all requests for payment keys.
+	shard             *mockShard
+	name              string
+	listener          *pipeListener
+	server            *http.Server
+	fault             atomic.Pointer[gatewayFault]
+	network           *mockNetwork
+	openRequestCount  atomic.Int64
+	requestCount      atomic.Int64
+	streamCount       atomic.Int64
+	streamTimes       []time.Time  // The lock of shard guards it.
+	elementCount      atomic.Int64 // In all requests for result streams.
+	list              atomic.Pointer[protocol.GatewayList]
+	listRequestCount  atomic.Int64
+	spareRequestCount atomic.Int64
+	listedKeyCount    atomic.Int64 // In all requests for payment keys.
 }
 
 func (g *mockGateway) getFault() gatewayFault {

@@ -171,7 +171,7 @@ func (n *mockNetwork) produceBlocks() {
 
 func (n *mockNetwork) dialGateway(ctx context.Context, target client.Gateway, _ string) (net.Conn, error) {
 	for _, gateway := range n.shards[target.Shard].gateways {
-		if gateway.name == target.Operator {
+		if "http://"+gateway.name == target.URL {
 			near, far := net.Pipe()
 			select {
 			case gateway.listener.conns <- far:

@@ -18,7 +18,8 @@ const (
 	hedgeRoundTrips = 2
 	// maxHedgeDelay exceeds the time for which a gateway holds a request, so a long stall leaves one attempt open.
 	maxHedgeDelay = 30 * time.Second
-	// singleAttemptTimeout only frees dead connections. Until then the oldest attempt stays open, and can still win.
+	// singleAttemptTimeout only frees dead connections. Until then the oldest attempt stays open, and can still win. Each stall
+	// report restarts it.
 	singleAttemptTimeout = 2 * time.Minute
 	// overdueDelay is the time within which a shard with a quorum certifies a transfer.
 	overdueDelay = 3 * time.Second
@@ -61,6 +62,8 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
+	startedAt     time.Time
+	stall         stallState
 	gatewaySet    *gatewaySet
 	gateways      []*connection // Of the shard that is asked, in the order of their use.
 	nextIndex     int
@@ -101,11 +104,12 @@ func (c *Client) removeSingle(finished *transfer) {
 }
 
 func (s *singleTransfer) awaitResult() Result {
+	s.startedAt = time.Now()
 	s.selectShard(s.Transaction.Sender.Shard)
-	s.startAttempt(time.Now())
+	s.startAttempt(s.startedAt)
 	timer := time.NewTimer(maxHedgeDelay)
 	defer timer.Stop()
-	startedAt, searchTicker := time.Now(), time.NewTicker(lightclient.SearchDelay)
+	searchTicker := time.NewTicker(lightclient.SearchDelay)
 	defer searchTicker.Stop()
 	for {
 		timer.Reset(time.Until(s.findNextStart()))
@@ -114,18 +118,10 @@ func (s *singleTransfer) awaitResult() Result {
 			s.isExposed = s.isExposed || len(s.attempts) > 0
 			return s.newAbandonedResult(context.Cause(s.ctx))
 		case <-timer.C:
-			if s.retryAt.IsZero() {
-				s.hedgeCount++
-			}
-			if s.shouldProbe() {
-				s.client.discovery.startSearch(1)
-				s.scheduleHedge(time.Now(), s.newest, s.newest.stage)
-			} else {
-				s.startAttempt(time.Now())
-			}
+			s.startHedgeOrRetry(time.Now())
 		case <-searchTicker.C:
 			switch {
-			case s.overloadCount > 0 && time.Since(startedAt) < overloadSearchDelay:
+			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.findPostponement().After(time.Now()):
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -142,6 +138,22 @@ func (s *singleTransfer) awaitResult() Result {
 				return result
 			}
 		}
+	}
+}
+
+func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
+	if !s.stall.hedgeAt.IsZero() && !now.Before(s.stall.hedgeAt) {
+		s.startStallHedge(now)
+		return
+	}
+	if s.retryAt.IsZero() {
+		s.hedgeCount++
+	}
+	if s.shouldProbe() {
+		s.client.discovery.startSearch(1)
+		s.scheduleHedge(now, s.newest, s.newest.stage)
+	} else {
+		s.startAttempt(now)
 	}
 }
 
@@ -162,6 +174,7 @@ func (s *singleTransfer) selectShard(shard protocol.ShardID) {
 	s.gatewaySet = s.client.gateways.Load()
 	s.gateways = failover.OrderEndpoints(s.gatewaySet.byShard[shard])
 	s.nextIndex, s.hedgeCount, s.failureCount, s.overloadCount = 0, 0, 0, 0
+	s.stall = stallState{}
 	newestAt := time.Now().Add(-reuseWindow).UnixNano()
 	for index, gateway := range s.gateways {
 		if respondedAt := gateway.respondedAt.Load(); respondedAt > newestAt && gateway.GetHealth().GetRetryTime().IsZero() {
@@ -172,10 +185,14 @@ func (s *singleTransfer) selectShard(shard protocol.ShardID) {
 
 // findNextStart returns the time of the next retry or hedge.
 func (s *singleTransfer) findNextStart() time.Time {
-	if !s.retryAt.IsZero() {
-		return s.retryAt
+	next := s.retryAt
+	if next.IsZero() {
+		next = slices.MaxFunc(s.attempts, func(left, right *singleAttempt) int { return left.hedgeAt.Compare(right.hedgeAt) }).hedgeAt
 	}
-	return slices.MaxFunc(s.attempts, func(left, right *singleAttempt) int { return left.hedgeAt.Compare(right.hedgeAt) }).hedgeAt
+	if end := s.findPostponement(); end.After(next) {
+		return end
+	}
+	return next
 }
 
 func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, reached stage) {
@@ -188,11 +205,13 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 	}
 }
 
-// closeOverdueAttempts spares the oldest attempt. A stall would otherwise make each waiting phone hold a connection per hedge.
+// closeOverdueAttempts spares the oldest attempt, and the oldest with a stall report. A stall would otherwise make each waiting
+// phone hold a connection per hedge.
 func (s *singleTransfer) closeOverdueAttempts(now time.Time) {
+	reporter := s.findOldestReporter(now)
 	for _, attempt := range slices.Clone(s.attempts[1:]) {
-		if attempt != s.newest && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
-			attempt.cancel()
+		if attempt != s.newest && attempt != reporter && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
+			attempt.cancel(nil)
 			s.removeAttempt(attempt)
 			s.isExposed = true
 		}
@@ -221,8 +240,8 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 		index = (index + 1) % len(s.gateways)
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
-	ctx, cancel := context.WithTimeout(s.ctx, singleAttemptTimeout)
-	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel}
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, isSpare: s.findOldestReporter(now) != nil}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(func() { attempt.runAttempt(ctx) })
@@ -232,8 +251,14 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 	attempt := event.attempt
 	switch {
 	case !slices.Contains(s.attempts, attempt): // It was closed as overdue.
+	case errors.Is(event.err, errReleased) && s.isCurrent(attempt):
+		s.recordRelease(now, attempt)
 	case event.err != nil:
 		return s.handleFailure(now, attempt, event.err)
+	case event.isStallReport:
+		if s.isCurrent(attempt) {
+			s.recordStallReport(now, attempt)
+		}
 	case event.receipt == nil:
 		if s.isCurrent(attempt) {
 			s.scheduleHedge(now, attempt, event.stage)
@@ -247,7 +272,7 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 			return result, true
 		}
 		for _, other := range s.attempts {
-			other.hedgeAt = time.Time{}
+			other.hedgeAt, other.reportExpiresAt = time.Time{}, time.Time{}
 		}
 		s.newest, s.retryAt = attempt, time.Time{}
 		s.hedgeCount = 0

@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -29,9 +32,40 @@ func decodeBody(request *http.Request, value codec.Value) bool {
 	return err == nil && codec.Decode(body, value) == nil
 }
 
+// startStallReports returns the context of the wait for a result, and a function that must precede any other use of writer.
+func (g *mockGateway) startStallReports(writer http.ResponseWriter, request *http.Request) (context.Context, func()) {
+	fault := g.getFault()
+	if request.URL.RawQuery == single.SpareQuery {
+		g.spareRequestCount.Add(1)
+	}
+	if fault.reportInterval == 0 {
+		return request.Context(), func() {}
+	}
+	waitCtx, endWait := context.WithCancel(request.Context())
+	reportCtx, endReports := context.WithCancel(waitCtx)
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		for delay := time.Duration(0); failover.Sleep(reportCtx, delay); delay = fault.reportInterval {
+			if current := g.getFault(); !current.isPaused && (current.claimsStall || g.shard.isStalled.Load()) {
+				_ = single.WriteMessage(writer, &single.Message{})
+				_ = http.NewResponseController(writer).Flush()
+				if fault.releasesRequests && failover.Sleep(reportCtx, time.Second) {
+					endWait()
+				}
+			}
+		}
+	})
+	return waitCtx, func() { endReports(); reporter.Wait() }
+}
+
 func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Request) {
 	ctx, content, message := request.Context(), &single.TransferRequest{}, &single.Message{}
-	if !decodeBody(request, content) || g.submitTransactions(ctx, [][]byte{content.Transaction}, storeResponse(ctx, message)) != nil {
+	if !decodeBody(request, content) {
+		return
+	}
+	waitCtx, stopReports := g.startStallReports(writer, request)
+	err := g.submitTransactions(waitCtx, [][]byte{content.Transaction}, storeResponse(waitCtx, message))
+	if stopReports(); err != nil || waitCtx.Err() != nil {
 		return
 	}
 	if message.Refusal != nil && message.Refusal.CodeNumber == uint64(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT) {
@@ -47,20 +81,22 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	_ = single.WriteMessage(writer, message)
 	_ = http.NewResponseController(writer).Flush()
 	if !g.getFault().lacksRelay {
-		g.network.shards[debit.Counterparty.Shard].gateways[0].writeCredit(ctx, writer, debit.TransactionID)
+		g.network.shards[debit.Counterparty.Shard].gateways[0].writeCredit(ctx, writer, debit.TransactionID, func() {})
 	}
 }
 
 func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Request) {
 	if content := (&single.CreditsRequest{}); decodeBody(request, content) {
-		g.writeCredit(request.Context(), writer, content.Queries[0].TransactionID)
+		waitCtx, stopReports := g.startStallReports(writer, request)
+		g.writeCredit(waitCtx, writer, content.Queries[0].TransactionID, stopReports)
 	}
 }
 
-func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, id protocol.Hash) {
+func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, id protocol.Hash, stopReports func()) {
 	message := &single.Message{}
 	findCredit := func(uint32) (receiptLocation, *api.Refusal) { return g.shard.byID[id], nil }
-	if g.streamResults(ctx, 1, storeResponse(ctx, message), findCredit) == nil {
+	err := g.streamResults(ctx, 1, storeResponse(ctx, message), findCredit)
+	if stopReports(); err == nil && ctx.Err() == nil {
 		_ = single.WriteMessage(writer, message)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -20,6 +21,15 @@ const (
 	TransferPath = "/v1/transfer"
 	// CreditsPath takes a POST of a CreditsRequest at a gateway of the recipients' shard. Each query gets one Message.
 	CreditsPath = "/v1/credits"
+
+	// HoldQuery, as the query of either path, permits stall reports. While the shard is stalled, the gateway then sends one per
+	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
+	// transaction in the gateway's pool.
+	HoldQuery = "stall=hold"
+	// SpareQuery is HoldQuery for a client whose request another gateway holds. A gateway releases such requests first.
+	SpareQuery = "stall=spare"
+	// StallReportInterval is the time between two stall reports of one response.
+	StallReportInterval = 15 * time.Second
 
 	// MaxQueries bounds CreditsRequest.Queries.
 	MaxQueries = 4096
@@ -91,6 +101,7 @@ func (r *Refusal) Code(c *codec.Codec) {
 }
 
 // Message responds to one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.
+// A Message with neither is a stall report.
 type Message struct {
 	Index uint64 // In CreditsRequest.Queries, or else 0.
 	// Receipt is the encoding of a protocol.ReceiptProof of one receipt, so it discloses no other client's transfer.
@@ -110,6 +121,9 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Refusal, (*Refusal).Code)
 	codec.Optional(c, &m.Tariff, (*protocol.TariffProof).Code)
 }
+
+// IsStallReport reports whether m states, without proof, that the shard certifies no block.
+func (m *Message) IsStallReport() bool { return len(m.Receipt) == 0 && m.Refusal == nil }
 
 // DecodeReceipt returns the unverified proof in m.Receipt, which has exactly one receipt.
 func (m *Message) DecodeReceipt() (*protocol.ReceiptProof, error) {

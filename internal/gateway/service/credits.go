@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -25,7 +24,7 @@ func (s *Service) WatchCredits(
 	reply := s.newCreditStream(ctx, credits, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
 	})
-	return s.streamCredits(ctx, reply, credits, streamLifetime)
+	return s.streamCredits(ctx, reply, credits, newHeartbeatStreamer(streamLifetime))
 }
 
 func (s *Service) newCreditStream(ctx context.Context, credits []subscription.Credit, sendMessage messageSender) *replyStream {
@@ -42,13 +41,13 @@ func (s *Service) newCreditStream(ctx context.Context, credits []subscription.Cr
 	return reply
 }
 
-func (s *Service) streamCredits(ctx context.Context, reply *replyStream, credits []subscription.Credit, lifetime time.Duration) error {
+func (s *Service) streamCredits(ctx context.Context, reply *replyStream, credits []subscription.Credit, streamer outcomeStreamer) error {
 	if err := s.checkFollowing(); err != nil {
 		return err
 	}
 	source, stop := s.config.Follower.WatchCredits(credits)
 	defer stop()
-	return reply.streamOutcomes(ctx, source, lifetime)
+	return streamer(ctx, reply, source)
 }
 
 func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credit, error) {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -53,6 +54,7 @@ type fixture struct {
 	loop          *eventloop.Loop
 	batches       chan []byte
 	isCaughtUp    atomic.Bool
+	health        atomic.Pointer[health.Summary] // Replaces fixtureHealth.
 	appliedHeight uint64
 }
 
@@ -104,7 +106,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		Logger:          logger,
 		Registerer:      prometheus.NewRegistry(),
 		CoreCount:       2,
-		GetHealth:       func() *health.Summary { return &fixtureHealth },
+		GetHealth:       func() *health.Summary { return cmp.Or(f.health.Load(), &fixtureHealth) },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
 	mux := http.NewServeMux()

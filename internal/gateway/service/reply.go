@@ -23,6 +23,16 @@ const (
 // messageSender sends one message, which is a heartbeat if both lists are empty.
 type messageSender func(refusals []*api.Refusal, results []*api.ProvenReceipts) error
 
+// outcomeStreamer waits for the outcomes of source, and responds to the elements of reply.
+type outcomeStreamer func(ctx context.Context, reply *replyStream, source *subscription.Subscription) error
+
+// newHeartbeatStreamer returns the outcomeStreamer of an RPC.
+func newHeartbeatStreamer(lifetime time.Duration) outcomeStreamer {
+	return func(ctx context.Context, reply *replyStream, source *subscription.Subscription) error {
+		return reply.streamOutcomes(ctx, source, lifetime)
+	}
+}
+
 // replyStream resolves each element of one Submit or WatchCredits request exactly once.
 type replyStream struct {
 	service     *Service
@@ -222,6 +232,10 @@ func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.S
 	if err != nil {
 		return err
 	}
+	return r.refuseUnresolved()
+}
+
+func (r *replyStream) refuseUnresolved() error {
 	for index, isResolved := range r.isResolved {
 		if !isResolved {
 			r.refuseElement(uint32(index), errPending)

@@ -23,6 +23,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -71,6 +72,8 @@ type Service struct {
 	coldQueue      *workQueue // Lookups that wait for the cold store.
 	signatureQueue *workQueue // Batches of clients without recent results.
 
+	heldRequests *fairshare.Pool // The single requests that wait through a stall.
+
 	chains    *chainCache
 	status    statusCache
 	accounts  *accountWatcher
@@ -86,6 +89,7 @@ func New(config Config) *Service {
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
 		retryQueue:     newWorkQueue(width, func() bool { return false }),
 		signatureQueue: newWorkQueue(width, func() bool { return false }),
+		heldRequests:   fairshare.NewPool(maxHeldRequests, minStallCheckInterval),
 		chains:         newChainCache(config.Chain),
 		accounts:       newAccountWatcher(config.CoreCount),
 		startedAt:      time.Now(),

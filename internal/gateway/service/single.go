@@ -5,20 +5,16 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
-
-// singleLifetime ends a wait for results with errPending. The response has no heartbeats, so it is below the idle timeout of
-// common proxies.
-const singleLifetime = 25 * time.Second
 
 func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
@@ -33,7 +29,7 @@ func isSingleRequest(request *http.Request) bool {
 func newSingleHandler[T any, P interface {
 	*T
 	codec.Value
-}](s *Service, path string, serve func(context.Context, http.ResponseWriter, P) error) http.Handler {
+}](s *Service, path string, serve func(context.Context, http.ResponseWriter, P, outcomeStreamer) error) http.Handler {
 	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.metrics.countRequest(path)
 		setSingleHeaders(writer.Header())
@@ -43,7 +39,14 @@ func newSingleHandler[T any, P interface {
 			err = decodeField("request body", body, decoded)
 		}
 		if err == nil {
-			err = serve(request.Context(), writer, decoded)
+			wait := &singleWait{
+				writer: writer, request: request, client: httplimit.GetClient(request.Context()),
+				heldRequests: s.heldRequests, isStalled: s.isShardStalled,
+			}
+			err = serve(request.Context(), writer, decoded, wait.streamOutcomes)
+		}
+		if errors.Is(err, errReleased) {
+			return
 		}
 		if refusal := api.FindRefusal(s.convertError(request.Context(), err)); refusal != nil {
 			writeSingleRefusal(writer, refusal)
@@ -67,10 +70,12 @@ func writeSingleRefusal(writer http.ResponseWriter, refusal *api.Refusal) {
 	_ = single.WriteMessage(writer, &single.Message{Refusal: convertRefusal(refusal)}) // Fails only if the client has disconnected.
 }
 
-// serveTransfer flushes only a cross-shard debit, so any other response leaves in one write.
-func (s *Service) serveTransfer(ctx context.Context, writer http.ResponseWriter, request *single.TransferRequest) error {
+// serveTransfer flushes only a stall report and a cross-shard debit, so any other response leaves in one write.
+func (s *Service) serveTransfer(
+	ctx context.Context, writer http.ResponseWriter, request *single.TransferRequest, streamer outcomeStreamer,
+) error {
 	var message single.Message
-	if err := s.submitTransactions(ctx, [][]byte{request.Transaction}, singleLifetime,
+	if err := s.submitTransactions(ctx, [][]byte{request.Transaction}, streamer,
 		func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			for _, refusal := range refusals {
 				message.Refusal, message.Tariff = convertRefusal(refusal), s.proveExplainingTariff(refusal)
@@ -123,7 +128,9 @@ func provePeerCommittee(view *follower.View, peer protocol.ShardID) *protocol.Pe
 	}
 }
 
-func (s *Service) serveCredits(ctx context.Context, writer http.ResponseWriter, request *single.CreditsRequest) error {
+func (s *Service) serveCredits(
+	ctx context.Context, writer http.ResponseWriter, request *single.CreditsRequest, streamer outcomeStreamer,
+) error {
 	credits := make([]subscription.Credit, len(request.Queries))
 	for index, query := range request.Queries {
 		if _, err := s.parsePeerShard("a query's source", uint32(query.Source)); err != nil {
@@ -142,11 +149,11 @@ func (s *Service) serveCredits(ctx context.Context, writer http.ResponseWriter, 
 			message := &single.Message{Index: uint64(result.GetIndexes()[0]), Receipt: result.GetReceiptProof()}
 			err = errors.Join(err, single.WriteMessage(writer, message))
 		}
-		if err == nil && len(refusals)+len(results) > 0 && reply.unresolvedCount > 0 {
+		if err == nil && reply.unresolvedCount > 0 {
 			err = http.NewResponseController(writer).Flush()
 		}
 		return err
 	})
 	reply.hasSeparateProofs = true
-	return s.streamCredits(ctx, reply, credits, singleLifetime)
+	return s.streamCredits(ctx, reply, credits, streamer)
 }

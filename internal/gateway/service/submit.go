@@ -30,7 +30,7 @@ var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block th
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
 	return s.submitTransactions(ctx, request.GetTransactions(),
-		streamLifetime, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		newHeartbeatStreamer(streamLifetime), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 		})
 }
@@ -48,7 +48,8 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 		}
 		return nil
 	}
-	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, submitOneTimeout, storeResponse); err != nil {
+	streamer := newHeartbeatStreamer(submitOneTimeout)
+	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, streamer, storeResponse); err != nil {
 		return nil, err
 	}
 	var transaction protocol.Transaction
@@ -68,7 +69,7 @@ type submission struct {
 	transactions []*protocol.Transaction // Nil where an element is refused before admission.
 }
 
-func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, lifetime time.Duration, sendMessage messageSender) error {
+func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, streamer outcomeStreamer, sendMessage messageSender) error {
 	if err := checkElementCount("transactions", len(encoded)); err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, life
 	}
 	source := s.config.Follower.Submit(slices.Clone(request.transactions))
 	defer source.Close()
-	return request.streamOutcomes(ctx, source, lifetime)
+	return streamer(ctx, request.replyStream, source)
 }
 
 // countForgeries counts the refusals that cost a signature check and that need no funded account.

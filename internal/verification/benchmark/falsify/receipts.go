@@ -83,7 +83,7 @@ func (p *Proxy) relayMessages(ctx context.Context, input io.Reader, output io.Wr
 			return err
 		}
 		switch mode, result := p.chooseMode(ctx), (&api.ProvenReceipts{ReceiptProof: message.Receipt}); {
-		case message.Refusal != nil || mode == truthful:
+		case len(message.Receipt) == 0 || mode == truthful:
 		case mode == benchmark.FalsifyWithheld || mode == benchmark.FalsifyStale:
 			return p.withholdResponse(ctx)
 		case p.falsifyReceipts(ctx, mode, result):

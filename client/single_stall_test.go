@@ -1,0 +1,167 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/protocol"
+)
+
+var (
+	reportsStalls    = gatewayFault{reportInterval: single.StallReportInterval}
+	releasesRequests = gatewayFault{reportInterval: single.StallReportInterval, releasesRequests: true}
+	claimsStall      = gatewayFault{reportInterval: time.Second, claimsStall: true, isWithholding: true}
+)
+
+// runWithPhone runs test with a phone that has paid once, and with gateways that report stalls.
+func runWithPhone(t *testing.T, test func(*testing.T, *mockNetwork, *phone)) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		for _, shard := range n.shards {
+			shard.setFaults(&reportsStalls)
+		}
+		test(t, n, wallet)
+	})
+}
+
+func (s *mockShard) stallFor(duration time.Duration) {
+	s.isStalled.Store(true)
+	time.AfterFunc(duration, func() { s.isStalled.Store(false) })
+}
+
+func (s *mockShard) countOpenRequests() (count int64) {
+	for _, gateway := range s.gateways {
+		count += gateway.openRequestCount.Load()
+	}
+	return count
+}
+
+func TestPhoneOpensTwoConnectionsToAShardThatReportsAStall(t *testing.T) {
+	const stall = 29 * time.Second
+	for destination, expectedCount := range []int64{2, 3} { // The third is that of the debit.
+		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+			stalled := n.shards[destination]
+			stalled.stallFor(stall)
+			_, cost := wallet.settlePayment(protocol.ShardID(destination))
+			require.Equal(t, []int64{expectedCount, expectedCount}, []int64{cost.dialCount, cost.requestCount})
+			require.Less(t, cost.duration, stall+time.Second)
+			var spareCount int64
+			for _, gateway := range stalled.gateways {
+				spareCount += gateway.spareRequestCount.Load()
+			}
+			require.EqualValues(t, 1, spareCount)
+		})
+	}
+}
+
+func TestLongReportedStallCostsAPhoneFewRequestsAndNoDelay(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 9 * time.Minute
+		n.shards[0].stallFor(stall)
+		openCounts := make(chan int64, 1)
+		time.AfterFunc(stall-time.Second, func() { openCounts <- n.shards[0].countOpenRequests() })
+		_, cost := wallet.settlePayment(0)
+		// The shortest delays put hedges at 30, 75, 142, 243, 363 and 483 s, and the longest put the second at 315 s.
+		require.LessOrEqual(t, cost.requestCount, int64(2+6))
+		require.Positive(t, n.countListRequests())
+		require.Less(t, cost.duration, stall+time.Second)
+		require.EqualValues(t, 2, <-openCounts)
+	})
+}
+
+func TestFalseStallReportsOfOneOperatorDelayNoMoreThanSilence(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault        gatewayFault
+		gatewayCount int
+	}{
+		"holding":      {claimsStall, 1},
+		"releasing":    {gatewayFault{reportInterval: time.Second, claimsStall: true, isWithholding: true, releasesRequests: true}, 1},
+		"two gateways": {claimsStall, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+				for index, gateway := range n.shards[0].gateways[:test.gatewayCount] {
+					gateway.fault.Store(&test.fault)
+					n.config.Gateways[index].Operator = "faulty"
+				}
+				for range 30 {
+					_, cost := wallet.settlePayment(0)
+					require.Less(t, cost.duration, time.Duration(test.gatewayCount)*time.Second+200*time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestFalseStallReportsOfTwoOperatorsDelayAPaymentByAtMostOneHedge(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		for _, gateway := range n.shards[0].gateways[:2] {
+			gateway.fault.Store(&claimsStall)
+		}
+		for range 15 {
+			_, cost := wallet.settlePayment(0)
+			require.Less(t, cost.duration, 91*time.Second)
+		}
+	})
+}
+
+func TestPhoneKeepsTwoReportingGatewaysBesideASilentOne(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 25 * time.Second
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isWithholding: true})
+		for range 12 {
+			n.shards[0].stallFor(stall)
+			_, cost := wallet.settlePayment(0)
+			require.LessOrEqual(t, cost.requestCount, int64(3))
+			require.Less(t, cost.duration, stall+time.Second)
+		}
+	})
+}
+
+func TestStallReportExpiresOnASilentConnection(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		for range 12 {
+			n.shards[0].setFaults(&gatewayFault{reportInterval: time.Hour, isWithholding: true})
+			n.shards[0].stallFor(2 * time.Second)
+			time.AfterFunc(2*time.Second, func() { n.shards[0].setFaults(nil) })
+			_, cost := wallet.settlePayment(0)
+			require.Less(t, cost.duration, 2*single.StallReportInterval+time.Second)
+		}
+	})
+}
+
+func TestReleasedPhonePollsRarelyAndPaysOnce(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall, paymentCount = 8 * time.Second, 10
+		n.shards[0].setFaults(&releasesRequests)
+		for range paymentCount {
+			n.shards[0].stallFor(stall)
+			_, cost := wallet.settlePayment(0)
+			require.EqualValues(t, 3, cost.requestCount)
+			require.Less(t, cost.duration, 28*time.Second) // The release at 2 s, and 1.5 times the mean of 17 s.
+		}
+		require.Zero(t, n.countListRequests())
+		require.EqualValues(t, 10*(1+paymentCount), n.readReceivedAmount(0))
+	})
+}
+
+func TestFloodOfStallReportsEndsTheAttempt(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, _ *phone) {
+		flooding := n.shards[0].gateways[0]
+		flooding.fault.Store(&gatewayFault{reportInterval: time.Millisecond, claimsStall: true, isWithholding: true})
+		var durations []time.Duration
+		for nonce := range uint64(30) {
+			startedAt := time.Now()
+			require.Equal(t, client.StatusSettled, executeTransaction(t, n.newClient(client.Options{}), n.signTransfer(0, nonce+100)).Status)
+			durations = append(durations, time.Since(startedAt))
+		}
+		require.Less(t, slices.Max(durations), 500*time.Millisecond)
+	})
+}

@@ -1,0 +1,165 @@
+package service
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// newStallSummary returns a stalled shard in which members with 35% of the stake report height.
+func newStallSummary(height uint64) *health.Summary {
+	return &health.Summary{
+		Conditions: []health.Condition{health.CodeQuorumLost.GetDefinition()}, TotalStake: 100,
+		Members: []health.Member{{Stake: 20, Height: height}, {Stake: 15, Height: height}, {Stake: 65}},
+	}
+}
+
+func TestOnlyAGatewayAtTheHeightOfAThirdOfTheStakeReportsAStall(t *testing.T) {
+	f := newFixture(t)
+	view := f.service.config.Follower.GetView()
+	height, now := view.Tip.Header.Height, view.ArrivedAt.Add(minStalledViewAge)
+	running, cutOff := newStallSummary(height), newStallSummary(height)
+	running.Conditions, cutOff.Members[1].Height = nil, 0
+	for name, summary := range map[string]*health.Summary{"running": running, "cut off": cutOff, "behind": newStallSummary(height + 1)} {
+		f.health.Store(summary)
+		require.False(t, f.service.isShardStalled(now), name)
+	}
+	f.health.Store(newStallSummary(height))
+	require.True(t, f.service.isShardStalled(now))
+	require.False(t, f.service.isShardStalled(view.ArrivedAt), "a new block ends the stall before the next summary")
+}
+
+func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T) {
+	f := newFixture(t)
+	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
+	f.health.Store(newStallSummary(f.appliedHeight))
+	time.Sleep(minStalledViewAge)
+	var responses []*http.Response
+	for nonce := range uint64(2) {
+		body := codec.Encode(&single.TransferRequest{Transaction: f.signTransfer(1, nonce+1).Bytes()})
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+single.TransferPath+"?"+single.HoldQuery, bytes.NewReader(body))
+		require.NoError(t, err)
+		response, err := f.httpClient.Do(request)
+		require.NoError(t, err)
+		defer func() { _ = response.Body.Close() }()
+		message, err := single.ReadMessage(response.Body)
+		require.NoError(t, err)
+		require.True(t, message.IsStallReport())
+		responses = append(responses, response)
+	}
+	_, err := single.ReadMessage(responses[1].Body)
+	require.EqualError(t, err, "EOF")
+
+	f.commitBatches(2)
+	message, err := single.ReadMessage(responses[0].Body)
+	require.NoError(t, err)
+	proof, err := message.DecodeReceipt()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, proof.Receipts[0].Nonce)
+}
+
+// waitFixture runs requests of one client that never get an outcome.
+type waitFixture struct {
+	t            *testing.T
+	service      *Service
+	client       httplimit.Client
+	heldRequests *fairshare.Pool
+	isStalled    atomic.Bool
+}
+
+// waitResult is how a request of a waitFixture ended.
+type waitResult struct {
+	duration    time.Duration
+	reportCount int
+	refusalCode api.RefusalCode
+	isReleased  bool
+}
+
+func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &waitFixture{
+			t: t, service: &Service{metrics: newMetrics(prometheus.NewRegistry())},
+			heldRequests: fairshare.NewPool(capacity, minStallCheckInterval),
+		}
+		f.isStalled.Store(true)
+		test(t, f)
+	})
+}
+
+func (f *waitFixture) startRequest(query string) <-chan waitResult {
+	results := make(chan waitResult, 1)
+	go func() {
+		var result waitResult
+		recorder, startedAt := httptest.NewRecorder(), time.Now()
+		wait := &singleWait{
+			writer: recorder, request: httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "/?"+query, nil),
+			client: &f.client, heldRequests: f.heldRequests, isStalled: func(time.Time) bool { return f.isStalled.Load() },
+		}
+		reply := f.service.newReplyStream(1, func(refusals []*api.Refusal, _ []*api.ProvenReceipts) error {
+			result.refusalCode = refusals[0].GetCode()
+			return nil
+		})
+		err := wait.streamOutcomes(f.t.Context(), reply, subscription.New())
+		result.duration = time.Since(startedAt)
+		result.isReleased = errors.Is(err, errReleased) && recorder.Header().Get("Connection") == "close"
+		for message, err := single.ReadMessage(recorder.Body); err == nil && message.IsStallReport(); result.reportCount++ {
+			message, err = single.ReadMessage(recorder.Body)
+		}
+		results <- result
+	}()
+	synctest.Wait()
+	return results
+}
+
+func TestRequestIsHeldUntilItsLifetimeAfterTheLastStallReport(t *testing.T) {
+	runWaitFixture(t, 1, func(t *testing.T, f *waitFixture) {
+		const pending = api.RefusalCode_REFUSAL_CODE_PENDING
+		held, plain := f.startRequest(single.HoldQuery), f.startRequest("")
+		time.Sleep(10*single.StallReportInterval + time.Second)
+		f.isStalled.Store(false)
+		require.Equal(t, waitResult{duration: singleLifetime, refusalCode: pending}, <-plain)
+		require.Equal(t, waitResult{duration: 10*single.StallReportInterval + singleLifetime, reportCount: 11, refusalCode: pending}, <-held)
+		require.Zero(t, f.heldRequests.GetUsage())
+	})
+}
+
+func TestRequestThatPrecedesTheStallGetsAReportWithinHalfItsAge(t *testing.T) {
+	runWaitFixture(t, 1, func(t *testing.T, f *waitFixture) {
+		f.isStalled.Store(false)
+		f.startRequest(single.HoldQuery)
+		time.Sleep(4 * time.Second)
+		require.Zero(t, f.heldRequests.GetUsage())
+		f.isStalled.Store(true)
+		time.Sleep(2 * time.Second)
+		require.EqualValues(t, 1, f.heldRequests.GetUsage())
+	})
+}
+
+func TestFullGatewayReleasesSpareRequestsAndThenNewOnes(t *testing.T) {
+	runWaitFixture(t, 2, func(t *testing.T, f *waitFixture) {
+		first, spare := f.startRequest(single.HoldQuery), f.startRequest(single.SpareQuery)
+		time.Sleep(5 * time.Second)
+		second := f.startRequest(single.HoldQuery)
+		require.Equal(t, waitResult{duration: 5 * time.Second, reportCount: 1, isReleased: true}, <-spare)
+		require.Equal(t, waitResult{duration: minStallCheckInterval, reportCount: 1, isReleased: true}, <-f.startRequest(single.HoldQuery))
+		time.Sleep(time.Minute)
+		require.Empty(t, first)
+		require.Empty(t, second)
+	})
+}
