@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -233,9 +234,11 @@ func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
 	return bits
 }
 
-// startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are.
+// startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are. Then it skips
+// those that report a stall on an open attempt.
 func (s *singleTransfer) startAttempt(now time.Time) {
-	index, preferredBits := s.nextIndex, s.findAvailableBits(now)&^(s.refusedBy|s.deferredBy)
+	index := s.nextIndex
+	preferredBits := cmp.Or(s.findAvailableBits(now)&^(s.refusedBy|s.deferredBy), s.findBitsWithoutReport(now))
 	for preferredBits != 0 && preferredBits&s.gateways[index].bit == 0 {
 		index = (index + 1) % len(s.gateways)
 	}

@@ -104,13 +104,25 @@ func (s *singleTransfer) recordRelease(now time.Time, attempt *singleAttempt) {
 // second time it asks for the gateway list instead, and it always does if all gateways hold a request.
 func (s *singleTransfer) startStallHedge(now time.Time) {
 	s.stall = stallState{hedgeAt: s.drawStallHedgeTime(now, heldStallHedgeDelay), hedgeCount: s.stall.hedgeCount + 1}
-	lacksReport := func(gateway *connection) bool { return !s.findReportExpiry(gateway).After(now) }
-	if s.stall.hedgeCount%2 == 0 || !slices.ContainsFunc(s.gateways, lacksReport) {
+	if s.stall.hedgeCount%2 == 0 || s.findBitsWithoutReport(now) == 0 {
 		if s.client.discovery.startSearch(1); s.findPostponement().After(now) {
 			return
 		}
 	}
 	s.startAttempt(now)
+}
+
+// findBitsWithoutReport returns the gateways that have no open attempt with a current stall report.
+func (s *singleTransfer) findBitsWithoutReport(now time.Time) (bits uint64) {
+	for _, gateway := range s.gateways {
+		bits |= gateway.bit
+	}
+	for _, attempt := range s.attempts {
+		if attempt.reportExpiresAt.After(now) {
+			bits &^= attempt.gateway.bit
+		}
+	}
+	return bits
 }
 
 // findOldestReporter returns the oldest open attempt with a current stall report, or nil.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
@@ -122,6 +123,19 @@ func TestPhoneKeepsTwoReportingGatewaysBesideASilentOne(t *testing.T) {
 			require.LessOrEqual(t, cost.requestCount, int64(3))
 			require.Less(t, cost.duration, stall+time.Second)
 		}
+	})
+}
+
+func TestPhoneDoesNotRepeatARequestThatAGatewayHolds(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		holding := n.shards[0].gateways[0]
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "")})
+		}
+		n.shards[0].stallFor(time.Minute)
+		previousCount := holding.streamCount.Load()
+		wallet.settlePayment(0)
+		require.EqualValues(t, 1, holding.streamCount.Load()-previousCount)
 	})
 }
 

@@ -73,6 +73,7 @@ type Service struct {
 	signatureQueue *workQueue // Batches of clients without recent results.
 
 	heldRequests *fairshare.Pool // The single requests that wait through a stall.
+	singleTimers sharedTimers
 
 	chains    *chainCache
 	status    statusCache

@@ -41,7 +41,7 @@ func newSingleHandler[T any, P interface {
 		if err == nil {
 			wait := &singleWait{
 				writer: writer, request: request, client: httplimit.GetClient(request.Context()),
-				heldRequests: s.heldRequests, isStalled: s.isShardStalled,
+				heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
 			}
 			err = serve(request.Context(), writer, decoded, wait.streamOutcomes)
 		}

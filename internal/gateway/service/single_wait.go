@@ -52,6 +52,7 @@ type singleWait struct {
 	request      *http.Request
 	client       *httplimit.Client
 	heldRequests *fairshare.Pool
+	timers       *sharedTimers
 	isStalled    func(now time.Time) bool
 
 	startedAt, reportedAt time.Time
@@ -73,10 +74,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 	}()
 	w.startedAt = time.Now()
 	err = w.reportStall(w.startedAt)
-	timer := time.NewTimer(minStallCheckInterval)
-	defer timer.Stop()
 	for err == nil && reply.unresolvedCount > 0 {
-		timer.Reset(time.Until(w.findNextCheck(time.Now())))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -84,7 +82,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 			err = reply.sendOutcomes(ctx, source.TakeOutcomes())
 		case <-w.revoked:
 			w.isReleasing, w.revoked = true, nil
-		case <-timer.C:
+		case <-w.timers.getChannel(w.findNextCheck(time.Now())):
 			if w.isReleasing {
 				return errReleased
 			}

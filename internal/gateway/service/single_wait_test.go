@@ -109,7 +109,8 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 		recorder, startedAt := httptest.NewRecorder(), time.Now()
 		wait := &singleWait{
 			writer: recorder, request: httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "/?"+query, nil),
-			client: &f.client, heldRequests: f.heldRequests, isStalled: func(time.Time) bool { return f.isStalled.Load() },
+			client: &f.client, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
+			isStalled: func(time.Time) bool { return f.isStalled.Load() },
 		}
 		reply := f.service.newReplyStream(1, func(refusals []*api.Refusal, _ []*api.ProvenReceipts) error {
 			result.refusalCode = refusals[0].GetCode()
@@ -148,6 +149,16 @@ func TestRequestThatPrecedesTheStallGetsAReportWithinHalfItsAge(t *testing.T) {
 		f.isStalled.Store(true)
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 1, f.heldRequests.GetUsage())
+	})
+}
+
+func TestHeldRequestsShareTheirTimers(t *testing.T) {
+	runWaitFixture(t, 1000, func(t *testing.T, f *waitFixture) {
+		for range 1000 {
+			f.startRequest(single.HoldQuery)
+			time.Sleep(time.Millisecond)
+		}
+		require.Len(t, f.service.singleTimers.channels, 11)
 	})
 }
 
