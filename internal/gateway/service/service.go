@@ -90,7 +90,7 @@ func New(config Config) *Service {
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
 		retryQueue:     newWorkQueue(width, func() bool { return false }),
 		signatureQueue: newWorkQueue(width, func() bool { return false }),
-		heldRequests:   fairshare.NewPool(maxHeldRequests, minStallCheckInterval),
+		heldRequests:   fairshare.NewPool(maxHeldRequests, spareIdleUnit),
 		chains:         newChainCache(config.Chain),
 		accounts:       newAccountWatcher(config.CoreCount),
 		startedAt:      time.Now(),

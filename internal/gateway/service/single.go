@@ -40,7 +40,7 @@ func newSingleHandler[T any, P interface {
 		}
 		if err == nil {
 			wait := &singleWait{
-				writer: writer, request: request, client: httplimit.GetClient(request.Context()),
+				writer: writer, request: request, selectSource: httplimit.GetClient(request.Context()).SelectSource,
 				heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
 			}
 			err = serve(request.Context(), writer, decoded, wait.streamOutcomes)

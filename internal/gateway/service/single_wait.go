@@ -9,7 +9,6 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
-	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -21,6 +20,8 @@ const (
 	singleLifetime = 25 * time.Second
 	// maxHeldRequests bounds the requests that wait through a stall. It leaves a quarter of the connections to other clients.
 	maxHeldRequests = 12288
+	// spareIdleUnit makes a spare request of any source yield to a new request, once it is maxHeldRequests of these units old.
+	spareIdleUnit = time.Millisecond
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
 	minStallCheckInterval = time.Second
 	// minStalledViewAge exceeds the age of a health summary, which can precede the first block after a stall.
@@ -50,7 +51,7 @@ func (s *Service) isShardStalled(now time.Time) bool {
 type singleWait struct {
 	writer       http.ResponseWriter
 	request      *http.Request
-	client       *httplimit.Client
+	selectSource func() fairshare.Source
 	heldRequests *fairshare.Pool
 	timers       *sharedTimers
 	isStalled    func(now time.Time) bool
@@ -119,7 +120,7 @@ func (w *singleWait) reportStall(now time.Time) error {
 	}
 	if w.lease == nil {
 		revoked := make(chan struct{})
-		w.lease, w.revoked = w.heldRequests.NewLease(w.client.SelectSource(), func() { close(revoked) }), revoked
+		w.lease, w.revoked = w.heldRequests.NewLease(w.selectSource(), func() { close(revoked) }), revoked
 		w.lease.SetIdle(query == single.SpareQuery) // A full pool revokes idle leases first.
 		w.isReleasing = !w.lease.Resize(1)
 		if w.request.ProtoMajor == 1 { // A released connection would otherwise stay open.

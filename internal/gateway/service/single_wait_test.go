@@ -16,7 +16,6 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
-	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol/codec"
@@ -74,11 +73,11 @@ func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T)
 	require.EqualValues(t, 1, proof.Receipts[0].Nonce)
 }
 
-// waitFixture runs requests of one client that never get an outcome.
+// waitFixture runs requests that never get an outcome.
 type waitFixture struct {
 	t            *testing.T
 	service      *Service
-	client       httplimit.Client
+	source       fairshare.Source // Of the next request.
 	heldRequests *fairshare.Pool
 	isStalled    atomic.Bool
 }
@@ -95,7 +94,7 @@ func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFix
 	synctest.Test(t, func(t *testing.T) {
 		f := &waitFixture{
 			t: t, service: &Service{metrics: newMetrics(prometheus.NewRegistry())},
-			heldRequests: fairshare.NewPool(capacity, minStallCheckInterval),
+			heldRequests: fairshare.NewPool(capacity, spareIdleUnit),
 		}
 		f.isStalled.Store(true)
 		test(t, f)
@@ -103,13 +102,13 @@ func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFix
 }
 
 func (f *waitFixture) startRequest(query string) <-chan waitResult {
-	results := make(chan waitResult, 1)
+	results, source := make(chan waitResult, 1), f.source
 	go func() {
 		var result waitResult
 		recorder, startedAt := httptest.NewRecorder(), time.Now()
 		wait := &singleWait{
 			writer: recorder, request: httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "/?"+query, nil),
-			client: &f.client, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
+			selectSource: func() fairshare.Source { return source }, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
 			isStalled: func(time.Time) bool { return f.isStalled.Load() },
 		}
 		reply := f.service.newReplyStream(1, func(refusals []*api.Refusal, _ []*api.ProvenReceipts) error {
@@ -159,6 +158,19 @@ func TestHeldRequestsShareTheirTimers(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.Len(t, f.service.singleTimers.channels, 11)
+	})
+}
+
+func TestSpareRequestOfASmallSourceYieldsToALargeSource(t *testing.T) {
+	runWaitFixture(t, 100, func(t *testing.T, f *waitFixture) {
+		spare := f.startRequest(single.SpareQuery)
+		time.Sleep(5 * time.Second)
+		f.source.Index++
+		for range 100 {
+			f.startRequest(single.HoldQuery)
+		}
+		time.Sleep(time.Second)
+		require.Len(t, spare, 1)
 	})
 }
 
