@@ -244,7 +244,9 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, isSpare: s.findOldestReporter(now) != nil}
+	attempt := &singleAttempt{
+		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, isSpare: s.findOldestReporter(now) != nil,
+	}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(func() { attempt.runAttempt(ctx) })

@@ -62,6 +62,17 @@ func TestPhoneOpensTwoConnectionsToAShardThatReportsAStall(t *testing.T) {
 	}
 }
 
+func TestTwoGatewaysConfirmAStallIfOneOperatorRunsAll(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		for index := range n.shards[0].gateways {
+			n.config.Gateways[index].Operator = "only"
+		}
+		n.shards[0].stallFor(29 * time.Second)
+		_, cost := wallet.settlePayment(0)
+		require.EqualValues(t, 2, cost.requestCount)
+	})
+}
+
 func TestLongReportedStallCostsAPhoneFewRequestsAndNoDelay(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 		const stall = 9 * time.Minute
@@ -173,7 +184,8 @@ func TestFloodOfStallReportsEndsTheAttempt(t *testing.T) {
 		var durations []time.Duration
 		for nonce := range uint64(30) {
 			startedAt := time.Now()
-			require.Equal(t, client.StatusSettled, executeTransaction(t, n.newClient(client.Options{}), n.signTransfer(0, nonce+100)).Status)
+			result := executeTransaction(t, n.newClient(client.Options{}), n.signTransfer(0, nonce+100))
+			require.Equal(t, client.StatusSettled, result.Status)
 			durations = append(durations, time.Since(startedAt))
 		}
 		require.Less(t, slices.Max(durations), 500*time.Millisecond)

@@ -22,7 +22,7 @@ const (
 	// CreditsPath takes a POST of a CreditsRequest at a gateway of the recipients' shard. Each query gets one Message.
 	CreditsPath = "/v1/credits"
 
-	// HoldQuery, as the query of either path, permits stall reports. While the shard is stalled, the gateway then sends one per
+	// HoldQuery is the query with which either path permits stall reports. While the shard is stalled, the gateway sends one per
 	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
 	// transaction in the gateway's pool.
 	HoldQuery = "stall=hold"

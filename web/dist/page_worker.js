@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-acfa6ac83d9f7f7c.wasm.xz", "dist/page-KS3SVXV5.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-71aed40077e966aa.wasm.xz", "dist/page-SDUFASOV.js", "dist/page-NTV4WCPH.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

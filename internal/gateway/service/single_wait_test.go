@@ -3,6 +3,7 @@ package service
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -49,10 +50,11 @@ func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T)
 	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
 	f.health.Store(newStallSummary(f.appliedHeight))
 	time.Sleep(minStalledViewAge)
-	var responses []*http.Response
+	var bodies []io.Reader
 	for nonce := range uint64(2) {
 		body := codec.Encode(&single.TransferRequest{Transaction: f.signTransfer(1, nonce+1).Bytes()})
-		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+single.TransferPath+"?"+single.HoldQuery, bytes.NewReader(body))
+		url := f.url + single.TransferPath + "?" + single.HoldQuery
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, url, bytes.NewReader(body))
 		require.NoError(t, err)
 		response, err := f.httpClient.Do(request)
 		require.NoError(t, err)
@@ -60,13 +62,13 @@ func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T)
 		message, err := single.ReadMessage(response.Body)
 		require.NoError(t, err)
 		require.True(t, message.IsStallReport())
-		responses = append(responses, response)
+		bodies = append(bodies, response.Body)
 	}
-	_, err := single.ReadMessage(responses[1].Body)
-	require.EqualError(t, err, "EOF")
+	_, err := single.ReadMessage(bodies[1])
+	require.ErrorIs(t, err, io.EOF)
 
 	f.commitBatches(2)
-	message, err := single.ReadMessage(responses[0].Body)
+	message, err := single.ReadMessage(bodies[0])
 	require.NoError(t, err)
 	proof, err := message.DecodeReceipt()
 	require.NoError(t, err)
@@ -134,7 +136,8 @@ func TestRequestIsHeldUntilItsLifetimeAfterTheLastStallReport(t *testing.T) {
 		time.Sleep(10*single.StallReportInterval + time.Second)
 		f.isStalled.Store(false)
 		require.Equal(t, waitResult{duration: singleLifetime, refusalCode: pending}, <-plain)
-		require.Equal(t, waitResult{duration: 10*single.StallReportInterval + singleLifetime, reportCount: 11, refusalCode: pending}, <-held)
+		expected := waitResult{duration: 10*single.StallReportInterval + singleLifetime, reportCount: 11, refusalCode: pending}
+		require.Equal(t, expected, <-held)
 		require.Zero(t, f.heldRequests.GetUsage())
 	})
 }
