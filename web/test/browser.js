@@ -8,7 +8,7 @@ import { chromium } from "playwright-core";
 /** @typedef {import("playwright-core").Page} Page */
 
 /** Matches the requests that submit a payment. */
-export const submitRequests = "**/v1/transfer";
+export const submitRequests = /\/v1\/transfer\?/;
 export const phoneViewport = { width: 390, height: 844 };
 
 /**

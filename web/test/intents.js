@@ -19,7 +19,7 @@ async function sendBlockedPayment(page, recipient, amount, { send = sendPayment,
   const submissions = await page.evaluateHandle((deliveredCount) => {
     const [originalFetch, submissions] = [fetch, { startedCount: 0, failedCount: 0 }];
     window.fetch = async (url, request) => {
-      if (!String(url).endsWith("/v1/transfer")) {
+      if (!String(url).includes("/v1/transfer?")) {
         return originalFetch(url, request);
       }
       if (submissions.startedCount++ < deliveredCount) {
