@@ -58,3 +58,22 @@ A second reviewer, also a model that wrote none of them, closed all but the firs
 | 6568065, 3c32a4e | Two Byzantine mocks falsify a further response, and for longer | The assertions are unchanged. In both the client had been right. |
 | a4979b0 | Four sweeps move from `make test` to `make test-sweeps` | As strict in continuous integration, which runs both. |
 | ff651d8 | Under the race detector, only a race fails the scenarios | Looser: it also ignores a violated promise there. Accepted, because `make test` runs the same scenarios with every check. |
+
+## Third review
+
+A third model that wrote none of them read the remaining changes to existing tests and checkers from 888815f to 7017dbc, and those of the second review of shares. It ran none of the earlier versions.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| a383c79 | The race pass leaves out the simulator, and only a race fails `internal/cli` and `internal/gateway` there | **Looser, and not restored.** `make test` still runs every assertion. But the pass also ignores a panic or its 15-minute timeout in those packages, after which their remaining tests get no race check. |
+| 7017dbc | `make test` runs `nalora-bench` after the other packages | As strict. No limit changed. |
+| bd8ae56 | The reset test closes its connection only once the server is idle | As strict for the rule, which covers idle connections. A client that closes earlier gets a TLS alert, which costs two packets, and no test covers that. |
+| a0f960f | The mutation test of `VerifyBalance` no longer checks the certificate itself | Stricter: a view that `VerifyBalance` accepts with a bad certificate is now compared too, and a new test flips a signature. |
+| 911e78e | `TestAwaitsTheCostOfOneFullBatchFromALeader` and `oversized_batches` use `KindSetAccountKeys` instead of `KindResolution` | As strict. Both test the limit on bytes, and a resolution would now reach the limit on cost first. Either payload is invalid. |
+| 6bef89d | Three waiters for one receipt get one first and two repeated outcomes | As strict. Each still gets exactly one, with that block. |
+| 229ea97 | `TestThreeVotingSourcesOutpaceTheChain` is removed | Its replacement is above. The budget's test only passes a further argument. |
+| 4fd43e1, c87591e, 60390d3 | The other fixes of that review | They only add tests. |
+| 1e6dc76, ca753ba | The ledger's model must reach four more outcomes, and a blocked spare copy must be completed later | Stricter. |
+| bff1b7f | The archive's test reads the copies' penalties | This is the change that is listed above under 27b8525. |
+| 0222eeb | The scheduler's phones can also be refused in the accept loop | As strict: a refused phone counts as not served, and the expected counts are unchanged. |
+| dce9b94, 14d445d, b0664c4, ea657bc, 23735af | Renames, a removed log line and fixtures with further options | No assertion changed. |
