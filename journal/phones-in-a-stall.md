@@ -10,9 +10,9 @@ Every stall had been run with batching clients, which keep one probe per gateway
 - A load process allowed as many phones as connections. Waiting phones hedge, so their hedges took every connection, and each dial waited in one queue until its timeout. A process now runs a third as many phones.
 - One or two processes ran all phones of a shard, with some of the next shard's. Wallets that only use phones are now spread over all processes.
 
-## What the product does
+## What the product did
 
-A phone cannot tell a stalled shard from gateways that withhold its result. It hedges after 1, 2, 4, 8 and 16 s, and then every 25 to 30 s. Each hedge is a TLS handshake, and each stayed open for 25 s, so a waiting phone held up to six
+A phone cannot tell a stalled shard from gateways that withhold its result. Without the stall reports below, it hedges after 1, 2, 4, 8 and 16 s, and then every 25 to 30 s. Each hedge is a TLS handshake, and each stayed open for 25 s, so a waiting phone held up to six
 connections. It now closes those between its oldest and its newest once they are overdue, and holds two. Only a unit test measures that change by itself.
 
 The handshakes remain. With all three changes, one shard ran at 1,560 transfers/s, 91% of them from phones, with 12 gateways on three four-core machines and the load on six.
@@ -42,12 +42,57 @@ While a gateway holds the request, one operator now ends the search, and a searc
 
 The last was dropped, because servers that respond `pending` for ever would keep a phone from the new list. The gain under overload was not measured by itself.
 
-## Options that were not built
+## Stall reports
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| A gateway says that its shard is stalled, and the phone stops hedging | One Byzantine gateway could then delay a payment for 30 s instead of 1 s, or two if they must agree. |
-| The gateway proves the stall with members' signed reports | It needs a new signed message, and saves only the first five handshakes. The phone must still ask another gateway now and then, because a proof cannot say that the stall continues. |
-| The gateway keeps the transfer and closes the connection | The shard would certify the backlog at once, but the phone would learn its result only at its next poll. This is the only option whose cost does not grow with the number of waiting phones, and the one to try next. |
+| The gateway keeps the transfer and closes the connection, and the phone polls | This entry had named it as the next to try, and it was rejected on paper. At a quarter of the capacity, a stall of 90 s leaves 22 s worth of handshakes, and every phone needs one after the stall. It is now only what a full gateway does. |
+| One gateway says that its shard is stalled, and the phone stops hedging | One Byzantine gateway could then delay a payment. |
+| The gateway proves the stall with members' signed reports | It needs a new signed message, and would save one handshake of two. A proof cannot say that the stall continues. |
+| **Gateways of two operators report the stall, and hold the phone's requests until the result** | Chosen. The first hedge is unchanged, so one Byzantine operator gains nothing, and the result needs no handshake. Two colluding operators can now delay a payment that asks them first by 30 to 90 s instead of 2 s. |
 
-Waiting phones grow by 1,400 a second, so any number of gateways is exhausted by a long enough stall.
+[The gateway's page](../docs/internals/gateway.md#phones-in-a-stall) has the rules. `scenarios/stall-phones.toml` has two one-core gateways, 455 phones a second and a stall of 50 s, which leaves 25,000 transfers waiting.
+Before the stall a gateway used 30 to 37% of its core, so the load is somewhat above the intended quarter. `nalora-bench run` cannot run it: its load shares the limit of 20,000 open files with the process that restarts the validators.
+`scripts/run-with-load-processes` starts six load processes instead.
+
+All runs had 8 cores of a shared 32-core Xeon machine, which other work also used. The times are seconds from the quorum's return to the verified result of a waiting transfer. A run ends 55 s after that return.
+
+| Run, in order | Load average at start and end | p50 | p90 | p99 | Last | Without a result | `LIVENESS` violations | Gateways' µs per transfer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 34, 25 | 13.0 | 31.6 | 40.7 | 44.9 | 0 | 21,328 | 4,691 |
+| After | 52 at the end | 2.6 | 3.7 | 4.0 | 4.0 | 0 | 1,210 | 2,394 |
+| Before | 73, 91 | 25.1 | 44.3 | 54.4 | | 218 | 25,100 | 4,025 |
+| After | 91, 23 | 2.8 | 4.3 | 20.0 | 26.8 | 0 | 5,583 | 2,472 |
+| Before | 23, 20 | 29.2 | 54.6 | | | 2,516 | 32,410 | 8,912 |
+| After | 20, 11 | 2.0 | 3.6 | 3.8 | 3.9 | 0 | 632 | 2,223 |
+| Before | 11, 7 | 4.8 | 18.7 | 24.5 | 27.9 | 0 | 15,777 | 3,307 |
+| After | 7, 22 | 2.5 | 4.0 | 13.0 | 24.4 | 0 | 4,379 | 2,556 |
+| After, with about 30% of the CPU time stolen by the host | 69, 43 | 11.5 | 52.4 | | | 2,686 | 28,843 | 3,597 |
+
+Two faults of the first version each had one run, so their gains are not separated from the noise.
+
+| Build | p50 | p90 | Cause of the rest |
+| --- | --- | --- | --- |
+| The first, in two runs | 3.7, 4.9 | 14.0, 28.0 | With a timer for each of 12,000 requests, the runtime spent 15% of the gateway's CPU time scanning timers. |
+| Requests share timers | 2.5 | 13.3 | From 35 s into the stall, gateways released phones' only requests while they still held spare ones. We had not expected that an address's early requests belong to hundreds of small sources, which the pool protects. |
+| A spare request of any source yields | 2.6 | 3.7 | |
+
+With two shards of three gateways, a third of the transfers across shards and 120 transfers/s, both builds ran at the same time and kept every promise. The gateways used 5,441 µs per transfer instead of 8,474.
+At 700 transfers/s both failed, with 16,687 transfers without a result against 18,122 before, and with the late balance reads described above. The machine had a load of 46 to 77, and the new build's load was up to 16 s behind its schedule. That case needs a quiet machine.
+
+The same starved machine had to serve for the healthy case: `phones-small.toml` with two shards and 10 to 12 s. The figures are the phones' same-shard p99 in ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 600/s, alternating | 639, 816, 873 | 1,283, 1,055, 803 |
+| 250/s, each pair at the same time on the same cores | 1,031, 1,071, 1,117 | 1,328, 1,106, 966 |
+| 200/s with round trips of 1 s, alternating | 8,152, 7,826, 4,349 | 4,473, 4,494, 4,746 |
+
+In the simultaneous pairs the medians differed by at most 8%, and the gateways' CPU time by at most 4%. A smaller change of p99 than about 30% would not show in these runs.
+
+## What remains
+
+- The scenario still violates `LIVENESS`. A one-core gateway needs 3 to 4 s to respond to 12,000 requests, and refuses handshakes meanwhile. The phones that arrive then back off, and waited up to 24 s.
+- A held request takes about 100 KiB of resident memory, so a gateway holds 12,288. Beyond that, phones poll.
+- While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
+- The stall on separate machines has not been repeated.
