@@ -106,7 +106,7 @@ type accountAllocator struct {
 }
 
 // allocateAccounts returns a table with a prepared migration. It writes each record once, and hashes it for both versions while
-// it is in the processor's cache.
+// it is in the processor's cache. The next block is usually of version 2, so the pages of version 1 wait for restoreTreePage.
 func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations, coreCount int) (_ *accountTable, err error) {
 	size := 1 + len(allocations)
 	a := &accountAllocator{
@@ -131,6 +131,16 @@ func allocateAccounts(shard protocol.ShardID, allocations protocol.Allocations, 
 	t.index = newAccountIndex(&t.recordStore, coreCount)
 	t.dirtySet.growSet(size)
 	return t, nil
+}
+
+// restoreTreePage computes a page of the tree of version 1 that the genesis has left out.
+func (t *accountTable) restoreTreePage(pageIndex uint32) {
+	if !t.isBlinded && int(pageIndex) < int(t.tree.Size())/recordsPerPage && !t.tree.HasPage(pageIndex) {
+		var leaves [recordsPerPage]protocol.Hash
+		t.hashRange(leaves[:], int(pageIndex)*recordsPerPage)
+		nodes, _ := merkle.NewPage(leaves[:])
+		t.tree.SetPage(pageIndex, nodes)
+	}
 }
 
 // newHashInputEncoder returns recordStore.appendHashInput for records that need not exist yet.
@@ -170,7 +180,11 @@ func (a *accountAllocator) writeRange(begin, end int) {
 			a.writeRecords(batch)
 			a.hashRecords(leaves[offset:][:len(batch)], blindedLeaves[offset:][:len(batch)], batch)
 		}
-		a.tree.AddLeaves(leaves[:len(group)], int(group[0]))
+		if int(group[0])+len(group) < a.size {
+			a.tree.AddRoots(leaves[:], int(group[0]))
+		} else {
+			a.tree.AddLeaves(leaves[:len(group)], int(group[0]))
+		}
 		a.blindedTree.AddLeaves(blindedLeaves[:len(group)], int(group[0]))
 	}
 }

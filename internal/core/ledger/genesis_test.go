@@ -40,13 +40,16 @@ func TestGenesisEqualsATableThatLinksAndMigratesItsAccountsLater(t *testing.T) {
 			require.Equal(t, expected.migration.secret, actual.migration.secret)
 			require.Equal(t, expected.migration.inactiveTree.ComputeTree(), actual.migration.inactiveTree.ComputeTree())
 			require.Equal(t, expected.pages, actual.pages)
+			for index := 0; index < count; index += 301 {
+				require.Equal(t, expected.proveAccount(&allocations[index].Address), actual.proveAccount(&allocations[index].Address))
+			}
 		}
 	}
 }
 
 // A start from the genesis spends its time on hashes and on the page faults of new memory.
 func TestGenesisAllocatesLittleBeyondItsState(t *testing.T) {
-	const accountCount, maxBytesPerAccount = 200_000, 440
+	const accountCount, maxBytesPerAccount = 200_000, 380
 	allocations := generateAllocations(accountCount)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

@@ -226,3 +226,30 @@ func FuzzExecute(f *testing.F) {
 		chain.State.Rollback()
 	})
 }
+
+func TestLargeGenesisExecutesABlockOfVersion1AlsoAfterAMigrationWasRolledBack(t *testing.T) {
+	w := newWorkload(workloadOptions{accountCount: 3000, blockSize: 50})
+	body, state := w.makeBody(t), w.network.NewState(t, 0)
+	parts := listSnapshotParts(state.Snapshot())
+	restorer, err := ledger.NewRestorer(w.network.Genesis, &state.Head().Header, parts[0])
+	require.NoError(t, err)
+	for index, chunk := range parts[1:] {
+		require.NoError(t, restorer.AddChunk(index, chunk))
+	}
+	expected, err := restorer.Finish()
+	require.NoError(t, err)
+
+	_, err = state.Execute(state.Head().Header.Time+1, body)
+	require.NoError(t, err)
+	state.Rollback()
+	for _, transaction := range body.Transactions {
+		transaction.HasMaxFee = false
+	}
+	body.IsVersion1 = true
+	for _, target := range []*ledger.State{expected, state} {
+		result, err := target.Execute(target.Head().Header.Time+1, body)
+		require.NoError(t, err)
+		require.Greater(t, len(result.Block.Body.Transactions), 20)
+	}
+	require.Equal(t, expected.Head().Hash, state.Head().Hash)
+}

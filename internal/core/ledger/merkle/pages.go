@@ -80,6 +80,15 @@ func (b *Builder) AddLeaves(leaves []protocol.Hash, firstIndex int) {
 	copy(b.roots[firstIndex/PageLeafCount:], nodes[:len(pages)])
 }
 
+// AddRoots is AddLeaves for full pages that stay absent. It overwrites leaves.
+func (b *Builder) AddRoots(leaves []protocol.Hash, firstIndex int) {
+	for range PageLevel {
+		digest.SumPairs(leaves[:len(leaves)/2], leaves)
+		leaves = leaves[:len(leaves)/2]
+	}
+	copy(b.roots[firstIndex/PageLeafCount:], leaves)
+}
+
 // Finish returns the tree, once all leaves have been added.
 func (b *Builder) Finish() *PagedTree {
 	t := NewTreeOfRoots(b.size, b.roots)
@@ -95,6 +104,9 @@ func NewTreeOfRoots(size int, pageRoots []protocol.Hash) *PagedTree {
 
 // SetPage supplies the page at pageIndex, or makes it absent if page is nil.
 func (t *PagedTree) SetPage(pageIndex uint32, page *Page) { t.pages[pageIndex] = page }
+
+// HasPage reports whether the page at pageIndex is present.
+func (t *PagedTree) HasPage(pageIndex uint32) bool { return t.pages[pageIndex] != nil }
 
 // Size returns the number of leaves.
 func (t *PagedTree) Size() uint64 { return uint64(t.size) }
