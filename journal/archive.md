@@ -78,3 +78,26 @@ and from 8.6 to 7.0% on a validator. The p99 was 2.0 s before and 2.7 s after, a
 At f023e07, `disk-budget.toml` passed with a p99 of 285 ms and at most 231 and 329 MiB. A statement of 1,668,613 entries took 8.7 s, and the audit 60 s.
 One run of 5d80371, on a far busier machine, kept the budget and failed on latency; docs/performance.md has it. Its backlog was about 2,000 transfers while the load average was near 55, and grew when that rose to 137.
 Its statement took 2.3 times as long per entry, and its audit 1.9 times. How much of that is the machine and how much the links from receipts to blocks was not separated. The run must be repeated on a quiet machine.
+
+### On the real disk
+
+One run of 7bff5bb, less one optimization of the start, with every file on the machine's virtual disk, held all six promises and the budget. Validators stored at most 239 to 249 MiB, and gateways 430, 457 and 489 MiB. The p50 was 69 ms and **the p99 11.8 s**.
+The machine was again not quiet. For 400 s the load average stayed between 11 and 34, and the worst p99 of any 2 s was 505 ms. Other jobs then raised it to 92, and that p99 grew to 1.4, 1.8, 4.2 and 12.9 s in the four periods of 50 s that followed.
+The backlog reached 431,000 transfers, which `LIVENESS` allows for. The longest gap between certificates was 612 ms, and validators used at most 0.62 cores on average.
+The gateways' peaks are above the 427 MiB at which they refuse transfers, although none logged that condition. So a starved archiver may have added to the backlog; that was not separated from the lack of CPU time. A run on a machine of its own is still missing.
+
+## Writes between two measurements
+
+**Problem.** A gateway exceeded a budget of 20 MiB by up to 0.9 MiB, during a backfill and during a rebuild of its payment keys. The directory is measured every 250 ms at best, and a gateway stops with half of the reserve left, which is 1.7 MiB there.
+That suffices for new blocks, but not for a task that writes as fast as the disk allows. Validators did not check at all. The index also buffered up to 6 MiB, whatever the budget, and a repair flushes it at once.
+
+**Change.** Such tasks ask the budget first and record what they write, which counts until a measurement a second later. The index buffers at most 1/64 of the budget.
+
+| Task | Waits when it would reach | Reason |
+| --- | --- | --- |
+| Backfill of blocks, and rebuild of the payment keys | The reserve | No deletion of this node depends on the keys, and the archive replaces the blocks. |
+| Recomputation of receipts | Half of the reserve | The archive may need them before anything is released. |
+| Backfill of header hashes, and rebuild of an index | Never | Deletion needs them, so waiting could last forever. |
+
+Recorded writes do not count towards `disk_budget_reached`. They are counted twice for a second, and would refuse transfers without need.
+Each of the first three tasks has a test that fails without its check. The recorded runs that showed the excess were not repeated.

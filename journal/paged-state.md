@@ -61,3 +61,53 @@ The cost for a state that fits is one more test per modified account. `Benchmark
 - A flood of new accounts slows a paged shard, because each one reads two pages.
 - A damaged page that is absent stops the node once. A peer could supply it instead.
 - The runs had enough page cache for all checkpoint files. Sustained reads from the disk were not measured.
+
+## The first seconds after a restart
+
+**Problem.** `large-restart.toml` failed `LIVENESS` on loaded machines, with a longest wait of 4.3 s, also once at 7bb4de4 at a load average of about 25. On an idle machine the old code passes, narrowly.
+
+**Profile.** The guess was serial reads from the disk. The reads were already concurrent and came from the page cache. The cost is CPU time: uniform recipients touch most of the 58,600 pages within seconds, and one page took
+64 to 82 µs on a validator's one core. In the slower run 18 µs were system calls, about one for each increment that had modified the page, 20 the generic decoder and its page faults, 14 the leaves' hashes, and 8 the allocator.
+
+**Change.** Pages are read in groups of 512, whose small extents share reads. Accounts without an extension have their own decoder, and buffers are reused. The three were measured only together: a page takes 44 µs instead of 64.
+
+| Three alternating runs on an idle machine | 7017dbc | After |
+| --- | --- | --- |
+| Longest wait from the restart | 3.09, 2.59 and 2.84 s | 2.06, 1.93 and 2.21 s |
+| The shard resumes after | 0.86, 0.69 and 1.04 s | 0.64, 0.58 and 0.82 s |
+| Transfers/s of 170,000 offered for 10 s, four one-core validators, 187,500 accounts | 107,143, 106,637 and 120,959 | 123,281, 128,170 and 123,500 |
+
+A state of 187,500 accounts is not paged, so the last row shows that nothing was lost. Nothing in the change explains a gain there.
+The restart runs skipped the final balances, which take 2.5 minutes. At a load average of 28 the new code's longest wait was 2.5 s.
+
+**Not kept or not built.**
+
+- Huge pages were no faster on this virtual machine: 400 MiB took 0.39 and 0.94 s to touch, against 0.22 and 0.46 s.
+- Loading pages in the background cannot help a validator whose only core is busy with the same pages.
+- Hashing 32 accounts to modify one remains. Avoiding it needs inner nodes in the checkpoint, which is a new format.
+
+## A start from a large genesis
+
+**Problem.** A quorum that needed an empty disk resumed after 4 to 10 s with 2.4 million accounts. The guess was that the node builds the genesis state needlessly before it takes a snapshot.
+In `large-genesis.toml` it takes no snapshot: the missing blocks are far smaller, and executing them needs that state. So the build had to become faster.
+
+| Step, on one core of a shared machine with 1,875,000 accounts | Time | Page faults |
+| --- | --- | --- |
+| Before | 3.3 to 4.5 s | 203,000 to 227,000 |
+| The allocations decoded and hashed without growing buffers, records hashed while they are cached, and 16 pages of the tree at a time | 3.3 s beside 4.3 | 246,000 |
+| The trees of both versions in one pass, which shares the hashes of accounts and addresses | 2.3 s beside 3.3 | 259,000 |
+| A page of the tree is written before it is read. Go's nil check had made it two page faults. | Not resolved | 203,000 |
+| The pages of the tree of version 1 are computed only for a proof or a block of that version | 2.9 and 3.3 s beside 3.6 and 3.9 of the previous step, under more load | 173,000 |
+
+| `large-genesis.toml` on an idle machine, alternating | 7017dbc | After |
+| --- | --- | --- |
+| One core, after the second step | 3.99, 3.98 and 3.96 s | 3.04, 3.03 and 3.06 s |
+| Four cores, after the second step | 3.98, 4.11 and 4.33 s | 2.01, 2.01 and 2.29 s |
+| One core, after the third | 4.14, 4.69 and 3.97 s | 3.02, 2.88 and 3.01 s |
+| One core, after the last | 3.91, 3.99 and 3.90 s | 3.11, 2.66 and 2.74 s |
+
+**One core still violates `LIVENESS` in one of three runs**, and the time is still linear. SHA-256 alone takes 0.5 µs per account, of 1.1.
+
+- A node that does take a snapshot still builds the genesis state first. It needs the header of height 0, and the genesis commits only to the allocations. Skipping that needs a stored copy of the header outside the data directory, and a state
+  that is built at its first use. It was not built, and would not help this scenario.
+- Keeping only the roots, and generating pages from the allocations on demand, would save an estimated third. The missing blocks would then pay for each page that they touch.

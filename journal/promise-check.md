@@ -208,8 +208,8 @@ There were 26 runs, from `fc5e6d4` to `3f31057`. None showed a fork, a wrong res
 | 1 | A gateway read a damaged checkpoint, logged that it stops, and stayed alive without its event loop. The panic waited in a deferred call for tasks that end only with their context. Any panic on any node's loop did that, and printed nothing. | Fixed in `673072b` |
 | 2 | All validators lost `data/` and took a snapshot from a gateway. They never got the header hashes, so no new gateway could verify the archive, and old statements depended on one disk. A node offered help with a gap only if it had the gap's next block, and with an archive a gap lacks only hashes. A retired validator could stop with the only copy for the same reason. | Fixed in `23735af` |
 | 3 | During an outage of the archive, backfill and receipts filled a gateway's budget. It stopped following, and still deleted nothing when both copies were back: its window of recent blocks counts only the block log, which had stopped growing. | Fixed in `6a7902e`. On the kept disk the old build stays at 19.2 MiB, and the new one falls to 7.4 MiB. |
-| 4 | With 2.4 million accounts in the genesis, a quorum that needs an empty disk resumed after 6.7 s and 10.4 s. Such a node builds the genesis state before it syncs, which is not the download that `LIVENESS` excepts. | **Not fixed.** It cost 2.5 to 4.4 µs per account, which would be under 1 s for a shard's 187,500. |
-| 5 | A gateway exceeded a budget of 20 MiB by up to 0.9 MiB in three runs, for a few seconds. One was backfilling blocks after a snapshot, and one was rebuilding its log of payment keys. The backfill of blocks does not check the budget. | **Not fixed** |
+| 4 | With 2.4 million accounts in the genesis, a quorum that needs an empty disk resumed after 6.7 s and 10.4 s. Such a node builds the genesis state before it syncs, which is not the download that `LIVENESS` excepts. | **Not fixed.** It cost 2.5 to 4.4 µs per account, which would be under 1 s for a shard's 187,500. It is [1.1 µs since](paged-state.md#a-start-from-a-large-genesis). |
+| 5 | A gateway exceeded a budget of 20 MiB by up to 0.9 MiB in three runs, for a few seconds. One was backfilling blocks after a snapshot, and one was rebuilding its log of payment keys. The backfill of blocks does not check the budget. | [Fixed](archive.md#writes-between-two-measurements) in `7bff5bb` |
 
 The first 8 runs shared a disk and 32 cores with other jobs, at load averages of 137 to 221 and with fsyncs of up to 0.8 s. Seven of them missed a timing rule, with certification gaps of up to 11.5 s apart from finding 4,
 and with waits of up to 9.7 s in the undisturbed shard. One gap of 9 s was examined: two members had lost their disks, and their first votes left over 3 s after their snapshots, probably behind a series of fsyncs. Those runs say nothing about the 3 s on a quiet machine, but they
@@ -270,7 +270,7 @@ The longest wait for a verified result, while its shards had a quorum and two ga
 The reproducers gave the results above again, with these figures:
 
 - **The restart with 1,875,000 accounts fails `LIVENESS` again**, also on tmpfs and with priority, for 2,299 of 900,646 transfers. The shard resumed in 0.9 s, but settled only 1,280, 6,682 and 12,288 of the offered 15,000 transfers in the first three
-  seconds, and the longest wait was 4.3 s. A likely cause is that the restarted validators read each account's page from disk at its first use. It is not fixed.
+  seconds, and the longest wait was 4.3 s. A likely cause is that the restarted validators read each account's page from disk at its first use. It was [fixed later](paged-state.md#the-first-seconds-after-a-restart).
 - Under account growth no validator exited, and other senders' p99 was up to 5.9 s.
 - The honest p99 rose from 93 ms to 398 ms under the faulty gateway, and from 78 ms to 712 ms under free overdrafts. These two ran without priority on the loaded machine.
 
