@@ -78,7 +78,7 @@ The cost for a state that fits is one more test per modified account. `Benchmark
 | Transfers/s of 170,000 offered for 10 s, four one-core validators, 187,500 accounts | 107,143, 106,637 and 120,959 | 123,281, 128,170 and 123,500 |
 
 A state of 187,500 accounts is not paged, so the last row shows that nothing was lost. Nothing in the change explains a gain there.
-The restart runs skipped the final balances, which take 2.5 minutes. At a load average of 28 the new code's longest wait was 2.5 s.
+The restart runs skipped the final balances, which take 2.5 minutes. On a shared Intel Xeon the new code's longest wait was 2.5 s, and 2.7 s in one complete run, which held all six promises.
 
 **Not kept or not built.**
 
