@@ -122,6 +122,9 @@ func (c *Chain) isSnapshotDue() bool {
 	logEnd := c.files.blocks.GetEnd()
 	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.bytes-m.lastSnapshot.bytes)
 	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
+	if m.changes == nil {
+		blockLimit = min(blockLimit, limits.ReplayBlocks)
+	}
 	blockShare := float64(height-m.lastSnapshot.height) / float64(blockLimit)
 	byteShare := float64(byteCount) / float64(min(2*limits.CheckpointBytes, max(limits.CheckpointBytes, m.lastSnapshot.bytes)))
 	return max(blockShare, byteShare) >= 1-c.config.CheckpointStagger/4

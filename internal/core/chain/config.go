@@ -70,6 +70,8 @@ type Limits struct {
 	// A snapshot starts after CheckpointBlocks blocks (4,096) for each CheckpointBytes (128 MiB) of the previous one. It also starts
 	// once the block log or the increments have grown by the previous one's size, clamped to 1 to 2 times CheckpointBytes.
 	CheckpointBlocks, CheckpointBytes uint64
+	// ReplayBlocks (1,024) lowers that number of blocks for a state without increments, whose restart replays all of them.
+	ReplayBlocks uint64
 	// The checkpoint of a large state gets an increment after CheckpointBlocks blocks, or after 1/256 of them if the block log
 	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes,
 	// or if it exceeds ResidentAccounts.
@@ -95,6 +97,7 @@ func (c Config) applyDefaults() Config {
 		SegmentBytes:          cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
 		MirrorBytes:           cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:      cmp.Or(c.Limits.CheckpointBlocks, 4096),
+		ReplayBlocks:          cmp.Or(c.Limits.ReplayBlocks, 1024),
 		ResidentAccounts:      cmp.Or(c.Limits.ResidentAccounts, 1<<21),
 		PinnedRecords:         cmp.Or(c.Limits.PinnedRecords, 1<<21),
 		IncrementBytes:        cmp.Or(c.Limits.IncrementBytes, 1<<20),
