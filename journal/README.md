@@ -10,6 +10,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [One leader per term](terms.md)
 - [Tests after the change from rotation to terms](terms-tests.md)
 - [Crash trials, empty disks and Byzantine behaviors with one leader per term](fault-runs-with-terms.md)
+- [The four gaps of the combined run](combined-run-gaps.md)
 - [Review of the replaced fault tests](replaced-tests.md)
 - [Three seconds with faulty leaders and gateways](byzantine-liveness.md)
 - [The flood after a long stall, and the block limit](block-limit.md)
