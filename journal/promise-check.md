@@ -279,3 +279,33 @@ The reproducers gave the results above again, with these figures:
 - Power loss, clock skew and Byzantine validators, including conflicting histories for `LIGHT-CLIENT`. Only the simulator and the benchmark cover them.
 - That serving wallets does not slow agreement, delay and loss on links, TLS, S3 stores, encryption of the archive, the browser, and a retention.
 - Committees of 25, and the union's rates.
+
+## The check of stall reports and faster restarts
+
+A model that wrote none of the code wrote another recorder, on the public packages and the `nalora` command, and a Python checker that sees only the record. Neither is in this repository. The checker caught 9 of 9 doctored records.
+
+**Method.** Three runs of 120 s on `c610934`, with the seeds 7101 to 7103, shared 32 cores with other jobs at load averages of 15 to 29. Three shards had 7, 4 and 4 validators, 3 gateways and 40,656 accounts each, a fee and epochs of 5 s.
+Two SDK clients sent 1,000 skewed payments a second, open-loop, by key and by nonce. The other client repeated, altered or cancelled a quarter of them at once. Each second had 100 new clients as phones, and 100 balance reads.
+Two shards had 223 overlapping faults: SIGKILL of a minority, a third, the committee or the shard, with current, old and empty disks; SIGSTOP; killed gateways; and in each run a stall of 42 s with about 1,350 waiting phones.
+The final ledger is each gateway's statements after a SIGKILL of every node. `nalora audit` of `7017dbc` accepted every chain, so the faster genesis gives the same hashes.
+
+| Promise, as worded [above](#the-repeat-after-the-last-fixes) | What was checked | Facts | Result |
+| --- | --- | --- | --- |
+| `FINALITY` | Each result agrees with the final ledger; all gateways show one header per height | 485,147; 39,213 | Held |
+| `EXACTLY-ONCE` | Each debit has one equal credit, across and within shards; balances add up to the supply | 128,825; 257,365; 3 | Held |
+| The ledger pays a name once | Payment keys; nonces | 273,633; 119,720 | Held |
+| `THRESHOLD` | Signatures and stake of certificates; periods without a quorum | 13,717; 64 | Held |
+| `LIGHT-CLIENT` | A balance equals the model at its header; unless stale, it reflects all that its client has seen | 34,778; 31,507 | Held, with honest gateways |
+| `LIVENESS` | Gaps between certificates; each transfer's wait for its block while all gateways run | 13,527; 483,411 | Held in 7102. **Failed** for one gap and 2,976 transfers in 7101 (up to 8.0 s), and for 17 transfers in 7103 (4.1 s). |
+| `ISOLATION`, first sentence | A transfer within the undisturbed shard settles within 3 s | 107,944 | Held in 7102. **Failed** for 1,393 in 7101 (8.2 s) and 229 in 7103 (4.1 s). |
+
+**The failures** follow the end of the stall, when one recorder process handles about 19,000 results and every waiting phone's catch-up. The evidence points to that process, but does not clear each transfer. In 7101 it logged a kill 4.3 s late,
+and the gap of 4.2 s lies in that time without a quorum. For 7103 it also logged the gateways' clocks: around the stall's end the undisturbed shard's longest gap was 0.64 s, while the recorder read headers up to 3.0 s late.
+A diagnostic run with the seed 7101 added a client in its own process, whose longest latency was 0.23 s against the recorder's 1.24 s. There one gateway could not restart, as its port was in use for an unknown reason, and 499 phones waited up to 3.06 s.
+Waiting phones had their results 2.4 s and 6.8 s after the stall at the latest, and 14.4 s in 7101, whose shard was killed again meanwhile.
+
+**A new client can read a balance that lacks a settled payment**, without the mark `stale` and within the documented 10 s. In 28 reads that payment had settled over 0.5 s before. Those examined came from a gateway that had just resumed from SIGSTOP, or followed a SIGKILL of the whole shard.
+In a rehearsal on `7017dbc`, all three restarted gateways served the block before the last one that they had served, until the shard certified again. No block was lost, but the recorder took that for the final ledger, so it now requires a header from after the restart.
+Rehearsals on 8 shared cores missed the 3 s too: waits of up to 4.2 s, and gaps of up to 5.2 s with 2.2 million accounts in a shard. They broke no other rule.
+
+**Not checked:** Byzantine nodes and false stall reports, more than 12,288 held requests, partitions, power loss, TLS, the proxy, archives and disk budgets, turnover, committees of 25, and whether serving wallets slows agreement.

@@ -77,3 +77,18 @@ A third model that wrote none of them read the remaining changes to existing tes
 | bff1b7f | The archive's test reads the copies' penalties | This is the change that is listed above under 27b8525. |
 | 0222eeb | The scheduler's phones can also be refused in the accept loop | As strict: a refused phone counts as not served, and the expected counts are unchanged. |
 | dce9b94, 14d445d, b0664c4, ea657bc, 23735af | Renames, a removed log line and fixtures with further options | No assertion changed. |
+
+## Fourth review
+
+A model that wrote none of the code read each change to the product and to an existing test from 7bb4de4 to c610934. It ran none of these tests, and found no change that can give a wrong answer, lose data or fork.
+
+| Change | Verdict |
+| --- | --- |
+| 7017dbc runs `nalora-bench` after the other packages | Every test still runs, with the same limits. It does change the load under which three fault tests had failed, and the cause of those failures was not measured. A failure in another package now skips the scenarios. |
+| The mock gateway can report stalls, and is dialed by its URL | As strict. Reports are off by default, and no assertion changed. |
+| The browser tests match `/v1/transfer?` | As strict. Every such request of the SDK now has a query. |
+| The benchmark's lying proxy passes on messages without a receipt | As strict. It falsifies the same receipts, and sends no false stall report, which only the SDK's mock covers. |
+| `NewState`, `allocateAccounts` and `sortAddresses` take a core count; fixtures take a budget or a health summary; `IsByzantineAt` is extracted | No assertion changed. |
+| `TestGenesisAllocatesLittleBeyondItsState` allows 380 bytes per account instead of 440, and the genesis test also compares proofs | Stricter. |
+
+Stall reports have a cost: two operators that both lie can delay a phone by 30 to 90 s, which the README states.
