@@ -62,3 +62,8 @@ The program was rewritten for the repository, with only the tuned settings. It n
 
 The first run on a new machine was much the worst in this series and in the next, as it was [earlier](capacity.md). Between those runs, Nalora at 5c5faff had a p99 of 193 ms at 60,000/s, 300 ms at 75,000/s and 803 ms at 90,000/s.
 At 5d80371, on another Zen 3 machine, it had 1,433 to 1,619 ms at 90,000/s. The two commits were not compared on one machine.
+
+## A write after a node has stopped
+
+One run of `make test` failed because a test's archive directory gained a file while it was being removed. A write to a directory returned as soon as its context ended, and continued on its own goroutine
+after the node had stopped. It now gets 2 s to finish. An unresponsive file system still cannot keep a node from stopping.

@@ -1,13 +1,20 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
-// maxBlockedCalls bounds the threads that an unresponsive file system can hold.
-const maxBlockedCalls = 64
+const (
+	// maxBlockedCalls bounds the threads that an unresponsive file system can hold.
+	maxBlockedCalls = 64
+	// writeGracePeriod is the time for which Put waits for its write after its context has ended, so that a node that has stopped
+	// no longer modifies a responsive store.
+	writeGracePeriod = 2 * time.Second
+)
 
 // interruptible runs the calls of its Store on other goroutines, which own all the memory that those calls use.
 type interruptible struct {
@@ -16,7 +23,7 @@ type interruptible struct {
 }
 
 // NewInterruptible returns a Store whose methods return when their context ends, even if those of blocking do not. A system call on a
-// network file system can block for ever.
+// network file system can block for ever. Put returns up to writeGracePeriod later.
 func NewInterruptible(blocking Store) Store {
 	return &interruptible{Store: blocking, slots: make(chan struct{}, maxBlockedCalls)}
 }
@@ -43,7 +50,17 @@ func (s *interruptible) runCall(ctx context.Context, call func() error) error {
 // Put implements Store.
 func (s *interruptible) Put(ctx context.Context, name string, data []byte) error {
 	owned := slices.Clone(data)
-	return s.runCall(ctx, func() error { return s.Store.Put(ctx, name, owned) })
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(writeGracePeriod, cancel) })()
+	err := s.runCall(extended, func() error { return s.Store.Put(ctx, name, owned) })
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
 }
 
 // GetSize implements Store.
