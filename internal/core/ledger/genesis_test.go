@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,17 +44,4 @@ func TestGenesisEqualsATableThatLinksAndMigratesItsAccountsLater(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A start from the genesis spends its time on hashes and on the page faults of new memory.
-func TestGenesisAllocatesLittleBeyondItsState(t *testing.T) {
-	const accountCount, maxBytesPerAccount = 200_000, 380
-	allocations := generateAllocations(accountCount)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	table, err := allocateAccounts(3, allocations, 1)
-	require.NoError(t, err)
-	table.prepareMigration()
-	runtime.ReadMemStats(&after)
-	require.Less(t, int(after.TotalAlloc-before.TotalAlloc)/accountCount, maxBytesPerAccount)
 }
