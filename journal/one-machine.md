@@ -98,3 +98,25 @@ The drop came in the same second in both networks, and did not come once only on
 was also slower and we did not sample the disk during a drop. The 69% on [separate machines](saturation.md) was not measured again.
 
 A validator that keeps up takes about 340 MiB at saturation, against at most 274 in version 1: about 160 MB of live heap, and the collector's headroom of 128 MiB. Halving the headroom would double the collector's 2.5 to 3.5% of the core, so we left it.
+
+## The cost of faster restarts and stall reports
+
+Between 7bb4de4 and 2cc1c4d came the one-pass genesis, grouped page reads, budget checks for backfills, stall reports and more frequent checkpoints. None of them should add work per transfer.
+We timed both builds with `realistic-shard.toml`, each row on a fresh 32-core machine. The figures are settled transfers per second, as the median and the range.
+
+| Case | Runs of each | Before | After | Change |
+| --- | --- | --- | --- | --- |
+| 25 validators, 8 s, 110,000 offered | 3 | 84,327 (72,746 to 92,093) | 75,954 (75,881 to 80,747) | −10% |
+| 125,000 offered | 6 | 90,676 (81,574 to 94,000) | 79,382 (68,028 to 92,611) | −12% |
+| The same in the reverse order, on a noisy host | 6 | 74,850 (67,906 to 104,928) | 69,698 (62,964 to 96,555) | −7% |
+| The same in random order | 8 | 87,496 (82,826 to 94,710) | 84,550 (76,519 to 95,147) | −3% |
+| 16 s in random order, half of them linked with `-randlayout` | 16 | 77,660 (59,479 to 92,382) | 75,863 (12,439 to 92,522) | −2% |
+| 4 validators, 24 s, 135,000 offered | 4 | 120,769 (118,271 to 127,480) | 125,755 (104,038 to 128,263) | +4% |
+
+The run of 12,439 fell into five minutes in which the cores waited 1,787 s for their host. The next lowest was 63,034.
+
+We suspected the genesis, whose smaller heap could move page faults into the run, and the checkpoints. Both guesses were wrong. Beside the fourth row, the new build with the old ledger package settled 78,750
+(74,889 to 88,766), and with the old checkpoint interval 82,361 (79,199 to 93,861). All four builds had 2.8 to 3.3 million page faults per run. The ranges overlap in every row, but all five medians
+with 25 validators are lower, so a loss of a few percent remains possible. We found no cause for one.
+
+With `phones-small.toml` at 1,200/s for 12 s, the p99 was 194, 188 and 185 ms before, and 188, 186 and 186 ms after. Across shards it was 635, 647 and 630 ms, and then 643, 626 and 646 ms.
