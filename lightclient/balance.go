@@ -76,6 +76,25 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
+	defer cancel()
+	for {
+		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
+		balance, err := c.queryBalance(ctx, shard, token)
+		if err != nil {
+			return nil, err
+		}
+		if err = balance.checkAge(c.config.Now(), c.config.MaxHeaderAge); err == nil {
+			return balance, nil
+		}
+		if ctx.Err() != nil {
+			return nil, err
+		}
+	}
+}
+
+// queryBalance returns the first balance that was current at the end of its attempt, or the newest *StaleError.
+func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *protocol.ReadToken) (*Balance, error) {
 	var newest struct {
 		sync.Mutex
 		stale *StaleError

@@ -3,6 +3,8 @@ package lightclient_test
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,6 +89,33 @@ func TestBalanceThatAgesDuringTheCatchUpIsReadAgain(t *testing.T) {
 		balance, err := client.GetBalance(t.Context(), f.newToken(f.owner))
 		require.NoError(t, err)
 		require.Equal(t, *f.getTip(), balance.Header)
+	})
+}
+
+func TestBalanceThatAgesAfterItsAttemptIsReadAgain(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Until(f.getTip().Time.Time()))
+		wasDescheduled := false
+		client, err := lightclient.New(lightclient.Config{
+			Genesis:   f.network.Genesis,
+			Gateways:  newGateways(0, f.shards[0]),
+			Witnesses: lightclient.NoWitnesses,
+			Now: func() time.Time {
+				now := time.Now()
+				caller, _, _, _ := runtime.Caller(1)
+				if !wasDescheduled && strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".readBalance") { // The attempt's last check.
+					wasDescheduled = true
+					time.Sleep(lightclient.DefaultMaxHeaderAge + time.Second)
+					f.appendBlockAfter(lightclient.DefaultMaxHeaderAge)
+				}
+				return now
+			},
+		})
+		require.NoError(t, err)
+		balance, err := client.GetBalance(t.Context(), f.newToken(f.owner))
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(balance.Header.Time.Time()), lightclient.DefaultMaxHeaderAge)
+		require.True(t, wasDescheduled)
 	})
 }
 
