@@ -84,7 +84,9 @@ Its statement took 2.3 times as long per entry, and its audit 1.9 times. How muc
 One run of 7bff5bb, less one optimization of the start, with every file on the machine's virtual disk, held all six promises and the budget. Validators stored at most 239 to 249 MiB, and gateways 430, 457 and 489 MiB. The p50 was 69 ms and **the p99 11.8 s**.
 The machine was again not quiet. For 400 s the load average stayed between 11 and 34, and the worst p99 of any 2 s was 505 ms. Other jobs then raised it to 92, and that p99 grew to 1.4, 1.8, 4.2 and 12.9 s in the four periods of 50 s that followed.
 The backlog reached 431,000 transfers, which `LIVENESS` allows for. The longest gap between certificates was 612 ms, and validators used at most 0.62 cores on average.
-The gateways' peaks are above the 427 MiB at which they refuse transfers, although none logged that condition. So a starved archiver may have added to the backlog; that was not separated from the lack of CPU time. A run on a machine of its own is still missing.
+The gateways' peaks are above the 427 MiB at which they refuse transfers, although none logged that condition. So a starved archiver may have added to the backlog; that was not separated from the lack of CPU time.
+
+On an otherwise idle AMD EPYC machine, one run of 5a05126 held every promise with a p50 of 52 ms, a p99 of 115 ms and a maximum of 779 ms. Validators stored at most 227 to 230 MiB, and gateways 286 to 298 MiB.
 
 ## Writes between two measurements
 

@@ -76,6 +76,24 @@ Wrong guess: that a returning validator is slowed by verifying the gateways' bac
 
 Both runs on one machine violated `LIVENESS` by transfers' waits after the stall. In the first, the load process was up to 63 s behind its schedule, and a credit waited 7.1 s. In the second a debit waited 14.5 s, against a bound of 10.2 s. Neither was examined further.
 
+## On a machine of its own
+
+These runs of `combined-committees.toml` had 32 AMD EPYC cores to themselves. Each settled all 609,359 transfers. Those with six load processes had `network.history_epochs=0`.
+
+| Run | Resumed in, ms | The load's longest lag, s | `LIVENESS` violations | Other promises |
+| --- | --- | --- | --- | --- |
+| 5a05126, `load.phone_share=0` | 601 | 0.06 | 0 | Held |
+| 5a05126, one load process | 904 | 65 | 25,510 | Held |
+| 5a05126, six load processes | 2,907 | 11 | 78,850 | **31 violations of `LIGHT-CLIENT`** |
+| f3cbe50, six load processes, twice | 1,087; 1,669 | 4.3; 5.2 | 7,413; 45,144 | Held |
+
+So the validators keep the bound under these faults, and the waits come with the phones. In the third row the machine had 80 to 250 runnable threads for most of the 30 s after the stall, so these runs do not separate
+the gateways' limits from the machine's. With six load processes, 50 to 138 transfers finished more than 55 s after the stall, and the last after 128 to 134 s. Most of them were from the stall's first 20 s.
+
+The 31 violations were balances under headers that were more than 10 s old; the ten that the report lists had 10.7 to 12 s. The SDK checked the age in the attempt's goroutine, and the result then waited
+until the caller's goroutine was scheduled. f3cbe50 checks it again in the caller's goroutine, and reads again if necessary. `TestBalanceThatAgesAfterItsAttemptIsReadAgain` fails without that.
+The two later runs were less starved, so they are weak evidence. A process can also still be descheduled after any check.
+
 ## The power loss
 
 All 25 machines lost power at 66 s and again at 81 s, without candidates or damaged blocks. Each then replayed about 2,750 to 3,000 blocks, of the up to 4,096 between two checkpoints.

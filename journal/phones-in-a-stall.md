@@ -25,7 +25,7 @@ The handshakes remain. With all three changes, one shard ran at 1,560 transfers/
 | The 30 s after that | 88 to 93% | 100% | 2,200 per second |
 
 102,000 of 195,000 transfers had no verified result when the run ended, 40 s after the stall. The load machines were saturated, so the run does not show how fast the gateways alone would drain. Eight balance reads were
-recorded with headers of up to 13.2 s. The SDK checks the age as its last step, so the starved load process probably recorded them late.
+recorded with headers of up to 13.2 s. We assumed that the SDK checked the age as its last step, and that the starved load process had recorded them late. [It did not](combined-run-gaps.md#on-a-machine-of-its-own).
 
 ## Searches for the gateway list
 
@@ -78,7 +78,9 @@ Two faults of the first version each had one run, so their gains are not separat
 | A spare request of any source yields | 2.6 | 3.7 | |
 
 With two shards of three gateways, a third of the transfers across shards and 120 transfers/s, both builds ran at the same time and kept every promise. The gateways used 5,441 µs per transfer instead of 8,474.
-At 700 transfers/s both failed, with 16,687 transfers without a result against 18,122 before, and with the late balance reads described above. The machine had a load of 46 to 77, and the new build's load was up to 16 s behind its schedule. That case needs a quiet machine.
+At 700 transfers/s both failed, with 16,687 transfers without a result against 18,122 before, and with the late balance reads described above. The machine had a load of 46 to 77, and the new build's load was up to 16 s behind its schedule.
+Starved runs of both builds were also flagged for `EXACTLY-ONCE`. That check counts a debit without a verified credit and an unread final balance, which is the probable cause; their records were not kept.
+On an otherwise idle machine, one run of 5a05126 at 700 transfers/s settled all 48,622 transfers. It held every promise but `LIVENESS`, which 403 waits violated.
 
 The same starved machine had to serve for the healthy case: `phones-small.toml` with two shards and 10 to 12 s. The figures are the phones' same-shard p99 in ms.
 
@@ -94,5 +96,7 @@ In the simultaneous pairs the medians differed by at most 8%, and the gateways' 
 
 - The scenario still violates `LIVENESS`. A one-core gateway needs 3 to 4 s to respond to 12,000 requests, and refuses handshakes meanwhile. The phones that arrive then back off, and waited up to 24 s.
 - A held request takes about 100 KiB of resident memory, so a gateway holds 12,288. Beyond that, phones poll.
+- A phone whose requests were all released waits for up to 1.5 times the sum of its age and 15 s. That probably explains the [waits of up to 134 s](combined-run-gaps.md#on-a-machine-of-its-own) after a stall of 90 s.
+  A limit of 30 s would make the handshakes grow linearly with the stall again. The two have not been compared.
 - While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
 - The stall on separate machines has not been repeated.
