@@ -38,10 +38,11 @@ func openBudgetedStorage(
 	return opened
 }
 
-func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
-	network, fileSystem, executor := ledgertest.NewNetwork(ledgertest.Options{}), vfs.NewMem(), &peertest.Executor{}
-	source, now := network.NewChain(t, 0), network.Genesis.Time.Time()
-	running := openTestStorage(t, network, fileSystem, executor)
+// commitBlocksAndDeleteReceipts commits 14 blocks, deletes the first segment of their receipts, and scrubs the receipt store.
+func commitBlocksAndDeleteReceipts(
+	t *testing.T, running *storage, source *ledgertest.Chain, fileSystem vfs.FS, executor *peertest.Executor,
+) {
+	now := source.Network.Genesis.Time.Time()
 	for amount := range uint64(14) {
 		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, amount+1))
 		require.NoError(t, running.chain.Import(added.Block))
@@ -50,6 +51,13 @@ func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
 	}
 	require.NoError(t, fileSystem.RemoveAll("data/archive/receipts/0000000000000000.v1"))
 	require.NoError(t, running.receipts.Scrub(func(int) error { return nil }))
+}
+
+func TestDeletedReceiptsAreRecomputedFromTheBlocks(t *testing.T) {
+	network, fileSystem, executor := ledgertest.NewNetwork(ledgertest.Options{}), vfs.NewMem(), &peertest.Executor{}
+	source, now := network.NewChain(t, 0), network.Genesis.Time.Time()
+	running := openTestStorage(t, network, fileSystem, executor)
+	commitBlocksAndDeleteReceipts(t, running, source, fileSystem, executor)
 	require.Positive(t, running.getHealth().DamagedRecords)
 	running.tick(now)
 	executor.RunAll(now)
@@ -65,14 +73,7 @@ func TestRecomputedReceiptsWaitForRoomInTheDiskBudget(t *testing.T) {
 	network, fileSystem, executor := ledgertest.NewNetwork(ledgertest.Options{}), vfs.NewMem(), &peertest.Executor{}
 	source, now, budget := network.NewChain(t, 0), network.Genesis.Time.Time(), new(storetest.Budget)
 	running := openBudgetedStorage(t, network, fileSystem, executor, budget)
-	for amount := range uint64(14) {
-		added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, amount+1))
-		require.NoError(t, running.chain.Import(added.Block))
-		require.NoError(t, running.chain.Finalize(now, &source.CertifyTip().Certificate))
-		executor.RunAll(now)
-	}
-	require.NoError(t, fileSystem.RemoveAll("data/archive/receipts/0000000000000000.v1"))
-	require.NoError(t, running.receipts.Scrub(func(int) error { return nil }))
+	commitBlocksAndDeleteReceipts(t, running, source, fileSystem, executor)
 	countMissingAfterTick := func(maxBytes uint64) int {
 		budget.MaxBytes.Store(maxBytes)
 		now = now.Add(checkInterval)
