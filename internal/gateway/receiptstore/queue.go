@@ -45,7 +45,7 @@ func (s *Store) Add(height uint64, receipts []protocol.Receipt, readNode protoco
 // CheckCapacity returns an error from the time that a failing disk has let Config.MaxBufferedBytes wait until a Sync has written them.
 // It also fails while the disk budget is exhausted.
 func (s *Store) CheckCapacity() error {
-	if s.isBudgetExhausted() {
+	if s.config.Budget.IsExhausted() {
 		return ErrBudgetExhausted
 	}
 	if err := s.GetSyncError(); err != nil {
@@ -69,10 +69,6 @@ func (s *Store) ReserveRoom(receipts []protocol.Receipt) bool {
 		s.config.Budget.RecordWrite(byteCount)
 	}
 	return hasRoom
-}
-
-func (s *Store) isBudgetExhausted() bool {
-	return s.config.IsBudgetExhausted != nil && s.config.IsBudgetExhausted()
 }
 
 func (s *Store) listQueued() []queuedBlock {

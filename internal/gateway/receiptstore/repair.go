@@ -179,7 +179,7 @@ func (s *Store) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles s
 
 // restoreBlock adds the index entries or the keys of a stored block again.
 func (s *Store) restoreBlock(block *storedBlock, shouldIndex, shouldAddKeys, isHighest bool) error {
-	if shouldAddKeys && s.isBudgetExhausted() { // New blocks have taken the room since the start of the scrub.
+	if shouldAddKeys && s.config.Budget.IsExhausted() { // New blocks have taken the room since the start of the scrub.
 		return ErrBudgetExhausted
 	}
 	entries, err := block.decodeEntries(func(receipts []protocol.Receipt) {

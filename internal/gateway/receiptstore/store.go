@@ -46,9 +46,7 @@ type Config struct {
 	SegmentBytes uint64 // The size of a log file. 0 selects the default.
 	// MaxBufferedBytes is the size of the unwritten receipts at which CheckCapacity fails. 0 selects the default.
 	MaxBufferedBytes int
-	// IsBudgetExhausted, if set, makes CheckCapacity fail while it holds.
-	IsBudgetExhausted func() bool
-	// Budget, if set, limits ReserveRoom and the rebuild of the payment keys.
+	// Budget, if set, limits ReserveRoom and the rebuild of the payment keys. CheckCapacity fails while it is exhausted.
 	Budget store.Budget
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64

@@ -86,6 +86,9 @@ func Open(directory string, maxBytes uint64) (*Monitor, error) {
 // GetUsage returns the newest measurement. It is safe for concurrent use.
 func (m *Monitor) GetUsage() Usage { return *m.usage.Load() }
 
+// IsExhausted applies Usage.IsExhausted to the newest measurement, without the recorded writes. It is safe for concurrent use.
+func (m *Monitor) IsExhausted() bool { return m.GetUsage().IsExhausted() }
+
 // RecordWrite makes HasRoom count byteCount until a measurement includes them. A task that writes as fast as the disk
 // allows needs it, because it can fill the reserve between two measurements. It is safe for concurrent use.
 func (m *Monitor) RecordWrite(byteCount uint64) { m.recordedBytes.Add(byteCount) }

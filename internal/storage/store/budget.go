@@ -8,6 +8,8 @@ type Budget interface {
 	HasRoomWithReserve(byteCount uint64) bool
 	// RecordWrite announces a write of about byteCount.
 	RecordWrite(byteCount uint64)
+	// IsExhausted reports whether the stored data leaves no room even for the receipts of new blocks.
+	IsExhausted() bool
 }
 
 // UnlimitedBudget is a Budget that always has room.
@@ -21,3 +23,6 @@ func (UnlimitedBudget) HasRoomWithReserve(uint64) bool { return true }
 
 // RecordWrite implements Budget.
 func (UnlimitedBudget) RecordWrite(uint64) {}
+
+// IsExhausted implements Budget.
+func (UnlimitedBudget) IsExhausted() bool { return false }

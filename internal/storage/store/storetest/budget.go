@@ -17,3 +17,6 @@ func (b *Budget) HasRoomWithReserve(byteCount uint64) bool { return b.HasRoom(by
 
 // RecordWrite implements store.Budget.
 func (b *Budget) RecordWrite(byteCount uint64) { b.RecordedBytes.Add(byteCount) }
+
+// IsExhausted implements store.Budget.
+func (b *Budget) IsExhausted() bool { return !b.HasRoom(0) }
