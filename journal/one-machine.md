@@ -120,3 +120,6 @@ We suspected the genesis, whose smaller heap could move page faults into the run
 with 25 validators are lower, so a loss of a few percent remains possible. We found no cause for one.
 
 With `phones-small.toml` at 1,200/s for 12 s, the p99 was 194, 188 and 185 ms before, and 188, 186 and 186 ms after. Across shards it was 635, 647 and 630 ms, and then 643, 626 and 646 ms.
+
+A last comparison of 7017dbc with c619e2e had six alternating runs of 10 s, after one warm-up each. With 125,000 offered, they settled 80,998 (77,263 to 91,481) and 88,813 (75,255 to 98,263), so it shows no loss.
+With 80,000 offered, the p99 was 394 to 1,065 ms before and 460 to 854 ms after. In the warm-ups it was 2,042 and 954 ms.
