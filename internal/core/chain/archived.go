@@ -13,6 +13,8 @@ type Archive interface {
 	GetReleasedHeight() uint64
 	// GetArchivedHeight returns the lowest height whose block the archive does not list.
 	GetArchivedHeight() uint64
+	// IsDrained reports whether GetReleasedHeight cannot rise before the chain advances.
+	IsDrained() bool
 	// IsReplayNeeded reports whether Config.OnBackfill needs archived blocks, because no other node has archived their receipts.
 	IsReplayNeeded() bool
 	// ReadBlock blocks on the network. It verifies the result with trusted.CheckHeaderHash.

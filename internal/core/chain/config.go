@@ -39,8 +39,10 @@ type Config struct {
 	Retention time.Duration
 	// Archive, unless nil, decides which blocks are deleted. Retention must then be zero.
 	Archive Archive
-	// Budget limits the backfill of blocks.
-	Budget store.Budget
+	// Budget limits the backfill of blocks, and with CanSnapshotWait the download of a snapshot. A validator does not set that,
+	// because the quorum can depend on it.
+	Budget          store.Budget
+	CanSnapshotWait bool
 	// ShouldOmitReceipts applies ledger.State.OmitReceipts, which saves the largest allocation of a block. Set it
 	// unless a listener reads ledger.Result.Receipts. See journal/version-2-cost.md.
 	ShouldOmitReceipts bool

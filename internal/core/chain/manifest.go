@@ -29,6 +29,8 @@ type manifest struct {
 	encoded  []byte // Only of a saved manifest.
 	// requiredRevision must be saved before a vote, because the block log is unreadable without it.
 	requiredRevision uint64
+	// soleCheckpointID, unless zero, is a checkpoint that keeps no fallback, because a download needs the space.
+	soleCheckpointID uint64
 	garbage          garbage
 }
 
@@ -171,7 +173,7 @@ func (c *Chain) saveManifest() error {
 	if err := c.writeManifest(currentManifest, newest.newSavedManifest()); err != nil {
 		return err
 	}
-	if newest.restart.bytes > c.config.Limits.MaxFallbackBytes {
+	if id := newest.restart.id; newest.restart.bytes > c.config.Limits.MaxFallbackBytes || (id != 0 && id == newest.soleCheckpointID) {
 		if err := c.writeManifest(fallbackManifest, c.saved[currentManifest].Load()); err != nil {
 			return err
 		}

@@ -28,6 +28,8 @@ type Restore struct {
 	verified      protocol.Frontier // Of the entries of the outbox that is being received.
 	state         *ledger.State     // Set after the last part.
 	paged         *pagedCheckpoint  // From which state reads, or nil.
+
+	hasDroppedFallback bool
 }
 
 // BeginRestore starts the download of a snapshot above the committed height.
@@ -58,6 +60,7 @@ func (r *Restore) GetCertifiedHeight() uint64 {
 // an interchangeable request was invalid, and that another source may respond to the next request.
 func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished bool, err error)) {
 	var responseErr error
+	r.chain.config.Budget.RecordWrite(uint64(len(response)))
 	r.chain.startJob(func() error {
 		wasInterchangeable := r.next.IsInterchangeable()
 		err := r.addResponse(response)

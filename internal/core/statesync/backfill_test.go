@@ -73,6 +73,7 @@ func TestBackfillOfBlocksWaitsForRoomInTheDiskBudget(t *testing.T) {
 	require.Equal(t, gap.End, gap.NextHash, "the header hashes must not wait")
 	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
 
+	budget.RecordedBytes.Store(0) // Those of the snapshot.
 	budget.MaxBytes.Store(targetRunBytes)
 	c.runUntil(time.Second, joiner.IsHistoryComplete)
 	joiner.RequireHistory()

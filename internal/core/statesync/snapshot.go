@@ -21,6 +21,9 @@ const (
 	pauseDivisor = 4
 	// minSkippedBlocks exceeds the lag that a faulty member can cause by withholding proposals and certificates.
 	minSkippedBlocks = 16
+	// A download that has waited roomTimeout for the disk budget is deleted, and the next begins roomTimeout later. The work that frees
+	// space can use its room meanwhile.
+	roomTimeout = 10 * time.Second
 )
 
 type snapshotState uint8
@@ -29,6 +32,7 @@ const (
 	snapshotIdle snapshotState = iota
 	snapshotWaiting
 	snapshotStoring
+	snapshotPaused // It waits for room in the disk budget.
 )
 
 // snapshotDownload fetches parts from the source that responded first last time. Some requests also go to an alternate,
@@ -56,6 +60,8 @@ type snapshotDownload struct {
 	// deadline is when another offer replaces the source, and allowance what the last response left of it.
 	deadline  time.Time
 	allowance time.Duration
+	// nextAttemptAt follows an attempt that has found no room.
+	nextAttemptAt time.Time
 }
 
 // getPartInterval returns the average response time that the sources must keep. Its lower limit leaves room for a
@@ -102,13 +108,21 @@ func (s *Syncer) tickSnapshot(now time.Time) time.Time {
 		s.abortSnapshot(now, errTimeout)
 	}
 	if d.state == snapshotIdle && s.needsSnapshot() {
+		if now.Before(d.nextAttemptAt) {
+			return d.nextAttemptAt
+		}
 		selected := d.SelectSources(now, &d.request, peer.ID{}, d.offers)
 		if len(selected) == 0 {
 			return d.request.GetRetryTime(now)
 		}
 		s.beginSnapshot(now, selected[0])
 	}
-	if d.state != snapshotWaiting {
+	if d.state == snapshotPaused || (d.state == snapshotWaiting && !now.Before(d.resendAt)) {
+		s.applyDiskBudget(now)
+	}
+	if d.state == snapshotPaused {
+		return now.Add(budgetCheckInterval)
+	} else if d.state != snapshotWaiting {
 		return time.Time{}
 	}
 	if !now.Before(d.resendAt) {
@@ -118,6 +132,27 @@ func (s *Syncer) tickSnapshot(now time.Time) time.Time {
 		return peer.PickEarliest(d.resendAt, d.deadline)
 	}
 	return d.resendAt
+}
+
+// applyDiskBudget pauses, resumes or ends the download before its next request. The time of a pause does not count against the source.
+func (s *Syncer) applyDiskBudget(now time.Time) {
+	d := &s.snapshot
+	switch hasRoom := d.restore.RequestRoom(); {
+	case d.state == snapshotWaiting && hasRoom:
+	case d.state == snapshotWaiting:
+		d.state, d.deadline = snapshotPaused, now.Add(roomTimeout)
+	case hasRoom:
+		d.awaitParts(now)
+	case !now.Before(d.deadline):
+		s.config.Logger.Warn("the disk budget has no room for a snapshot", "retry_after", roomTimeout)
+		d.restore.Abort()
+		d.clearAttempt()
+		d.nextAttemptAt = now.Add(roomTimeout)
+	}
+}
+
+func (d *snapshotDownload) clearAttempt() {
+	d.state, d.restore, d.hasVerifiedParts, d.certifiedHeight = snapshotIdle, nil, false, 0
 }
 
 func (s *Syncer) requestParts(now time.Time) {
@@ -210,7 +245,7 @@ func (s *Syncer) abortSnapshot(now time.Time, cause error) {
 
 func (s *Syncer) endSnapshot(now time.Time, err error) {
 	d := &s.snapshot
-	d.state, d.restore, d.hasVerifiedParts, d.certifiedHeight = snapshotIdle, nil, false, 0
+	d.clearAttempt()
 	d.attemptCount++
 	if err != nil {
 		s.failSource(now, &d.requester, d.source, err)

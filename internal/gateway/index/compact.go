@@ -9,7 +9,7 @@ import (
 const mergeWidth = 8
 
 // Compact merges runs until no level has mergeWidth runs that are not already being merged. Concurrent
-// calls merge different runs, so a long merge of a high level need not delay the low ones.
+// calls merge different runs, so a long merge of a high level need not delay the low ones. It skips a merge for which Budget has no room.
 func (x *Index) Compact(ctx context.Context) error {
 	for inputs := x.claimInputs(); inputs != nil; inputs = x.claimInputs() {
 		merged, err := x.createRun(inputs[0].level+1, func(writer *runWriter) error { return mergeFiles(ctx, inputs, writer) })
@@ -39,7 +39,8 @@ func (x *Index) claimInputs() []*runFile {
 			continue
 		}
 		runsByLevel[run.level] = append(runsByLevel[run.level], run)
-		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, isMerging) {
+		if inputs := runsByLevel[run.level]; len(inputs) == mergeWidth && !slices.ContainsFunc(inputs, isMerging) &&
+			x.reserveCopy(inputs) {
 			for _, input := range inputs {
 				input.isMerging = true
 			}
@@ -47,6 +48,19 @@ func (x *Index) claimInputs() []*runFile {
 		}
 	}
 	return nil
+}
+
+// reserveCopy records a second copy of runs in Budget, or returns false if that has no room.
+func (x *Index) reserveCopy(runs []*runFile) bool {
+	var byteCount uint64
+	for _, run := range runs {
+		byteCount += run.countPages() * pageBytes
+	}
+	hasRoom := x.Budget.HasRoom(byteCount)
+	if hasRoom {
+		x.Budget.RecordWrite(byteCount)
+	}
+	return hasRoom
 }
 
 func (x *Index) replaceRuns(inputs []*runFile, merged *runFile) error {

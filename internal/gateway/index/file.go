@@ -44,8 +44,8 @@ func (p *page) getEntry(slot uint64) Entry {
 // runFile is an immutable sorted run on disk.
 type runFile struct {
 	runRecord
-	file                  vfs.File
-	isMerging, isReplaced bool // Guarded by Index.manifestMutex.
+	file                  vfs.File // Nil once Rebuild has deleted it. Guarded by Index.scanMutex.
+	isMerging, isReplaced bool     // Guarded by Index.manifestMutex.
 	// pivots caches the last entries of the pages that the first steps of a binary search visit. The
 	// step after pivots[i] uses pivots[2*i] or pivots[2*i+1].
 	pivots [cachedPivots]atomic.Pointer[Entry]
@@ -53,8 +53,18 @@ type runFile struct {
 
 func (r *runFile) countPages() uint64 { return (r.entryCount + pageEntries - 1) / pageEntries }
 
+func (r *runFile) closeFile() (err error) {
+	if r.file != nil {
+		err, r.file = r.file.Close(), nil
+	}
+	return err
+}
+
 // readPage fills buffer and returns the number of its entries.
 func (r *runFile) readPage(pageNumber uint64, buffer *page) (uint64, error) {
+	if r.file == nil {
+		return 0, fmt.Errorf("%w: index run %d is being rebuilt", store.ErrDamaged, r.id)
+	}
 	if _, err := r.file.ReadAt(buffer[:], int64(pageNumber*pageBytes)); store.IsUnreadable(err) {
 		return 0, fmt.Errorf("%w: page %d of index run %d: %w", store.ErrDamaged, pageNumber, r.id, err)
 	} else if err != nil {

@@ -20,6 +20,9 @@ const maxMergedEntries = 1 << 14
 // Index is safe for concurrent use, except that calls to Add and Freeze must not overlap, nor calls to
 // Freeze and Flush. Add and Freeze never wait for the disk.
 type Index struct {
+	// Budget limits Compact and Rebuild, which write a second copy of stored entries. Set it before either.
+	Budget store.Budget
+
 	fileSystem vfs.FS
 	directory  string
 
@@ -45,7 +48,7 @@ func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	x := &Index{fileSystem: fileSystem, directory: directory, log: log}
+	x := &Index{Budget: store.UnlimitedBudget{}, fileSystem: fileSystem, directory: directory, log: log}
 	if len(records) > 0 {
 		err = codec.Decode(records[0], &x.stored)
 	}
@@ -130,7 +133,7 @@ func (x *Index) Close() error {
 	defer x.scanMutex.Unlock()
 	err := x.log.Close()
 	for _, run := range x.files {
-		err = errors.Join(err, run.file.Close())
+		err = errors.Join(err, run.closeFile())
 	}
 	return err
 }

@@ -116,7 +116,7 @@ func (x *Index) installRuns(files []*runFile, next manifest, finish func()) (err
 	if err := x.log.Rewrite([][]byte{codec.Encode(&next)}); err != nil {
 		for _, run := range files {
 			if !slices.Contains(x.files, run) {
-				err = errors.Join(err, run.file.Close())
+				err = errors.Join(err, run.closeFile())
 			}
 		}
 		return err
@@ -126,12 +126,18 @@ func (x *Index) installRuns(files []*runFile, next manifest, finish func()) (err
 	x.files, x.stored = files, next
 	finish()
 	x.mutex.Unlock()
+	return x.deleteFiles(dropped)
+}
+
+// deleteFiles skips the runs whose file it has deleted before. The caller holds manifestMutex.
+func (x *Index) deleteFiles(runs []*runFile) (err error) {
 	x.scanMutex.Lock()
-	for _, run := range dropped {
-		err = errors.Join(err, run.file.Close())
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *runFile) bool { return run.file == nil })
+	for _, run := range runs {
+		err = errors.Join(err, run.closeFile())
 	}
 	x.scanMutex.Unlock()
-	for _, run := range dropped {
+	for _, run := range runs {
 		err = errors.Join(err, x.fileSystem.Remove(x.getPath(&run.runRecord)))
 	}
 	return err

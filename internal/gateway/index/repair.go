@@ -47,12 +47,18 @@ func (x *Index) verifyPage(run *runFile, pageNumber uint64, buffer *page) (err e
 }
 
 // Rebuild replaces the stored runs while scans continue. addEntries must add all their entries again, and flush them.
+//
+// If Budget has no room for both, it first deletes the files of the old runs. The manifest names those until the end, so a scan
+// that finds nothing fails with store.ErrDamaged, and so does Open after a crash.
 func (x *Index) Rebuild(addEntries func() error) error {
 	x.manifestMutex.Lock()
 	// A run that is being merged stays. If it is damaged, that merge fails, and the next Rebuild replaces it.
 	replaced := slices.DeleteFunc(slices.Clone(x.files), func(run *runFile) bool { return run.isMerging })
 	for _, run := range replaced {
 		run.isReplaced = true
+	}
+	if !x.reserveCopy(replaced) {
+		_ = x.deleteFiles(replaced) // The next Open removes a file that stays.
 	}
 	x.manifestMutex.Unlock()
 	err := addEntries()

@@ -219,3 +219,64 @@ func BenchmarkMaintenance(b *testing.B) {
 		})
 	}
 }
+
+func TestRebuildOfAnIndexWithoutRoomReplacesItInPlace(t *testing.T) {
+	blocks := generateKeyedBlocks(100, 100, 100, 100)
+	for _, directory := range []string{"archive/" + receiptIndexDirectory, "archive/" + keyIndexDirectory} {
+		disk := storetest.NewDisk()
+		config := Config{FS: disk, Directory: "archive", FlushEntries: 1, SegmentBytes: 1, Budget: new(storetest.Budget)}
+		target, err := Open(config)
+		require.NoError(t, err)
+		for height := range uint64(4) {
+			blocks.addHeights(target, height+1)
+			require.NoError(t, target.Sync())
+		}
+		measureRuns := func() (byteCount int) {
+			for _, path := range storetest.ListFiles(t, disk, directory) {
+				if strings.HasSuffix(path, ".run") {
+					byteCount += len(storetest.ReadFile(t, disk, path))
+				}
+			}
+			return byteCount
+		}
+		requireContent := func(checked *Store) {
+			blocks.requireKeys(t, checked)
+			_, err := checked.NewReader(4).FindByKey(blocks[3][0].Account, blocks[3][0].PaymentKey, 0)
+			require.NoError(t, err)
+		}
+		require.NoError(t, target.Close())
+		storetest.FlipBit(t, disk, storetest.ListFiles(t, disk, directory)[0], 40)
+		target, err = Open(config)
+		require.NoError(t, err)
+		initialBytes := measureRuns()
+		lastBytes := initialBytes
+		require.NoError(t, target.Scrub(func(int) error {
+			if byteCount := measureRuns(); byteCount != lastBytes {
+				lastBytes = byteCount
+				require.LessOrEqual(t, byteCount, initialBytes)
+				_, err := target.NewReader(4).FindByKey(blocks[3][0].Account, blocks[3][0].PaymentKey, 0)
+				require.NotErrorIs(t, err, ErrNotFound)
+				requireContent(openSmallStore(t, disk.Crash(100, 0), new(uint64(1))))
+			}
+			return nil
+		}))
+		requireContent(target)
+		require.Equal(t, store.Health{RepairedRecords: 1}, target.GetHealth())
+	}
+}
+
+func TestCompactionWaitsForRoomInTheDiskBudget(t *testing.T) {
+	blocks, disk, budget := generateKeyedBlocks(1, 1, 1, 1, 1, 1, 1, 1), storetest.NewDisk(), new(storetest.Budget)
+	target, err := Open(Config{FS: disk, Directory: "archive", FlushEntries: 1, Budget: budget})
+	require.NoError(t, err)
+	for height := range uint64(len(blocks)) {
+		blocks.addHeights(target, height+1)
+		require.NoError(t, target.Sync())
+	}
+	initialFiles := storetest.ListFiles(t, disk, "archive/index")
+	require.NoError(t, target.index.Compact(t.Context()))
+	require.Equal(t, initialFiles, storetest.ListFiles(t, disk, "archive/index"))
+	budget.MaxBytes.Store(1 << 20)
+	require.NoError(t, target.index.Compact(t.Context()))
+	require.Less(t, len(storetest.ListFiles(t, disk, "archive/index")), len(initialFiles))
+}

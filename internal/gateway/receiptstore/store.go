@@ -46,7 +46,7 @@ type Config struct {
 	SegmentBytes uint64 // The size of a log file. 0 selects the default.
 	// MaxBufferedBytes is the size of the unwritten receipts at which CheckCapacity fails. 0 selects the default.
 	MaxBufferedBytes int
-	// Budget, if set, limits ReserveRoom and the rebuild of the payment keys. CheckCapacity fails while it is exhausted.
+	// Budget, if set, limits ReserveRoom, compactions and rebuilds. CheckCapacity fails while it is exhausted.
 	Budget store.Budget
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
@@ -121,7 +121,10 @@ func (s *Store) openIndex(name string, point codec.Value) (*index.Index, error) 
 			opened, encodedPoint, err = index.Open(s.config.FS, directory)
 		}
 	}
-	if err == nil && encodedPoint != nil {
+	if err != nil {
+		return nil, err
+	}
+	if opened.Budget = s.config.Budget; encodedPoint != nil {
 		if err = codec.Decode(encodedPoint, point); err != nil {
 			err = errors.Join(err, opened.Close())
 		}

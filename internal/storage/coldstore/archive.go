@@ -68,9 +68,11 @@ type Archive struct {
 	frames      *lru.Cache[frameID, []frameEntry]
 	lastSegment blockCache
 
-	releasedHeight  atomic.Uint64
-	isReplayNeeded  atomic.Bool
-	unreadableGroup atomic.Pointer[[]segment] // Its summary must be written again.
+	releasedHeight atomic.Uint64
+	isReplayNeeded atomic.Bool
+	// pendingSeriesCount counts the series that have a segment to upload or to release.
+	pendingSeriesCount atomic.Int32
+	unreadableGroup    atomic.Pointer[[]segment] // Its summary must be written again.
 }
 
 type objectID struct {
@@ -102,6 +104,11 @@ func (a *Archive) GetReleasedHeight() uint64 { return a.releasedHeight.Load() }
 func (a *Archive) GetArchivedHeight() uint64 {
 	_, missingHeight := a.blocks.listSegments(0)
 	return missingHeight
+}
+
+// IsDrained implements chain.Archive.
+func (a *Archive) IsDrained() bool {
+	return len(a.config.Copies) >= RequiredCopies && a.pendingSeriesCount.Load() == 0
 }
 
 // IsReplayNeeded implements chain.Archive.

@@ -304,3 +304,14 @@ func TestCommittedSampleIsVerifiedAndServed(t *testing.T) {
 	f.requireArchivedHistory()
 	require.Nil(t, f.archive.unreadableGroup.Load())
 }
+
+func TestArchiveIsDrainedOnlyOnceEveryCompleteSegmentIsReleased(t *testing.T) {
+	f, _, second := newDirectoryFixture(t)
+	require.False(t, f.archive.IsDrained())
+	second.put = func(string, []byte) error { return syscall.ENOSPC }
+	require.Error(t, f.runArchiver())
+	require.False(t, f.archive.IsDrained())
+	second.put = nil
+	f.requireRelease()
+	require.True(t, f.archive.IsDrained())
+}

@@ -36,6 +36,8 @@ type series struct {
 
 	isListed            bool // Every copy has been listed from the genesis.
 	isStandby           bool // Another node has uploaded the previous segment.
+	isPending           bool // It counts in Archive.pendingSeriesCount.
+	hasTriedUpload      bool // In the current step.
 	open                openSegment
 	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
 	scrubAt             time.Time
@@ -62,6 +64,7 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	}
 	isUploaded, uploadErr := s.uploadNext(now)
 	isReleased, releaseErr := s.releaseNext()
+	s.setPending(isUploaded || isReleased || s.hasTriedUpload || releaseErr != nil)
 	s.scrubNext(now)
 	isCompleted := s.completeNext(now)
 	err = cmp.Or(uploadErr, releaseErr, listErr)
@@ -70,6 +73,15 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	}
 	s.lastErr.Store(new(cmp.Or(err, s.uploadErr, s.scrubErr)))
 	return isUploaded || isReleased || isCompleted, err
+}
+
+func (s *series) setPending(isPending bool) {
+	if isPending && !s.isPending {
+		s.archive.pendingSeriesCount.Add(1)
+	} else if !isPending && s.isPending {
+		s.archive.pendingSeriesCount.Add(-1)
+	}
+	s.isPending, s.hasTriedUpload = isPending, false
 }
 
 // findSegment ignores a segment that ends above the tip, which this node cannot verify.
@@ -131,6 +143,7 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	if err == nil && s.isStandby && !s.isOpenSegmentOlderThan(s.config.UploadDelay+s.config.StandbyDelay) {
 		return false, listErr
 	}
+	s.hasTriedUpload = true
 	if listed, isFound := s.findSegment(height); isFound {
 		_, err = s.ensureCopies(listed.segment)
 	} else if err == nil {
