@@ -60,10 +60,12 @@ func (s *Store) FindUnavailableHeight() uint64 {
 	return s.FindMissingHeight(max(s.config.GetFirstHeight(), s.coverage.Load().firstHeight))
 }
 
-// NewColdReader returns a Reader that also searches the cold store, and so waits for the network until ctx ends.
-func (s *Store) NewColdReader(ctx context.Context, height uint64) *Reader {
+// NewColdReader returns a Reader that also searches the cold store, and so waits for the network until ctx ends. It passes
+// pause to coldstore.Reader.SetPause.
+func (s *Store) NewColdReader(ctx context.Context, height uint64, pause func()) *Reader {
 	reader := s.NewReader(height)
 	reader.cold = s.config.NewColdReader(ctx, height)
+	reader.cold.SetPause(pause)
 	reader.coldEnd = reader.cold.GetEndHeight()
 	return reader
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 )
 
@@ -30,10 +31,10 @@ func (s *Service) runLookup(ctx context.Context, localQueue *workQueue, height u
 }
 
 func (s *Service) runColdLookup(ctx context.Context, height uint64, lookUp func(*receiptstore.Reader) error) error {
-	return s.coldQueue.runWork(ctx, func() error {
+	return s.coldQueue.runTask(ctx, httplimit.GetClient(ctx).SelectSource(), func(ctx context.Context, pause func()) error {
 		ctx, cancel := context.WithTimeout(ctx, coldLookupTimeout)
 		defer cancel()
-		return lookUp(s.config.Receipts.NewColdReader(ctx, height))
+		return lookUp(s.config.Receipts.NewColdReader(ctx, height, pause))
 	})
 }
 

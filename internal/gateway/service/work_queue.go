@@ -27,24 +27,29 @@ var errQueueBusy = errors.New("the gateway has no capacity for this request now"
 type workQueue struct {
 	slots      *fairshare.Queue
 	isShedding func() bool // While it holds, work is refused instead of queued.
+	maxCharge  time.Duration
 }
 
 func newWorkQueue(width int, isShedding func() bool) *workQueue {
-	return &workQueue{slots: fairshare.NewQueue(width, queueBurst), isShedding: isShedding}
+	return &workQueue{slots: fairshare.NewQueue(width, queueBurst), isShedding: isShedding, maxCharge: maxTurnCharge}
 }
 
 // runWork calls work, which must not wait for a client, in the turn of the request of ctx.
-func (l *workQueue) runWork(ctx context.Context, work func() error) (err error) {
+func (l *workQueue) runWork(ctx context.Context, work func() error) error {
+	return l.runTurn(ctx, httplimit.GetClient(ctx).SelectSource(), work)
+}
+
+func (l *workQueue) runTurn(ctx context.Context, source fairshare.Source, work func() error) (err error) {
 	timeout := queueTimeout
 	if l.isShedding() {
 		timeout = 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if l.slots.RunInTurn(ctx, httplimit.GetClient(ctx).SelectSource(), func() time.Duration {
+	if l.slots.RunInTurn(ctx, source, func() time.Duration {
 		startedAt := time.Now()
 		err = work()
-		return min(time.Since(startedAt), maxTurnCharge)
+		return min(time.Since(startedAt), l.maxCharge)
 	}) != nil {
 		return errQueueBusy
 	}

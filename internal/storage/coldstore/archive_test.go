@@ -2,6 +2,7 @@ package coldstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -314,4 +315,26 @@ func TestArchiveIsDrainedOnlyOnceEveryCompleteSegmentIsReleased(t *testing.T) {
 	second.put = nil
 	f.requireRelease()
 	require.True(t, f.archive.IsDrained())
+}
+
+func TestLookupPausesBetweenRoundsAndEndsWithItsContext(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	f.requireRelease()
+	for _, lookUp := range []func(*Reader) (any, error){
+		func(reader *Reader) (any, error) { return reader.FindByID(protocol.Hash{1}) },
+		func(reader *Reader) (any, error) {
+			return reader.ListEntries(f.Reference.GetAccount(1).Address, 1, tipHeight)
+		},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		reader, pauseCount := f.archive.NewReader(ctx, f.Chain, tipHeight), 0
+		reader.SetPause(func() {
+			if pauseCount++; pauseCount == 3 {
+				cancel()
+			}
+		})
+		_, err := lookUp(reader)
+		require.ErrorIs(t, err, context.Canceled)
+		cancel()
+	}
 }

@@ -24,14 +24,18 @@ type Reader struct {
 	segments  []segment
 	endHeight uint64
 	lastGroup blockCache
+	pause     func()
 }
 
 // NewReader returns a Reader of the receipts up to tipHeight.
 func (a *Archive) NewReader(ctx context.Context, trusted *chain.Chain, tipHeight uint64) *Reader {
-	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight}
+	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight, pause: func() {}}
 	reader.segments, reader.endHeight = a.receipts.listSegments(tipHeight + 1)
 	return reader
 }
+
+// SetPause makes lookups call pause before each round of reads, on the caller's goroutine. It can block while other lookups run.
+func (r *Reader) SetPause(pause func()) { r.pause = pause }
 
 // GetEndHeight returns the lowest height that no segment covers.
 func (r *Reader) GetEndHeight() uint64 { return r.endHeight }
@@ -41,7 +45,7 @@ func (r *Reader) GetEndHeight() uint64 { return r.endHeight }
 func (r *Reader) searchBackward(begin, end int, hashes []lookupHash, probe func(receiptObject) (*Entry, error)) (int, *Entry, error) {
 	var candidates []int
 	for width, size := 1, r.archive.config.GroupSegments; begin < end || len(candidates) > 0; width = min(2*width, maxConcurrentProbes) {
-		if len(candidates) == 0 {
+		if r.pause(); len(candidates) == 0 {
 			first := max(begin, ((end-1)/size+1-width)*size)
 			candidates, end = r.listCandidates(first, end, hashes), first
 		}
@@ -157,7 +161,7 @@ func (r *Reader) visitByOrdinal(
 	isLast := func(receipt *protocol.Receipt) bool { return getOrdinal(receipt) >= end-1 }
 	for candidates := []int(nil); err == nil && next < end; candidates = candidates[1:] {
 		for width := r.archive.config.GroupSegments; len(candidates) == 0; width = min(2*width, maxConcurrentProbes*defaultGroupSegments) {
-			if index >= len(r.segments) {
+			if r.pause(); index >= len(r.segments) {
 				return nil
 			}
 			hashes := []lookupHash{hashProperty(&account, propertyEntry, nil)}
@@ -169,6 +173,7 @@ func (r *Reader) visitByOrdinal(
 		if isSequence {
 			firstSequence = next
 		}
+		r.pause()
 		if err = r.readReceipts(r.segments[candidates[0]], func(source receiptObject) (err error) {
 			run, err = source.readRun(account, firstSequence, isLast)
 			return err

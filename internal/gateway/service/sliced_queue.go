@@ -1,0 +1,63 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
+)
+
+const (
+	// timeSlice is the time after which a task yields its slot at its next pause point.
+	timeSlice = 50 * time.Millisecond
+	// maxLongTasks bounds the memory of the tasks that have outlasted their first timeSlice.
+	maxLongTasks = 128
+)
+
+// slicedQueue is a workQueue for tasks that can last seconds. They run in time slices, so that one source cannot hold every slot.
+type slicedQueue struct {
+	turns     *workQueue
+	longTasks *fairshare.Pool
+}
+
+func newSlicedQueue(width int, isShedding func() bool) *slicedQueue {
+	turns := newWorkQueue(width, isShedding)
+	turns.maxCharge = timeSlice
+	return &slicedQueue{turns: turns, longTasks: fairshare.NewPool(maxLongTasks, 0)}
+}
+
+// runTask calls task, which must call pause between its steps, on its own goroutine. If the task gets no further turn, its context ends.
+func (q *slicedQueue) runTask(ctx context.Context, source fairshare.Source, task func(ctx context.Context, pause func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	lease := q.longTasks.NewLease(source, func() { cancel(errQueueBusy) })
+	defer lease.Release()
+	var taskErr error
+	var turnStartedAt time.Time
+	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
+		taskErr = task(ctx, func() {
+			if ctx.Err() != nil || time.Since(turnStartedAt) < timeSlice {
+				return
+			}
+			if !lease.Resize(1) || !yield(struct{}{}) {
+				cancel(errQueueBusy)
+			}
+		})
+	})
+	defer stop()
+	for isPaused := true; isPaused; {
+		if err := q.turns.runTurn(ctx, source, func() error {
+			turnStartedAt = time.Now()
+			_, isPaused = resume()
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	if taskErr != nil && errors.Is(context.Cause(ctx), errQueueBusy) {
+		return errQueueBusy
+	}
+	return taskErr
+}
