@@ -13,7 +13,7 @@ const (
 	// at most three pages, so a round exceeds that limit by at most 3/8, and by at most 50 MB.
 	residentsPerRoundItem = 8 * recordsPerPage
 	maxRoundLength        = 2048
-	minRoundLength        = prefetchCount
+	minRoundLength        = 8
 )
 
 // pageDelta holds the records of an absent page that differ from the page table, by ascending index. It is immutable.

@@ -11,7 +11,7 @@ import (
 // cache misses. Each stage of a pipeline prefetches one of them, one batch ahead of the next stage.
 
 // prefetchCount is the number of transactions, credits or keys in one batch.
-const prefetchCount = 8
+const prefetchCount = 16
 
 // selectBatch returns the batch of elements that is distance batches after the one at position. It can be empty.
 func selectBatch[Element any](elements []Element, position, distance int) []Element {
@@ -26,21 +26,19 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 			e.prefetchTransactions(transactions, -distance*prefetchCount)
 		}
 	}
-	for _, transaction := range selectBatch(transactions, position, 3) {
-		prefetch.Value(transaction)
-	}
+	prefetch.Values(selectBatch(transactions, position, 3))
+	parties := make([]*protocol.Address, 0, 2*prefetchCount)
 	for _, transaction := range selectBatch(transactions, position, 2) {
 		prefetch.Slice(transaction.Payload)
-		e.accounts.prefetchSlot(&transaction.Sender)
-		e.accounts.prefetchSlot(&transaction.Recipient)
+		parties = append(parties, &transaction.Sender, &transaction.Recipient)
 	}
-	for _, transaction := range selectBatch(transactions, position, 1) {
-		senderIndex := e.accounts.prepareLookup(&transaction.Sender)
-		e.accounts.prepareLookup(&transaction.Recipient)
-		if !transaction.PaymentKey.IsZero() {
-			e.recentKeys.prefetchKey(&recentKey{transaction.PaymentKey, senderIndex})
-		}
+	e.accounts.prefetchSlots(parties)
+	next, parties := selectBatch(transactions, position, 1), parties[:0]
+	for _, transaction := range next {
+		parties = append(parties, &transaction.Sender, &transaction.Recipient)
 	}
+	e.accounts.prepareLookups(parties)
+	e.recentKeys.prefetchPaymentKeys(e.accounts, next)
 	e.accounts.prefetchNonces(selectBatch(transactions, position, 0))
 }
 
@@ -69,20 +67,23 @@ func (t *accountTable) prefetchNonces(transactions []*protocol.Transaction) {
 	}
 }
 
-// PrefetchSenders loads what CheckTransaction reads for those of a few dozen transactions that are not nil.
+// PrefetchSenders loads what CheckTransaction reads for a few dozen transactions. It needs exclusive access.
 func (s *State) PrefetchSenders(transactions []*protocol.Transaction) {
 	s.accounts.loadSenders(transactions)
+	senders := make([]*protocol.Address, 0, 2*prefetchCount)
 	for _, transaction := range transactions {
-		if transaction != nil {
-			s.accounts.prefetchSlot(&transaction.Sender)
-		}
+		senders = append(senders, &transaction.Sender)
 	}
+	s.accounts.prefetchSlots(senders)
+	s.accounts.prepareLookups(senders)
+	s.recentKeys.prefetchPaymentKeys(s.accounts, transactions)
+}
+
+// prefetchPaymentKeys follows prepareLookups for the senders of transactions.
+func (r *recentKeys) prefetchPaymentKeys(accounts *accountTable, transactions []*protocol.Transaction) {
 	for _, transaction := range transactions {
-		if transaction == nil {
-			continue
-		}
-		if senderIndex := s.accounts.prefetchAccount(&transaction.Sender); !transaction.PaymentKey.IsZero() {
-			s.recentKeys.prefetchKey(&recentKey{transaction.PaymentKey, senderIndex})
+		if !transaction.PaymentKey.IsZero() {
+			r.prefetchKey(&recentKey{transaction.PaymentKey, *accounts.getGuess(&transaction.Sender)})
 		}
 	}
 }
@@ -94,36 +95,41 @@ func (t *accountTable) prefetchCredits(entries []protocol.OutboxEntry, position 
 			t.prefetchCredits(entries, -distance*prefetchCount)
 		}
 	}
-	batch := selectBatch(entries, position, 2)
-	for index := range batch {
-		t.prefetchSlot(&batch[index].Recipient)
-	}
-	batch = selectBatch(entries, position, 1)
-	for index := range batch {
-		t.prepareLookup(&batch[index].Recipient)
-	}
+	buffer := make([]*protocol.Address, 0, prefetchCount)
+	t.prefetchSlots(appendRecipients(buffer, selectBatch(entries, position, 2)))
+	t.prepareLookups(appendRecipients(buffer, selectBatch(entries, position, 1)))
 }
 
-func (t *accountTable) prefetchSlot(address *protocol.Address) {
-	if address.Shard == t.shard {
-		prefetch.Value(t.index.getFirstSlot(t.index.hashKey(&address.KeyHash)))
+func appendRecipients(recipients []*protocol.Address, entries []protocol.OutboxEntry) []*protocol.Address {
+	for index := range entries {
+		recipients = append(recipients, &entries[index].Recipient)
 	}
+	return recipients
 }
 
-// prefetchAccount prefetches the record that address most likely has, and returns its index.
-func (t *accountTable) prefetchAccount(address *protocol.Address) (index uint32) {
-	if address.Shard == t.shard {
-		index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
-		prefetch.Value(t.getRecord(index))
+// prefetchSlots prefetches the index slots of those addresses that are on this shard.
+func (t *accountTable) prefetchSlots(addresses []*protocol.Address) {
+	slots := make([]*keySlot, 0, 2*prefetchCount)
+	for _, address := range addresses {
+		if address.Shard == t.shard {
+			slots = append(slots, t.index.getFirstSlot(t.index.hashKey(&address.KeyHash)))
+		}
 	}
-	return index
+	prefetch.Values(slots)
 }
 
-// prepareLookup is prefetchAccount for the executing block, which has exclusive access and so can cache the guess.
-func (t *accountTable) prepareLookup(address *protocol.Address) uint32 {
-	index := t.prefetchAccount(address)
-	*t.getGuess(address) = index
-	return index
+// prepareLookups prefetches the records that addresses most likely have, and stores their indexes as the guesses of findAccount.
+func (t *accountTable) prepareLookups(addresses []*protocol.Address) {
+	records := make([]*record, 0, 2*prefetchCount)
+	for _, address := range addresses {
+		index := uint32(listHeadIndex)
+		if address.Shard == t.shard {
+			index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
+			records = append(records, t.getRecord(index))
+		}
+		*t.getGuess(address) = index
+	}
+	prefetch.Values(records)
 }
 
 func (s *recordStore) prefetchRecords(indexes []uint32) {

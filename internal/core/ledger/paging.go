@@ -99,16 +99,14 @@ func (t *accountTable) loadRecipients(entries []protocol.OutboxEntry) {
 	t.loadAccounts(addresses)
 }
 
-// loadSenders loads the senders of the transactions that are not nil.
+// loadSenders loads the senders of transactions.
 func (t *accountTable) loadSenders(transactions []*protocol.Transaction) {
 	if t.pager.absentCount == 0 {
 		return
 	}
 	addresses := make([]protocol.Address, 0, len(transactions))
 	for _, transaction := range transactions {
-		if transaction != nil {
-			addresses = append(addresses, transaction.Sender)
-		}
+		addresses = append(addresses, transaction.Sender)
 	}
 	t.loadAccounts(addresses)
 }

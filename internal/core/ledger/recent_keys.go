@@ -144,8 +144,8 @@ func (r *recentKeys) visitKeys(segments keyQueue, firstOffset int, visitKey func
 	for index := firstOffset / r.segmentLength; index < len(segments); index++ {
 		keys, segmentOffset := segments[index].keys, index*r.segmentLength
 		for position := max(0, firstOffset-segmentOffset); position < len(keys); position++ {
-			if position+4*prefetchCount < len(keys) {
-				r.prefetchKey(&keys[position+4*prefetchCount])
+			if position+2*prefetchCount < len(keys) {
+				r.prefetchKey(&keys[position+2*prefetchCount])
 			}
 			visitKey(&keys[position], r.firstSequence+uint32(segmentOffset+position))
 		}

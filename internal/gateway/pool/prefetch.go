@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 )
@@ -11,17 +13,14 @@ const PrefetchCount = 32
 
 // prefetchTransactions loads what reserveEntry reads for those of at most PrefetchCount transactions that are not nil.
 func (p *Pool) prefetchTransactions(transactions []*protocol.Transaction) {
-	for _, transaction := range transactions {
-		if transaction != nil {
-			prefetch.Value(transaction)
-		}
-	}
+	transactions = slices.DeleteFunc(append(p.prefetched[:0], transactions...),
+		func(transaction *protocol.Transaction) bool { return transaction == nil })
+	defer clear(transactions)
+	prefetch.Values(transactions)
 	keyHashes := make([]uint64, 0, PrefetchCount)
 	for _, transaction := range transactions {
-		if transaction != nil {
-			key := newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)
-			keyHashes = append(keyHashes, p.entries.computeHash(key))
-		}
+		key := newIdentity(&transaction.Sender, transaction.PaymentKey, transaction.Nonce)
+		keyHashes = append(keyHashes, p.entries.computeHash(key))
 	}
 	if p.config.PrefetchSenders != nil {
 		p.config.PrefetchSenders(transactions)

@@ -12,3 +12,10 @@ func Slice[T any](elements []T) {
 		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }
+
+// Values is Value for each of pointers. The page walks of the requests overlap, because no other work separates them.
+func Values[T any](pointers []*T) {
+	for _, pointer := range pointers {
+		Value(pointer)
+	}
+}

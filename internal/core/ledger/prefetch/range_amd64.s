@@ -8,11 +8,12 @@ TEXT ·prefetchRange(SB), NOSPLIT, $0-16
 	MOVQ byteCount+8(FP), BX
 	LEAQ -1(AX)(BX*1), BX
 
-	// The number of iterations depends only on byteCount, so the branch is predictable.
+	// The number of iterations depends only on byteCount, so the branch is predictable. Prefetching into the level 2
+	// cache stalls less than into level 1 (journal/transfer-cost.md).
 nextLine:
-	PREFETCHT0 (AX)
+	PREFETCHT1 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JLS        nextLine
-	PREFETCHT0 (BX)
+	PREFETCHT1 (BX)
 	RET
