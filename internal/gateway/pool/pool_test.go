@@ -428,6 +428,6 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		}
 		require.Equal(t, Stats{Window: windowTransactions}, f.GetStats())
 		require.Empty(t, slices.Collect(f.entries.listEntries))
-		require.Empty(t, f.senders)
+		require.Zero(t, f.senders.buckets)
 	})
 }

@@ -25,7 +25,8 @@ func (p *Pool) prefetchTransactions(transactions []*protocol.Transaction) {
 	if p.config.PrefetchSenders != nil {
 		p.config.PrefetchSenders(transactions)
 	}
-	p.entries.prefetchEntries(keyHashes)
+	p.senders.prefetchChains(transactions)
+	p.prefetchEntries(keyHashes)
 }
 
 // PrefetchReceipts loads what ResolveReceipt reads for at most PrefetchCount receipts.
@@ -36,35 +37,76 @@ func (p *Pool) PrefetchReceipts(receipts []protocol.Receipt) {
 			keyHashes = append(keyHashes, p.entries.computeHash(newIdentity(&receipt.Account, receipt.PaymentKey, receipt.Nonce)))
 		}
 	}
-	p.entries.prefetchEntries(keyHashes)
+	p.prefetchEntries(keyHashes)
 }
 
 // prefetchEntries loads the buckets of keyHashes, their entries, and the transactions and senders of those that match.
 // It descends all chains by one entry per pass.
-func (t *entryTable) prefetchEntries(keyHashes []uint64) {
-	var cursors [PrefetchCount]*poolEntry
+func (p *Pool) prefetchEntries(keyHashes []uint64) {
 	for _, keyHash := range keyHashes {
-		prefetch.Value(&t.buckets[keyHash%capacity])
+		prefetch.Value(p.entries.getBucket(keyHash))
 	}
-	for index, keyHash := range keyHashes {
-		cursors[index] = t.buckets[keyHash%capacity]
+	type chainCursor struct {
+		entry   *poolEntry
+		keyHash uint64
 	}
-	for hasEntries := true; hasEntries; {
-		hasEntries = false
-		for _, entry := range cursors[:len(keyHashes)] {
-			if entry != nil {
-				prefetch.Value(entry)
-				hasEntries = true
-			}
+	cursors, senders := make([]chainCursor, 0, PrefetchCount), make([]*senderShare, 0, PrefetchCount)
+	appendCursor := func(entry *poolEntry, keyHash uint64) {
+		if entry != nil {
+			cursors = append(cursors, chainCursor{entry, keyHash})
 		}
-		for index, entry := range cursors[:len(keyHashes)] {
-			if entry == nil {
-				continue
-			}
-			if cursors[index] = entry.nextInBucket; entry.identityHash == keyHashes[index] {
-				prefetch.Value(entry.transaction)
-				prefetch.Value(entry.sender)
-			}
+	}
+	for _, keyHash := range keyHashes {
+		appendCursor(p.entries.findChain(keyHash), keyHash)
+	}
+	for len(cursors) > 0 {
+		current := cursors
+		cursors = cursors[:0]
+		for _, cursor := range current {
+			prefetch.Value(cursor.entry)
 		}
+		for _, cursor := range current {
+			if cursor.entry.identityHash == cursor.keyHash {
+				prefetch.Value(cursor.entry.transaction)
+				prefetch.Value(cursor.entry.sender)
+				senders = append(senders, cursor.entry.sender)
+			}
+			appendCursor(cursor.entry.nextInBucket, cursor.keyHash)
+		}
+	}
+	for _, sender := range senders {
+		prefetch.Value(p.senders.getBucket(sender.keyHash))
+	}
+}
+
+// prefetchChains loads the buckets of the senders of at most PrefetchCount transactions, and the first element of each.
+func (t *senderTable) prefetchChains(transactions []*protocol.Transaction) {
+	buckets := make([]**senderShare, 0, PrefetchCount)
+	for _, transaction := range transactions {
+		buckets = append(buckets, t.getBucket(t.computeHash(transaction.Sender.KeyHash)))
+	}
+	prefetch.Values(buckets)
+	for _, bucket := range buckets {
+		if *bucket != nil {
+			prefetch.Value(*bucket)
+		}
+	}
+}
+
+// prefetchShares loads entries and the shares of their senders.
+func prefetchShares(entries []*poolEntry) {
+	prefetch.Values(entries)
+	for _, entry := range entries {
+		if entry.sender != nil {
+			prefetch.Value(entry.sender)
+		}
+	}
+}
+
+// prefetchEncodings loads what encoding a batch of transactions reads.
+func prefetchEncodings(transactions []*protocol.Transaction) {
+	prefetch.Values(transactions)
+	for _, transaction := range transactions {
+		prefetch.Slice(transaction.Bytes())
 	}
 }

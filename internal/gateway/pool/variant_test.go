@@ -114,7 +114,7 @@ func TestForgeriesDoNotUseUpTheLimitsOfTheirSender(t *testing.T) {
 			f.advanceTime(0)
 			require.Equal(t, []subscription.Outcome{{Block: f.commitBlock(1)}}, target.TakeOutcomes())
 			require.Zero(t, f.GetStats().Size)
-			require.Empty(t, f.senders)
+			require.Zero(t, f.senders.buckets)
 		})
 	}
 }

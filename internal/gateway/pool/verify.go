@@ -79,14 +79,14 @@ func (p *Pool) takeVerifierJob() (job []*poolEntry) {
 
 // deferEntry returns an entry that holds only space. It is reserved for its sender once its signature is checked.
 func (p *Pool) deferEntry(transaction *protocol.Transaction, waiter subscription.Waiter) *poolEntry {
-	entry := &poolEntry{transaction: transaction, firstWaiter: [1]subscription.Waiter{waiter}}
-	p.slotCount += entry.countSlots()
+	entry := newEntry(transaction, waiter)
+	p.slotCount += entry.slotCount
 	return entry
 }
 
 // reserveDeferred returns the entry that replaces deferred, or nil if its waiter has an outcome or another entry.
 func (p *Pool) reserveDeferred(deferred *poolEntry, isValid bool) (entry *poolEntry) {
-	p.slotCount -= deferred.countSlots()
+	p.slotCount -= deferred.slotCount
 	waiter, err := deferred.firstWaiter[0], protocol.ErrInvalidSignature
 	if isValid {
 		entry, _, err = p.reserveEntry(deferred.transaction, waiter, true)
@@ -102,6 +102,9 @@ func (p *Pool) reserveDeferred(deferred *poolEntry, isValid bool) (entry *poolEn
 // queueVerified applies the ascending invalidIndexes of job.
 func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 	for index, entry := range job {
+		if index%PrefetchCount == 0 {
+			prefetchShares(job[index:min(index+PrefetchCount, len(job))])
+		}
 		_, isInvalid := slices.BinarySearch(invalidIndexes, index)
 		switch {
 		case entry.sender == nil:
@@ -113,7 +116,7 @@ func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 		}
 		if entry != nil && !entry.isRemoved {
 			entry.isVerified = true
-			entry.sender.verifiedSlotCount += entry.countSlots()
+			entry.sender.verifiedSlotCount += entry.slotCount
 			if entry.isActive = !p.hasActiveVariant(entry); entry.isActive {
 				p.queue.Push(&entry.sender.flow, entry)
 			}
