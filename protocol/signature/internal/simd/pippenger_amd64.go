@@ -4,7 +4,8 @@ package simd
 
 const (
 	minPippengerItems = 64
-	maxPippengerItems = 2048
+	// maxPippengerItems holds the largest check of a validator. Splitting one in two costs a tenth more per signature.
+	maxPippengerItems = 4096
 	wordBits          = 256 / laneCount // Of each scalar, per lane.
 	// minCoefficientBits is the number of random bits in each lane's word of a coefficient.
 	minCoefficientBits = 128 / laneCount
