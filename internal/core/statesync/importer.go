@@ -167,10 +167,8 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 	if run.getLastHeight() <= s.getHeight() {
 		return nil // Consensus has finalized the blocks meanwhile.
 	}
-	for _, block := range blocks {
-		if err := s.chain.Import(block); err != nil {
-			return err
-		}
+	if err := s.chain.ImportRun(&run.Run, blocks); err != nil {
+		return err
 	}
 	run.isApplied = true
 	if run.Last.Ancestor != nil {
