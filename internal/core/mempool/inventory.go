@@ -43,6 +43,7 @@ func (p *Pool) CompareInventory(now time.Time, gateway peer.ID, payload []byte) 
 		return nil, err
 	}
 	queue := p.ensureSource(gateway, true)
+	p.finishDecoding(now, queue)
 	freeCount := MaxGatewayTransactions - queue.transactionCount
 	for _, id := range offered.IDs {
 		if present := p.entries[id]; present != nil && slices.Contains(present.sources, queue) {
