@@ -7,10 +7,14 @@ import (
 	"sync/atomic"
 )
 
-// minHeadroomBytes is how far a large heap may always grow between two collections.
-const minHeadroomBytes = 128 << 20
+// Between two collections a large heap may always grow by 1/liveBytesPerHeadroom, within these bounds.
+const (
+	liveBytesPerHeadroom = 4
+	minBaseHeadroomBytes = 64 << 20
+	maxBaseHeadroomBytes = 128 << 20
+)
 
-// An extended headroom is extendedHeadroomFactor times the scannable heap, up to maxExtendedHeadroomBytes.
+// An extended headroom is extendedHeadroomFactor times the scannable heap, from maxBaseHeadroomBytes to maxExtendedHeadroomBytes.
 const (
 	extendedHeadroomFactor   = 4
 	maxExtendedHeadroomBytes = 384 << 20
@@ -29,8 +33,8 @@ func computeExtendedGCPercent(liveBytes, scannableBytes uint64, configuredPercen
 // computeGCPercent returns a GOGC of at most maxPercent under which only the scannable part of a large heap
 // earns headroom. The accounts and their tree hold no pointers, so they add nothing to the cost of a collection,
 // but the default would double their memory.
-func computeGCPercent(liveBytes, scannableBytes uint64, maxPercent int) int {
-	headroomBytes := max(minHeadroomBytes, scannableBytes*uint64(maxPercent)/100)
+func computeGCPercent(liveBytes, scannableBytes, minHeadroomBytes uint64, maxPercent int) int {
+	headroomBytes := max(minHeadroomBytes, min(liveBytes/liveBytesPerHeadroom, maxBaseHeadroomBytes), scannableBytes*uint64(maxPercent)/100)
 	return int(min(uint64(maxPercent), 100*headroomBytes/max(1, liveBytes)+1))
 }
 
@@ -48,9 +52,10 @@ func adjustGCPercent(currentPercent, maxPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	liveBytes, scannableBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	percent := computeGCPercent(liveBytes, scannableBytes, maxPercent)
+	percent := computeGCPercent(liveBytes, scannableBytes, minBaseHeadroomBytes, maxPercent)
 	if isHeadroomExtended.Load() {
-		percent = max(percent, computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
+		percent = max(computeGCPercent(liveBytes, scannableBytes, maxBaseHeadroomBytes, maxPercent),
+			computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
 	}
 	if percent != currentPercent {
 		debug.SetGCPercent(percent)

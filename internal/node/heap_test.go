@@ -7,11 +7,18 @@ import (
 )
 
 func TestOnlyALargeHeapWithoutPointersGetsLessHeadroom(t *testing.T) {
-	require.Equal(t, 100, computeGCPercent(0, 0, 100))
-	require.Equal(t, 100, computeGCPercent(100<<20, 10<<20, 100))
-	require.Equal(t, 26, computeGCPercent(512<<20, 10<<20, 100))
-	require.Equal(t, 100, computeGCPercent(512<<20, 512<<20, 100))
-	require.Equal(t, 10, computeGCPercent(512<<20, 10<<20, 10))
+	require.Equal(t, 100, computeGCPercent(0, 0, maxBaseHeadroomBytes, 100))
+	require.Equal(t, 100, computeGCPercent(100<<20, 10<<20, maxBaseHeadroomBytes, 100))
+	require.Equal(t, 26, computeGCPercent(512<<20, 10<<20, maxBaseHeadroomBytes, 100))
+	require.Equal(t, 100, computeGCPercent(512<<20, 512<<20, maxBaseHeadroomBytes, 100))
+	require.Equal(t, 10, computeGCPercent(512<<20, 10<<20, maxBaseHeadroomBytes, 10))
+}
+
+func TestBaseHeadroomGrowsWithTheLiveHeapWithinItsBounds(t *testing.T) {
+	require.Equal(t, 100, computeGCPercent(32<<20, 10<<20, minBaseHeadroomBytes, 100))
+	require.Equal(t, 51, computeGCPercent(128<<20, 10<<20, minBaseHeadroomBytes, 100))
+	require.Equal(t, 26, computeGCPercent(384<<20, 10<<20, minBaseHeadroomBytes, 100))
+	require.Equal(t, 13, computeGCPercent(1<<30, 10<<20, minBaseHeadroomBytes, 100))
 }
 
 func TestExtendedHeadroomFollowsTheScannableHeapUpToItsLimit(t *testing.T) {
