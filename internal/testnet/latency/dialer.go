@@ -35,7 +35,8 @@ func (d Dialer) drawDelay(byteCount int) time.Duration {
 
 // DialContext has the signature of net.Dialer.DialContext.
 func (d Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return d.DialThrough(ctx, func() (net.Conn, error) { return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address) })
+	dialer := &net.Dialer{KeepAlive: -1, Control: useAllLocalPorts}
+	return d.DialThrough(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
 }
 
 // DialThrough delays the connection that dial returns. Connecting takes one injected round trip.
