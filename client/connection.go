@@ -36,6 +36,18 @@ const (
 	statusServiceUnavailable = 503
 )
 
+// errHandshakeRefused means that a server has closed the connection without any response to the ClientHello.
+var errHandshakeRefused error = handshakeRefusedError{}
+
+type handshakeRefusedError struct{}
+
+func (handshakeRefusedError) Error() string {
+	return "the server closed the connection before the TLS handshake, as an overloaded gateway does"
+}
+
+// GetRetryAfter implements failover.TransientError.
+func (handshakeRefusedError) GetRetryAfter() time.Duration { return busyRetryDelay }
+
 // httpRequest is a plain request to a gateway. connection.sendRequest sends it on every platform.
 type httpRequest struct {
 	method, path string
@@ -43,6 +55,8 @@ type httpRequest struct {
 	body         []byte
 	// reportStage, if not nil, selects HTTP/1.1. It gets each later stage that the platform shows.
 	reportStage func(stage)
+	// stallProtocol, if not empty, gives the request its own connection, which offers that name by ALPN. A browser ignores it.
+	stallProtocol string
 }
 
 // httpResponse is the response to an httpRequest. Its receiver closes body.

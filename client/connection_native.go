@@ -71,7 +71,9 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 		converted.Header.Set("Content-Type", request.contentType)
 	}
 	roundTrip := n.roundTrip
-	if request.reportStage != nil {
+	if request.stallProtocol != "" {
+		roundTrip = n.newStallTransport(request.stallProtocol).RoundTrip
+	} else if request.reportStage != nil {
 		roundTrip = n.getSerial().RoundTrip
 	}
 	response, err := n.sendThrough(roundTrip, converted) //nolint:bodyclose // The caller closes it.

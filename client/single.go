@@ -143,8 +143,8 @@ func (s *singleTransfer) awaitResult() Result {
 }
 
 func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
-	if !s.stall.hedgeAt.IsZero() && !now.Before(s.stall.hedgeAt) {
-		s.startStallHedge(now)
+	if s.stall.reportedBy != 0 && !now.Before(s.stall.recheckAt) {
+		s.startRecheck(now)
 		return
 	}
 	if s.retryAt.IsZero() {
@@ -202,6 +202,7 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
 	if reached >= stageWaiting && attempt.overdueAt.IsZero() {
 		attempt.overdueAt = now.Add(overdueDelay + hedgeRoundTrips*roundTripTime)
+		s.stall.receivedBy |= attempt.gateway.bit
 		s.closeOverdueAttempts(now)
 	}
 }
@@ -209,9 +210,9 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 // closeOverdueAttempts spares the oldest attempt, and the oldest with a stall report. A stall would otherwise make each waiting
 // phone hold a connection per hedge.
 func (s *singleTransfer) closeOverdueAttempts(now time.Time) {
-	reporter := s.findOldestReporter(now)
-	for _, attempt := range slices.Clone(s.attempts[1:]) {
-		if attempt != s.newest && attempt != reporter && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
+	heldIndex := slices.IndexFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.isHeld(now) })
+	for index, attempt := range slices.Clone(s.attempts) {
+		if index > 0 && index != heldIndex && attempt != s.newest && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
 			attempt.cancel(nil)
 			s.removeAttempt(attempt)
 			s.isExposed = true
@@ -234,19 +235,19 @@ func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
 	return bits
 }
 
-// startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are. Then it skips
-// those that report a stall on an open attempt.
+// startAttempt asks the next gateway, if possible of an operator that has reported no stall. It skips those that are
+// unavailable or have refused, unless all are. Then it skips those that hold a request.
 func (s *singleTransfer) startAttempt(now time.Time) {
 	index := s.nextIndex
-	preferredBits := cmp.Or(s.findAvailableBits(now)&^(s.refusedBy|s.deferredBy), s.findBitsWithoutReport(now))
+	_, reportingBits := s.findReportingOperators()
+	availableBits := s.findAvailableBits(now) &^ (s.refusedBy | s.deferredBy)
+	preferredBits := cmp.Or(availableBits&^reportingBits, availableBits, s.invertBits(s.findHolderBits(now)))
 	for preferredBits != 0 && preferredBits&s.gateways[index].bit == 0 {
 		index = (index + 1) % len(s.gateways)
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	attempt := &singleAttempt{
-		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, isSpare: s.findOldestReporter(now) != nil,
-	}
+	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, role: s.selectRole(now)}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(func() { attempt.runAttempt(ctx) })
@@ -309,6 +310,9 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 		return s.newAbandonedResult(conflict), true
 	}
 	s.hasFailed = s.hasFailed || !errors.Is(cause, context.DeadlineExceeded) || attempt.stage < stageWaiting
+	if s.isCurrent(attempt) {
+		s.stall.receivedBy &^= attempt.gateway.bit
+	}
 	var delay time.Duration
 	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up.
 	case !s.isCurrent(attempt):
@@ -339,9 +343,10 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, cause error) time.Duration {
 	attempt.gateway.streamErr.Store(&cause)
 	attempt.gateway.GetHealth().RecordFailure(now, cause)
-	// A saturated gateway closes a connection before its TLS handshake.
+	// A saturated gateway closes a connection before its TLS handshake. In a stall, all waiting phones would retry a failed gateway.
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
-	if attempt.stage == stageHandshaking || isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
+	if attempt.stage == stageHandshaking || attempt.role != rolePrimary ||
+		isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
 		if s.overloadCount++; s.overloadCount == 1 { // Another gateway may have capacity.
 			return 0
 		}

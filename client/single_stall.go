@@ -1,62 +1,103 @@
 package client
 
 import (
+	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/api/single"
 )
 
 const (
-	// stallReportLifetime is the time for which an open attempt's stall report counts.
+	// holdingOperatorCount operators get a request to hold, so that one of them cannot withhold the result. Further attempts are checks.
+	holdingOperatorCount = 2
+	// confirmingOperatorCount operators must report a stall before it postpones any attempt.
+	confirmingOperatorCount = 3
+	// stallReportLifetime is the time for which a stall report shows that its gateway holds the request.
 	stallReportLifetime = 2 * single.StallReportInterval
-	// In a confirmed stall the mean time between hedges is the transfer's age plus one of these delays, up to maxStallHedgeDelay.
-	// So the hedges of all waiting phones grow only logarithmically with the stall's length. journal/phones-in-a-stall.md has the runs.
-	heldStallHedgeDelay     = time.Minute      // A gateway holds a request, and will respond to it.
-	releasedStallHedgeDelay = 15 * time.Second // Only a hedge can bring the result.
-	maxStallHedgeDelay      = 4 * time.Minute
+	// In a confirmed stall the mean time between checks is the transfer's age plus minRecheckDelay, up to maxRecheckDelay. So the
+	// checks of all waiting phones grow only logarithmically with the stall's length. journal/phones-in-a-stall.md has the runs.
+	minRecheckDelay = time.Minute
+	maxRecheckDelay = 4 * time.Minute
+	// If no gateway holds the request, it is repeated after one to two times releasedRetryDelay.
+	releasedRetryDelay = 7 * time.Second
 )
 
-// stallState is what a singleTransfer knows about a stall of the shard that it asks. Reports are unverified, so a stall is
-// confirmed only while gateways of two operators report it.
+// stallState is what a singleTransfer knows about a stall of the shard that it asks.
 type stallState struct {
-	hedgeAt    time.Time // A confirmed stall postpones all attempts until then.
-	hedgeCount int
-	releasedBy uint64 // The gateways that have ended their response after a report, since the last of these hedges.
+	reportedBy   uint64 // The gateways that have sent a stall report, or have closed a spare or a check before its handshake.
+	receivedBy   uint64 // The gateways that have received the request, and have not failed since.
+	recheckAt    time.Time
+	recheckCount int
+	retryAt      time.Time // Is set when the last held request is released.
 }
 
-// findReportExpiry returns the time until which gateway counts as reporting the stall, which is at most stall.hedgeAt.
-func (s *singleTransfer) findReportExpiry(gateway *connection) (expiry time.Time) {
-	if s.stall.releasedBy&gateway.bit != 0 {
-		return s.stall.hedgeAt
-	}
-	for _, attempt := range s.attempts {
-		if attempt.gateway == gateway && attempt.reportExpiresAt.After(expiry) {
-			expiry = attempt.reportExpiresAt
+// findReportingOperators returns the number of operators that have reported the stall, and the bits of all their gateways.
+func (s *singleTransfer) findReportingOperators() (operatorCount int, gatewayBits uint64) {
+	for _, reporter := range s.gateways {
+		if s.stall.reportedBy&^gatewayBits&reporter.bit == 0 {
+			continue
+		}
+		operatorCount++
+		for _, other := range s.gateways {
+			if other.gateway.Operator == reporter.gateway.Operator {
+				gatewayBits |= other.bit
+			}
 		}
 	}
-	return pickEarliest(expiry, s.stall.hedgeAt)
+	return operatorCount, gatewayBits
+}
+
+// isStallConfirmed requires confirmingOperatorCount operators, because reports are unverified. Two gateways suffice if no gateway
+// of a further operator is left to send the request to.
+func (s *singleTransfer) isStallConfirmed() bool {
+	operatorCount, reportingBits := s.findReportingOperators()
+	unaskedBits := s.invertBits(reportingBits | s.stall.receivedBy)
+	return operatorCount >= confirmingOperatorCount ||
+		unaskedBits == 0 && bits.OnesCount64(s.stall.reportedBy) >= min(holdingOperatorCount, len(s.gateways))
+}
+
+// invertBits returns the gateways that are not in gatewayBits.
+func (s *singleTransfer) invertBits(gatewayBits uint64) (otherBits uint64) {
+	for _, gateway := range s.gateways {
+		otherBits |= gateway.bit &^ gatewayBits
+	}
+	return otherBits
+}
+
+// findHolderBits returns the gateways that have an open attempt with a current stall report.
+func (s *singleTransfer) findHolderBits(now time.Time) (gatewayBits uint64) {
+	for _, attempt := range s.attempts {
+		if attempt.isHeld(now) {
+			gatewayBits |= attempt.gateway.bit
+		}
+	}
+	return gatewayBits
+}
+
+// selectRole returns the role of an attempt that starts at now.
+func (s *singleTransfer) selectRole(now time.Time) attemptRole {
+	switch operatorCount, _ := s.findReportingOperators(); {
+	case s.findHolderBits(now) == 0:
+		return rolePrimary
+	case operatorCount >= holdingOperatorCount || s.isStallConfirmed():
+		return roleCheck
+	}
+	return roleSpare
 }
 
 // findPostponement returns the time until which a confirmed stall postpones all attempts. Otherwise that time has passed.
 func (s *singleTransfer) findPostponement() (end time.Time) {
-	if s.stall.hedgeAt.IsZero() {
+	if !s.isStallConfirmed() {
 		return end
 	}
-	hasOneOperator := !slices.ContainsFunc(s.gateways, func(other *connection) bool {
-		return other.gateway.Operator != s.gateways[0].gateway.Operator
-	})
-	for _, first := range s.gateways {
-		for _, second := range s.gateways {
-			if first.gateway.Operator != second.gateway.Operator || hasOneOperator && first != second || len(s.gateways) == 1 {
-				if expiry := pickEarliest(s.findReportExpiry(first), s.findReportExpiry(second)); expiry.After(end) {
-					end = expiry
-				}
-			}
+	end = s.stall.retryAt
+	for _, attempt := range s.attempts {
+		if attempt.isHeld(end) {
+			end = attempt.reportExpiresAt
 		}
 	}
-	return end
+	return pickEarliest(end, s.stall.recheckAt)
 }
 
 func pickEarliest(first, second time.Time) time.Time {
@@ -66,13 +107,13 @@ func pickEarliest(first, second time.Time) time.Time {
 	return second
 }
 
-// drawStallHedgeTime spreads the delay from half to one and a half times its mean.
-func (s *singleTransfer) drawStallHedgeTime(now time.Time, baseDelay time.Duration) time.Time {
-	mean := min(baseDelay+now.Sub(s.startedAt), maxStallHedgeDelay)
-	return now.Add(mean/2 + rand.N(mean))
+// scheduleRecheck spreads the delay from half to one and a half times its mean.
+func (s *singleTransfer) scheduleRecheck(now time.Time) {
+	mean := min(minRecheckDelay+now.Sub(s.startedAt), maxRecheckDelay)
+	s.stall.recheckAt = now.Add(mean/2 + rand.N(mean))
 }
 
-// recordStallReport leaves the attempt's own hedge as it is, so one gateway gains no time by a report.
+// recordStallReport leaves the attempt's own hedge as it is, so a gateway gains no time by an unconfirmed report.
 func (s *singleTransfer) recordStallReport(now time.Time, attempt *singleAttempt) {
 	attempt.stage, attempt.reportExpiresAt = stageWaiting, now.Add(stallReportLifetime)
 	if attempt.overdueAt.IsZero() { // A browser has shown no earlier stage.
@@ -81,56 +122,35 @@ func (s *singleTransfer) recordStallReport(now time.Time, attempt *singleAttempt
 	if attempt == s.newest {
 		s.closeOverdueAttempts(now)
 	}
-	if s.stall.hedgeAt.IsZero() {
-		s.stall.hedgeAt = s.drawStallHedgeTime(now, heldStallHedgeDelay)
+	if s.stall.reportedBy == 0 {
+		s.scheduleRecheck(now)
 	}
+	s.stall.reportedBy |= attempt.gateway.bit
 }
 
-// recordRelease ends an attempt whose gateway keeps the transaction, but cannot hold the request. That is no failure.
+// recordRelease ends an attempt whose gateway reports the stall, but does not hold the request. That is no failure.
 func (s *singleTransfer) recordRelease(now time.Time, attempt *singleAttempt) {
 	s.removeAttempt(attempt)
 	s.isExposed = true
-	s.stall.releasedBy |= attempt.gateway.bit
+	s.stall.reportedBy |= attempt.gateway.bit
 	if attempt == s.newest {
 		s.retryAt = attempt.hedgeAt
 		s.hedgeCount++
 	}
-	if len(s.attempts) == 0 {
-		s.stall.hedgeAt = pickEarliest(s.stall.hedgeAt, s.drawStallHedgeTime(now, releasedStallHedgeDelay))
+	if s.findHolderBits(now) == 0 && attempt.isHeld(now) {
+		s.stall.retryAt = now.Add(releasedRetryDelay + rand.N(releasedRetryDelay))
+		s.retryAt = pickEarliest(s.retryAt, s.stall.retryAt)
 	}
 }
 
-// startStallHedge runs at stall.hedgeAt. Reports can be false, so it asks another gateway. While the stall stays confirmed, every
-// second time it asks for the gateway list instead, and it always does if all gateways hold a request.
-func (s *singleTransfer) startStallHedge(now time.Time) {
-	s.stall = stallState{hedgeAt: s.drawStallHedgeTime(now, heldStallHedgeDelay), hedgeCount: s.stall.hedgeCount + 1}
-	if s.stall.hedgeCount%2 == 0 || s.findBitsWithoutReport(now) == 0 {
+// startRecheck runs from stall.recheckAt on. Reports can be false, so it asks another gateway. While the stall stays confirmed,
+// every second time it asks for the gateway list instead.
+func (s *singleTransfer) startRecheck(now time.Time) {
+	s.scheduleRecheck(now)
+	if s.stall.recheckCount++; s.stall.recheckCount%2 == 0 {
 		if s.client.discovery.startSearch(1); s.findPostponement().After(now) {
 			return
 		}
 	}
 	s.startAttempt(now)
-}
-
-// findBitsWithoutReport returns the gateways that have no open attempt with a current stall report.
-func (s *singleTransfer) findBitsWithoutReport(now time.Time) (bits uint64) {
-	for _, gateway := range s.gateways {
-		bits |= gateway.bit
-	}
-	for _, attempt := range s.attempts {
-		if attempt.reportExpiresAt.After(now) {
-			bits &^= attempt.gateway.bit
-		}
-	}
-	return bits
-}
-
-// findOldestReporter returns the oldest open attempt with a current stall report, or nil.
-func (s *singleTransfer) findOldestReporter(now time.Time) *singleAttempt {
-	for _, attempt := range s.attempts {
-		if attempt.reportExpiresAt.After(now) {
-			return attempt
-		}
-	}
-	return nil
 }

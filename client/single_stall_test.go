@@ -44,9 +44,9 @@ func (s *mockShard) countOpenRequests() (count int64) {
 	return count
 }
 
-func TestPhoneOpensTwoConnectionsToAShardThatReportsAStall(t *testing.T) {
+func TestPhoneAsksThreeOperatorsOnceInAReportedStall(t *testing.T) {
 	const stall = 29 * time.Second
-	for destination, expectedCount := range []int64{2, 3} { // The third is that of the debit.
+	for destination, expectedCount := range []int64{3, 4} { // The fourth is that of the debit.
 		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 			stalled := n.shards[destination]
 			stalled.stallFor(stall)
@@ -57,7 +57,7 @@ func TestPhoneOpensTwoConnectionsToAShardThatReportsAStall(t *testing.T) {
 			for _, gateway := range stalled.gateways {
 				spareCount += gateway.spareRequestCount.Load()
 			}
-			require.EqualValues(t, 1, spareCount)
+			require.EqualValues(t, 2, spareCount)
 		})
 	}
 }
@@ -112,15 +112,43 @@ func TestFalseStallReportsOfOneOperatorDelayNoMoreThanSilence(t *testing.T) {
 	}
 }
 
-func TestFalseStallReportsOfTwoOperatorsDelayAPaymentByAtMostOneHedge(t *testing.T) {
+func TestFalseStallReportsOfTwoOperatorsDelayNoMoreThanSilence(t *testing.T) {
+	for _, isReleasing := range []bool{false, true} {
+		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+			fault := claimsStall
+			fault.releasesRequests = isReleasing
+			for _, gateway := range n.shards[0].gateways[:2] {
+				gateway.fault.Store(&fault)
+			}
+			for range 30 {
+				_, cost := wallet.settlePayment(0)
+				require.Less(t, cost.duration, 2200*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestReleasedPhoneLearnsItsResultSoonAfterALongStall(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
-		for _, gateway := range n.shards[0].gateways[:2] {
-			gateway.fault.Store(&claimsStall)
-		}
-		for range 15 {
+		const stall = 90 * time.Second
+		n.shards[0].setFaults(&releasesRequests)
+		for range 5 {
+			n.shards[0].stallFor(stall)
 			_, cost := wallet.settlePayment(0)
-			require.Less(t, cost.duration, 91*time.Second)
+			require.Less(t, cost.duration, stall+15*time.Second)
 		}
+	})
+}
+
+func TestPhoneWithAHeldRequestRarelyRetriesFailingGateways(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		n.config.PinGateways = true
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{submitBody: []byte("no response")})
+		}
+		n.shards[0].stallFor(25 * time.Second)
+		_, cost := wallet.settlePayment(0)
+		require.LessOrEqual(t, cost.requestCount, int64(3+5)) // After the first three, at 1, 1, 1.5, 3.5 and 11.5 s.
 	})
 }
 
@@ -169,8 +197,8 @@ func TestReleasedPhonePollsRarelyAndPaysOnce(t *testing.T) {
 		for range paymentCount {
 			n.shards[0].stallFor(stall)
 			_, cost := wallet.settlePayment(0)
-			require.EqualValues(t, 3, cost.requestCount)
-			require.Less(t, cost.duration, 28*time.Second) // The release at 2 s, and 1.5 times the mean of 17 s.
+			require.EqualValues(t, 3+1, cost.requestCount)
+			require.Less(t, cost.duration, 18*time.Second) // The third release at 3 s, and the longest delay of 14 s.
 		}
 		require.Zero(t, n.countListRequests())
 		require.EqualValues(t, 10*(1+paymentCount), n.readReceivedAmount(0))

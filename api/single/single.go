@@ -28,6 +28,11 @@ const (
 	HoldQuery = "stall=hold"
 	// SpareQuery is HoldQuery for a client whose request another gateway holds. A gateway releases such requests first.
 	SpareQuery = "stall=spare"
+	// SpareProtocol is the name that such a client may offer by ALPN, beside "http/1.1". No server selects it. A gateway that
+	// would release the request closes the connection before the key exchange instead.
+	SpareProtocol = "nalora-stall-spare"
+	// CheckProtocol is SpareProtocol for a request that no gateway needs to hold. Any gateway of a stalled shard closes the connection.
+	CheckProtocol = "nalora-stall-check"
 	// StallReportInterval is the time between two stall reports of one response.
 	StallReportInterval = 15 * time.Second
 

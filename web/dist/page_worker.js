@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-d611f0e3904e7562.wasm.xz", "dist/page-JUJ4IM3A.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-495da67ad45b44f7.wasm.xz", "dist/page-YWV7ICSD.js", "dist/page-NTV4WCPH.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
