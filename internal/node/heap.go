@@ -38,17 +38,26 @@ func computeGCPercent(liveBytes, scannableBytes, minHeadroomBytes uint64, maxPer
 	return int(min(uint64(maxPercent), 100*headroomBytes/max(1, liveBytes)+1))
 }
 
-// limitHeapGrowth applies computeGCPercent after every collection, unless GOGC is off.
-func limitHeapGrowth() {
+// readGCPercent returns the current GOGC, which is negative if it is off.
+func readGCPercent() int {
 	samples := []metrics.Sample{{Name: "/gc/gogc:percent"}}
 	metrics.Read(samples)
-	if maxPercent := int(samples[0].Value.Uint64()); maxPercent > 0 {
-		adjustGCPercent(maxPercent, maxPercent)
+	return int(samples[0].Value.Uint64())
+}
+
+// PostponeCollection doubles the heap's headroom until the next collection. The memory limit still applies. It waits for a
+// running collection.
+func PostponeCollection() { debug.SetGCPercent(2 * readGCPercent()) }
+
+// limitHeapGrowth applies computeGCPercent after every collection, unless GOGC is off.
+func limitHeapGrowth() {
+	if maxPercent := readGCPercent(); maxPercent > 0 {
+		adjustGCPercent(maxPercent)
 	}
 }
 
-// adjustGCPercent replaces currentPercent if need be, and schedules itself for after the next collection.
-func adjustGCPercent(currentPercent, maxPercent int) {
+// adjustGCPercent changes GOGC if need be, and schedules itself for after the next collection.
+func adjustGCPercent(maxPercent int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	liveBytes, scannableBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
@@ -57,8 +66,8 @@ func adjustGCPercent(currentPercent, maxPercent int) {
 		percent = max(computeGCPercent(liveBytes, scannableBytes, maxBaseHeadroomBytes, maxPercent),
 			computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
 	}
-	if percent != currentPercent {
+	if percent != readGCPercent() {
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*byte), func(percent int) { adjustGCPercent(percent, maxPercent) }, percent)
+	runtime.AddCleanup(new(*byte), adjustGCPercent, maxPercent)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,13 @@ func TestExtendedHeadroomFollowsTheScannableHeapUpToItsLimit(t *testing.T) {
 	require.Equal(t, 300, computeExtendedGCPercent(128<<20, 96<<20, 100))
 	require.Equal(t, 37, computeExtendedGCPercent(1<<30, 1<<30, 100))
 	require.Equal(t, 30, computeExtendedGCPercent(128<<20, 96<<20, 10))
+}
+
+func TestPostponedCollectionDoublesGOGCUnlessItIsOff(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	PostponeCollection()
+	require.Negative(t, readGCPercent())
+	debug.SetGCPercent(1000)
+	PostponeCollection()
+	require.Equal(t, 2000, readGCPercent())
 }

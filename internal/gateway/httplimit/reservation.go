@@ -126,6 +126,7 @@ func (r *reservation) release() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isReleased = true
+	r.controller, r.header = nil, nil // The context of a detached response would otherwise keep the server's buffers.
 }
 
 func checkBodySize(byteCount int64) error {

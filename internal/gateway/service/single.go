@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -38,19 +40,29 @@ func newSingleHandler[T any, P interface {
 		if err == nil {
 			err = decodeField("request body", body, decoded)
 		}
-		if err == nil {
-			wait := &singleWait{
-				writer: writer, request: request, selectSource: httplimit.GetClient(request.Context()).SelectSource,
-				heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
+		query, isHTTP1 := request.URL.RawQuery, request.ProtoMajor == 1
+		respond := func(ctx context.Context, writer http.ResponseWriter, detach func()) {
+			if err == nil {
+				wait := &singleWait{
+					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
+					heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
+				}
+				err = serve(ctx, writer, decoded, wait.streamOutcomes)
 			}
-			err = serve(request.Context(), writer, decoded, wait.streamOutcomes)
+			if errors.Is(err, errReleased) {
+				return
+			}
+			if refusal := api.FindRefusal(s.convertError(ctx, err)); refusal != nil {
+				writeSingleRefusal(writer, refusal)
+			}
 		}
-		if errors.Is(err, errReleased) {
+		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || !s.isShardStalled(time.Now()) {
+			respond(request.Context(), writer, nil)
 			return
 		}
-		if refusal := api.FindRefusal(s.convertError(request.Context(), err)); refusal != nil {
-			writeSingleRefusal(writer, refusal)
-		}
+		httpserver.ServeDetachable(writer, request, func(ctx context.Context, response *httpserver.DetachableResponse) {
+			respond(ctx, response, response.Detach)
+		})
 	}))
 }
 

@@ -2,13 +2,17 @@ package service
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -18,8 +22,10 @@ const (
 	// singleLifetime ends a wait for results with errPending. It counts from the request or its newest stall report, and is
 	// below the idle timeout of common proxies.
 	singleLifetime = 25 * time.Second
-	// maxHeldRequests bounds the requests that wait through a stall. It leaves a quarter of the connections to other clients.
-	maxHeldRequests = 12288
+	// maxHeldRequests bounds the requests that wait through a stall. It leaves an eighth of the connections to other clients.
+	maxHeldRequests = 14336
+	// maxDetachedBodyBytes bounds a held request that leaves its handler, and with it the limiter's memory budget.
+	maxDetachedBodyBytes = 2048
 	// spareIdleUnit makes a spare request of any source yield to a new request, once it is maxHeldRequests of these units old.
 	spareIdleUnit = time.Millisecond
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
@@ -35,7 +41,8 @@ var errReleased = errors.New("the gateway holds too many requests through the st
 // includes one of them, so a gateway that is behind or cut off reports no stall.
 func (s *Service) isShardStalled(now time.Time) bool {
 	summary, view := s.config.GetHealth(), s.config.Follower.GetView()
-	if summary == nil || !health.HasSeverity(summary.Conditions, health.SeverityStall) || now.Sub(view.ArrivedAt) < minStalledViewAge {
+	if summary == nil || view == nil || !health.HasSeverity(summary.Conditions, health.SeverityStall) ||
+		now.Sub(view.ArrivedAt) < minStalledViewAge {
 		return false
 	}
 	var stake uint64
@@ -47,10 +54,26 @@ func (s *Service) isShardStalled(now time.Time) bool {
 	return protocol.IntersectsQuorums(stake, summary.TotalStake)
 }
 
+// RefuseUnneededHandshake is a tls.Config.GetConfigForClient that implements single.SpareProtocol and single.CheckProtocol.
+func (s *Service) RefuseUnneededHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	isUnneeded := slices.Contains(hello.SupportedProtos, single.CheckProtocol) ||
+		slices.Contains(hello.SupportedProtos, single.SpareProtocol) && s.heldRequests.IsFull()
+	if isUnneeded && s.isShardStalled(time.Now()) {
+		err = errors.Join(net.ErrClosed, hello.Conn.Close()) // The error alone would send an alert.
+	}
+	return nil, err
+}
+
+func permitsStallReports(query string) bool {
+	return query == single.HoldQuery || query == single.SpareQuery
+}
+
 // singleWait is the wait of one request of the package single. It sends no heartbeats.
 type singleWait struct {
 	writer       http.ResponseWriter
-	request      *http.Request
+	query        string
+	isHTTP1      bool
+	detach       func() // If not nil, it is called once the request is held.
 	selectSource func() fairshare.Source
 	heldRequests *fairshare.Pool
 	timers       *sharedTimers
@@ -80,7 +103,12 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-source.Ready():
-			err = reply.sendOutcomes(ctx, source.TakeOutcomes())
+			if w.lease != nil { // Thousands of held requests become ready at once.
+				err = httplimit.ChargeBacklog(ctx, messageCost)
+			}
+			if err == nil {
+				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
+			}
 		case <-w.revoked:
 			w.isReleasing, w.revoked = true, nil
 		case <-w.timers.getChannel(w.findNextCheck(time.Now())):
@@ -114,19 +142,23 @@ func (w *singleWait) findNextCheck(now time.Time) time.Time {
 // reportStall sends a stall report if the request permits one and the shard is stalled. The size of heldRequests bounds the
 // rate of reports, so they are not charged.
 func (w *singleWait) reportStall(now time.Time) error {
-	query := w.request.URL.RawQuery
-	if (query != single.HoldQuery && query != single.SpareQuery) || !w.isStalled(now) {
+	if !permitsStallReports(w.query) || !w.isStalled(now) {
 		return nil
 	}
 	if w.lease == nil {
 		revoked := make(chan struct{})
 		w.lease, w.revoked = w.heldRequests.NewLease(w.selectSource(), func() { close(revoked) }), revoked
-		w.lease.SetIdle(query == single.SpareQuery) // A full pool revokes idle leases first.
+		w.lease.SetIdle(w.query == single.SpareQuery) // A full pool revokes idle leases first.
 		w.isReleasing = !w.lease.Resize(1)
-		if w.request.ProtoMajor == 1 { // A released connection would otherwise stay open.
+		if w.isHTTP1 { // A released connection would otherwise stay open.
 			w.writer.Header().Set("Connection", "close")
 		}
 	}
 	w.reportedAt = now
-	return errors.Join(single.WriteMessage(w.writer, &single.Message{}), http.NewResponseController(w.writer).Flush())
+	err := errors.Join(single.WriteMessage(w.writer, &single.Message{}), http.NewResponseController(w.writer).Flush())
+	if err == nil && w.detach != nil && !w.isReleasing {
+		w.detach()
+		w.detach = nil
+	}
+	return err
 }

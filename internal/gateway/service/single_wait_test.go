@@ -2,8 +2,10 @@ package service
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -46,7 +48,16 @@ func TestOnlyAGatewayAtTheHeightOfAThirdOfTheStakeReportsAStall(t *testing.T) {
 }
 
 func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T) {
-	f := newFixture(t)
+	t.Run("HTTP2", func(t *testing.T) { checkHeldAndReleasedTransfer(t, newFixture(t)) })
+	t.Run("HTTP1", func(t *testing.T) {
+		f := newFixture(t)
+		roots := f.httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs
+		f.httpClient = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
+		checkHeldAndReleasedTransfer(t, f)
+	})
+}
+
+func checkHeldAndReleasedTransfer(t *testing.T, f *fixture) {
 	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
 	f.health.Store(newStallSummary(f.appliedHeight))
 	time.Sleep(minStalledViewAge)
@@ -73,6 +84,28 @@ func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T)
 	proof, err := message.DecodeReceipt()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, proof.Receipts[0].Nonce)
+}
+
+func TestStalledGatewayClosesACheckAndWhenFullASpare(t *testing.T) {
+	f := newFixture(t)
+	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
+	listClosed := func() (names []string) {
+		for _, name := range []string{"h2", single.SpareProtocol, single.CheckProtocol} {
+			connection, _ := net.Pipe()
+			_, err := f.service.RefuseUnneededHandshake(&tls.ClientHelloInfo{Conn: connection, SupportedProtos: []string{"http/1.1", name}})
+			if err != nil && connection.SetDeadline(time.Time{}) != nil {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	f.health.Store(newStallSummary(f.appliedHeight))
+	time.Sleep(minStalledViewAge)
+	require.Equal(t, []string{single.CheckProtocol}, listClosed())
+	f.service.heldRequests.NewLease(fairshare.Source{}, nil).Resize(1)
+	require.Equal(t, []string{single.SpareProtocol, single.CheckProtocol}, listClosed())
+	f.health.Store(&health.Summary{})
+	require.Empty(t, listClosed())
 }
 
 // waitFixture runs requests that never get an outcome.
@@ -109,7 +142,7 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 		var result waitResult
 		recorder, startedAt := httptest.NewRecorder(), time.Now()
 		wait := &singleWait{
-			writer: recorder, request: httptest.NewRequestWithContext(f.t.Context(), http.MethodPost, "/?"+query, nil),
+			writer: recorder, query: query, isHTTP1: true,
 			selectSource: func() fairshare.Source { return source }, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
 			isStalled: func(time.Time) bool { return f.isStalled.Load() },
 		}
