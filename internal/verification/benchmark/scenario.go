@@ -104,6 +104,8 @@ type Load struct {
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
 	// SupplyInterval, if not 0, is the period of one issue and one redemption on each shard.
 	SupplyInterval Duration `toml:"supply_interval" json:"supply_interval,omitzero"`
+	// PartyShards, if not empty, drops the generated transfers whose sender and recipient are both on other shards.
+	PartyShards []int `toml:"party_shards" json:"party_shards,omitempty"`
 	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
 	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
 	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.

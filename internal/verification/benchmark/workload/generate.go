@@ -84,6 +84,11 @@ func (p *population) listArrivals(ratePerSecond float64, duration time.Duration)
 	}
 }
 
+// matchesFilter reports whether filter is empty or contains one of shards.
+func matchesFilter(filter []int, shards ...int) bool {
+	return len(filter) == 0 || slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(filter, shard) })
+}
+
 // generateRows yields rows without nonces, which assignKeys adds.
 func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
@@ -100,11 +105,12 @@ func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 			if random.Float64() >= load.FirmSenderShare {
 				sender, recipient = recipient, sender
 			}
-			if len(load.SenderShards) > 0 && !slices.Contains(load.SenderShards, network.GetShard(sender)) {
+			senderShard, recipientShard := network.GetShard(sender), network.GetShard(recipient)
+			if !matchesFilter(load.SenderShards, senderShard) || !matchesFilter(load.PartyShards, senderShard, recipientShard) {
 				continue
 			}
 			if newAccountRandom.Float64() < load.NewAccountShare {
-				shard = network.GetShard(recipient)
+				shard = recipientShard
 				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
 				newAccountCounts[shard]++
 			}
