@@ -51,6 +51,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Threads on one core: two spare processors, and timer slack](event-loop.md)
 - [One write per block](one-write-per-block.md)
 - [Slow leaders and trailing nodes at saturation](saturation.md)
+- [The busiest shard among sixteen](busiest-shard.md)
 - [Saturation on one machine, and validators that are far behind](one-machine.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)

@@ -84,3 +84,20 @@ func (e *Engine) ListUpcomingLeaders(now time.Time) []peer.ID {
 	}
 	return able
 }
+
+// ListNonLeaders returns the members that never lead, in the order of the stake document. The element of one that is offline,
+// recovering or behind is zero.
+func (e *Engine) ListNonLeaders(now time.Time) []peer.ID {
+	epoch := e.epoch
+	ids := make([]peer.ID, 0, len(epoch.members)-len(epoch.leaderIndexes))
+	for index := range epoch.members {
+		switch {
+		case epoch.isLeader(index):
+		case e.canLead(now, index, epoch.view):
+			ids = append(ids, epoch.members[index].id)
+		default:
+			ids = append(ids, peer.ID{})
+		}
+	}
+	return ids
+}

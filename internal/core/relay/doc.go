@@ -1,6 +1,6 @@
 // Package relay moves slices from the shards that certified them to this shard's leaders.
 //
-// For each source shard, two of this shard's online leaders are the relayers. A relayer subscribes to
+// For each source shard, one non-leader and one leader of this shard are the relayers. A relayer subscribes to
 // one member of the source, which streams slices from the relayer's position within a window that the
 // relayer renews. The same stream serves live traffic and drains a backlog. The relayer verifies each
 // slice, buffers it, and offers it to the proposer. The slices of a heavy channel go to every member

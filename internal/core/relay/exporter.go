@@ -10,8 +10,12 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// largeSliceEntries is the size from which a slice does not wait for deliveryInterval. Its certificate then costs little.
-const largeSliceEntries = 512
+const (
+	// largeSliceEntries is the size from which a slice does not wait for deliveryInterval. Its certificate then costs little.
+	largeSliceEntries = 512
+	// busySliceEntries is the size of a slice after which the next one waits for heavyDeliveryInterval.
+	busySliceEntries = 64
+)
 
 // stream is the source's side of one subscription. Each subscriber has at most one.
 type stream struct {
@@ -21,6 +25,7 @@ type stream struct {
 	renewedAt   time.Time
 	sentAt      time.Time
 	slicedAt    time.Time // When the last slice was sent.
+	isBusy      bool      // The last slice had busySliceEntries.
 	// isContinuing means that Position follows the last slice. A subscriber that keeps going back is served slowly.
 	isContinuing bool
 	isBuilding   bool
@@ -92,7 +97,9 @@ func (e *exporter) tick(now time.Time, committed *ledger.Version) (next time.Tim
 		}
 		dueAt := open.sentAt.Add(keepAliveInterval)
 		if hasProgress {
-			dueAt = open.slicedAt.Add(deliveryInterval)
+			if dueAt = open.slicedAt.Add(deliveryInterval); open.isBusy {
+				dueAt = open.slicedAt.Add(heavyDeliveryInterval)
+			}
 			if open.isContinuing && (open.Position.Epoch < end.Epoch || end.Index >= open.Position.Index+largeSliceEntries) {
 				dueAt = now
 			}
@@ -131,6 +138,7 @@ func (e *exporter) deliverSlice(open *stream) {
 			if end := getEnd(slice); open.Position.isBefore(end) {
 				open.Position, open.isContinuing = end, true
 			}
+			open.isBusy = len(slice.Entries) >= busySliceEntries
 			e.sendDelivery(now, open, slice)
 		}
 	})

@@ -47,6 +47,7 @@ type harness struct {
 	executor peertest.Executor
 
 	leaderCount          int
+	nonLeaders           []peer.ID // Those of the destination that may relay.
 	isDestinationStalled bool
 	// filterMessage may alter a message, and returns false to drop it.
 	filterMessage func(*peertest.Message) bool
@@ -110,7 +111,7 @@ func (h *harness) step() {
 		}
 		for _, id := range members {
 			h.getRelay(id).UpdateCreditWaits(h.now)
-			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], Proposer: members[3]})
+			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], Proposer: members[3], NonLeaders: h.nonLeaders})
 		}
 	}
 	h.executor.RunAll(h.now)

@@ -14,8 +14,10 @@ import (
 // take much of a proposer's core, so one relayer broadcasts them ahead, and the proposal only names them.
 
 const (
-	// heavySliceEntries is the size of a delivery that makes its channel heavy for leaseDuration.
-	heavySliceEntries = 128
+	// heavySliceEntries is divided among the channels, since one proposer uploads all light ones. A delivery that reaches its
+	// channel's part, and minHeavySliceEntries, makes the channel heavy for leaseDuration.
+	heavySliceEntries    = 128
+	minHeavySliceEntries = 16
 	// broadcastCreditLimit bounds what a relayer broadcasts beyond its head, which lags while it uploads.
 	broadcastCreditLimit = windowEntries
 )
@@ -25,23 +27,25 @@ func (m *inboundChannel) isHeavy(now time.Time) bool { return now.Before(m.heavy
 
 // recordGrowth runs after a delivery or a broadcast has extended the buffer from previousEnd.
 func (m *inboundChannel) recordGrowth(now time.Time, previousEnd Position) {
-	if m.getEnd().Index >= previousEnd.Index+heavySliceEntries {
+	if m.getEnd().Index >= previousEnd.Index+m.heavyEntries {
 		m.heavyUntil = now.Add(leaseDuration)
 	}
 }
 
-// isLate reports whether the oldest entry has waited so long that the first relayer may have failed, or be too slow.
-func (m *inboundChannel) isLate(now time.Time) bool {
-	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.arrivals[0].at) >= renewalInterval
+// isLate reports whether an entry after position has waited for renewalInterval.
+func (m *inboundChannel) isLate(now time.Time, position Position) bool {
+	return slices.ContainsFunc(m.wait.arrivals, func(waiting arrival) bool {
+		return position.isBefore(waiting.end.cursor) && now.Sub(waiting.at) >= renewalInterval
+	})
 }
 
 // isStarved reports whether blocks have stopped serving the channel, so that the proposer may have missed a broadcast.
 func (m *inboundChannel) isStarved(now time.Time) bool {
-	return m.isLate(now) && now.Sub(m.wait.servedAt) >= renewalInterval
+	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.getWaitingSince()) >= renewalInterval
 }
 
 // sendOffers sends the proposer the light and the starved channels, each entry once per head. It broadcasts the entries of a heavy
-// channel that no broadcast has had, if this validator is its first relayer or the channel is late.
+// channel that no broadcast has had, if this validator is its first relayer or one of them is late.
 func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
 	if r.offeredTo != proposer || r.offeredOn != head {
 		r.offeredTo, r.offeredOn = proposer, head
@@ -58,7 +62,8 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 		return dueAt
 	}
 	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *inboundChannel) bool {
-		return channel.isOffering(now) && channel.isHeavy(now) && (channel.isFirstRelayer || channel.isLate(now))
+		return channel.isOffering(now) && channel.isHeavy(now) &&
+			(now.Before(channel.broadcastsUntil) || channel.isLate(now, r.broadcast[channel.source].cursor))
 	})
 	if len(offer) > 0 {
 		r.broadcastAt = now

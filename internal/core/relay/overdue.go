@@ -32,6 +32,16 @@ func (w *channelWait) getWaitingSince() time.Time {
 	return peer.PickLatest(w.arrivals[0].at, w.servedAt)
 }
 
+// computeWaitStart returns the time from which the channel's wait counts towards a due block, or zero. The wait of a heavy channel
+// starts later, because every member holds its entries, and would offer them to the others after each slow view.
+func (m *inboundChannel) computeWaitStart(now time.Time) time.Time {
+	since := m.wait.getWaitingSince()
+	if since.IsZero() || !m.isHeavy(now) || now.Before(m.offersUntil) {
+		return since
+	}
+	return since.Add(heavyDeliveryInterval)
+}
+
 func hasEntries(segment protocol.Slice) bool { return len(segment.Entries) > 0 }
 
 // UpdateCreditWaits returns since when a verified credit, epoch change or acknowledgement has been waiting for a
@@ -61,7 +71,7 @@ func (r *Relay) UpdateCreditWaits(now time.Time) (earliest time.Time) {
 			wait.passedCount++
 		}
 		wait.creditedIndex = cursor.Index
-		earliest = peer.PickEarliest(earliest, wait.getWaitingSince())
+		earliest = peer.PickEarliest(earliest, channel.computeWaitStart(now))
 	}
 	return earliest
 }
@@ -83,9 +93,11 @@ func (m *inboundChannel) updateArrivals(now time.Time, committed, head progress)
 
 // listWaitingSegments returns each channel's segments up to its first unexecuted credit, or all without one, from the channel that
 // has waited longest until they hold segmentEntries.
-func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
+func (r *Relay) listWaitingSegments(now time.Time) (segments []protocol.Slice) {
 	_, head := r.alignInboxes()
-	channels := slices.DeleteFunc(slices.Clone(r.inbound), func(channel *inboundChannel) bool { return channel == nil })
+	channels := slices.DeleteFunc(slices.Clone(r.inbound), func(channel *inboundChannel) bool {
+		return channel == nil || channel.computeWaitStart(now).After(now)
+	})
 	slices.SortStableFunc(channels, func(first, second *inboundChannel) int {
 		return first.wait.getWaitingSince().Compare(second.wait.getWaitingSince())
 	})
@@ -105,6 +117,6 @@ func (r *Relay) listWaitingSegments() (segments []protocol.Slice) {
 
 // OfferWaitingCredits sends members the credits that have waited longest, which proves to them that a block is due. It
 // sends nothing while only an unfinalized block holds them.
-func (r *Relay) OfferWaitingCredits(members []peer.ID) {
-	r.sendOffer(members, &Message{Offer: r.listWaitingSegments()})
+func (r *Relay) OfferWaitingCredits(now time.Time, members []peer.ID) {
+	r.sendOffer(members, &Message{Offer: r.listWaitingSegments(now)})
 }

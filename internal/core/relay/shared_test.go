@@ -120,3 +120,43 @@ func TestRepeatedRangesDoNotMultiplyAnOffer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, len(single), len(repeated))
 }
+
+func TestManyChannelsAreHeavyFromSmallerSlices(t *testing.T) {
+	for entryCount, expected := range map[int]bool{minHeavySliceEntries - 1: false, minHeavySliceEntries: true} {
+		relay, _ := newBackloggedRelay(t, map[protocol.ShardID]int{1: entryCount})
+		now := time.Unix(1e9, 0)
+		relay.inbound[1].recordGrowth(now, Position{})
+		require.Equal(t, expected, relay.inbound[1].isHeavy(now))
+	}
+}
+
+func TestBroadcastEntriesAreOfferedAgainOnlyAfterTheyHaveWaited(t *testing.T) {
+	h := startHeavyChannel(t, 500, func(*peertest.Message, *Message) bool { return true })
+	members := h.listMembers(destinationShard)
+	member := h.getRelay(members[2])
+	waitStart := member.UpdateCreditWaits(h.now)
+	require.Equal(t, member.inbound[sourceShard].wait.arrivals[0].at.Add(heavyDeliveryInterval), waitStart)
+	member.OfferWaitingCredits(waitStart.Add(-time.Millisecond), members[:1])
+	require.Empty(t, h.mailbox.TakeAll())
+	member.OfferWaitingCredits(waitStart, members[:1])
+	require.Len(t, h.mailbox.TakeAll(), 1)
+}
+
+func TestBusyStreamHasFewerSlices(t *testing.T) {
+	countSlices := func(entriesPerStep int) (sliceCount int) {
+		h := newHarness(t)
+		h.runFor(time.Second)
+		h.filterDecoded(func(_ *peertest.Message, decoded *Message) bool {
+			if decoded.Delivery != nil && decoded.Delivery.Slice != nil && len(decoded.Delivery.Slice.Entries) > 0 {
+				sliceCount++
+			}
+			return true
+		})
+		for range 30 {
+			h.sendTransfers(entriesPerStep)
+			h.step()
+		}
+		return sliceCount
+	}
+	require.Less(t, countSlices(busySliceEntries/2), countSlices(1)*3/4)
+}

@@ -6,6 +6,8 @@ const (
 	// deliveryInterval spaces the small slices of a stream. Every validator of the destination verifies one
 	// certificate per slice.
 	deliveryInterval = 120 * time.Millisecond
+	// heavyDeliveryInterval replaces it after a slice of busySliceEntries, because the destination is then short of CPU time.
+	heavyDeliveryInterval = 2 * deliveryInterval
 	// keepAliveInterval fits twice into renewalInterval, so one lost keep-alive is not taken for silence.
 	keepAliveInterval = 200 * time.Millisecond
 	// renewalInterval spaces subscriptions, and slices that only acknowledge. A relayer that has heard nothing for that long

@@ -56,6 +56,22 @@ func TestGeneratedRowsFollowTheScenario(t *testing.T) {
 	assert.NotEqual(t, rows[:10], slices.Collect(otherSchedule.ListRows())[:10])
 }
 
+func TestPartyShardsKeepOnlyTheirOwnLoad(t *testing.T) {
+	countRows := func(overrides ...string) (shardRowCount, rowCount int) {
+		s, schedule := newSchedule(t, overrides...)
+		for row := range schedule.ListRows() {
+			if rowCount++; s.Network.GetShard(row.Sender) == 1 || s.Network.GetShard(row.Recipient) == 1 {
+				shardRowCount++
+			}
+		}
+		return shardRowCount, rowCount
+	}
+	expected, _ := countRows()
+	shardRowCount, rowCount := countRows("load.party_shards=[1]")
+	require.InEpsilon(t, expected, shardRowCount, 0.03)
+	require.Equal(t, shardRowCount, rowCount)
+}
+
 func TestTinyNetworksGenerateValidAccounts(t *testing.T) {
 	for _, overrides := range [][]string{
 		{"network.accounts=4", "network.firms=0"}, {"network.accounts=9", "network.firms=9"}, {"network.accounts=9", "network.firms=7"},
