@@ -28,15 +28,17 @@ const (
 	slowReadTime   = time.Second
 	failurePenalty = time.Minute
 
-	cachedObjectCount = 384
-	cachedFrameCount  = 512 // About 60 MiB of decoded receipts.
+	cachedObjectCount       = 384
+	cachedEntryPackCount    = 320 // About 50 MiB.
+	cachedTransferPackCount = 128 // About 32 MiB.
 )
 
 // Errors of reads.
 var (
 	// ErrUnavailable means that no copy has supplied valid data.
-	ErrUnavailable = errors.New("the archive has no readable copy")
-	errInvalid     = errors.New("the object is damaged")
+	ErrUnavailable   = errors.New("the archive has no readable copy")
+	errInvalid       = errors.New("the object is damaged")
+	errRequestFailed = errors.New("cannot read the object")
 )
 
 // copySet has one bit for each index of Config.Copies.
@@ -64,9 +66,12 @@ type Archive struct {
 	penaltyEnds [maxCopies]atomic.Int64
 	suspensions suspensions
 
-	objects     *lru.Cache[objectID, *object]
-	frames      *lru.Cache[frameID, []frameEntry]
-	lastSegment blockCache
+	objects       *lru.Cache[objectID, *object]
+	entryPacks    *lru.Cache[entryPackID, []lazyEntry]
+	transferPacks *lru.Cache[packID, []transfer]
+	lastSegment   atomic.Pointer[[]*protocol.Block]
+	// verifiedReadSlot has one element while a read of receipts holds all blocks of its segment.
+	verifiedReadSlot chan struct{}
 
 	releasedHeight atomic.Uint64
 	isReplayNeeded atomic.Bool
@@ -93,7 +98,9 @@ func New(ctx context.Context, config Config) *Archive {
 	a.suspensions.ends = map[int]time.Time{}
 	a.blocks, a.receipts = newCatalog(a.prefix+"blocks/"), newCatalog(a.prefix+"receipts/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
-	a.frames, _ = lru.New[frameID, []frameEntry](cachedFrameCount)
+	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
+	a.transferPacks, _ = lru.New[packID, []transfer](cachedTransferPackCount)
+	a.verifiedReadSlot = make(chan struct{}, 1)
 	return a
 }
 

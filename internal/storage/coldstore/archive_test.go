@@ -20,6 +20,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -337,4 +339,41 @@ func TestLookupPausesBetweenRoundsAndEndsWithItsContext(t *testing.T) {
 		require.ErrorIs(t, err, context.Canceled)
 		cancel()
 	}
+}
+
+// A reader completes receipts from transfers that it has not verified against their blocks.
+func TestAlteredTransferIsNeitherServedNorMistakenForAbsence(t *testing.T) {
+	f, first, _ := newDirectoryFixture(t)
+	f.requireRelease()
+	result := f.Reference.Results[1]
+	sent, debit := result.Block.Body.Transactions[0], &result.Receipts[0]
+	path, intact := readObjectFile(t, first, f.archive.blocks.getName(firstSegment))
+	for _, field := range [][]byte{sent.Bytes()[len(sent.Bytes())-signatureBytes:], sent.Key[:], sent.PaymentKey[:]} {
+		opened, err := f.archive.openObject(memoryReader(intact), int64(len(intact)))
+		require.NoError(t, err)
+		frames, err := opened.readFrames(0, opened.countFrames())
+		require.NoError(t, err)
+		dense := frames[len(frames)-1]
+		dense[bytes.Index(dense, field)] ^= 1
+		altered, err := f.archive.encodeObject(frames)
+		require.NoError(t, errors.Join(err, os.WriteFile(path, altered, 0o600)))
+		f.restartNode()
+		f.requireRelease()
+		f.requireLookups(f.archive.NewReader(t.Context(), f.Chain, tipHeight), &result.Block.Header, debit)
+		require.Empty(t, f.archive.receipts.suspects, "the receipts are intact")
+		f.requireRelease()
+		_, repaired := readObjectFile(t, first, f.archive.blocks.getName(firstSegment))
+		require.Equal(t, intact, repaired)
+	}
+}
+
+func TestReceiptsOfABusyAccountDoNotRepeatItsTransfers(t *testing.T) {
+	const transferCount, maxBytesPerTransfer = 4096, 20
+	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}).NewChain(t, 0)
+	chaintest.AppendTransfers(reference, 1, transferCount)
+	result := reference.Results[1]
+	require.Len(t, result.Receipts, transferCount)
+	data, err := new(Archive).encodeObject(buildReceiptFrames([]*protocol.Block{result.Block}, [][]protocol.Receipt{result.Receipts}))
+	require.NoError(t, err)
+	require.Less(t, len(data), maxBytesPerTransfer*transferCount)
 }

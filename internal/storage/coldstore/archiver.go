@@ -63,8 +63,7 @@ type Archiver struct {
 func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 	config.SegmentSpan = cmp.Or(config.SegmentSpan, defaultSegmentSpan)
 	archiver := &Archiver{archive: a, config: config}
-	archiver.addSeries(a.blocks, func(heights segment) ([][]byte, error) { return buildBlockFrames(config.Chain, heights) },
-		func(heights segment, source *object) error { return verifyBlocks(config.Chain, heights, source) })
+	archiver.addSeries(a.blocks, archiver.buildBlocks, archiver.verifyBlocks)
 	if config.Receipts != nil {
 		archiver.addSeries(a.receipts, archiver.buildReceipts, archiver.verifyReceipts)
 	}
@@ -79,12 +78,32 @@ func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, erro
 	a.series = append(a.series, added)
 }
 
+func (a *Archiver) buildBlocks(heights segment) ([][]byte, error) {
+	var blocks []*protocol.Block
+	for height := heights.Begin; height < heights.End; height++ {
+		block, err := a.config.Chain.ReadBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, block)
+	}
+	return buildBlockFrames(blocks), nil
+}
+
+func (a *Archiver) verifyBlocks(heights segment, source *object) error {
+	headers, err := readHeaders(a.config.Chain, heights, source)
+	if err != nil {
+		return err
+	}
+	return verifyBlocks(headers, source)
+}
+
 func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
 	receipts, err := a.config.Receipts.ReadBlocks(heights.Begin, heights.End)
 	if err != nil {
 		return nil, fmt.Errorf("receipts are %w: %w", chain.ErrUnavailable, err)
 	}
-	blocks, err := a.readBlocks(heights)
+	blocks, err := a.archive.readBlocks(a.archive.ctx, a.config.Chain, heights)
 	if err != nil {
 		return nil, err
 	}
@@ -97,24 +116,11 @@ func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
 }
 
 func (a *Archiver) verifyReceipts(heights segment, source *object) error {
-	blocks, err := a.readBlocks(heights)
+	blocks, err := a.archive.readBlocks(a.archive.ctx, a.config.Chain, heights)
 	if err != nil {
 		return err
 	}
 	return verifyReceipts(blocks, heights, source)
-}
-
-func (a *Archiver) readBlocks(heights segment) (blocks []*protocol.Block, _ error) {
-	for height := heights.Begin; height < heights.End; height++ {
-		block, err := a.config.Chain.ReadBlock(height)
-		if err != nil {
-			if block, err = a.archive.ReadBlock(a.config.Chain, height); err != nil {
-				return nil, wrapUnavailable(height, err)
-			}
-		}
-		blocks = append(blocks, block)
-	}
-	return blocks, nil
 }
 
 // Run works until ctx ends.

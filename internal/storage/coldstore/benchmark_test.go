@@ -156,7 +156,7 @@ func (b *trafficBuilder) appendBlocks(t testing.TB) *ledgertest.Chain {
 	return b.chains[0]
 }
 
-// BenchmarkSegment reports the time and the stored bytes per transfer of the two objects of a segment, and their growth per day.
+// BenchmarkSegment reports the time and the stored bytes per transfer of the objects of a segment, and their growth per day.
 func BenchmarkSegment(b *testing.B) {
 	saturated := traffic{blockCount: 16, blockTransfers: 4096, blockInterval: 34 * time.Millisecond, shardCount: 1, signerCount: 3}
 	b.Run("saturated", func(b *testing.B) { benchmarkSegment(b, saturated) })
@@ -192,9 +192,7 @@ func benchmarkSegment(b *testing.B, description traffic) {
 					return nil
 				}))
 			})
-			b.ReportMetric(byteCount/float64(transferCount), "B/transfer")
-			segmentsPerDay := 24 / description.blockInterval.Hours() / float64(description.blockCount)
-			b.ReportMetric(byteCount/1e9*segmentsPerDay, "GB/day")
+			description.reportBytes(b, byteCount)
 		})
 		verifyCopies := func(s *series) {
 			_, err := s.ensureCopies(heights)
@@ -203,4 +201,32 @@ func benchmarkSegment(b *testing.B, description traffic) {
 		verifyCopies(f.archive.NewArchiver(ArchiverConfig{Chain: f.Chain, Receipts: f}).series[index])
 		b.Run(name+"/verify", func(b *testing.B) { runStep(b, verifyCopies) })
 	}
+	b.Run("summaries", func(b *testing.B) { description.reportBytes(b, measureSummaryBytes(b, f.archive, heights)) })
+}
+
+// reportBytes takes the bytes of one segment.
+func (t traffic) reportBytes(b *testing.B, byteCount float64) {
+	b.ReportMetric(byteCount/float64(t.blockCount*t.blockTransfers), "B/transfer")
+	b.ReportMetric(byteCount/1e9*24/t.blockInterval.Hours()/float64(t.blockCount), "GB/day")
+}
+
+// measureSummaryBytes returns one segment's share of a summary. The fingerprints of its different packs serve as those
+// of different segments.
+func measureSummaryBytes(b *testing.B, archive *Archive, heights segment) float64 {
+	data, err := archive.buildSummary([]segment{heights})
+	require.NoError(b, err)
+	summary, err := archive.openObject(memoryReader(data), int64(len(data)))
+	require.NoError(b, err)
+	var lists summaryPack
+	require.NoError(b, summary.visitFrames(0, summary.countFrames(), framesPerPack, func(frames [][]byte) error {
+		lists = append(lists, nil)
+		return decodePack(frames, lists[len(lists)-1:].codePack)
+	}))
+	var frames [][]byte
+	for pack := range slices.Chunk(lists, defaultGroupSegments) {
+		frames = append(frames, encodePack(pack.codePack)...)
+	}
+	data, err = archive.encodeObject(frames)
+	require.NoError(b, err)
+	return float64(len(data))
 }

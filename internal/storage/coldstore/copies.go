@@ -150,7 +150,7 @@ func (c *segmentCheck) verifyData(data []byte) error {
 		c.valid = data
 		return nil
 	}
-	opened, err := c.archive.openObject(bytes.NewReader(data), int64(len(data)))
+	opened, err := c.archive.openObject(memoryReader(data), int64(len(data)))
 	if err == nil {
 		err = c.verifyObject(c.heights, opened)
 	}

@@ -1,7 +1,7 @@
 // Package coldstore keeps a shard's finalized history in object stores, so that nodes can delete it. The manual calls it the archive.
 //
-// A segment is a range of heights. It has one immutable object with its blocks, and one with its receipts sorted by account,
-// most of which point into the first.
+// A segment is a range of heights. It has one immutable object with its blocks and one with its receipts. Both are sorted by account,
+// and most receipts point to their transfer in the first.
 // Boundaries and content are functions of the chain, so any node can write a segment, and concurrent writers agree. Objects hold
 // no certificate: every node keeps the hash of each header, and verifies what it reads against those.
 //

@@ -13,6 +13,10 @@ type lookupHash [1 + suffixBytes]byte
 
 func (h lookupHash) getBucket() int { return int(h[0] % bucketCount) }
 
+func (h lookupHash) hasSameRecord(other lookupHash) bool {
+	return h.getBucket() == other.getBucket() && [suffixBytes]byte(h[1:]) == [suffixBytes]byte(other[1:])
+}
+
 // The properties of an account that have a lookupHash.
 const (
 	propertyEntry = iota // Any entry.

@@ -127,12 +127,20 @@ func (a *Archive) encodeObject(frames [][]byte) ([]byte, error) {
 	return encrypted.Bytes(), err
 }
 
+// memoryReader is an io.ReaderAt from which an object reads without copying.
+type memoryReader []byte
+
+// ReadAt implements io.ReaderAt.
+func (m memoryReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(m).ReadAt(buffer, offset)
+}
+
 // object is one copy of a segment's blocks or receipts.
 type object struct {
 	reader  io.ReaderAt
 	offsets []int64 // Of each frame, and of the end of the last.
 	// One of the next two caches the first frame.
-	blockDirectory   atomic.Pointer[blockDirectory]
+	headers          atomic.Pointer[headerList]
 	receiptDirectory atomic.Pointer[receiptDirectory]
 }
 
@@ -143,7 +151,7 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 		}
 	}
 	opened := &object{reader: reader, offsets: []int64{0}}
-	trailer, err := opened.readRange(size-lengthBytes, size)
+	trailer, err := opened.readRange(size-lengthBytes, size, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +160,7 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 		return nil, fmt.Errorf("%w: it has %d frames, the limit is %d", errInvalid, frameCount, maxFrames)
 	}
 	framesEnd := size - lengthBytes*(frameCount+1)
-	lengths, err := opened.readRange(framesEnd, size-lengthBytes)
+	lengths, err := opened.readRange(framesEnd, size-lengthBytes, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -165,13 +173,19 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 	return opened, nil
 }
 
-func (o *object) readRange(begin, end int64) ([]byte, error) {
+// readRange can reuse the memory of buffer.
+func (o *object) readRange(begin, end int64, buffer []byte) ([]byte, error) {
 	if begin < 0 {
 		return nil, fmt.Errorf("%w: it is too short for its list of frames", errInvalid)
 	}
-	data := make([]byte, end-begin)
-	_, err := io.ReadFull(io.NewSectionReader(o.reader, begin, end-begin), data)
-	return data, err
+	if data, isInMemory := o.reader.(memoryReader); isInMemory {
+		return data[begin:end], nil
+	}
+	data := slices.Grow(buffer[:0], int(end-begin))[:end-begin]
+	if _, err := io.ReadFull(io.NewSectionReader(o.reader, begin, end-begin), data); err != nil {
+		return nil, fmt.Errorf("%w: %w", errRequestFailed, err)
+	}
+	return data, nil
 }
 
 func (o *object) countFrames() int { return len(o.offsets) - 1 }
@@ -181,7 +195,7 @@ func (o *object) readFrames(begin, end int) (frames [][]byte, _ error) {
 	if end > o.countFrames() {
 		return nil, fmt.Errorf("%w: it has no frame %d", errInvalid, end-1)
 	}
-	compressed, err := o.readRange(o.offsets[begin], o.offsets[end])
+	compressed, err := o.readRange(o.offsets[begin], o.offsets[end], nil)
 	for index, totalBytes := begin, 0; index < end && err == nil; index++ {
 		var frame []byte
 		frame, err = getDecoder().DecodeAll(compressed[o.offsets[index]-o.offsets[begin]:o.offsets[index+1]-o.offsets[begin]], nil)
@@ -192,14 +206,24 @@ func (o *object) readFrames(begin, end int) (frames [][]byte, _ error) {
 	return frames, err
 }
 
-// visitFrames passes the frames from begin on to visit, stride at a time, in buffers that it then reuses. It is for an object in memory.
-func (o *object) visitFrames(begin, stride int, visit func(frames [][]byte) error) (err error) {
+// readPack returns the frames of a pack, whose number counts from the one at firstFrame.
+func (o *object) readPack(firstFrame, number int) ([][]byte, error) {
+	return o.readFrames(firstFrame+number*framesPerPack, firstFrame+(number+1)*framesPerPack)
+}
+
+// loadFrames returns a copy of the object in memory, with one request.
+func (o *object) loadFrames() (*object, error) {
+	data, err := o.readRange(0, o.offsets[o.countFrames()], nil)
+	return &object{reader: memoryReader(data), offsets: o.offsets}, err
+}
+
+// visitFrames passes the frames from begin to end-1 of an object in memory to visit, stride at a time, in buffers that it then reuses.
+func (o *object) visitFrames(begin, end, stride int, visit func(frames [][]byte) error) (err error) {
 	var compressed []byte
 	frames, totalBytes := make([][]byte, stride), 0
-	for index := begin; index < o.countFrames() && err == nil; index++ {
-		frame, byteCount := &frames[(index-begin)%stride], int(o.offsets[index+1]-o.offsets[index])
-		compressed = slices.Grow(compressed[:0], byteCount)[:byteCount]
-		if _, err := io.ReadFull(io.NewSectionReader(o.reader, o.offsets[index], int64(byteCount)), compressed); err != nil {
+	for index := begin; index < end && err == nil; index++ {
+		frame := &frames[(index-begin)%stride]
+		if compressed, err = o.readRange(o.offsets[index], o.offsets[index+1], compressed); err != nil {
 			return err
 		}
 		*frame, err = getDecoder().DecodeAll(compressed, (*frame)[:0])

@@ -23,7 +23,6 @@ type Reader struct {
 	tipHeight uint64
 	segments  []segment
 	endHeight uint64
-	lastGroup blockCache
 	pause     func()
 }
 
@@ -194,6 +193,7 @@ func (r *Reader) visitByOrdinal(
 
 // ListEntries returns at most count consecutive entries of account from firstSequence on.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) (entries []Entry, err error) {
+	entries = make([]Entry, 0, count)
 	getSequence := func(receipt *protocol.Receipt) uint64 { return receipt.Sequence }
 	err = r.visitByOrdinal(account, getSequence, true, firstSequence, count, func(entry Entry) { entries = append(entries, entry) })
 	return entries, err

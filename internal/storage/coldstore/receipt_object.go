@@ -2,15 +2,21 @@ package coldstore
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/protocol"
 )
 
-type frameID struct {
+type entryPackID struct {
 	source *object
 	number int
 }
@@ -18,14 +24,43 @@ type frameID struct {
 // receiptObject reads parts of one copy of a segment's receipts. Only proveEntries and verifyRun check them against the chain.
 type receiptObject struct {
 	*Reader
-	source  *object
-	heights segment
+	source      *object
+	heights     segment
+	packs       *lru.Cache[entryPackID, []lazyEntry]
+	getTransfer func(ordinal uint64) (transfer, error)
 }
 
+// readReceipts calls read with each copy until it succeeds. Its entries link to unverified transfers, so either object can be the
+// cause of a failure. A second call with verified transfers decides that.
 func (r *Reader) readReceipts(heights segment, read func(receiptObject) error) error {
 	return r.archive.readSegment(r.ctx, r.archive.receipts, heights, func(source *object) error {
-		return read(receiptObject{Reader: r, source: source, heights: heights})
+		err := read(receiptObject{r, source, heights, r.archive.entryPacks, func(ordinal uint64) (transfer, error) {
+			linked, err := r.archive.readTransfer(r.ctx, heights, ordinal)
+			return linked, wrapUnavailable(heights.Begin, err)
+		}})
+		if err == nil || r.ctx.Err() != nil || (errors.Is(err, errRequestFailed) && !errors.Is(err, chain.ErrUnavailable)) {
+			return err
+		}
+		return r.readWithVerifiedTransfers(heights, source, read)
 	})
+}
+
+// readWithVerifiedTransfers downloads the segment's blocks, which reports a damaged copy of them.
+func (r *Reader) readWithVerifiedTransfers(heights segment, source *object, read func(receiptObject) error) error {
+	select {
+	case r.archive.verifiedReadSlot <- struct{}{}:
+		defer func() { <-r.archive.verifiedReadSlot }()
+	case <-r.ctx.Done():
+		return r.ctx.Err()
+	}
+	defer r.archive.entryPacks.Purge() // Both can hold what a damaged copy has supplied.
+	defer r.archive.transferPacks.Purge()
+	blocks, err := r.archive.readBlocks(r.ctx, r.trusted, heights)
+	if err != nil {
+		return err
+	}
+	packs, _ := lru.New[entryPackID, []lazyEntry](2 * groupReceipts) // Fails only for a size below 1.
+	return read(receiptObject{r, source, heights, packs, sortTransfers(blocks).getTransfer})
 }
 
 func (o receiptObject) readDirectory() (*receiptDirectory, error) {
@@ -40,59 +75,76 @@ func (o receiptObject) readDirectory() (*receiptDirectory, error) {
 	return directory, nil
 }
 
-// frameEntry is a decoded element of a frame. It is immutable.
-type frameEntry struct {
+// lazyEntry is a decoded element of a pack, which is completed at its first use.
+type lazyEntry struct {
 	*storedEntry
-	entry Entry // Zero if it is linked.
+	time     protocol.Timestamp
+	previous *lazyEntry // Nil unless it continues a run.
+	entry    atomic.Pointer[Entry]
 }
 
-func (o receiptObject) readFrame(number uint64) ([]frameEntry, error) {
-	id := frameID{source: o.source, number: int(min(number, maxFrames))}
-	if entries, isCached := o.archive.frames.Get(id); isCached {
+func (o receiptObject) readPack(number uint64) ([]lazyEntry, error) {
+	id := entryPackID{source: o.source, number: int(min(number, maxFrames))}
+	if entries, isCached := o.packs.Get(id); isCached {
 		return entries, nil
 	}
-	var frame entryFrame
 	directory, err := o.readDirectory()
+	if err != nil {
+		return nil, err
+	}
+	var pack entryPack
+	frames, err := o.source.readPack(getFirstEntryFrame(o.heights), id.number)
 	if err == nil {
-		err = o.source.decodeFrame(getFirstEntryFrame(o.heights)+id.number, &frame)
+		err = decodePack(frames, pack.codePack)
 	}
 	if err != nil {
 		return nil, err
 	}
-	entries, previous := make([]frameEntry, len(frame)), Entry{}
-	for index := range frame {
-		stored := &frame[index]
+	entries := make([]lazyEntry, len(pack))
+	for index := range pack {
+		stored := &pack[index]
 		if stored.blockOffset >= min(uint64(len(directory.blockTimes)), o.heights.End-o.heights.Begin) {
 			return nil, fmt.Errorf("%w: it has an entry of block %d of its segment", errInvalid, stored.blockOffset)
 		}
-		stored.receipt.Time, entries[index].storedEntry = directory.blockTimes[stored.blockOffset], stored
-		if stored.flags&isLinked == 0 {
-			if err := stored.completeUnlinked(&stored.receipt, previous.Receipt, &previous.hash); err != nil {
-				return nil, err
-			}
-			entries[index].entry = stored.newEntry(o.heights, &stored.receipt)
+		entries[index].storedEntry, entries[index].time = stored, directory.blockTimes[stored.blockOffset]
+		if stored.flags&continuesRun != 0 {
+			entries[index].previous = &entries[index-1]
 		}
-		previous = entries[index].entry
 	}
-	o.archive.frames.Add(id, entries)
+	o.packs.Add(id, entries)
 	return entries, nil
 }
 
-// completeEntry reads the block of a linked entry.
-func (o receiptObject) completeEntry(stored *frameEntry) (*Entry, error) {
-	if stored.flags&isLinked == 0 {
-		return new(stored.entry), nil
+// completeEntry reads the transfers of stored and of its predecessors in the pack.
+func (o receiptObject) completeEntry(stored *lazyEntry) (_ *Entry, err error) {
+	if entry := stored.entry.Load(); entry != nil {
+		return entry, nil
 	}
-	height := o.heights.Begin + stored.blockOffset
-	block, err := o.lastGroup.readBlock(height, func() ([]*protocol.Block, error) { return o.archive.readGroup(o.ctx, o.trusted, height) })
-	if err != nil {
+	var linked transfer
+	var previous *Entry
+	var account protocol.Address
+	if stored.previous != nil {
+		if previous, err = o.completeEntry(stored.previous); err != nil {
+			return nil, err
+		}
+		account = previous.Receipt.Account
+	}
+	if stored.flags&isLinked != 0 {
+		if linked, err = o.getTransfer(stored.transferOrdinal); err != nil {
+			return nil, err
+		}
+	}
+	receipt := new(protocol.Receipt)
+	if err := stored.completeReceipt(receipt, stored.time, linked, &account); err != nil {
 		return nil, err
+	} else if previous != nil {
+		receipt.PreviousHash = previous.hash
 	}
-	receipt := new(stored.receipt)
-	if err := stored.completeLinked(receipt, new(listTransfers(&block.Body))); err != nil {
-		return nil, err
-	}
-	return new(stored.newEntry(o.heights, receipt)), nil
+	receipt.Reference = bytes.Clone(receipt.Reference) // It would keep its whole pack of transfers in memory.
+	encoded, height := receipt.AppendEncoding(make([]byte, 0, 192)), o.heights.Begin+stored.blockOffset
+	entry := &Entry{Receipt: receipt, Encoded: encoded, Height: height, Index: stored.index, hash: sha256.Sum256(encoded)}
+	stored.entry.Store(entry)
+	return entry, nil
 }
 
 // visitEntries visits the entries of account from firstSequence on and up to the tip, until visit returns false.
@@ -101,8 +153,8 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 	if err != nil {
 		return err
 	}
-	countFramesUpTo := func(sequence uint64) int {
-		keys := directory.frameKeys
+	countPacksUpTo := func(sequence uint64) int {
+		keys := directory.packKeys
 		return sort.Search(len(keys), func(index int) bool { return compareKeys(keys[index], entryKey{account, sequence}) > 0 })
 	}
 	selectIndex := func(begin, end, step int) int {
@@ -111,15 +163,15 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 		}
 		return begin + step
 	}
-	begin, end := max(0, countFramesUpTo(firstSequence)-1), countFramesUpTo(math.MaxUint64)
-	for frameStep := range end - begin {
-		frame, err := o.readFrame(uint64(selectIndex(begin, end, frameStep)))
+	begin, end := max(0, countPacksUpTo(firstSequence)-1), countPacksUpTo(math.MaxUint64)
+	for packStep := range end - begin {
+		pack, err := o.readPack(uint64(selectIndex(begin, end, packStep)))
 		if err != nil {
 			return err
 		}
-		for step := range frame {
-			stored := &frame[selectIndex(0, len(frame), step)]
-			if stored.accountPrefix != getAccountPrefix(&account) || stored.receipt.Sequence < firstSequence || !o.isBelowTip(stored) {
+		for step := range pack {
+			stored := &pack[selectIndex(0, len(pack), step)]
+			if stored.accountPrefix != getAccountPrefix(&account) || stored.sequence < firstSequence || !o.isBelowTip(stored) {
 				continue
 			}
 			if entry, err := o.completeEntry(stored); err != nil || (entry.Receipt.Account == account && !visit(entry)) {
@@ -130,7 +182,7 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 	return nil
 }
 
-func (o receiptObject) isBelowTip(stored *frameEntry) bool {
+func (o receiptObject) isBelowTip(stored *lazyEntry) bool {
 	return o.heights.Begin+stored.blockOffset <= o.tipHeight
 }
 
@@ -180,19 +232,34 @@ func (o receiptObject) findByHash(hash lookupHash, isMatch func(*protocol.Receip
 		if !bytes.Equal(suffix, hash[1:]) {
 			return true
 		}
-		var frame []frameEntry
 		var entry *Entry
-		if frame, err = o.readFrame(ordinal / frameEntries); err == nil && ordinal%frameEntries >= uint64(len(frame)) {
-			err = fmt.Errorf("%w: it has no entry %d", errInvalid, ordinal)
-		}
-		if err == nil && o.isBelowTip(&frame[ordinal%frameEntries]) {
-			if entry, err = o.completeEntry(&frame[ordinal%frameEntries]); err == nil && isMatch(entry.Receipt) {
-				found = entry
-			}
+		if entry, err = o.readIndexedEntry(ordinal, hash); entry != nil && isMatch(entry.Receipt) {
+			found = entry
 		}
 		return err == nil && found == nil
 	})
 	return found, err
+}
+
+// readIndexedEntry returns the entry at ordinal, or nil if it is above the tip. It must have hash, so that an altered transfer is not
+// mistaken for a collision.
+func (o receiptObject) readIndexedEntry(ordinal uint64, hash lookupHash) (*Entry, error) {
+	pack, err := o.readPack(ordinal / packEntries)
+	if err == nil && ordinal%packEntries >= uint64(len(pack)) {
+		err = fmt.Errorf("%w: it has no entry %d", errInvalid, ordinal)
+	}
+	if err != nil || !o.isBelowTip(&pack[ordinal%packEntries]) {
+		return nil, err
+	}
+	entry, err := o.completeEntry(&pack[ordinal%packEntries])
+	if err != nil {
+		return nil, err
+	}
+	hasHash := hash.hasSameRecord(hashProperty(&entry.Receipt.Account, propertyEntry, nil))
+	if visitLookupHashes(entry.Receipt, func(other lookupHash) { hasHash = hasHash || hash.hasSameRecord(other) }); !hasHash {
+		return nil, fmt.Errorf("%w: entry %d does not match its index record", errInvalid, ordinal)
+	}
+	return entry, nil
 }
 
 // proveEntries verifies entries of one block, and returns the size of its tree and the nodes that prove them.
@@ -210,7 +277,7 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 		return 0, nil, err
 	}
 	size := header.Receipts.Size
-	if uint64(len(tree.frameNumbers)) != size || uint64(len(tree.groupRoots)) != size/groupReceipts ||
+	if uint64(len(tree.packNumbers)) != size || uint64(len(tree.groupRoots)) != size/groupReceipts ||
 		slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Index >= size }) {
 		return 0, nil, fmt.Errorf("%w: the receipt tree at height %d does not have %d leaves", errInvalid, height, size)
 	}
@@ -239,18 +306,19 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 }
 
 func (o receiptObject) readGroupLeaves(height uint64, tree *blockTree, group uint64) (leaves []protocol.Hash, _ error) {
-	for index := group * groupReceipts; index < min((group+1)*groupReceipts, uint64(len(tree.frameNumbers))); index++ {
-		frame, err := o.readFrame(tree.frameNumbers[index])
+	for index := group * groupReceipts; index < min((group+1)*groupReceipts, uint64(len(tree.packNumbers))); index++ {
+		pack, err := o.readPack(tree.packNumbers[index])
 		if err != nil {
 			return nil, err
 		}
-		slot := slices.IndexFunc(frame, func(stored frameEntry) bool {
-			return o.heights.Begin+stored.blockOffset == height && stored.index == index
-		})
-		if slot < 0 {
+		slot := 0
+		for slot < len(pack) && (o.heights.Begin+pack[slot].blockOffset != height || pack[slot].index != index) {
+			slot++
+		}
+		if slot == len(pack) {
 			return nil, fmt.Errorf("%w: it lacks receipt %d of height %d", errInvalid, index, height)
 		}
-		entry, err := o.completeEntry(&frame[slot])
+		entry, err := o.completeEntry(&pack[slot])
 		if err != nil {
 			return nil, err
 		}

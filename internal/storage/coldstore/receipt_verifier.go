@@ -8,27 +8,25 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
-// receiptVerifier completes and hashes the entries of an object, one frame at a time.
+// receiptVerifier completes and hashes the entries of an object, one pack at a time.
 type receiptVerifier struct {
-	blocks    []*protocol.Block
-	transfers []transferList
-	leaves    [][]protocol.Hash // By block.
-	indexes   *indexBuilder
+	order   *transferOrder
+	leaves  [][]protocol.Hash // By block.
+	indexes *indexBuilder
 
-	frame    entryFrame
-	linked   []*storedEntry
-	encoding []byte
+	pack          entryPack
+	receipts      [packEntries]protocol.Receipt // Of pack.
+	firstReceipts []*protocol.Receipt           // Those that do not continue a run.
+	encoding      []byte
 }
 
 // verifyReceipts checks the entries of an object against the trusted blocks of its segment, and its indexes against the entries.
 func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) error {
-	v := &receiptVerifier{blocks: blocks, indexes: newIndexBuilder(blocks)}
+	v := &receiptVerifier{order: sortTransfers(blocks), indexes: newIndexBuilder(blocks)}
 	var receiptCount uint64
 	for _, block := range blocks {
-		v.transfers = append(v.transfers, listTransfers(&block.Body))
 		v.leaves = append(v.leaves, make([]protocol.Hash, block.Header.Receipts.Size))
 		receiptCount += block.Header.Receipts.Size
 	}
@@ -36,7 +34,7 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	if err != nil {
 		return err
 	}
-	if err := source.visitFrames(len(indexFrames), 1, func(frames [][]byte) error { return v.addFrame(frames[0]) }); err != nil {
+	if err := source.visitFrames(len(indexFrames), source.countFrames(), framesPerPack, v.addPack); err != nil {
 		return err
 	}
 	if v.indexes.entryCount != receiptCount {
@@ -53,67 +51,62 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	return err
 }
 
-func (v *receiptVerifier) addFrame(encoded []byte) error {
-	if err := codec.Decode(encoded, &v.frame); err != nil {
+func (v *receiptVerifier) addPack(frames [][]byte) error {
+	if err := decodePack(frames, v.pack.codePack); err != nil {
 		return err
 	}
-	if len(v.frame) == 0 || v.indexes.entryCount%frameEntries != 0 {
-		return fmt.Errorf("%w: a frame of entries is empty, or follows one that is not full", errInvalid)
+	if v.indexes.entryCount%packEntries != 0 {
+		return fmt.Errorf("%w: a pack of entries follows one that is not full", errInvalid)
 	}
-	v.linked = v.linked[:0]
-	for index := range v.frame {
-		stored := &v.frame[index]
-		if stored.blockOffset >= uint64(len(v.blocks)) || stored.index >= uint64(len(v.leaves[stored.blockOffset])) {
-			return fmt.Errorf("%w: block %d of the segment has no receipt %d", errInvalid, stored.blockOffset, stored.index)
-		}
-		if stored.receipt.Time = v.indexes.directory.blockTimes[stored.blockOffset]; stored.flags&isLinked != 0 {
-			v.linked = append(v.linked, stored)
-		}
-	}
-	if err := v.completeLinked(); err != nil {
+	if err := v.completeReceipts(); err != nil {
 		return err
 	}
-	var previous *protocol.Receipt
-	var previousHash protocol.Hash
-	for index := range v.frame {
-		stored, receipt := &v.frame[index], &v.frame[index].receipt
-		if stored.flags&isLinked != 0 {
-			previous = nil
-		} else if err := stored.completeUnlinked(receipt, previous, &previousHash); err != nil {
-			return err
+	// The first entries of the runs do not depend on each other, so they are hashed together.
+	var buffer [packEntries]protocol.Hash
+	var hash protocol.Hash
+	firstHashes := buffer[:len(v.firstReceipts)]
+	protocol.HashMessages(firstHashes, func(output []byte, index int) []byte { return v.firstReceipts[index].AppendEncoding(output) })
+	for index := range v.pack {
+		stored, receipt := &v.pack[index], &v.receipts[index]
+		if stored.flags&continuesRun == 0 {
+			hash, firstHashes = firstHashes[0], firstHashes[1:]
 		} else {
+			receipt.PreviousHash = hash
 			v.encoding = receipt.AppendEncoding(v.encoding[:0])
-			previous, previousHash = receipt, sha256.Sum256(v.encoding)
-			v.leaves[stored.blockOffset][stored.index] = previousHash
+			hash = sha256.Sum256(v.encoding)
 		}
-		isOrdered := v.indexes.entryCount == 0 || compareKeys(v.indexes.lastKey, getKey(receipt)) < 0
-		if !isOrdered || stored.accountPrefix != getAccountPrefix(&receipt.Account) {
+		if v.indexes.entryCount > 0 && compareKeys(v.indexes.lastKey, getKey(receipt)) >= 0 {
 			return fmt.Errorf("%w: entry %d is out of order", errInvalid, v.indexes.entryCount)
 		}
+		v.leaves[stored.blockOffset][stored.index] = hash
 		v.indexes.addEntry(stored, receipt)
 	}
 	return nil
 }
 
-// completeLinked completes the frame's linked entries in place. None depends on another, so it hashes them together.
-func (v *receiptVerifier) completeLinked() error {
-	for _, stored := range v.linked {
-		transfers := &v.transfers[stored.blockOffset]
-		if index := stored.transferIndex - uint64(len(transfers.credits)); index < uint64(len(transfers.transactions)) {
-			prefetch.Value(transfers.transactions[index])
+// completeReceipts sets receipts and firstReceipts.
+func (v *receiptVerifier) completeReceipts() (err error) {
+	var transfers [packEntries]transfer
+	for index := range v.pack {
+		stored := &v.pack[index]
+		if stored.blockOffset >= uint64(len(v.leaves)) || stored.index >= uint64(len(v.leaves[stored.blockOffset])) {
+			return fmt.Errorf("%w: block %d of the segment has no receipt %d", errInvalid, stored.blockOffset, stored.index)
+		} else if stored.flags&isLinked == 0 {
+			continue
 		}
-	}
-	for _, stored := range v.linked {
-		if err := stored.completeLinked(&stored.receipt, &v.transfers[stored.blockOffset]); err != nil {
+		if transfers[index], err = v.order.getTransfer(stored.transferOrdinal); err != nil {
 			return err
+		} else if sent := transfers[index].transaction; sent != nil {
+			prefetch.Value(sent)
 		}
 	}
-	var hashes [frameEntries]protocol.Hash
-	protocol.HashMessages(hashes[:len(v.linked)], func(output []byte, index int) []byte {
-		return v.linked[index].receipt.AppendEncoding(output)
-	})
-	for index, stored := range v.linked {
-		v.leaves[stored.blockOffset][stored.index] = hashes[index]
+	v.firstReceipts = v.firstReceipts[:0]
+	for index := 0; err == nil && index < len(v.pack); index++ {
+		stored, receipt, previous := &v.pack[index], &v.receipts[index], &v.receipts[max(0, index-1)]
+		err = stored.completeReceipt(receipt, v.indexes.directory.blockTimes[stored.blockOffset], transfers[index], &previous.Account)
+		if stored.flags&continuesRun == 0 {
+			v.firstReceipts = append(v.firstReceipts, receipt)
+		}
 	}
-	return nil
+	return err
 }

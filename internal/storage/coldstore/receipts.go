@@ -17,20 +17,21 @@ import (
 //   - a receiptDirectory;
 //   - bucketCount that map each lookupHash to entries;
 //   - one for each block, with what a proof needs of its receipt tree;
-//   - the entries, sorted by account and sequence, so that a statement reads little else.
+//   - the packs of entries, sorted by account and sequence, so that a statement reads little else.
 const (
 	directoryFrame   = 0
 	firstBucketFrame = 1
 	bucketCount      = 64
 	firstTreeFrame   = firstBucketFrame + bucketCount
-	frameEntries     = 256
+	packEntries      = 256
 	// A hash's first byte selects its bucket. Its record is the other suffixBytes, and as a varint the number of entries since
 	// that of the bucket's previous record.
 	suffixBytes = 3
 	// Storing the roots of groups instead of leaves saves 28 bytes per receipt. A proof then reads up to 7 other entries.
 	groupLevel    = 3
 	groupReceipts = 1 << groupLevel
-	// maxLinkedEntries is the most entries that an account can have in a segment if they are to be linked.
+	// maxLinkedEntries is the most entries that an account can have in a segment if they are to link to transfers of other owners,
+	// each of which costs a read.
 	maxLinkedEntries = 4
 	prefetchDistance = 8
 )
@@ -49,13 +50,13 @@ func compareKeys(left, right entryKey) int {
 
 // receiptDirectory is what every read of entries needs.
 type receiptDirectory struct {
-	frameKeys  []entryKey           // Of the first entry of each frame of entries.
+	packKeys   []entryKey           // Of the first entry of each pack of entries.
 	blockTimes []protocol.Timestamp // By offset in the segment.
 }
 
 // Code implements codec.Value.
 func (d *receiptDirectory) Code(c *codec.Codec) {
-	codec.List(c, &d.frameKeys, maxFrames, func(key *entryKey, c *codec.Codec) {
+	codec.List(c, &d.packKeys, maxFrames, func(key *entryKey, c *codec.Codec) {
 		key.account.Code(c)
 		c.Varint(&key.sequence)
 	})
@@ -64,14 +65,14 @@ func (d *receiptDirectory) Code(c *codec.Codec) {
 
 // blockTree locates the receipts of one block.
 type blockTree struct {
-	groupRoots   []protocol.Hash // Of the full groups.
-	frameNumbers []uint64        // Of each receipt, counted from the first frame of entries.
+	groupRoots  []protocol.Hash // Of the full groups.
+	packNumbers []uint64        // Of each receipt, counted from the first pack of entries.
 }
 
 // Code implements codec.Value.
 func (t *blockTree) Code(c *codec.Codec) {
-	codec.List(c, &t.groupRoots, maxFrames*frameEntries/groupReceipts, (*protocol.Hash).Code)
-	codec.List(c, &t.frameNumbers, maxFrames*frameEntries, func(number *uint64, c *codec.Codec) { c.Varint(number) })
+	codec.List(c, &t.groupRoots, maxFrames*packEntries/groupReceipts, (*protocol.Hash).Code)
+	codec.List(c, &t.packNumbers, maxFrames*packEntries, func(number *uint64, c *codec.Codec) { c.Varint(number) })
 }
 
 func getFirstEntryFrame(heights segment) int { return firstTreeFrame + int(heights.End-heights.Begin) }
@@ -92,7 +93,7 @@ type indexBuilder struct {
 	directory    receiptDirectory
 	buckets      [bucketCount][]byte
 	lastOrdinals [bucketCount]uint64
-	frameNumbers [][]uint64 // By block, and index in its receipt tree.
+	packNumbers  [][]uint64 // By block, and index in its receipt tree.
 	entryCount   uint64
 	lastKey      entryKey
 }
@@ -101,20 +102,20 @@ func newIndexBuilder(blocks []*protocol.Block) *indexBuilder {
 	b := new(indexBuilder)
 	for _, block := range blocks {
 		b.directory.blockTimes = append(b.directory.blockTimes, block.Header.Time)
-		b.frameNumbers = append(b.frameNumbers, make([]uint64, block.Header.Receipts.Size))
+		b.packNumbers = append(b.packNumbers, make([]uint64, block.Header.Receipts.Size))
 	}
 	return b
 }
 
 func (b *indexBuilder) addEntry(stored *storedEntry, receipt *protocol.Receipt) {
-	if b.entryCount%frameEntries == 0 {
-		b.directory.frameKeys = append(b.directory.frameKeys, getKey(receipt))
+	if b.entryCount%packEntries == 0 {
+		b.directory.packKeys = append(b.directory.packKeys, getKey(receipt))
 	}
 	if b.entryCount == 0 || receipt.Account != b.lastKey.account {
 		b.addRecord(hashProperty(&receipt.Account, propertyEntry, nil))
 	}
 	visitLookupHashes(receipt, b.addRecord)
-	b.frameNumbers[stored.blockOffset][stored.index] = b.entryCount / frameEntries
+	b.packNumbers[stored.blockOffset][stored.index] = b.entryCount / packEntries
 	b.entryCount, b.lastKey = b.entryCount+1, getKey(receipt)
 }
 
@@ -138,7 +139,7 @@ func (b *indexBuilder) encodeFrames(leaves [][]protocol.Hash, checkTree func(blo
 		}
 		frontier = frontier.Extend(tail...)
 		checkTree(offset, frontier.ComputeTree())
-		frames = append(frames, codec.Encode(&blockTree{groupRoots: nodes, frameNumbers: b.frameNumbers[offset]}))
+		frames = append(frames, codec.Encode(&blockTree{groupRoots: nodes, packNumbers: b.packNumbers[offset]}))
 	}
 	return frames
 }
@@ -147,68 +148,73 @@ func (b *indexBuilder) encodeFrames(leaves [][]protocol.Hash, checkTree func(blo
 type receiptPosition struct {
 	receipt            *protocol.Receipt
 	blockOffset, index uint32
-	transferIndex      uint64 // It is noTransfer if the receipt cannot be linked.
+	transferOrdinal    int // It is negative if the receipt cannot be linked.
 }
 
-// appendPositions links in the order of the block, which is that of its transfers, so that it reads both from the processor's cache.
-func appendPositions(
-	positions []receiptPosition, blockOffset uint32, receipts []protocol.Receipt, transfers *transferList,
-) []receiptPosition {
-	var lastFound uint64
-	for index := range receipts {
-		position := receiptPosition{&receipts[index], blockOffset, uint32(index), noTransfer}
-		if id := &position.receipt.TransactionID; !id.IsZero() {
-			if found := transfers.findTransfer(id, lastFound); found != noTransfer {
-				if lastFound = found; transfers.canLink(position.receipt, found) {
-					position.transferIndex = found
-				}
+// listPositions links in the order of execution, so that it reads the receipts and their transfers from the processor's cache.
+func listPositions(receipts [][]protocol.Receipt, order *transferOrder) []receiptPosition {
+	positions, ordinals := make([]receiptPosition, 0, maxSegmentReceipts), make([]uint32, len(order.keys))
+	for ordinal, key := range order.keys {
+		ordinals[key&indexMask] = uint32(ordinal)
+	}
+	var checker linkChecker
+	lastFound := 0
+	for offset, end := range order.blockEnds {
+		for index := range receipts[offset] {
+			position := receiptPosition{&receipts[offset][index], uint32(offset), uint32(index), -1}
+			distance, id := -1, &position.receipt.TransactionID
+			if !id.IsZero() {
+				distance = slices.IndexFunc(order.transfers[lastFound:end], func(other transfer) bool { return *other.getID() == *id })
 			}
+			if lastFound += max(0, distance); distance >= 0 && checker.canLink(position.receipt, order.transfers[lastFound]) {
+				position.transferOrdinal = int(ordinals[lastFound])
+			}
+			positions = append(positions, position)
 		}
-		positions = append(positions, position)
+		lastFound = end
 	}
 	return positions
 }
 
 // buildReceiptFrames takes the blocks of a segment and their receipts, whose numbers must match the headers.
 func buildReceiptFrames(blocks []*protocol.Block, receipts [][]protocol.Receipt) [][]byte {
-	transfers, leaves := make([]transferList, len(blocks)), make([][]protocol.Hash, len(blocks))
-	positions := make([]receiptPosition, 0, maxSegmentReceipts)
-	for offset, block := range blocks {
-		transfers[offset], leaves[offset] = listTransfers(&block.Body), protocol.HashEach(receipts[offset])
-		positions = appendPositions(positions, uint32(offset), receipts[offset], &transfers[offset])
+	order, leaves := sortTransfers(blocks), make([][]protocol.Hash, len(blocks))
+	for offset := range blocks {
+		leaves[offset] = protocol.HashEach(receipts[offset])
 	}
-	positions = sortByAccount(positions)
+	positions := sortByAccount(listPositions(receipts, order))
 
-	indexes, frame := newIndexBuilder(blocks), make(entryFrame, 0, frameEntries)
+	indexes, pack := newIndexBuilder(blocks), make(entryPack, 0, packEntries)
 	var entryFrames [][]byte
 	var runEnd, runLength int
 	for ordinal, position := range positions {
 		if ahead := ordinal + prefetchDistance; ahead < len(positions) {
 			prefetch.Value(positions[ahead].receipt)
 		}
-		receipt, isRunStart := position.receipt, ordinal == runEnd
-		if isRunStart {
+		receipt := position.receipt
+		stored := storedEntry{
+			accountPrefix: getAccountPrefix(&receipt.Account), blockOffset: uint64(position.blockOffset), index: uint64(position.index),
+			sequence: receipt.Sequence, previousHash: receipt.PreviousHash[:],
+		}
+		if ordinal == runEnd {
 			for runEnd < len(positions) && positions[runEnd].receipt.Account == receipt.Account {
 				runEnd++
 			}
 			runLength = runEnd - ordinal
+		} else if len(pack) > 0 {
+			stored.flags = continuesRun
 		}
-		frame = append(frame, storedEntry{
-			accountPrefix: getAccountPrefix(&receipt.Account), blockOffset: uint64(position.blockOffset), index: uint64(position.index),
-			transferIndex: position.transferIndex,
-		})
-		stored := &frame[len(frame)-1]
-		if runLength <= maxLinkedEntries && position.transferIndex != noTransfer {
-			stored.linkReceipt(receipt, &transfers[position.blockOffset])
+		if linked := position.transferOrdinal; linked >= 0 &&
+			(runLength <= maxLinkedEntries || order.keys[linked]&^indexMask == getSortPrefix(&receipt.Account)) {
+			stored.transferOrdinal = uint64(linked)
+			stored.linkReceipt(receipt, order.transfers[order.keys[linked]&indexMask])
 		} else {
-			stored.receipt = *receipt
-			if stored.receipt.Time = 0; !isRunStart && len(frame) > 1 && frame[len(frame)-2].flags&isLinked == 0 {
-				stored.flags = continuesRun
-				stored.receipt.Account, stored.receipt.Sequence, stored.receipt.PreviousHash = protocol.Address{}, 0, protocol.Hash{}
-			}
+			stored.copyReceipt(receipt)
 		}
-		if indexes.addEntry(stored, receipt); len(frame) == frameEntries || ordinal+1 == len(positions) {
-			entryFrames, frame = append(entryFrames, codec.Append(make([]byte, 0, 64*frameEntries), &frame)), frame[:0]
+		indexes.addEntry(&stored, receipt)
+		if pack = append(pack, stored); len(pack) == packEntries || ordinal+1 == len(positions) {
+			entryFrames = append(entryFrames, encodePack(pack.codePack)...)
+			pack = pack[:0]
 		}
 	}
 	return append(indexes.encodeFrames(leaves, func(int, protocol.Tree) {}), entryFrames...)
@@ -216,10 +222,9 @@ func buildReceiptFrames(blocks []*protocol.Block, receipts [][]protocol.Receipt)
 
 // sortByAccount keeps the order of each account's entries. It sorts integers first, which avoids most cache misses.
 func sortByAccount(positions []receiptPosition) []receiptPosition {
-	const indexMask = maxFrames*frameEntries - 1
 	keys, sorted := make([]uint64, len(positions)), make([]receiptPosition, len(positions))
 	for index, position := range positions {
-		keys[index] = binary.BigEndian.Uint64(position.receipt.Account.KeyHash[:])&^indexMask | uint64(index)
+		keys[index] = getSortPrefix(&position.receipt.Account) | uint64(index)
 	}
 	slices.Sort(keys)
 	begin := 0

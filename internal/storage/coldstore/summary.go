@@ -1,36 +1,52 @@
 package coldstore
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // A summary holds the lookup hashes of a group of consecutive segments, so that one read tells a search which of them to skip. It is
 // derived from their objects, and a search without it reads every segment of the group.
 const (
 	defaultGroupSegments = 128
-	// The first byte of a hash selects a bucket, the second one of its summary frames, and the frame holds the other two.
-	framesPerBucket  = 64
-	fingerprintBytes = 2
+	// The first byte of a hash selects a bucket, the second one of its packs, and the pack holds the other two.
+	packsPerBucket = 64
 )
 
-// summaryFrame holds the concatenated fingerprints of each segment of a group.
-type summaryFrame [][]byte
+// summaryPack holds the sorted fingerprints of each segment of a group.
+type summaryPack [][]uint16
 
-// Code implements codec.Value.
-func (f *summaryFrame) Code(c *codec.Codec) {
-	codec.List(c, (*[][]byte)(f), defaultGroupSegments, func(fingerprints *[]byte, c *codec.Codec) {
-		c.Bytes(fingerprints, maxObjectBytes)
-	})
+// The columns of a summaryPack.
+const (
+	columnFingerprintCount = iota
+	columnFingerprintDistance
+)
+
+// codePack needs the pack's length when it decodes.
+func (s summaryPack) codePack(p *packer) {
+	for index := range s {
+		count := uint64(len(s[index]))
+		if p.codeInteger(columnFingerprintCount, &count); count > math.MaxUint16+1 {
+			p.Failf("a segment has %d fingerprints, the limit is %d", count, math.MaxUint16+1)
+			return
+		} else if p.isDecoding {
+			s[index] = make([]uint16, count)
+		}
+		var previous uint16
+		for offset, fingerprint := range s[index] {
+			distance := uint64(fingerprint - previous)
+			p.codeInteger(columnFingerprintDistance, &distance)
+			previous += uint16(distance)
+			s[index][offset] = previous
+		}
+	}
 }
 
 // getSummaryName depends on every segment of group, because nodes with different listings form different groups.
@@ -62,19 +78,23 @@ func (a *Archive) buildSummary(group []segment) ([]byte, error) {
 	}
 	var encoded [][]byte
 	for bucket := range bucketCount {
-		var frames [framesPerBucket]summaryFrame
-		for number := range frames {
-			frames[number] = make(summaryFrame, len(group))
+		var packs [packsPerBucket]summaryPack
+		for number := range packs {
+			packs[number] = make(summaryPack, len(group))
 		}
 		for index, buckets := range bucketsBySegment {
 			for suffix := range slices.Chunk(buckets[bucket], suffixBytes) {
-				frame := frames[suffix[0]%framesPerBucket]
-				frame[index] = append(frame[index], suffix[1:]...)
+				pack := packs[suffix[0]%packsPerBucket]
+				pack[index] = append(pack[index], binary.BigEndian.Uint16(suffix[1:]))
 			}
 			buckets[bucket] = nil
 		}
-		for number := range frames {
-			encoded = append(encoded, codec.Encode(&frames[number]))
+		for _, pack := range packs {
+			for index := range pack {
+				slices.Sort(pack[index])
+				pack[index] = slices.Compact(pack[index])
+			}
+			encoded = append(encoded, encodePack(pack.codePack)...)
 		}
 	}
 	return a.encodeObject(encoded)
@@ -148,16 +168,16 @@ func (r *Reader) readSummary(first int, hashes []lookupHash) (isCandidate []bool
 	if r.archive.readCopy(r.ctx, objectID{r.archive.rankCopies()[0], r.archive.getSummaryName(group)}, func(source *object) error {
 		isCandidate = make([]bool, size)
 		for _, hash := range hashes {
-			var frame summaryFrame
-			if err := source.decodeFrame(hash.getBucket()*framesPerBucket+int(hash[1]%framesPerBucket), &frame); err != nil {
-				return err
-			} else if len(frame) != size {
-				return fmt.Errorf("%w: it covers %d segments, expected %d", errInvalid, len(frame), size)
+			pack := make(summaryPack, size)
+			frames, err := source.readPack(0, hash.getBucket()*packsPerBucket+int(hash[1]%packsPerBucket))
+			if err == nil {
+				err = decodePack(frames, pack.codePack)
 			}
-			for index, fingerprints := range frame {
-				for fingerprint := range slices.Chunk(fingerprints, fingerprintBytes) {
-					isCandidate[index] = isCandidate[index] || bytes.Equal(fingerprint, hash[2:])
-				}
+			if err != nil {
+				return err
+			}
+			for index, fingerprints := range pack {
+				isCandidate[index] = isCandidate[index] || slices.Contains(fingerprints, binary.BigEndian.Uint16(hash[2:]))
 			}
 		}
 		return nil

@@ -15,8 +15,8 @@ import (
 )
 
 // buildMixedReference has blocks of both versions with credits, cross-shard debits, references, fees, a rejection, a rotated key and
-// voided nonces. Its last two blocks fill a group each.
-func buildMixedReference(t *testing.T) *ledgertest.Chain {
+// voided nonces. One block fills two packs.
+func buildMixedReference(t testing.TB) *ledgertest.Chain {
 	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 40, Fee: 3})
 	reference, peer := network.NewChain(t, 0), network.NewChain(t, 1)
 	getAddress := func(index int) protocol.Address { return reference.GetAccount(index).Address }
@@ -45,7 +45,7 @@ func buildMixedReference(t *testing.T) *ledgertest.Chain {
 	)
 	require.Empty(t, result.Skipped)
 	require.Empty(t, reference.AppendTransactions(reference.SignTransfer(rotated, getAddress(15), 1)).Skipped)
-	chaintest.AppendTransfers(reference, 1, minGroupTransfers)
+	chaintest.AppendTransfers(reference, 1, 2*packTransfers)
 	reference.AppendTransactions(reference.SignTransfer(reference.GetAccount(16), getAddress(17), 1))
 	return reference
 }
@@ -84,9 +84,13 @@ func TestEveryKindOfEntryIsServedFromTheArchiveAlone(t *testing.T) {
 			}
 		}
 	}
-	for _, frame := range f.archive.frames.Values() {
-		for _, stored := range frame {
-			linkedCount += int(stored.flags & isLinked)
+	busyPrefix := getAccountPrefix(new(reference.GetAccount(7).Address))
+	for _, pack := range f.archive.entryPacks.Values() {
+		for index := range pack {
+			if pack[index].flags&isLinked != 0 && pack[index].accountPrefix != busyPrefix {
+				linkedCount++
+			}
+			require.True(t, pack[index].flags&isLinked != 0 || pack[index].accountPrefix != busyPrefix, "it owns its transfers")
 		}
 	}
 	require.Equal(t, 18, linkedCount, "every receipt of a successful transfer of an account with few entries")
