@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (s *singleTransfer) awaitResult() Result {
 			s.startHedgeOrRetry(time.Now())
 		case <-searchTicker.C:
 			switch {
-			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.findPostponement().After(time.Now()):
+			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isStallRecent(time.Now()):
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -247,7 +248,9 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
 	ctx, cancel := context.WithCancelCause(s.ctx)
-	attempt := &singleAttempt{owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, role: s.selectRole(now)}
+	attempt := &singleAttempt{
+		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, role: s.selectRole(now), overloadCount: s.overloadCount,
+	}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(func() { attempt.runAttempt(ctx) })
@@ -330,6 +333,9 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 	default:
 		s.isExposed = true
 		delay = s.recordFailure(now, attempt, cause)
+		if attempt.isHeld(now) {
+			s.stall.retryAt = now.Add(rand.N(maxReconnectDelay))
+		}
 	}
 	if nextAt := now.Add(failover.AddJitter(delay)); attempt == s.newest {
 		s.retryAt = nextAt
@@ -347,7 +353,8 @@ func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, ca
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
 	if attempt.stage == stageHandshaking || attempt.role != rolePrimary ||
 		isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
-		if s.overloadCount++; s.overloadCount == 1 { // Another gateway may have capacity.
+		s.overloadCount = max(s.overloadCount, attempt.overloadCount+1) // Concurrent attempts count once.
+		if s.overloadCount == 1 {                                       // Another gateway may have capacity.
 			return 0
 		}
 		return max(s.findRequestedDelay(now, cause), min(minOverloadDelay<<min(2*(s.overloadCount-2), maxDoublings), maxOverloadDelay))

@@ -21,6 +21,8 @@ const (
 	maxRecheckDelay = 4 * time.Minute
 	// If no gateway holds the request, it is repeated after one to two times releasedRetryDelay.
 	releasedRetryDelay = 7 * time.Second
+	// maxReconnectDelay spreads the requests of the thousands of phones whose held requests fail together.
+	maxReconnectDelay = 5 * time.Second
 )
 
 // stallState is what a singleTransfer knows about a stall of the shard that it asks.
@@ -29,7 +31,8 @@ type stallState struct {
 	receivedBy   uint64 // The gateways that have received the request, and have not failed since.
 	recheckAt    time.Time
 	recheckCount int
-	retryAt      time.Time // Is set when the last held request is released.
+	retryAt      time.Time // Is set when the last held request ends.
+	reportedAt   time.Time // Of the newest stall report.
 }
 
 // findReportingOperators returns the number of operators that have reported the stall, and the bits of all their gateways.
@@ -100,6 +103,11 @@ func (s *singleTransfer) findPostponement() (end time.Time) {
 	return pickEarliest(end, s.stall.recheckAt)
 }
 
+// isStallRecent reports whether a confirmed stall explains failures, so that a search for other gateways would only add load.
+func (s *singleTransfer) isStallRecent(now time.Time) bool {
+	return now.Sub(s.stall.reportedAt) < minRecheckDelay && s.isStallConfirmed()
+}
+
 func pickEarliest(first, second time.Time) time.Time {
 	if first.Before(second) {
 		return first
@@ -125,6 +133,7 @@ func (s *singleTransfer) recordStallReport(now time.Time, attempt *singleAttempt
 	if s.stall.reportedBy == 0 {
 		s.scheduleRecheck(now)
 	}
+	s.stall.reportedAt = now
 	s.stall.reportedBy |= attempt.gateway.bit
 }
 

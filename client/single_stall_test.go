@@ -219,3 +219,15 @@ func TestFloodOfStallReportsEndsTheAttempt(t *testing.T) {
 		require.Less(t, slices.Max(durations), 500*time.Millisecond)
 	})
 }
+
+func TestOverloadInAConfirmedStallStartsNoSearch(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		n.shards[0].setFaults(&releasesRequests)
+		n.shards[0].stallFor(30 * time.Second)
+		overloaded := &gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "")}
+		time.AfterFunc(5*time.Second, func() { n.shards[0].setFaults(overloaded) })
+		time.AfterFunc(30*time.Second, func() { n.shards[0].setFaults(nil) })
+		wallet.settlePayment(0)
+		require.Zero(t, n.countListRequests())
+	})
+}

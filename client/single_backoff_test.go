@@ -1,0 +1,36 @@
+package client
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConcurrentRefusedHandshakesRaiseTheDelayOnce(t *testing.T) {
+	pursued := &singleTransfer{}
+	for _, expected := range []time.Duration{0, minOverloadDelay, 4 * minOverloadDelay} {
+		attempt := &singleAttempt{gateway: &connection{}, stage: stageHandshaking, overloadCount: pursued.overloadCount}
+		for range 3 {
+			require.Equal(t, expected, pursued.recordFailure(time.Now(), attempt, errHandshakeRefused))
+		}
+	}
+}
+
+func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) {
+	now, delays := time.Now(), make([]time.Duration, 200)
+	for index := range delays {
+		attempt := &singleAttempt{gateway: &connection{bit: 1}}
+		pursued := &singleTransfer{
+			transfer: &transfer{}, startedAt: now, gateways: []*connection{attempt.gateway},
+			attempts: []*singleAttempt{attempt}, newest: attempt,
+		}
+		pursued.recordStallReport(now, attempt)
+		pursued.handleFailure(now, attempt, io.ErrUnexpectedEOF)
+		delays[index] = pursued.findNextStart().Sub(now)
+	}
+	require.Less(t, slices.Max(delays), maxReconnectDelay)
+	require.Greater(t, slices.Max(delays)-slices.Min(delays), maxReconnectDelay/2)
+}
