@@ -7,15 +7,10 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
-	"sync"
 	"time"
 )
 
-const (
-	lastChunk = "0\r\n\r\n"
-	// closeDelay is the time without a further finished response after which a closeBatch closes its connections.
-	closeDelay = time.Second
-)
+const lastChunk = "0\r\n\r\n"
 
 // DetachableResponse is a response that can outlive its handler. It is not safe for concurrent use.
 type DetachableResponse struct {
@@ -132,39 +127,8 @@ func (r *DetachableResponse) finishBody() {
 	}
 	defer r.connection.listener.detached.Done()
 	defer r.stopWatching()
-	isEmpty := len(r.chunks) == 0 // A response ends without data when its connection is needed for another.
+	setCork(r.connection.TCPConn, true) // The FIN then needs no packet of its own.
 	r.chunks = append(r.chunks, lastChunk...)
-	if r.sendChunks() != nil || isEmpty {
-		_ = r.connection.Close()
-		return
-	}
-	r.connection.addRequests(-1)
-	r.connection.listener.finished.closeLater(r.connection)
-}
-
-// closeBatch closes finished connections together. A close costs as much as a response, and would delay the responses that
-// are still due. The connections are idle meanwhile, so a full Listener closes them earlier.
-type closeBatch struct {
-	mutex       sync.Mutex
-	connections []*Connection
-	timer       *time.Timer
-}
-
-func (b *closeBatch) closeLater(connection *Connection) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.connections = append(b.connections, connection); b.timer == nil {
-		b.timer = time.AfterFunc(closeDelay, b.closeAll)
-	}
-	b.timer.Reset(closeDelay)
-}
-
-func (b *closeBatch) closeAll() {
-	b.mutex.Lock()
-	connections := b.connections
-	b.connections = nil
-	b.mutex.Unlock()
-	for _, connection := range connections {
-		_ = connection.Close() // lastChunk has marked the end, so no TLS alert is needed.
-	}
+	_ = r.sendChunks()       // It fails only if the client has disconnected or timed out.
+	_ = r.connection.Close() // lastChunk has marked the end, so no TLS alert is needed.
 }
