@@ -1,8 +1,10 @@
 package coldstore
 
 import (
+	"bytes"
 	"crypto/subtle"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/nalora/nalora/internal/core/chain"
@@ -29,11 +31,36 @@ func (l *headerList) Code(c *codec.Codec) {
 	codec.List(c, (*[]protocol.Header)(l), maxSegmentBlocks, (*protocol.Header).Code)
 }
 
-// bodyPrefix is a body without its transfers.
+// bodyPrefix is a body without its transfers, and without the signers and signatures of its slices.
 type bodyPrefix struct {
 	body protocol.Body
 	// counts holds the number of credits of each slice, and then the number of transactions.
 	counts []uint64
+	// signers and signatures hold those of each slice. As bytes, they are decoded without allocations.
+	signers, signatures [][]byte
+}
+
+func (p *bodyPrefix) moveSliceFields(slice *protocol.Slice) {
+	certificate := &slice.Source.Certificate
+	signatures := make([]byte, 0, signatureBytes*len(certificate.Signatures))
+	for index := range certificate.Signatures {
+		signatures = append(signatures, certificate.Signatures[index][:]...)
+	}
+	p.counts = append(p.counts, uint64(len(slice.Entries)))
+	p.signers, p.signatures = append(p.signers, certificate.Signers), append(p.signatures, signatures)
+	slice.Entries, certificate.Signers, certificate.Signatures = nil, nil, nil
+}
+
+// restoreCertificates appends the signatures to buffer, which the body then aliases.
+func (p *bodyPrefix) restoreCertificates(buffer []protocol.Signature) []protocol.Signature {
+	for index, signatures := range p.signatures {
+		certificate, begin := &p.body.Slices[index].Source.Certificate, len(buffer)
+		for signature := range slices.Chunk(signatures, signatureBytes) {
+			buffer = append(buffer, protocol.Signature(signature))
+		}
+		certificate.Signers, certificate.Signatures = bytes.Clone(p.signers[index]), slices.Clip(buffer[begin:])
+	}
+	return buffer
 }
 
 type prefixList []bodyPrefix
@@ -43,6 +70,7 @@ func (l *prefixList) Code(c *codec.Codec) {
 	codec.List(c, (*[]bodyPrefix)(l), framePrefixes, func(prefix *bodyPrefix, c *codec.Codec) {
 		if prefix.body.Code(c); c.IsDecoding() {
 			prefix.counts = make([]uint64, len(prefix.body.Slices)+1)
+			prefix.signers, prefix.signatures = make([][]byte, len(prefix.body.Slices)), make([][]byte, len(prefix.body.Slices))
 		}
 		for index := range prefix.counts {
 			if c.Varint(&prefix.counts[index]); prefix.counts[index] > indexMask {
@@ -50,14 +78,31 @@ func (l *prefixList) Code(c *codec.Codec) {
 			}
 		}
 	})
+	for _, prefix := range *l { // These come last, because zstd overlooks repetitions after bytes that do not compress.
+		for index := range prefix.signers {
+			c.Bytes(&prefix.signers[index], protocol.MaxCommitteeSize/8)
+			signerCount := 0
+			for _, group := range prefix.signers[index] {
+				signerCount += bits.OnesCount8(group)
+			}
+			c.Alias(&prefix.signatures[index], signatureBytes*signerCount)
+		}
+	}
 }
 
 // toggleVoteHashes turns the header hash in each slice's vote into zeros, which compress. It is its own inverse.
-func toggleVoteHashes(credited []protocol.Slice) {
-	for index := range credited {
-		source := &credited[index].Source
-		hash, stored := protocol.HashValue(&source.Header), source.Certificate.Vote.HeaderHash[:]
-		subtle.XORBytes(stored, stored, hash[:])
+func (l *prefixList) toggleVoteHashes() {
+	var sources []*protocol.CertifiedHeader
+	for _, prefix := range *l {
+		for index := range prefix.body.Slices {
+			sources = append(sources, &prefix.body.Slices[index].Source)
+		}
+	}
+	hashes := make([]protocol.Hash, len(sources))
+	protocol.HashValues(hashes, func(index int, c *codec.Codec) { sources[index].Header.Code(c) })
+	for index, source := range sources {
+		stored := source.Certificate.Vote.HeaderHash[:]
+		subtle.XORBytes(stored, stored, hashes[index][:])
 	}
 }
 
@@ -72,12 +117,11 @@ func buildBlockFrames(blocks []*protocol.Block) [][]byte {
 		prefix.body = block.Body
 		prefix.body.Slices, prefix.body.Transactions = slices.Clone(block.Body.Slices), nil
 		for index := range prefix.body.Slices {
-			prefix.counts = append(prefix.counts, uint64(len(prefix.body.Slices[index].Entries)))
-			prefix.body.Slices[index].Entries = nil
+			prefix.moveSliceFields(&prefix.body.Slices[index])
 		}
 		prefix.counts = append(prefix.counts, uint64(len(block.Body.Transactions)))
-		toggleVoteHashes(prefix.body.Slices)
 	}
+	prefixes.toggleVoteHashes()
 	frames := [][]byte{headersFrame: codec.Encode(&headers)}
 	for list := range slices.Chunk(prefixes, framePrefixes) {
 		frames = append(frames, codec.Encode(&list))

@@ -26,10 +26,11 @@ type bodyDecoder struct {
 	ids          []byte
 	transactions []*protocol.Transaction
 
-	credits     []protocol.OutboxEntry // In their stored order.
-	bodyCredits []protocol.OutboxEntry
-	nextIndex   int // Of the first transfer of the next body.
-	needsBlocks bool
+	credits        []protocol.OutboxEntry // In their stored order.
+	bodyCredits    []protocol.OutboxEntry
+	bodySignatures []protocol.Signature
+	nextIndex      int // Of the first transfer of the next body.
+	needsBlocks    bool
 }
 
 // verifierPool recycles the memory of verifyBlocks.
@@ -69,6 +70,7 @@ func (d *bodyDecoder) decodeObject(headers headerList, source *object) (blocks [
 		if err := codec.Decode(frames[0], &prefixes); err != nil {
 			return err
 		}
+		prefixes.toggleVoteHashes()
 		for offset := range prefixes {
 			if bodyCount == len(headers) || d.completeBody(&prefixes[offset]) != headers[bodyCount].BodyHash {
 				return fmt.Errorf("%w: body %d of its segment does not match a header", errInvalid, bodyCount)
@@ -128,7 +130,7 @@ func (d *bodyDecoder) addTransactions() error {
 func (d *bodyDecoder) completeBody(prefix *bodyPrefix) (hash protocol.Hash) {
 	body := &prefix.body
 	if d.bodyCredits = d.bodyCredits[:0]; d.needsBlocks {
-		d.bodyCredits = nil
+		d.bodyCredits, d.bodySignatures = nil, nil
 	}
 	var begin int
 	for index, count := range prefix.counts {
@@ -148,6 +150,6 @@ func (d *bodyDecoder) completeBody(prefix *bodyPrefix) (hash protocol.Hash) {
 		}
 	}
 	body.Transactions = slices.Clip(d.transactions[begin:d.nextIndex])
-	toggleVoteHashes(body.Slices)
+	d.bodySignatures = prefix.restoreCertificates(d.bodySignatures[:0])
 	return body.ComputeHashFromIDs(d.ids[hashBytes*begin : hashBytes*d.nextIndex])
 }
