@@ -41,7 +41,7 @@ Tests on a simulated clock found four faults.
 | The copies were accessed one after the other | They are accessed concurrently. |
 | Readers stayed with a slow copy. A first fix, which moved one preferred index, failed its test: nested reads moved it back, and a missing summary was sought in the blocked copy each time. | Each copy has a penalty, and a summary is sought in one copy only. |
 
-A slow store, a full one and a power loss at a chosen upload are covered by tests without load.
+A slow store, a full one and a power loss at a chosen upload are covered by tests without load. [Later runs](#slow-and-full-stores-under-load) had the first two under load.
 
 ## Bytes
 
@@ -103,3 +103,73 @@ That suffices for new blocks, but not for a task that writes as fast as the disk
 
 Recorded writes do not count towards `disk_budget_reached`. They are counted twice for a second, and would refuse transfers without need.
 Each of the first three tasks has a test that fails without its check. The recorded runs that showed the excess were not repeated.
+
+## Snapshots and indexes within the budget
+
+**Problem.** A download and a rebuild kept what they replace until they had finished, and neither asked the budget. Reading the code showed that the merges of an index did the same.
+Waiting alone is wrong for the first two, because deletion can depend on them.
+
+| Task | Without room | Rejected |
+| --- | --- | --- |
+| Rebuild of an index | It deletes the old runs' files first. The manifest still names them, so a lookup is incomplete instead of absent, and a start after a crash rebuilds. | Removing them from the manifest, after which a crash would have left an index that denies stored receipts |
+| Merge of an index | It waits. Runs are deleted whole, so nothing depends on it. | |
+| A gateway's snapshot | It drops the fallback checkpoint and pauses. After 10 s it deletes the download, whose room a recomputation of receipts may need. It continues if the archiver has nothing left to release. | Deleting the current checkpoint first: a paged state reads it, and it is the base of the skipped receipts. |
+| A validator's snapshot | It drops the fallback checkpoint and continues. | Waiting while the shard certifies. Detecting that the quorum needs the node would take most of the 3 s. |
+
+Simulated tests cover each row. In the real run below, a gateway that had been at its reserve freed its space before its download needed any, so no real node has paused.
+
+## Slow and full stores under load
+
+One copy was a FUSE file system that delayed each open by 2 s, or failed each creation with `ENOSPC`. docs/performance.md has both runs. They found no fault. Transfers resumed about 3 s after the full store had room again.
+The kills were not timed to an upload, and no real machine lost power; `TestPowerLossDuringAnyUploadLosesNothing` covers those.
+
+After the second run, erasing the only gateway that had the last open segment's receipts made statements fail with `HISTORY_INCOMPLETE`. In a repetition with both gateways erased, they recomputed those receipts after the documented two minutes.
+
+## A fair share of lookups
+
+**Problem.** A lookup held one of 8 slots for up to 30 s, and was charged 1 ms. A limit per address would only need a second address, and revoking lookups would refuse honest bursts that a queue serves.
+So a lookup now yields its slot after 50 ms, and is charged for that. On a simulated clock, beside 256 endless lookups of one address, another's take at most twice their time plus 100 ms. Before, they were refused.
+One round of reads from a blocked store still holds a slot until its timeout.
+
+## Storing each transfer once
+
+**Problem.** The figures above left out the summaries, a computed 8 bytes per transfer. The largest repetition was in the receipts of busy accounts, which copied the ID, counterparty and amount of their transfers.
+
+**Change.** The blocks' transfers are sorted by their busier party, so a firm's receipts link to consecutive transfers. A validator hashes them in that order and returns the IDs to their bodies.
+A reader no longer verifies a transfer against its body, but through the proof of its receipt, and verifies the whole segment only if that fails. Integers are packed by column, because zstd spent more on the boundaries of fields than they held.
+
+| Bytes per transfer, with 3 and 17 signatures per slice | 2a1e118 | After | Changes, which were measured only together |
+| --- | --- | --- | --- |
+| Blocks | 214 and 286 | 198 and 270 | Columns, and a dictionary of keys and addresses per pack |
+| Receipts | 130 | 79 | Links for busy accounts (a computed 33), no previous hash after an account's first receipt (a computed 6), and columns |
+| Summaries | 8 | 6 | Sorted fingerprints, coded by distance |
+| GB a day | 47 and 57 | 38 and 48 | |
+
+A real run of 480,224 transfers with references of 16 bytes and one firm wrote 139 MiB before and 94 after. Its statement of 286,422 entries took 4.2, 4.7 and 5.5 s before, and 4.5 to 4.6 s after.
+The statement of 1,097,367 entries first took 14.2 to 15.5 s. Recycling the decoder and caching 128 packs instead of 48 gave 11.6 to 14.2 s.
+
+The machine was too busy for alternating runs, whose medians varied twofold. So each of three pairs ran both versions at once on one core.
+
+| CPU time, after divided by before | Three pairs |
+| --- | --- |
+| Verifying blocks at the union's peak, with 17 signatures | 0.85, 0.92 and 0.93 |
+| **Verifying blocks at saturation** | 1.06, 1.06 and 1.08, which is about 50 ns per transfer. Three earlier pairs gave 1.01 to 1.05. |
+| Building blocks, on one gateway | 1.37, 1.41 and 1.94 |
+| Building receipts, on one gateway | 1.05, 1.09 and 1.17 |
+| Verifying receipts, on gateways | 1.00, 1.43 and 1.45 |
+
+In one pair of real runs at 8,000/s, the archive took 3.8% of the validators' profiles before and 3.5% after.
+
+**What failed.** The first decoder read one interleaved stream of bits into `TransactionContent` and encoded that again, which took 1.7 to 1.9 times the old time. Separate columns and a direct encoder removed most of that.
+The profile attributes much of the rest to branches on each transfer's shape. The peak was 6 to 24% slower until the certificates' signatures were decoded without allocations.
+
+**The target of 30 GB is still missed.** With 17 signatures, the signatures, slices, headers, payment keys, credit IDs and integers alone take 221 of the 222 bytes, before any account or index. These options were computed and not built:
+
+| Option | Bytes | Obstacle |
+| --- | --- | --- |
+| A body hash that covers a slice's entries, and only a hash of its certificate and proofs | Up to 118 | It changes the protocol, and an audit would need the source's archive. |
+| The account's index instead of its key or address | About 30 | Every verification would read the state, which can be paged. |
+| Previous hashes derived from earlier segments | Up to 39 | One proof needs about ten receipts, each of which would need a search. |
+| Groups of 16 receipts in the trees | 4 | A proof reads twice as much. |
+
+The first two together would meet it.

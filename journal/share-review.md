@@ -133,7 +133,7 @@ For finding 4, serving each item only once per requester was rejected on paper: 
 | A gateway or a leader | In a shard that evicts accounts, a transaction that is skipped and pays nothing loaded the pages that it names. 2,048 of them loaded up to 51,000 accounts in 27 to 32 ms of CPU time, against 6 ms for resident transfers. | Since 27b8525 it loads no recipient. The sender's page decides whether it is skipped, and a paid transfer costs more. |
 | A leader | Members do not enforce the least interval between blocks, so a leader can write empty blocks as fast as fsync allows (by reading). | Transfers still settle, and the archive bounds the disk. Enforcing it would slow a member that trails. |
 | A gateway | Its skipped transactions fill the blocks, and do not count as work. If the other gateways then wait, the members complain about honest leaders: 10 to 12 terms ended so in 15 s, with 25 validators on about five cores. With four validators none did. | No transfer waited for 3 s. A smaller share for a gateway whose transactions are mostly skipped was built and dropped: a client can cause that at an honest gateway, whose window would then take 12 to 60 blocks instead of 2 to 6 (computed). |
-| A client | One address can occupy all 8 lookups in the archive with IDs that do not exist, and each is charged at most 1 ms. Another client waits for one of them to end, and is refused after 3 s (by reading). | It affects only history that has left the gateway. |
+| A client | One address can occupy all 8 lookups in the archive with IDs that do not exist, and each is charged at most 1 ms. Another client waits for one of them to end, and is refused after 3 s (by reading). | [Fixed](archive.md#a-fair-share-of-lookups) in 9bd3c43. |
 
 ### Safety of the last changes to consensus
 
