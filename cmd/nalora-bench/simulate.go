@@ -17,6 +17,7 @@ import (
 
 	"github.com/nalora/nalora/internal/verification/byzantine"
 	"github.com/nalora/nalora/internal/verification/simulation"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 const (
@@ -59,6 +60,7 @@ func newSimulateCommand() *cobra.Command {
 			if behavior != "" && !slices.Contains(names, behavior) {
 				return fmt.Errorf("--behavior is %q, expected one of %v", behavior, names)
 			}
+			signature.EnableCache()
 			debug.SetGCPercent(simulationGCPercent)
 			debug.SetMemoryLimit(int64(max(1, workerCount)) * workerMemoryBytes)
 			summary := simulationSummary{Failures: []simulation.Result{}, Counts: map[string]int{}}

@@ -71,7 +71,7 @@ func (e *Engine) shouldSkipLeader(now time.Time) bool {
 // cannot lead, unless none can.
 func (e *Engine) ListUpcomingLeaders(now time.Time) []peer.ID {
 	epoch := e.epoch
-	var all, able []peer.ID
+	all, able := make([]peer.ID, 0, len(epoch.leaderIndexes)), make([]peer.ID, 0, len(epoch.leaderIndexes))
 	for offset := range uint64(len(epoch.leaderIndexes)) {
 		view := max(epoch.view, GetFirstView(GetTerm(epoch.view)+offset))
 		index := epoch.getLeaderIndex(view)

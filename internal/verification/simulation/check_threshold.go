@@ -31,6 +31,6 @@ func (s *shard) checkThreshold(holder *host, certificate *protocol.Certificate) 
 	for index, signed := range certificate.ListSignatures() {
 		items = append(items, document.Members[index].ConsensusKey.NewBatchItem(message, signed))
 	}
-	s.checkFact(TagThreshold, hasQuorum(document, certificate.HasSigner) && len(s.findInvalidSignatures(items)) == 0,
+	s.checkFact(TagThreshold, hasQuorum(document, certificate.HasSigner) && len(signature.FindInvalid(items)) == 0,
 		"%s holds a certificate for view %d of epoch %d without a quorum of valid signatures", holder, vote.View, vote.Epoch)
 }

@@ -216,7 +216,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Publish:   func(routes peer.Routes) { p.routes = routes },
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
-		Network: p, Compute: p, Random: random, Logger: logger, FindInvalidSignatures: s.findInvalidSignatures,
+		Network: p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder,
 	})
 }

@@ -39,9 +39,8 @@ type world struct {
 	network       network
 	ledger        ledgerModel
 
-	signatureValidity map[signatureKey]bool
-	counts            map[string]int
-	violation         *Violation
+	counts    map[string]int
+	violation *Violation
 }
 
 // shard is the hosts of one shard, and what the checkers know about it.
@@ -72,7 +71,7 @@ func newWorld(plan *plan, trace io.Writer) *world {
 	w := &world{
 		plan: plan, random: rand.New(rand.NewPCG(plan.seed, 1)), trace: trace, counts: map[string]int{},
 		consensusKeys: map[protocol.PublicKey]*protocol.PrivateKey{}, hostsByID: map[peer.ID][]*host{},
-		signatureValidity: map[signatureKey]bool{}, ledger: newLedgerModel(),
+		ledger: newLedgerModel(),
 	}
 	w.network = network{world: w, deliveredAt: map[channelKey]time.Duration{}}
 	w.unionKey = w.generateKey()
