@@ -20,8 +20,6 @@ type link struct {
 	watchedAt time.Time // Messages have been expected since then.
 	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
 	roundTrip time.Duration
-	// processingTime is no part of roundTrip, because a faulty leader can raise that of every member.
-	processingTime time.Duration
 	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
 	retestTime uint64
 	// hasWithheldNullify lasts until this validator has recovered, so that the member delays the probes of only one epoch.
@@ -86,11 +84,7 @@ func (e *Engine) getPingTime(now time.Time) uint64 {
 }
 
 func (e *Engine) respondToPing(to peer.ID, pingTime uint64) {
-	e.sendMessage(to, &Message{Pong: &Pong{
-		PingTime:               pingTime,
-		WriteMicroseconds:      uint64(e.log.getRecentLatency().Microseconds()),
-		ProcessingMicroseconds: uint64(e.pace.processingTime.Microseconds()),
-	}})
+	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
 }
 
 // recordPong updates the round trip of a member. A rise counts only after a second ping has confirmed it, because a member that
@@ -100,7 +94,6 @@ func (e *Engine) recordPong(now time.Time, from peer.ID, pong *Pong) {
 	limit := uint64(livenessBound.Microseconds())
 	microseconds := pingTime - min(pong.PingTime, pingTime) + min(pong.WriteMicroseconds, limit)
 	sample := time.Duration(min(microseconds, limit)) * time.Microsecond
-	member.processingTime = time.Duration(min(pong.ProcessingMicroseconds, limit)) * time.Microsecond
 	switch {
 	case sample <= max(member.roundTrip, ordinaryRoundTrip) || (member.retestTime != 0 && pong.PingTime >= member.retestTime):
 		member.roundTrip, member.retestTime = sample, 0
