@@ -11,6 +11,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Tests after the change from rotation to terms](terms-tests.md)
 - [Crash trials, empty disks and Byzantine behaviors with one leader per term](fault-runs-with-terms.md)
 - [The four gaps of the combined run](combined-run-gaps.md)
+- [A quorum that needs a slow honest member](slow-quorum.md)
 - [Review of the replaced fault tests](replaced-tests.md)
 - [Three seconds with faulty leaders and gateways](byzantine-liveness.md)
 - [The flood after a long stall, and the block limit](block-limit.md)

@@ -51,7 +51,7 @@ The busy loops did not make their validators trail, so those two runs did not te
 
 With up to 400 ms, `withhold_certificates` and `withhold_votes` stayed below 600 ms. Of these four, only the two behaviors of the lost run are affected, so we take this for the most likely cause.
 
-These changes were considered, and none was built:
+These changes were considered then. A [reserve](slow-quorum.md) like the second was built later.
 
 | Option | Why not |
 | --- | --- |

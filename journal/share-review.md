@@ -135,6 +135,8 @@ For finding 4, serving each item only once per requester was rejected on paper: 
 | A gateway | Its skipped transactions fill the blocks, and do not count as work. If the other gateways then wait, the members complain about honest leaders: 10 to 12 terms ended so in 15 s, with 25 validators on about five cores. With four validators none did. | No transfer waited for 3 s. A smaller share for a gateway whose transactions are mostly skipped was built and dropped: a client can cause that at an honest gateway, whose window would then take 12 to 60 blocks instead of 2 to 6 (computed). |
 | A client | One address can occupy all 8 lookups in the archive with IDs that do not exist, and each is charged at most 1 ms. Another client waits for one of them to end, and is refused after 3 s (by reading). | [Fixed](archive.md#a-fair-share-of-lookups) in 9bd3c43. |
 
+The first, third and fourth findings were [addressed later](slow-quorum.md).
+
 ### Safety of the last changes to consensus
 
 3f97d67, ae3b1a3, 2871269, 72d75ac, 888815f and 956a07d change only penalties, timeouts, the leader of a term and a status. No rule of voting reads any of those except to vote nullify, which is always allowed

@@ -34,7 +34,8 @@
 // Liveness rests on these:
 //   - Any consecutive leaders that are a third of the members hold a third of the stake, so one of them is honest. A new
 //     epoch continues the rotation.
-//   - A term ends within one term timeout and two hops after a block is due, whatever its leader sends.
+//   - A term ends within one term timeout and two hops after a block is due, whatever its leader sends. Between two terms of
+//     honest leaders, the faulty ones can add the reserve once.
 //   - Work makes a block due only if every leader can obtain it, and only progress for that work moves the due time.
 //   - Once a block is due, a member asks an honest signer for a parent that a leader has withheld.
 //   - Members with less than a third of the stake can neither end a term nor raise the round trip or the back-off.

@@ -38,6 +38,8 @@ func (s *epochState) getLeaderIndex(view uint64) int {
 	return s.leaderIndexes[GetTerm(view)%uint64(len(s.leaderIndexes))]
 }
 
+func (s *epochState) getLeader() *memberState { return &s.members[s.getLeaderIndex(s.view)] }
+
 func (s *epochState) isLeader(memberIndex int) bool {
 	return slices.Contains(s.leaderIndexes, memberIndex)
 }

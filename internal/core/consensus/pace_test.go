@@ -83,6 +83,14 @@ func TestRoundTripOfAFullBlockCountsAsBusyTime(t *testing.T) {
 	assert.Equal(t, 15*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
 }
 
+func TestLeaderThatProposesAsFastAsTheDisksAllowIsReplaced(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.nodes[0].proposalDelay, c.nodes[1].proposalDelay = -testBlockInterval, MinBlockInterval-testBlockInterval
+	_, blockCount := c.measureWorkGap(2 * paceWindow)
+	assert.Less(t, blockCount, 2*maxWindowBlocks)
+	assert.Equal(t, 1, c.getLeader().index)
+}
+
 func TestLeaderThatOmitsANoticeIsReplacedAlsoAtFullSpeed(t *testing.T) {
 	c := startLedCluster(t, stallStakes)
 	c.blockCost, c.hasOverdueNotice = saturatedBlockCost, true

@@ -174,10 +174,11 @@ func TestPoolHasABacklogOnceMostGatewaysWait(t *testing.T) {
 	f, later := newFixture(), startTime.Add(listLifetime/2)
 	f.Consume(startTime, slices.Concat(f.addBatches(t, 2, 1, 1), f.addBatches(t, 3, 1, 1)))
 	f.addBatches(t, 1, 1, 1)
-	require.Zero(t, f.GetBacklogTime(later))
-	payload, _ := encodeBatch(validTransfer)
+	require.Zero(t, f.GetBacklogTime(later, nil))
+	payload, id := encodeBatch(validTransfer)
 	require.NoError(t, f.Add(later, peer.ID{2}, payload))
-	require.Equal(t, later, f.GetBacklogTime(later))
+	require.Equal(t, later, f.GetBacklogTime(later, nil))
+	require.Zero(t, f.GetBacklogTime(later, map[protocol.Hash]bool{id: true}), "a pending block holds the batch")
 }
 
 func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.T) {

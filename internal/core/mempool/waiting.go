@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
 )
 
 // GetWaitingSince returns the earliest time since which a gateway has been waiting for a finalized block to serve it, or
@@ -32,14 +33,15 @@ func (p *Pool) GetConfirmedWaitingSince() (earliest time.Time) {
 	return earliest
 }
 
-// GetBacklogTime returns a time before which most active gateways have sent a batch that is not final, or zero. A gateway is
-// active while it has a batch, and for listLifetime after its last one.
-func (p *Pool) GetBacklogTime(now time.Time) time.Time {
+// GetBacklogTime returns a time before which most active gateways have sent a batch that is neither final nor in pendingIDs,
+// or zero. A gateway is active while it has such a batch, and for listLifetime after its last one.
+func (p *Pool) GetBacklogTime(now time.Time, pendingIDs map[protocol.Hash]bool) time.Time {
 	var arrivals []time.Time
 	activeCount := 0
 	for _, queue := range p.sources {
-		if entries := p.listProposable(now, queue); len(entries) > 0 {
-			arrivals, activeCount = append(arrivals, entries[0].receivedAt), activeCount+1
+		entries := p.listProposable(now, queue)
+		if index := slices.IndexFunc(entries, func(queued *entry) bool { return !pendingIDs[queued.id] }); index >= 0 {
+			arrivals, activeCount = append(arrivals, entries[index].receivedAt), activeCount+1
 		} else if queue.isGateway && now.Sub(queue.activeAt) < listLifetime {
 			activeCount++
 		}

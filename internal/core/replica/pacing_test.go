@@ -16,10 +16,10 @@ func TestBlockIntervalFollowsSizeAndWriteLatency(t *testing.T) {
 		writeLatency, interval time.Duration
 	}{
 		{1, millisecond, smallBlockInterval},
-		{smallBlockSize, normalWriteLatency, minBlockInterval},
+		{smallBlockSize, normalWriteLatency, consensus.MinBlockInterval},
 		{smallBlockSize, normalWriteLatency + 2*millisecond, 100 * millisecond},
 		{1, time.Second, smallBlockInterval + consensus.BaseGracePeriod},
-		{largeBlockSize, time.Second, minBlockInterval},
+		{largeBlockSize, time.Second, consensus.MinBlockInterval},
 	} {
 		assert.Equal(t, expected.interval, computeBlockInterval(expected.blockSize, expected.writeLatency), "%+v", expected)
 	}

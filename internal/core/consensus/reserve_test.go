@@ -1,0 +1,128 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// stallLeaders makes the first faultyCount nodes withhold their votes, and their proposals from the last node or from all.
+func (c *testCluster) stallLeaders(isProposing bool) {
+	for _, leader := range c.nodes[:faultyCount] {
+		leader.withholdsVotes, leader.isStuck = true, !isProposing
+	}
+	c.delayMessages(func(from, to *testNode, message *Message) time.Duration {
+		isWithheld := message.Proposal != nil && from.index < faultyCount && to.index == len(c.nodes)-1
+		if isWithheld || (to.index < faultyCount && hasVote(message, protocol.VoteNotarize)) { // Their own votes would complete a quorum.
+			return -1
+		}
+		return 0
+	})
+}
+
+func (c *testCluster) delayHonestProposals(delay time.Duration) {
+	c.delayMessages(func(from, _ *testNode, message *Message) time.Duration {
+		if message.Proposal != nil && from.index >= faultyCount {
+			return delay
+		}
+		return 0
+	})
+}
+
+// delayLastNodesVotes delays each notarize vote of the last node by what getDelay returns for its view.
+func (c *testCluster) delayLastNodesVotes(getDelay func(view uint64) time.Duration) {
+	c.delayMessages(func(from, _ *testNode, message *Message) time.Duration {
+		if from.index == len(c.nodes)-1 && hasVote(message, protocol.VoteNotarize) {
+			return getDelay(message.Votes[len(message.Votes)-1].Vote.View)
+		}
+		return 0
+	})
+}
+
+func TestLeaderThatCompletesAThirdKeepsTheReserveWhileASlowMemberNeedsIt(t *testing.T) {
+	t.Parallel()
+	for _, isFirstViewSlow := range []bool{true, false} {
+		c := startLedCluster(t, equalStakes)
+		c.RunFor(paceWindow)
+		c.stallLeaders(true)
+		expectedTerm, delay := c.nodes[24].getTerm()+faultyCount, 600*time.Millisecond
+		c.delayLastNodesVotes(func(view uint64) time.Duration {
+			if IsFirstView(view) && !isFirstViewSlow {
+				return 0
+			}
+			return delay
+		})
+		gap, _ := c.measureWorkGap(10 * time.Second)
+		assert.Less(t, gap, timing{}.computeWorstWait(promisedLeaderCount)+delay, "no faulty leader has had the reserve")
+		assert.Equal(t, expectedTerm, c.nodes[24].getTerm())
+
+		delay = 0
+		c.RunFor(livenessBound + time.Second)
+		assert.Zero(t, c.nodes[23].engine.getGrantedReserve())
+	}
+}
+
+// Terms have failed during a short partition, and the faulty leaders then take all the time that they get.
+func TestReserveKeepsTheBoundAfterAReturnThatNobodyDetects(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 30 * time.Millisecond, promisedRoundTrip} {
+		c := startDistantCluster(t, equalStakes, roundTrip)
+		c.establishLeader(c.nodes[0])
+		c.stallLeaders(true)
+		for _, node := range c.nodes {
+			node.engine.epoch.failedStake, node.engine.reserve.spentTime = promisedLeaderCount, 0
+		}
+		gap, _ := c.measureWorkGap(livenessBound + time.Second)
+		assert.Less(t, gap, livenessBound-gatewayAllowance, roundTrip)
+	}
+}
+
+func TestBlocksWithoutTheDueWorkDoNotHideFailedTerms(t *testing.T) {
+	c := startTestCluster(t, stallStakes)
+	c.establishLeader(c.nodes[1])
+	c.nodes[1].isCensoring, c.nodes[2].isCensoring = true, true
+	require.True(t, c.RunUntil(time.Second, func() bool { return c.getLeader() == c.nodes[3] }))
+	assert.Equal(t, 2, c.nodes[6].engine.epoch.failedTermCount)
+	assert.Equal(t, stallStakes[1]+stallStakes[2], c.nodes[6].engine.epoch.failedStake)
+}
+
+func TestReturningMemberKeepsMostOfTheReserveForItsRecovery(t *testing.T) {
+	c, node := startSingleNode(t)
+	assert.Equal(t, maxReserve-BaseGracePeriod, node.engine.reserve.spentTime)
+	node.engine.reserve.spentTime = 0
+	require.NoError(t, node.receiveMessage(c.nodes[3], &Message{ProbeNonce: 1}))
+	assert.Equal(t, maxReserve-BaseGracePeriod, node.engine.reserve.spentTime)
+}
+
+// Each probe resets the back-off. The faulty leader before the honest ones gets the reserve only once.
+func TestMembersThatProbeInTurnCannotSuppressTheReserve(t *testing.T) {
+	t.Parallel()
+	const rotationTime = (promisedLeaderCount+1)*minTermTimeout + 2*BaseGracePeriod
+	for isProposing, maxGap := range map[bool]time.Duration{false: 2 * rotationTime, true: 3 * rotationTime} {
+		c := startLedCluster(t, equalStakes)
+		c.RunFor(paceWindow)
+		c.stallLeaders(false)
+		c.nodes[faultyCount-1].isStuck = !isProposing
+		c.delayHonestProposals(200 * time.Millisecond)
+		probeCount := 0
+		c.repeatEvery(1500*time.Millisecond, func() {
+			c.nodes[probeCount%faultyCount].broadcastForged(&Message{ProbeNonce: 1})
+			probeCount++
+		})
+		c.RunFor(testBlockInterval)
+		t.Log("gap:", c.requireBlocks(1, maxGap))
+		assert.Less(t, c.requireBlocks(10, 5*time.Second), time.Second)
+	}
+}
+
+func TestReserveFitsTheLivenessBound(t *testing.T) {
+	for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
+		intervals := timing{roundTrip: roundTrip}
+		worstWait := intervals.computeWorstWait(promisedLeaderCount) + intervals.getReserve(promisedLeaderCount)
+		assert.Less(t, worstWait+gatewayAllowance, livenessBound, roundTrip)
+	}
+}
