@@ -46,6 +46,7 @@ func newSingleHandler[T any, P interface {
 				wait := &singleWait{
 					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
 					heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
+					chargeBacklog: httplimit.ChargeBacklog,
 				}
 				err = serve(ctx, writer, decoded, wait.streamOutcomes)
 			}

@@ -12,7 +12,6 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
-	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -70,14 +69,15 @@ func permitsStallReports(query string) bool {
 
 // singleWait is the wait of one request of the package single. It sends no heartbeats.
 type singleWait struct {
-	writer       http.ResponseWriter
-	query        string
-	isHTTP1      bool
-	detach       func() // If not nil, it is called once the request is held.
-	selectSource func() fairshare.Source
-	heldRequests *fairshare.Pool
-	timers       *sharedTimers
-	isStalled    func(now time.Time) bool
+	writer        http.ResponseWriter
+	query         string
+	isHTTP1       bool
+	detach        func() // If not nil, it is called once the request is held.
+	selectSource  func() fairshare.Source
+	heldRequests  *fairshare.Pool
+	timers        *sharedTimers
+	isStalled     func(now time.Time) bool
+	chargeBacklog func(ctx context.Context, cost time.Duration) error
 
 	startedAt, reportedAt time.Time
 	lease                 *fairshare.Lease // Of heldRequests, from the first stall report on.
@@ -103,10 +103,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-source.Ready():
-			if w.lease != nil { // Thousands of held requests become ready at once.
-				err = httplimit.ChargeBacklog(ctx, messageCost)
-			}
-			if err == nil {
+			if err = w.waitForTurn(ctx); err == nil {
 				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
 			}
 		case <-w.revoked:
@@ -122,6 +119,18 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		}
 	}
 	return err
+}
+
+// waitForTurn queues a held request, because thousands become ready at once. A spare queues twice, and so follows the requests
+// that no other gateway responds to.
+func (w *singleWait) waitForTurn(ctx context.Context) error {
+	if w.lease == nil {
+		return nil
+	}
+	if err := w.chargeBacklog(ctx, messageCost); err != nil || w.query != single.SpareQuery {
+		return err
+	}
+	return w.chargeBacklog(ctx, messageCost)
 }
 
 func (w *singleWait) findDeadline() time.Time {

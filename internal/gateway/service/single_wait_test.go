@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -106,6 +107,26 @@ func TestStalledGatewayClosesACheckAndWhenFullASpare(t *testing.T) {
 	require.Equal(t, []string{single.SpareProtocol, single.CheckProtocol}, listClosed())
 	f.health.Store(&health.Summary{})
 	require.Empty(t, listClosed())
+}
+
+func TestHeldSpareRespondsAfterLaterRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, responded := make(chan error), make(chan string, 2)
+		for _, query := range []string{single.SpareQuery, single.HoldQuery} {
+			wait := &singleWait{query: query, lease: &fairshare.Lease{}}
+			wait.chargeBacklog = func(context.Context, time.Duration) error { return <-turns }
+			go func() {
+				_ = wait.waitForTurn(t.Context())
+				responded <- query
+			}()
+			synctest.Wait()
+		}
+		for len(responded) < 2 {
+			turns <- nil
+			synctest.Wait()
+		}
+		require.Equal(t, single.HoldQuery, <-responded)
+	})
 }
 
 // waitFixture runs requests that never get an outcome.
