@@ -36,6 +36,10 @@ had kept 72% before these changes, and were not measured again.
 The remaining loss is probably the refusals themselves. By the backoff's schedule a phone makes almost four attempts in such a run, so the core refuses about 10,000 connections a second, each with six system calls and a reset.
 90% would need under 10 µs for each. A socket filter could drop them in the kernel, but the phone would then get no refusal. We did not build it.
 
+A later attempt on an [oversubscribed machine](phones-in-a-stall.md#the-machine) was inconclusive. The four gateways settled 795 of 800 offered per second, and 303 of 2,400. Accepting and closing took about 30% of their profile.
+With concurrent refusals counted once they settled 201. With no hedge for 3 s after a refusal they settled 325, and with a first backoff of 8 s as well 302. The load was 2 to 6 s behind its schedule in those four runs,
+and the machine's speed differed by a factor of almost two between them. Only the first change was kept, because it shortens the wait after a brief overload.
+
 ## Floods
 
 p99 in ms of firm / phones / carrier. Without a flood it was 100 to 110 in all these runs, where earlier builds had 52 to 72, and a flood that keeps the gateway busy lowers it to about 65. We did not find the cause.

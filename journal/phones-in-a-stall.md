@@ -51,7 +51,7 @@ The last was dropped, because servers that respond `pending` for ever would keep
 | The gateway proves the stall with members' signed reports | It needs a new signed message, and would save one handshake of two. A proof cannot say that the stall continues. |
 | **Gateways of two operators report the stall, and hold the phone's requests until the result** | Chosen. The first hedge is unchanged, so one Byzantine operator gains nothing, and the result needs no handshake. Two colluding operators can now delay a payment that asks them first by 30 to 90 s instead of 2 s. |
 
-[The gateway's page](../docs/internals/gateway.md#phones-in-a-stall) has the rules. `scenarios/stall-phones.toml` has two one-core gateways, 455 phones a second and a stall of 50 s, which leaves 25,000 transfers waiting.
+[The gateway's page](../docs/internals/gateway.md#phones-in-a-stall) has the current rules, which the next section changed. `scenarios/stall-phones.toml` has two one-core gateways, 455 phones a second and a stall of 50 s, which leaves 25,000 transfers waiting.
 Before the stall a gateway used 30 to 37% of its core, so the load is somewhat above the intended quarter. `nalora-bench run` cannot run it: its load shares the limit of 20,000 open files with the process that restarts the validators.
 `scripts/run-with-load-processes` starts six load processes instead.
 
@@ -92,11 +92,71 @@ The same starved machine had to serve for the healthy case: `phones-small.toml` 
 
 In the simultaneous pairs the medians differed by at most 8%, and the gateways' CPU time by at most 4%. A smaller change of p99 than about 30% would not show in these runs.
 
+## Three operators, and detached requests
+
+That design left three faults. Two colluding operators delayed a payment by 30 to 90 s. A phone without a held request waited for up to 1.5 times the sum of its age and 15 s, which reached [134 s](combined-run-gaps.md#on-a-machine-of-its-own).
+And 12,000 handlers woke at once after a stall, so that new handshakes timed out.
+
+| Option against false reports | Verdict |
+| --- | --- |
+| Members sign that they see no block | It would stop any number of operators, with one connection per phone. It needs a new signed message and the phone's clock, and one gateway could withhold a result until the evidence expires. Not built. |
+| A third full request | Rejected on paper: 118 phones/s per gateway would need 350 handshakes/s, and a small machine saturates near 250. |
+| **A third connection that names its purpose by ALPN, which a stalled gateway closes before the key exchange** | Chosen. In the SDK's test, two colluding operators cost 2 s. Three can still cost 30 to 90 s. |
+
+### The machine
+
+All runs had 12 cores of a shared 32-core AMD EPYC virtual machine, and are not comparable with those above. Its host stole about half of the time of cores that were often idle, so the runs from the fifth row on kept those cores
+busy with loops of the lowest priority. Its memory also slowed down in a cycle of about 1.25 s: a random access to 16 MiB took from 42 to 1,500 ns, and results arrived in the same cycle.
+We found that only after several runs. From then on the table has the mean of that access time during the drain. The noise exceeds most single changes, so their gains are not separated.
+
+### `stall-phones.toml`
+
+The times are seconds from the quorum's return, as above. Each row includes the earlier changes. Runs marked ‡ ended earlier than the scenario does.
+
+| Build | Access, ns | p50 | p90 | p99 | Last | New phones' longest wait | `LIVENESS` violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before; 4,196 without a result | | 18.1 | | | | | 34,454 |
+| Before | | 4.6 | 26.6 | 35.4 | 42.0 | 41.1 | 20,745 |
+| Before | | 5.5 | 25.9 | 36.5 | 45.1 | 43.9 | 20,344 |
+| ALPN roles, and responses in turns of the admission queue; twice | | 5.0; 3.9 | 8.5; 8.6 | 20.7; 20.6 | 38.1; 37.1 | 33.4; 33.8 | 21,141; 14,700 |
+| The same, with busy cores | | 3.1 | 4.9 | 5.4 | 14.2 | 24.0 | 10,124 |
+| Proofs before the turn, and the backlog's sources not earned; 3 without a result ‡ | | 5.4 | 7.3 | 10.4 | 15.1 | | 21,932 |
+| Detached requests | | 5.7 | 8.2 | 17.1 | 34.7 | 33.5 | 22,321 |
+| A postponed garbage collection ‡ | | 3.2 | 4.6 | 4.9 | 13.9 | 1.8 | 7,962 |
+| 14,336 held requests instead of 12,288; 104 new phones without a result ‡ | | 3.2 | 4.5 | 4.7 | 4.7 | | 11,420 |
+| Proofs in the turn again, and the load's odd ports ‡ | | 3.2 | 5.6 | 5.9 | 5.9 | 1.7 | 8,018 |
+| The same, 4157a12 | 200 | 4.2 | 7.2 | 7.6 | 10.6 | 23.7 | 14,677 |
+| Closing later, and concurrent refusals count once | 280 | 4.4 | 9.9 | 11.4 | 25.2 | 14.5 | 14,748 |
+| No search after a report, and spread reconnections, 85f8f7b | 270 | 3.8 | 7.0 | 14.7 | 30.8 | 13.6 | 11,273 |
+| Closing at once again, 51ae5d8 | 360 | 4.5 | 7.6 | 8.6 | 26.4 | 14.2 | 14,451 |
+| The same with `load.rate=220` | 410 | 3.5 | 5.2 | 6.0 | 6.0 | 1.6 | 5,736 |
+| Spares respond last, with `load.rate=220` ‡ | 350 | 2.5 | 4.2 | 5.0 | 5.1 | 4.2 | 1,885 |
+| The same at the full rate; the load was 19 s behind, and 19,037 had no result | 10,500 | | | | | | 51,385 |
+
+- **Detaching** reduced a full gateway's goroutines from 25,400 to 13,900, and their stacks from 267 to 138 MB. We had expected a few KiB per request, but `crypto/tls` keeps its buffers, and the peak resident memory hardly fell.
+  In a profile a detached response takes about 95 µs, of which 20 µs read the same header from the disk again. A cache of one header proof would save those.
+- **A collection** took up to 0.85 s of CPU time, and the backlog's allocations usually started one.
+- **Proving before the turn** avoided the disk, but grew every goroutine's stack at once and delayed the event loop by seconds.
+- **Closing later** (81dbff9) gained nothing. A close had looked dearer than a write only because it sent the corked packet.
+- **The load's local ports.** Beyond 14,116 connections to one gateway, Linux searched all even ports for each dial. That took 29% of the load's CPU time in the drain.
+
+### Gateways that restart in the stall
+
+This variant has three gateways, 220 transfers/s and a stall of 90 s. Two gateways are killed 13 and 7 s before its end, for 9 and 10 s, as in `combined-committees.toml`. 19,800 transfers wait.
+
+| Build | p50 | p90 | p99 | Last | Without a result after 55 s | `LIVENESS` violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, on the same cores as the next row at the same time | 22.2 | 53.4 | | | 1,912 | 17,948 |
+| Up to "concurrent refusals count once" | 32.2 | | | | 2,501 | 21,168 |
+| 85f8f7b, alone | 2.8 | 7.5 | 11.1 | 14.4 | 0 | 9 |
+| Before, alone | 18.1 | 36.2 | 45.7 | 49.2 | 0 | 15,917 |
+
+The first pair starved each other. Reading the code for a cause, we found that phones whose gateway fails all reconnect at once, and after a refusal each searches for the gateway list on three more connections. 85f8f7b removes both.
+
 ## What remains
 
-- The scenario still violates `LIVENESS`. A one-core gateway needs 3 to 4 s to respond to 12,000 requests, and refuses handshakes meanwhile. The phones that arrive then back off, and waited up to 24 s.
-- A held request takes about 100 KiB of resident memory, so a gateway holds 12,288. Beyond that, phones poll.
-- A phone whose requests were all released waits for up to 1.5 times the sum of its age and 15 s. That probably explains the [waits of up to 134 s](combined-run-gaps.md#on-a-machine-of-its-own) after a stall of 90 s.
-  A limit of 30 s would make the handshakes grow linearly with the stall again. The two have not been compared.
+- The scenario violated `LIVENESS` in every run. Whether it holds on a machine with steady memory is unknown.
+- New phones' handshakes precede the backlog, and took about half of the gateway's CPU time in the drain.
+- Released phones poll every 7 to 14 s, so once all gateways are full, the handshakes grow linearly with the stall.
 - While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
-- The stall on separate machines has not been repeated.
+- Neither `combined-committees.toml` nor the stall on separate machines has been repeated.
