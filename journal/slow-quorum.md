@@ -36,9 +36,9 @@ Each cell is the longest gap of the three pauses under `partial_blocks`, with th
 | 5. Both times are what the budget leaves, at most 750 ms | 2.7 (1.8) | 2.9 (2.6) |
 | 6. At most 1 s | 1.4 (1.8) | 2.8 (2.7) |
 | 7. A small balance is not granted, so that probes cannot keep it small | 1.4 (0.8) | 4.8 (1.8) |
-| Chosen: no bucket, and the sum of stake restarts after each use | 1.4 (0.7) | 2.4 (2.0) |
+| Chosen: no bucket, and the sum of stake restarts after each use | 1.2 (1.1) | 2.7 (1.6) |
 
-Rows 3 to 7 each add to the previous one. All rows but the first had a backlog threshold of T/2, which was then restored to T.
+Rows 3 to 7 each add to the previous one. Rows 1 to 7 had a backlog threshold of T/2, which was then restored to T.
 
 Option 1 is the commit "Try a reserve that any leader can claim", which the next commit reverts. It also lengthened three behaviors' waits from 1.7 to 2.2 s without any slow member, and its budget does not add up if a needed member is 50 ms away.
 
@@ -51,11 +51,12 @@ Wrong guesses: that a longer first view suffices, when work waits for three view
 | --- | --- | --- |
 | Honest proposals are 200 ms late, and eight members probe in turn | 59 s in the review | 3.6 s |
 | A needed member's round trip is 400 ms, under `demote_leaders` | 2.3 s | 1.1 s |
-| The same under `partial_blocks` | 6.0 s | **9.5 s**, within the formula's 15.7 s |
+| The same under `partial_blocks` | 6.0 s | **10.1 s**, within the formula's 15.7 s |
+| The same with a round trip of 200 ms | 3.9 s | **5.2 s**, within 8.2 s |
 
-The last row got worse, probably because the minority that receives a faulty leader's proposal grants the reserve, and restarts its sum when the others do not. That was not traced.
+The last two rows got worse, probably because the minority that receives a faulty leader's proposal grants the reserve, and restarts its sum when the others do not. That was not traced.
 
-Beside busy members, a transfer can still wait for 4.0 s, against 8.2 s before. A faulty leader that follows a failed honest one can keep the reserve by finalizing late, and so hold latency at about 1.4 s.
+Beside busy members, a transfer can still wait for 3.3 s, against 8.2 s before. A faulty leader that follows a failed honest one can keep the reserve by finalizing late, and so hold latency at about 1.4 s.
 If it then censors a credit, the relay's grace period comes on top of the budget (by reading).
 
 ## Complaints
@@ -69,4 +70,5 @@ Members complain about a leader above 100 blocks a second. Delaying their votes 
 ## The simulator's speed
 
 Signature checks were over 30% of the profile, because only those of votes were remembered. With one cache below all callers, seeds 1 to 200 took 182 core-seconds instead of 264, with the same trace hash. Seeds 1 to 30 on one core took 21 instead of 34.
+At a load of 35, seeds 40030001 to 40030030 took 75 instead of 92 and 97. The final rules passed the seeds 40020000 to 40020999, with no wait of 2.2 s under the 3 s bound.
 The goal was a factor of 3. The remaining profile is flat: allocation has 16%, first checks of signatures 9% and signing 5%. Profile-guided optimization, `GOGC` of 200, a fixed heap limit and `MADV_FREE` each changed under 4%.

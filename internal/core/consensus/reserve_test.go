@@ -90,6 +90,15 @@ func TestBlocksWithoutTheDueWorkDoNotHideFailedTerms(t *testing.T) {
 	assert.Equal(t, stallStakes[1]+stallStakes[2], c.nodes[6].engine.epoch.failedStake)
 }
 
+func TestLeaderWithoutAProposalGetsNoReserve(t *testing.T) {
+	_, node := startSingleNode(t)
+	epoch := node.engine.epoch
+	epoch.failedStake = epoch.totalStake
+	assert.Zero(t, node.engine.getGrantedReserve())
+	epoch.getLeader().proposedView = epoch.view
+	assert.Positive(t, node.engine.getGrantedReserve())
+}
+
 func TestReturningMemberKeepsMostOfTheReserveForItsRecovery(t *testing.T) {
 	c, node := startSingleNode(t)
 	assert.Equal(t, maxReserve-BaseGracePeriod, node.engine.reserve.spentTime)
