@@ -47,6 +47,26 @@ func (p *Pool) isVerifierJobDue(now time.Time) bool {
 	return false
 }
 
+// HasVerificationBacklog reports whether most gateways with batches have unverified ones, which together fill a signature check.
+func (p *Pool) HasVerificationBacklog() bool {
+	gatewayCount, waitingCount, transactionCount := 0, 0, 0
+	for _, queue := range p.sources {
+		if !queue.isGateway || len(queue.entries) == 0 {
+			continue
+		}
+		previousCount := transactionCount
+		for _, queued := range queue.entries {
+			if queued.state == stateUnverified || queued.state == stateVerifying {
+				transactionCount += len(queued.transactions)
+			}
+		}
+		if gatewayCount++; transactionCount > previousCount {
+			waitingCount++
+		}
+	}
+	return 2*waitingCount > gatewayCount && transactionCount >= verifierJobTransactions
+}
+
 // takeUnverified returns the next batch to verify, or nil: one that a proposal needs, or else the oldest of the source
 // that has had the least cost verified.
 func (p *Pool) takeUnverified() (taken *entry) {
