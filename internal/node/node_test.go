@@ -20,6 +20,7 @@ import (
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
@@ -94,6 +95,11 @@ func runTestNode(t *testing.T, n *Node, listConditions func(time.Time) []health.
 	return cancel, result
 }
 
+// idleComponent starts no work.
+type idleComponent struct{ peer.Component }
+
+func (idleComponent) Tick(time.Time) time.Time { return time.Time{} }
+
 // The ledger panics if its checkpoint is damaged. A process that outlived that would never be restarted by its supervisor.
 func TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork(t *testing.T) {
 	n := openTestNode(t, writeTestConfig(t))
@@ -101,6 +107,8 @@ func TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, blocks.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
+	// The directory's first Tick writes its cache in the background. After the panic only another Run, with ctx ended, waits for that.
+	t.Cleanup(func() { n.Loop.Run(ctx, idleComponent{}) })
 	n.Loop.Go(func() { <-ctx.Done() }, nil)
 	n.Loop.Post(func(time.Time) { panic("unreadable state") })
 	require.PanicsWithValue(t, "unreadable state", func() { _ = n.Run(ctx, role) })
