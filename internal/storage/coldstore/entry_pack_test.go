@@ -50,9 +50,8 @@ func buildMixedReference(t testing.TB) *ledgertest.Chain {
 	return reference
 }
 
-func TestEveryKindOfEntryIsServedFromTheArchiveAlone(t *testing.T) {
-	t.Parallel()
-	reference := buildMixedReference(t)
+// archiveAsOneSegment returns a node that has archived and deleted the blocks of reference, its first copy and their segment.
+func archiveAsOneSegment(t *testing.T, reference *ledgertest.Chain) (*fixture, *faultyStore, segment) {
 	heights := segment{Begin: 1, End: uint64(len(reference.Results))}
 	reference.AppendBlockAt(reference.State.Head().Header.Time.Add(time.Hour), protocol.Body{})
 	heights.End++
@@ -67,7 +66,13 @@ func TestEveryKindOfEntryIsServedFromTheArchiveAlone(t *testing.T) {
 	f.restartNode()
 	require.NoError(t, f.runArchiver())
 	require.Equal(t, heights.End, f.GetFirstHeight())
+	return f, store, heights
+}
 
+func TestEveryKindOfEntryIsServedFromTheArchiveAlone(t *testing.T) {
+	t.Parallel()
+	reference := buildMixedReference(t)
+	f, _, heights := archiveAsOneSegment(t, reference)
 	reader, linkedCount := f.archive.NewReader(t.Context(), f.Chain, tipHeight), 0
 	for _, result := range reference.Results[1:heights.End] {
 		block, err := f.ReadAnyBlock(result.Block.Header.Height)

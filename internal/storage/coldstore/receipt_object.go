@@ -165,7 +165,8 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 	}
 	begin, end := max(0, countPacksUpTo(firstSequence)-1), countPacksUpTo(math.MaxUint64)
 	for packStep := range end - begin {
-		pack, err := o.readPack(uint64(selectIndex(begin, end, packStep)))
+		number, isCollisionChecked := selectIndex(begin, end, packStep), false
+		pack, err := o.readPack(uint64(number))
 		if err != nil {
 			return err
 		}
@@ -174,12 +175,32 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 			if stored.accountPrefix != getAccountPrefix(&account) || stored.sequence < firstSequence || !o.isBelowTip(stored) {
 				continue
 			}
-			if entry, err := o.completeEntry(stored); err != nil || (entry.Receipt.Account == account && !visit(entry)) {
+			entry, err := o.completeEntry(stored)
+			if err == nil && entry.Receipt.Account != account && !isCollisionChecked {
+				isCollisionChecked, err = true, o.checkPrefixCollision(account, &pack[0], directory.packKeys[number])
+			}
+			if err != nil || (entry.Receipt.Account == account && !visit(entry)) {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// checkPrefixCollision fails if an altered transfer has given a run of account another account with the same prefix. A run begins with
+// the first entry of its pack, which must have packKey, or else with the account's first entry, which has an index record.
+func (o receiptObject) checkPrefixCollision(account protocol.Address, firstInPack *lazyEntry, packKey entryKey) error {
+	if packKey.account != account {
+		_, err := o.findByHash(hashProperty(&account, propertyEntry, nil), func(receipt *protocol.Receipt) bool {
+			return receipt.Account == account
+		})
+		return err
+	}
+	entry, err := o.completeEntry(firstInPack)
+	if err == nil && entry.Receipt.Account != account {
+		err = fmt.Errorf("%w: entry %d does not match the key of its pack", errInvalid, packKey.sequence)
+	}
+	return err
 }
 
 func (o receiptObject) isBelowTip(stored *lazyEntry) bool {
