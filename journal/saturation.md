@@ -34,6 +34,19 @@ so the wait may protect a slow leader from complaints; we did not test that. The
 A gateway's median lag exceeded 1 s in 3 of 7 saturated runs before, and in 1 of 13 with both commits. Snapshot downloads did not become rarer. At 25,000/s the p99 was 204 and 95 ms before, and 157 and 127 ms after.
 Fsyncs of 5 ms were not measured again.
 
+## The wait for full blocks, again
+
+On slow and mixed machines, 30ef665 settled 67,880/s under one leader, with the median machine 3% idle. In a run of 60 s under slower leaders it settled 42,490/s, with the median machine 26% idle. One of those
+leaders had no idle time at 25,000/s. So we compared three builds on two groups of fast machines, alternately, with 150,000/s offered for 12 s. In the second group a busy loop at nice 5 shared each leader's core.
+
+| Build | Equal machines, thousands per second | Slowed leaders |
+| --- | --- | --- |
+| 804c573 | 102, 112, 116 | 85, 93, 94 |
+| With the wait of up to 100 ms | 118, 113, 107 | 103, 103, 91 |
+| With 45 ms for every block of 512 or more that is not full | 116, 92, 119 | 82, 83, 93 |
+
+The wait costs nothing on equal machines, and gains 10% in the median under slowed leaders, although the ranges overlap. That agrees with the single run above, so e0e732a restores it. The fixed interval gained nothing.
+
 ## What remains
 
 - Under 140,000/s for 60 s, validators started 47 snapshot downloads and the largest took 858 MiB. A validator that was downloading a snapshot held 126 MB of decoded batches, and spent 11% of its machine on decoding them.

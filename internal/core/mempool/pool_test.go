@@ -215,3 +215,18 @@ func TestLaggingPoolKeepsTheNewestBatchesUnverified(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnverified)
 	require.Equal(t, 1, f.verifier.activeJobCount)
 }
+
+func TestVerificationBacklogNeedsAFullCheckOfMostGateways(t *testing.T) {
+	f := newFixture()
+	for gateway := range byte(3) {
+		f.addBatches(t, gateway, 1, 1)
+	}
+	require.False(t, f.HasVerificationBacklog(), "three transactions fill no check")
+	f.verifyAll()
+	f.addBatches(t, 0, verifierJobTransactions/512, 512)
+	require.False(t, f.HasVerificationBacklog(), "one gateway cannot delay the others' batches")
+	f.addBatches(t, 1, 1, 1)
+	require.True(t, f.HasVerificationBacklog())
+	f.verifyAll()
+	require.False(t, f.HasVerificationBacklog())
+}
