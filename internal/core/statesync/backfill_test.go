@@ -68,12 +68,12 @@ func TestBackfillOfBlocksWaitsForRoomInTheDiskBudget(t *testing.T) {
 	budget.MaxBytes.Store(targetRunBytes - 1)
 	joiner := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
 	c.waitForTip(joiner, time.Second)
+	budget.RecordedBytes.Store(0) // Those of the snapshot.
 	c.runFor(10 * time.Second)
 	gap := joiner.ListGaps()[0]
 	require.Equal(t, gap.End, gap.NextHash, "the header hashes must not wait")
 	require.Zero(t, c.sentCounts[joiner.id][KindGetBackfill])
 
-	budget.RecordedBytes.Store(0) // Those of the snapshot.
 	budget.MaxBytes.Store(targetRunBytes)
 	c.runUntil(time.Second, joiner.IsHistoryComplete)
 	joiner.RequireHistory()
