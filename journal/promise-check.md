@@ -309,3 +309,53 @@ In a rehearsal on `7017dbc`, all three restarted gateways served the block befor
 Rehearsals on 8 shared cores missed the 3 s too: waits of up to 4.2 s, and gaps of up to 5.2 s with 2.2 million accounts in a shard. They broke no other rule.
 
 **Not checked:** Byzantine nodes and false stall reports, more than 12,288 held requests, partitions, power loss, TLS, the proxy, archives and disk budgets, turnover, committees of 25, and whether serving wallets slows agreement.
+
+## The check of the smaller archive and the new relayers
+
+This check is model-written, by a model that wrote none of the code since `2a1e118`. `nalora-bench run` recorded the clients. A separate script, which is not in this repository, read `history.csv` and
+`balances.csv`, and caught 4 of 4 doctored records. It recomputes every balance, requires unique IDs and nonces and consecutive key numbers, and looks for results from a shard without a quorum.
+Its *wait* is the longest time with a quorum before a debit or a credit, without the benchmark's allowances for backlogs and dead gateways.
+
+Each shard had 7 validators, of which 3 never lead, and 3 gateways. There was a fee, and half of the transfers had payment keys. Other jobs shared the 12 cores, at load averages of 23 to 121.
+
+| Scenario | Load and faults |
+| --- | --- |
+| Relayers | 3 shards at 4,000/s, 80% across shards. Kills with each kind of disk, pauses and cuts, mostly of non-leaders; a stall of 12 s; SIGKILL of a whole shard. |
+| Turnover | The same load with some phones. Two shards each replace one leader and two non-leaders; a pause; an isolated shard. |
+| Byzantine | 2 shards at 2,800/s. A leader and a non-leader with 33% and a gateway run every behavior; 28% of the other shard run three. |
+| Archive | 2 shards at 9,000/s with budgets of 128 MiB. Empty and old disks, and SIGKILL of a whole shard. |
+
+| Run | Commit | Seed | Busy CPU | Transfers, all settled | Longest wait | The benchmark's `LIVENESS` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Relayers | `7b9eeb3` | 7701 | 72% | 281,209 | **3.08 s**, after the shard's SIGKILL | Held |
+| Turnover | `7b9eeb3` | 7703 | 77% | 240,492 | 2.49 s | Held |
+| Byzantine | `7b9eeb3` | 7704 | 76% | 293,949 | 1.55 s | Held |
+| Archive | `7b9eeb3` | 7711 | 86% | 1,350,311 | **5.03 s** | **Violated** after the shard's SIGKILL |
+| Archive | `2ab8e1f` | 7721 | 85% | 1,349,194 | **6.89 s** | **Violated** there, also by a gap of 3.4 s |
+| Relayers | `2ab8e1f` | 7722 | 83% | 279,594 | **4.57 s** | **Violated** there. The script also found waits just over 3 s after the stall. |
+| Turnover | `2ab8e1f` | 7723 | 86% | 239,886 | **3.26 s** | **Violated** for 2 credits. The median of their channel was then 1.35 s, and the cause is unknown. |
+| Byzantine | `2ab8e1f` | 7724 | 80% | 294,022 | 1.29 s | Held |
+| Archive, 1 shard at 4,500/s | `2ab8e1f` | 7725 | 44% | 674,249 | **23.5 s** | **Violated** by finding 2 |
+| The same with 4 gateways | `2ab8e1f` | 7725 | 45% | 674,249 | 2.12 s | Held |
+| Relayers, 2 shards at 3,000/s | `2ab8e1f` | 7726 | 52% | 210,114 | 1.53 s | Held |
+
+`FINALITY`, `EXACTLY-ONCE`, `THRESHOLD`, `LIGHT-CLIENT`, the first sentence of `ISOLATION` and "the ledger pays a name once", as worded [above](#the-repeat-after-the-last-fixes), held in every run. No node exceeded its budget.
+Certificates and the balances that were read under load rest on the benchmark's check alone.
+
+The seed 7721 also violated `LIVENESS` on `2a1e118`, at 85% CPU. That shard resumed in 2.5 s against 3.4 s, and one pair of runs on shared cores cannot exclude a regression.
+Of about 1,000 transfers that are repeated after the drain, 655 and 373 got no result within 10 s in the two large archive runs, and 267 on `2a1e118`. All got one in the runs with one shard.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | An archived transfer with an altered recipient looked like another account with the same 3-byte prefix. The reader omitted the credit without an error, and so neither tried the intact copy nor repaired the first. It took 2 of 1,463 bit flips before compression. No flip in either object yielded a wrong receipt. | Fixed in `2ab8e1f`. Flips in an object of receipts hid an entry in 24 of 1,376 cases, as `Reader` documents, and none of those objects passed verification. |
+| 2 | In a network of one shard with three gateways, one dead gateway stops a client's results at the next epoch boundary, until it returns. The shard keeps certifying. Short runs show the same without an archive, and on `2a1e118`. | **Not fixed.** It matches [finding 8](#findings): only one witness is left. A fourth gateway avoids it. |
+| 3 | `TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork` failed 5 of at most 400 runs, because the address cache was written while its directory was being removed | Fixed in `bfa0891`, with the same assertions |
+
+| Changed test | Judgement |
+| --- | --- |
+| `client/single_stall_test.go` | Its exact counts allow one more request, for the third operator. Its time limits fell from 91 s to 2.2 s and from 28 s to 18 s. Accepted. |
+| `TestBackfillOfBlocksWaitsForRoomInTheDiskBudget` | Was weaker: the snapshot's bytes counted during the wait, so the budget was no longer exactly one byte short. They are now reset before it. |
+| `TestEveryKindOfEntryIsServedFromTheArchiveAlone` | Stricter: the same 18 links, and now all of the busy account's. |
+| Tests of the pools, the heap, the relay's intervals, pacing and slow members | As strict or stricter |
+
+**Not checked:** power loss, lying gateways, keys that are repeated from other hosts or with other content, committees of 25, and whether serving wallets slows agreement.
