@@ -25,6 +25,7 @@ var (
 	tagOutboxEntry = codec.Tag{Domain: "OE", Version: 1}
 	tagReady       = codec.Tag{Domain: "RY", Version: 1}
 	tagReceipt     = codec.Tag{Domain: "RE", Version: 1}
+	tagStall       = codec.Tag{Domain: "SL", Version: 1}
 	tagTransaction = codec.Tag{Domain: "TX", Version: 1}
 	tagVote        = codec.Tag{Domain: "VO", Version: 1}
 )

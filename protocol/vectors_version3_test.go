@@ -34,6 +34,8 @@ func listVersion3Samples(chain *sampleChain) []sample {
 			Kind: protocol.ActionIssue, Account: transfer.Sender, Amount: 1000, Reference: "BANK-1",
 		}}},
 		{"supply_registry", &protocol.Registry{Parameters: genesis.Parameters, Issued: 1000, Redeemed: 300}},
+		{"stall_statement", chain.newStallStatement()},
+		{"stall_proof", chain.proveStall(chain.newStallStatement(), 0, 1)},
 	}
 }
 

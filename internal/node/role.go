@@ -25,6 +25,8 @@ type Role struct {
 	ListConditions func(now time.Time) []health.Condition
 	// GetVote returns the position of a validator's newest notarize vote. It is nil for a gateway.
 	GetVote func() health.Position
+	// GetConsensusKey is health.Config.GetConsensusKey.
+	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
 	// GetStorageHealth must be safe off the loop.
 	GetStorageHealth func() store.Health
 	// BuildStatus returns the value that GET /status serves as JSON.
@@ -66,6 +68,7 @@ func (n *Node) startMonitor(role Role) peer.Component {
 		Self: n.Key.PublicKey(), Name: cmp.Or(n.Config.Name, n.Config.Advertise), Release: GetRelease(),
 		IsRelay: role.GetVote == nil, Upstreams: n.Config.ListUpstreamKeys(), Network: n.Network,
 		GetLocal: n.getLocalHealth, GetAddress: n.findAddress,
+		NetworkID: n.observed.GetCommitted().Header.Network, GetConsensusKey: role.GetConsensusKey,
 		Publish: func(now time.Time, summary *health.Summary) {
 			n.summary.Store(summary)
 			n.conditionLog.recordConditions(now, n.Logger, summary.Conditions)

@@ -48,6 +48,9 @@ func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 	if m.isStalled(now) && m.hasPeers(now) {
 		summary.Conditions = append(summary.Conditions, explainStall(summary))
 	}
+	if m.config.IsRelay {
+		summary.StallProof = m.buildStallProof(now)
+	}
 	return summary
 }
 

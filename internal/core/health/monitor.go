@@ -43,13 +43,16 @@ type Local struct {
 
 // Config holds the dependencies of a Monitor.
 type Config struct {
+	NetworkID     protocol.NetworkID
 	Self          peer.ID
 	Name, Release string
-	// IsRelay makes the node forward the members' reports to Local.Recipients.
+	// IsRelay makes the node forward the members' reports to Local.Recipients, and build stall proofs.
 	IsRelay   bool
 	Upstreams []peer.ID // May forward reports.
 	Network   peer.Network
 	GetLocal  func(now time.Time) Local
+	// GetConsensusKey returns the key with which this node is a member of document, or nil. It is nil for a gateway.
+	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
 	// GetAddress names a member that has not reported. It returns "" if the address is unknown.
 	GetAddress func(peer.ID) string
 	// Publish receives a new summary in every tickInterval.
@@ -64,6 +67,7 @@ type memberRecord struct {
 	duplicatedAt time.Time       // When a report last had CodeDuplicateProcess.
 	clockSamples []time.Duration // Its clock minus this node's, less the delay of each report.
 	isForwarded  bool
+	stallStatus  signatureStatus // Of report.StallSignature.
 }
 
 // progressSample is the shard's newest finalized position from a time on.
@@ -85,6 +89,7 @@ type Monitor struct {
 	ableSince                          time.Time
 	tickedAt, nextTickAt, nextReportAt time.Time
 	wasAble                            bool // Its last sent report was that of a member that is able to vote.
+	hadStallEvidence                   bool // When it sent that report.
 }
 
 // NewMonitor returns a monitor whose node has tip, which is nil at height 0.
@@ -162,7 +167,7 @@ func (m *Monitor) Handle(now time.Time, from peer.ID, _ peer.Topic, payload []by
 }
 
 func (r *memberRecord) storeReport(now time.Time, received *report) {
-	r.report, r.reportedAt, r.isForwarded = *received, now, false
+	r.report, r.reportedAt, r.isForwarded, r.stallStatus = *received, now, false, signatureUnchecked
 	if slices.Contains(received.Codes, CodeDuplicateProcess) {
 		r.duplicatedAt = now
 	}
@@ -179,10 +184,15 @@ func (m *Monitor) Tick(now time.Time) time.Time {
 	}
 	m.tickedAt, m.nextTickAt = now, now.Add(tickInterval)
 	local := m.config.GetLocal(now)
-	m.config.Publish(now, m.buildSummary(now, &local))
+	summary := m.buildSummary(now, &local)
+	m.config.Publish(now, summary)
 	var reports []report
-	if own := m.records[m.config.Self]; own != nil && (!now.Before(m.nextReportAt) || own.report.isAble() != m.wasAble) {
+	own, hasStallEvidence := m.records[m.config.Self], m.config.GetConsensusKey != nil && m.hasStallEvidence(now, summary)
+	if own != nil && (!now.Before(m.nextReportAt) || own.report.isAble() != m.wasAble || hasStallEvidence != m.hadStallEvidence) {
 		reports, m.nextReportAt, m.wasAble = []report{own.report}, now.Add(reportInterval), own.report.isAble()
+		if m.hadStallEvidence = hasStallEvidence; hasStallEvidence {
+			reports[0].StallSignature = m.signStallStatement(&own.report)
+		}
 	} else if m.config.IsRelay {
 		reports = m.takeUnforwardedReports(now)
 	}

@@ -15,17 +15,20 @@ import (
 
 const stepDuration = 100 * time.Millisecond
 
+var testNetworkID = protocol.NetworkID{1}
+
 // testNode is a monitor with a scripted validator or gateway.
 type testNode struct {
 	*Monitor
-	shard       *testShard
-	id          peer.ID
-	clockOffset time.Duration
-	local       Local
-	isPaused    bool
-	isIsolated  bool // It sends and receives nothing.
-	isStuck     bool // It commits no block.
-	isNotVoting bool
+	shard        *testShard
+	id           peer.ID
+	consensusKey *protocol.PrivateKey
+	clockOffset  time.Duration
+	local        Local
+	isPaused     bool
+	isIsolated   bool // It sends and receives nothing.
+	isStuck      bool // It commits no block.
+	isNotVoting  bool
 }
 
 // testShard is an idle shard of four members with equal stakes, a first-tier gateway and a second-tier gateway.
@@ -47,7 +50,9 @@ func newTestShard(t *testing.T) *testShard {
 	}
 	s.members, s.gateway, s.follower = s.nodes[:4], s.nodes[4], s.nodes[5]
 	for _, member := range s.members {
-		s.committee.Document.Members = append(s.committee.Document.Members, protocol.Member{Stake: 10})
+		member.consensusKey = protocol.NewPrivateKey(member.id)
+		s.committee.Document.Members = append(s.committee.Document.Members,
+			protocol.Member{ConsensusKey: member.consensusKey.PublicKey(), Stake: 10})
 		s.committee.Directory.NodeKeys = append(s.committee.Directory.NodeKeys, member.id)
 		for _, other := range s.nodes[:5] {
 			if other != member {
@@ -67,7 +72,10 @@ func (n *testNode) restart() {
 	config := Config{
 		Self: n.id, Name: fmt.Sprintf("node-%d", n.id[0]-1), Release: "v2", IsRelay: n.id[0] > 4, Network: n,
 		GetLocal: func(time.Time) Local { return n.local }, GetAddress: func(peer.ID) string { return "host:7400" },
-		Publish: func(time.Time, *Summary) {},
+		Publish: func(time.Time, *Summary) {}, NetworkID: testNetworkID,
+	}
+	if !config.IsRelay {
+		config.GetConsensusKey = func(*protocol.StakeDocument) *protocol.PrivateKey { return n.consensusKey }
 	}
 	if n == n.shard.follower {
 		config.Upstreams = []peer.ID{n.shard.gateway.id}

@@ -16,7 +16,7 @@ const (
 )
 
 var (
-	tagMessage = codec.Tag{Domain: "HR", Version: 2}
+	tagMessage = codec.Tag{Domain: "HR", Version: 3}
 	// textPattern keeps control characters that a peer sends out of terminals, logs and metric labels.
 	textPattern = regexp.MustCompile(`^[!-~]+$`)
 )
@@ -64,6 +64,8 @@ type report struct {
 	Vote      Position
 	IsBlocked bool // One of its conditions is blocking.
 	Codes     []Code
+	// StallSignature, if not nil, signs the protocol.StallStatement with Tip.Height and CreatedAt.
+	StallSignature *protocol.Signature
 }
 
 // isAble reports whether the member has voted since its start, and nothing blocks it.
@@ -89,6 +91,7 @@ func (r *report) code(c *codec.Codec) {
 	r.Vote.code(c)
 	c.Bool(&r.IsBlocked)
 	codec.List(c, &r.Codes, maxReportCodes, func(code *Code, c *codec.Codec) { codeText((*string)(code), c) })
+	codec.Optional(c, &r.StallSignature, (*protocol.Signature).Code)
 }
 
 // message is the payload of peer.TopicHealth: a member's own report, or those that a gateway forwards.

@@ -53,8 +53,9 @@ func (r *Replica) listOtherMembers(committee *protocol.Committee) []peer.ID {
 	return slices.DeleteFunc(slices.Clone(committee.Directory.NodeKeys), func(id peer.ID) bool { return id == r.self })
 }
 
-// getConsensusKey also finds a replacement key that the operator wrote after this process started.
-func (r *Replica) getConsensusKey(document *protocol.StakeDocument) *protocol.PrivateKey {
+// GetConsensusKey returns the key with which the validator is a member of document, or nil.
+// It also finds a replacement key that the operator wrote after this process started.
+func (r *Replica) GetConsensusKey(document *protocol.StakeDocument) *protocol.PrivateKey {
 	r.loadReplacementKey()
 	return r.config.Signer.GetConsensusKey(document)
 }
