@@ -55,8 +55,6 @@ type httpRequest struct {
 	body         []byte
 	// reportStage, if not nil, selects HTTP/1.1. It gets each later stage that the platform shows.
 	reportStage func(stage)
-	// stallProtocol, if not empty, gives the request its own connection, which offers that name by ALPN. A browser ignores it.
-	stallProtocol string
 }
 
 // httpResponse is the response to an httpRequest. Its receiver closes body.

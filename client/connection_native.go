@@ -71,9 +71,7 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 		converted.Header.Set("Content-Type", request.contentType)
 	}
 	roundTrip := n.roundTrip
-	if request.stallProtocol != "" {
-		roundTrip = n.newStallTransport(request.stallProtocol).RoundTrip
-	} else if request.reportStage != nil {
+	if request.reportStage != nil {
 		roundTrip = n.getSerial().RoundTrip
 	}
 	response, err := n.sendThrough(roundTrip, converted) //nolint:bodyclose // The caller closes it.

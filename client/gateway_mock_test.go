@@ -26,50 +26,53 @@ const mockPageEntries = 7
 
 // gatewayFault is the misbehaviour of a mockGateway. The zero value is none.
 type gatewayFault struct {
-	hasExpiredEntries bool                  // A page is only its last entry, with the account in place of a receipt proof.
-	expiredCount      uint64                // Refuses to stream an account's entries up to this sequence number.
-	isPaused          bool                  // Sends no response.
-	isWithholding     bool                  // Sends only heartbeats on result streams, and no entries on a feed.
-	refusal           *api.Refusal          // The response to each element of a result stream.
-	resultRefusal     *api.Refusal          // Is a refusal that leaves the reads intact.
-	laggingView       *protocol.AccountView // The response to GetAccount.
-	submitBody        []byte                // Is the whole body of each response to Submit.
-	entryDelay        time.Duration         // Precedes each page, which then has one entry.
-	proofInterval     time.Duration         // Is announced by a feed, and follows each of its proofs.
-	feedRefusal       *api.Refusal          // The response to StreamEntries.
-	keyDelay          time.Duration         // Precedes each page of payment keys.
-	dateOffset        time.Duration         // Is added to the Date header.
-	announcement      string                // Replaces the sequence number of the gateway list in each response.
-	replaysList       bool                  // Serves its gateway list whatever the client knows.
-	lacksRelay        bool                  // Ends the response to a single transfer after its debit.
-	lacksKeys         bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
-	lacksOldBlocks    bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
-	reportInterval    time.Duration         // If not 0, it separates the stall reports that a single request gets in a stall.
-	claimsStall       bool                  // Sends those reports without a stall too.
-	releasesRequests  bool                  // Ends a response a second after its first report.
-	alterKeys         func([]byte) []byte
-	alterProof        func(*api.ProvenReceipts)
-	selectEntries     func([]receiptLocation) []receiptLocation
+	hasExpiredEntries   bool                  // A page is only its last entry, with the account in place of a receipt proof.
+	expiredCount        uint64                // Refuses to stream an account's entries up to this sequence number.
+	isPaused            bool                  // Sends no response.
+	isWithholding       bool                  // Sends only heartbeats on result streams, and no entries on a feed.
+	refusal             *api.Refusal          // The response to each element of a result stream.
+	resultRefusal       *api.Refusal          // Is a refusal that leaves the reads intact.
+	laggingView         *protocol.AccountView // The response to GetAccount.
+	submitBody          []byte                // Is the whole body of each response to Submit.
+	entryDelay          time.Duration         // Precedes each page, which then has one entry.
+	proofInterval       time.Duration         // Is announced by a feed, and follows each of its proofs.
+	feedRefusal         *api.Refusal          // The response to StreamEntries.
+	keyDelay            time.Duration         // Precedes each page of payment keys.
+	dateOffset          time.Duration         // Is added to the Date header.
+	announcement        string                // Replaces the sequence number of the gateway list in each response.
+	replaysList         bool                  // Serves its gateway list whatever the client knows.
+	lacksRelay          bool                  // Ends the response to a single transfer after its debit.
+	lacksKeys           bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
+	lacksOldBlocks      bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
+	reportInterval      time.Duration         // If not 0, it separates the stall reports that a single request gets in a stall.
+	claimsStall         bool                  // Sends those reports without a stall too, with a forged proof.
+	lacksStallProof     bool                  // Sends none of them.
+	stallProofAge       time.Duration         // Of the statements in each report.
+	replaysStallProof   bool                  // Repeats its last report after the stall.
+	releasesRequests    bool                  // Ends a response a second after its first report.
+	refusesAfterRelease bool                  // Ends it with PENDING.
+	alterKeys           func([]byte) []byte
+	alterProof          func(*api.ProvenReceipts)
+	selectEntries       func([]receiptLocation) []receiptLocation
 }
 
 type mockGateway struct {
 	feedCount atomic.Int64 // Of all calls to StreamEntries.
 	api.UnimplementedGatewayServiceHandler
-	shard             *mockShard
-	name              string
-	listener          *pipeListener
-	server            *http.Server
-	fault             atomic.Pointer[gatewayFault]
-	network           *mockNetwork
-	openRequestCount  atomic.Int64
-	requestCount      atomic.Int64
-	streamCount       atomic.Int64
-	streamTimes       []time.Time  // The lock of shard guards it.
-	elementCount      atomic.Int64 // In all requests for result streams.
-	list              atomic.Pointer[protocol.GatewayList]
-	listRequestCount  atomic.Int64
-	spareRequestCount atomic.Int64
-	listedKeyCount    atomic.Int64 // In all requests for payment keys.
+	shard            *mockShard
+	name             string
+	listener         *pipeListener
+	server           *http.Server
+	fault            atomic.Pointer[gatewayFault]
+	network          *mockNetwork
+	openRequestCount atomic.Int64
+	requestCount     atomic.Int64
+	streamCount      atomic.Int64
+	streamTimes      []time.Time  // The lock of shard guards it.
+	elementCount     atomic.Int64 // In all requests for result streams.
+	list             atomic.Pointer[protocol.GatewayList]
+	listRequestCount atomic.Int64
+	listedKeyCount   atomic.Int64 // In all requests for payment keys.
 }
 
 func (g *mockGateway) getFault() gatewayFault {

@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,8 +18,8 @@ const (
 	hedgeRoundTrips = 2
 	// maxHedgeDelay exceeds the time for which a gateway holds a request, so a long stall leaves one attempt open.
 	maxHedgeDelay = 30 * time.Second
-	// singleAttemptTimeout only frees dead connections. Until then the oldest attempt stays open, and can still win. Each stall
-	// report restarts it.
+	// singleAttemptTimeout only frees dead connections. Until then the oldest attempt stays open, and can still win. Each valid
+	// stall proof restarts it.
 	singleAttemptTimeout = 2 * time.Minute
 	// overdueDelay is the time within which a shard with a quorum certifies a transfer.
 	overdueDelay = 3 * time.Second
@@ -123,7 +121,7 @@ func (s *singleTransfer) awaitResult() Result {
 			s.startHedgeOrRetry(time.Now())
 		case <-searchTicker.C:
 			switch {
-			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isStallRecent(time.Now()):
+			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()):
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -144,10 +142,6 @@ func (s *singleTransfer) awaitResult() Result {
 }
 
 func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
-	if s.stall.reportedBy != 0 && !now.Before(s.stall.recheckAt) {
-		s.startRecheck(now)
-		return
-	}
 	if s.retryAt.IsZero() {
 		s.hedgeCount++
 	}
@@ -176,7 +170,6 @@ func (s *singleTransfer) selectShard(shard protocol.ShardID) {
 	s.gatewaySet = s.client.gateways.Load()
 	s.gateways = failover.OrderEndpoints(s.gatewaySet.byShard[shard])
 	s.nextIndex, s.hedgeCount, s.failureCount, s.overloadCount = 0, 0, 0, 0
-	s.stall = stallState{}
 	newestAt := time.Now().Add(-reuseWindow).UnixNano()
 	for index, gateway := range s.gateways {
 		if respondedAt := gateway.respondedAt.Load(); respondedAt > newestAt && gateway.GetHealth().GetRetryTime().IsZero() {
@@ -191,8 +184,8 @@ func (s *singleTransfer) findNextStart() time.Time {
 	if next.IsZero() {
 		next = slices.MaxFunc(s.attempts, func(left, right *singleAttempt) int { return left.hedgeAt.Compare(right.hedgeAt) }).hedgeAt
 	}
-	if end := s.findPostponement(); end.After(next) {
-		return end
+	if s.stall.postponedUntil.After(next) {
+		return s.stall.postponedUntil
 	}
 	return next
 }
@@ -203,22 +196,25 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
 	if reached >= stageWaiting && attempt.overdueAt.IsZero() {
 		attempt.overdueAt = now.Add(overdueDelay + hedgeRoundTrips*roundTripTime)
-		s.stall.receivedBy |= attempt.gateway.bit
 		s.closeOverdueAttempts(now)
 	}
 }
 
-// closeOverdueAttempts spares the oldest attempt, and the oldest with a stall report. A stall would otherwise make each waiting
+// closeOverdueAttempts keeps the oldest and the newest attempt. A stall without a proof would otherwise make each waiting
 // phone hold a connection per hedge.
 func (s *singleTransfer) closeOverdueAttempts(now time.Time) {
-	heldIndex := slices.IndexFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.isHeld(now) })
 	for index, attempt := range slices.Clone(s.attempts) {
-		if index > 0 && index != heldIndex && attempt != s.newest && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
-			attempt.cancel(nil)
-			s.removeAttempt(attempt)
-			s.isExposed = true
+		if index > 0 && attempt != s.newest && !attempt.overdueAt.IsZero() && now.After(attempt.overdueAt) {
+			s.closeAttempt(attempt)
 		}
 	}
+}
+
+// closeAttempt ends an attempt whose gateway may have received the transaction.
+func (s *singleTransfer) closeAttempt(attempt *singleAttempt) {
+	attempt.cancel(nil)
+	s.removeAttempt(attempt)
+	s.isExposed = true
 }
 
 func (s *singleTransfer) removeAttempt(attempt *singleAttempt) {
@@ -236,20 +232,17 @@ func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
 	return bits
 }
 
-// startAttempt asks the next gateway, if possible of an operator that has reported no stall. It skips those that are
-// unavailable or have refused, unless all are. Then it skips those that hold a request.
+// startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are.
 func (s *singleTransfer) startAttempt(now time.Time) {
 	index := s.nextIndex
-	_, reportingBits := s.findReportingOperators()
 	availableBits := s.findAvailableBits(now) &^ (s.refusedBy | s.deferredBy)
-	preferredBits := cmp.Or(availableBits&^reportingBits, availableBits, s.invertBits(s.findHolderBits(now)))
-	for preferredBits != 0 && preferredBits&s.gateways[index].bit == 0 {
+	for availableBits != 0 && availableBits&s.gateways[index].bit == 0 {
 		index = (index + 1) % len(s.gateways)
 	}
 	s.nextIndex = (index + 1) % len(s.gateways)
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	attempt := &singleAttempt{
-		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, role: s.selectRole(now), overloadCount: s.overloadCount,
+		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, overloadCount: s.overloadCount,
 	}
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
@@ -259,14 +252,14 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result Result, isLast bool) {
 	attempt := event.attempt
 	switch {
-	case !slices.Contains(s.attempts, attempt): // It was closed as overdue.
+	case !slices.Contains(s.attempts, attempt): // It was closed.
 	case errors.Is(event.err, errReleased) && s.isCurrent(attempt):
 		s.recordRelease(now, attempt)
 	case event.err != nil:
 		return s.handleFailure(now, attempt, event.err)
-	case event.isStallReport:
+	case !event.stallExpiresAt.IsZero():
 		if s.isCurrent(attempt) {
-			s.recordStallReport(now, attempt)
+			s.recordStallProof(now, attempt, event.stallExpiresAt)
 		}
 	case event.receipt == nil:
 		if s.isCurrent(attempt) {
@@ -281,10 +274,10 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 			return result, true
 		}
 		for _, other := range s.attempts {
-			other.hedgeAt, other.reportExpiresAt = time.Time{}, time.Time{}
+			other.hedgeAt = time.Time{}
 		}
 		s.newest, s.retryAt = attempt, time.Time{}
-		s.hedgeCount = 0
+		s.hedgeCount, s.stall = 0, stallState{}
 		s.scheduleHedge(now, attempt, stageDebited)
 		s.selectShard(event.receipt.Counterparty.Shard)
 		s.recordDebit(result)
@@ -313,9 +306,7 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 		return s.newAbandonedResult(conflict), true
 	}
 	s.hasFailed = s.hasFailed || !errors.Is(cause, context.DeadlineExceeded) || attempt.stage < stageWaiting
-	if s.isCurrent(attempt) {
-		s.stall.receivedBy &^= attempt.gateway.bit
-	}
+	s.stall.shortenPostponement(now, attempt, cause)
 	var delay time.Duration
 	switch refusal, isRefusal := cause.(*RefusalError); { //nolint:errorlint // A wrapped refusal is that of a catch-up.
 	case !s.isCurrent(attempt):
@@ -333,9 +324,6 @@ func (s *singleTransfer) handleFailure(now time.Time, attempt *singleAttempt, ca
 	default:
 		s.isExposed = true
 		delay = s.recordFailure(now, attempt, cause)
-		if attempt.isHeld(now) {
-			s.stall.retryAt = now.Add(rand.N(maxReconnectDelay))
-		}
 	}
 	if nextAt := now.Add(failover.AddJitter(delay)); attempt == s.newest {
 		s.retryAt = nextAt
@@ -351,7 +339,7 @@ func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, ca
 	attempt.gateway.GetHealth().RecordFailure(now, cause)
 	// A saturated gateway closes a connection before its TLS handshake. In a stall, all waiting phones would retry a failed gateway.
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
-	if attempt.stage == stageHandshaking || attempt.role != rolePrimary ||
+	if attempt.stage == stageHandshaking || now.Before(s.stall.expiresAt) ||
 		isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
 		s.overloadCount = max(s.overloadCount, attempt.overloadCount+1) // Concurrent attempts count once.
 		if s.overloadCount == 1 {                                       // Another gateway may have capacity.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestConcurrentRefusedHandshakesRaiseTheDelayOnce(t *testing.T) {
@@ -27,7 +29,7 @@ func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) 
 			transfer: &transfer{}, startedAt: now, gateways: []*connection{attempt.gateway},
 			attempts: []*singleAttempt{attempt}, newest: attempt,
 		}
-		pursued.recordStallReport(now, attempt)
+		pursued.recordStallProof(now, attempt, now.Add(protocol.StallProofLifetime))
 		pursued.handleFailure(now, attempt, io.ErrUnexpectedEOF)
 		delays[index] = pursued.findNextStart().Sub(now)
 	}

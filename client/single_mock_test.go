@@ -32,12 +32,25 @@ func decodeBody(request *http.Request, value codec.Value) bool {
 	return err == nil && codec.Decode(body, value) == nil
 }
 
+// selectStallProof returns the proof of the report that follows previous, or nil if the gateway sends none.
+func (g *mockGateway) selectStallProof(ctx context.Context, previous *protocol.StallProof) (proof *protocol.StallProof) {
+	switch fault := g.getFault(); {
+	case fault.isPaused || fault.lacksStallProof:
+	case fault.claimsStall || g.shard.isStalled.Load():
+		g.runLocked(ctx, func() {
+			if proof = g.shard.Chain.ProveStall(time.Now().Add(-fault.stallProofAge)); fault.claimsStall {
+				proof.Signatures[0].Time++
+			}
+		})
+	case fault.replaysStallProof:
+		return previous
+	}
+	return proof
+}
+
 // startStallReports returns the context of the wait for a result, and a function that must precede any other use of writer.
 func (g *mockGateway) startStallReports(writer http.ResponseWriter, request *http.Request) (context.Context, func()) {
 	fault := g.getFault()
-	if request.URL.RawQuery == single.SpareQuery {
-		g.spareRequestCount.Add(1)
-	}
 	if fault.reportInterval == 0 {
 		return request.Context(), func() {}
 	}
@@ -45,9 +58,10 @@ func (g *mockGateway) startStallReports(writer http.ResponseWriter, request *htt
 	reportCtx, endReports := context.WithCancel(waitCtx)
 	var reporter sync.WaitGroup
 	reporter.Go(func() {
+		var proof *protocol.StallProof
 		for delay := time.Duration(0); failover.Sleep(reportCtx, delay); delay = fault.reportInterval {
-			if current := g.getFault(); !current.isPaused && (current.claimsStall || g.shard.isStalled.Load()) {
-				_ = single.WriteMessage(writer, &single.Message{})
+			if proof = g.selectStallProof(reportCtx, proof); proof != nil {
+				_ = single.WriteMessage(writer, &single.Message{Stall: proof})
 				_ = http.NewResponseController(writer).Flush()
 				if fault.releasesRequests && failover.Sleep(reportCtx, time.Second) {
 					endWait()
@@ -66,6 +80,10 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	waitCtx, stopReports := g.startStallReports(writer, request)
 	err := g.submitTransactions(waitCtx, [][]byte{content.Transaction}, storeResponse(waitCtx, message))
 	if stopReports(); err != nil || waitCtx.Err() != nil {
+		if g.getFault().refusesAfterRelease {
+			message.Refusal = &single.Refusal{CodeNumber: uint64(api.RefusalCode_REFUSAL_CODE_PENDING), RetryAfterMillis: 100}
+			_ = single.WriteMessage(writer, message)
+		}
 		return
 	}
 	if message.Refusal != nil && message.Refusal.CodeNumber == uint64(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT) {

@@ -37,55 +37,106 @@ func (s *mockShard) stallFor(duration time.Duration) {
 	time.AfterFunc(duration, func() { s.isStalled.Store(false) })
 }
 
-func (s *mockShard) countOpenRequests() (count int64) {
-	for _, gateway := range s.gateways {
-		count += gateway.openRequestCount.Load()
-	}
-	return count
+func (n *mockNetwork) countOpenRequestsAfter(delay time.Duration) <-chan int64 {
+	counts := make(chan int64, 1)
+	time.AfterFunc(delay, func() {
+		var count int64
+		for _, gateway := range slices.Concat(n.shards[0].gateways, n.shards[1].gateways) {
+			count += gateway.openRequestCount.Load()
+		}
+		counts <- count
+	})
+	return counts
 }
 
-func TestPhoneAsksThreeOperatorsOnceInAReportedStall(t *testing.T) {
-	const stall = 29 * time.Second
-	for destination, expectedCount := range []int64{3, 4} { // The fourth is that of the debit.
+func TestProvenStallCostsOneConnectionPerShardAndNoDelay(t *testing.T) {
+	const stall = 9 * time.Minute
+	for destination, expectedCount := range []int64{1, 2} {
 		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
-			stalled := n.shards[destination]
-			stalled.stallFor(stall)
+			n.shards[destination].stallFor(stall)
+			openCounts := n.countOpenRequestsAfter(stall - time.Second)
 			_, cost := wallet.settlePayment(protocol.ShardID(destination))
-			require.Equal(t, []int64{expectedCount, expectedCount}, []int64{cost.dialCount, cost.requestCount})
+			require.Equal(t, []int64{expectedCount, expectedCount, 1}, []int64{cost.dialCount, cost.requestCount, <-openCounts})
 			require.Less(t, cost.duration, stall+time.Second)
-			var spareCount int64
-			for _, gateway := range stalled.gateways {
-				spareCount += gateway.spareRequestCount.Load()
-			}
-			require.EqualValues(t, 2, spareCount)
 		})
 	}
 }
 
-func TestTwoGatewaysConfirmAStallIfOneOperatorRunsAll(t *testing.T) {
-	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
-		for index := range n.shards[0].gateways {
-			n.config.Gateways[index].Operator = "only"
-		}
-		n.shards[0].stallFor(29 * time.Second)
-		_, cost := wallet.settlePayment(0)
-		require.EqualValues(t, 2, cost.requestCount)
+func TestPhoneVerifiesTheStallOfAShardThatItKnowsOnlyFromTheGenesis(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute}, func(t *testing.T, n *mockNetwork) {
+		time.Sleep(3*time.Minute + 30*time.Second)
+		wallet := n.newPhone()
+		wallet.settlePayment(0) // It catches up with its own shard only.
+		previousCount := n.countHTTPRequests()
+		n.shards[1].setFaults(&reportsStalls)
+		n.shards[1].stallFor(90 * time.Second) // It lasts past the end of the epoch.
+		requestCounts := make(chan int64, 1)
+		time.AfterFunc(89*time.Second, func() { requestCounts <- n.countHTTPRequests() })
+		wallet.settlePayment(1)
+		require.EqualValues(t, 2, <-requestCounts-previousCount)
 	})
 }
 
-func TestLongReportedStallCostsAPhoneFewRequestsAndNoDelay(t *testing.T) {
+func TestPhoneHedgesUntilTheFirstProofAndThenKeepsOneRequest(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
-		const stall = 9 * time.Minute
-		n.shards[0].stallFor(stall)
-		openCounts := make(chan int64, 1)
-		time.AfterFunc(stall-time.Second, func() { openCounts <- n.shards[0].countOpenRequests() })
+		n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, lacksStallProof: true})
+		time.AfterFunc(2500*time.Millisecond, func() { n.shards[0].setFaults(&reportsStalls) })
+		n.shards[0].stallFor(time.Minute)
+		openCounts := n.countOpenRequestsAfter(3500 * time.Millisecond)
 		_, cost := wallet.settlePayment(0)
-		// The shortest delays put hedges at 30, 75, 142, 243, 363 and 483 s, and the longest put the second at 315 s.
-		require.LessOrEqual(t, cost.requestCount, int64(2+6))
-		require.Positive(t, n.countListRequests())
-		require.Less(t, cost.duration, stall+time.Second)
-		require.EqualValues(t, 2, <-openCounts)
+		require.Equal(t, []int64{3, 1}, []int64{cost.requestCount, <-openCounts})
 	})
+}
+
+func TestInvalidStallProofsOfAllOperatorsPostponeNoAttempt(t *testing.T) {
+	measureCost := func(fault gatewayFault) (cost paymentCost) {
+		runWithPhone(t, func(_ *testing.T, n *mockNetwork, wallet *phone) {
+			n.config.PinGateways = true
+			n.shards[0].setFaults(&fault)
+			n.shards[0].stallFor(10 * time.Second)
+			_, cost = wallet.settlePayment(0)
+		})
+		return cost
+	}
+	expectedCount := measureCost(gatewayFault{}).requestCount
+	require.Greater(t, expectedCount, int64(gatewaysPerShard))
+	for name, fault := range map[string]gatewayFault{
+		"forged":       {reportInterval: time.Second, claimsStall: true},
+		"stale":        {reportInterval: time.Second, stallProofAge: protocol.StallProofLifetime},
+		"future-dated": {reportInterval: time.Second, stallProofAge: -time.Minute},
+	} {
+		cost := measureCost(fault)
+		require.Equal(t, expectedCount, cost.requestCount, name)
+		require.Less(t, cost.duration, 11*time.Second, name)
+	}
+}
+
+func TestReleaseOrRefusalPostponesNoAttemptBeyondTheProof(t *testing.T) {
+	for maxDuration, fault := range map[time.Duration]gatewayFault{
+		4 * time.Second: {
+			reportInterval: time.Hour, releasesRequests: true, isWithholding: true, stallProofAge: protocol.StallProofLifetime - 3*time.Second,
+		},
+		2 * time.Second: {reportInterval: time.Hour, releasesRequests: true, isWithholding: true, refusesAfterRelease: true},
+	} {
+		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+			for range 5 {
+				n.shards[0].setFaults(&fault)
+				n.shards[0].stallFor(time.Second / 2)
+				time.AfterFunc(time.Second/2, func() { n.shards[0].repairIdleGateways() })
+				_, cost := wallet.settlePayment(0)
+				require.Less(t, cost.duration, maxDuration)
+			}
+		})
+	}
+}
+
+// repairIdleGateways removes the faults of the gateways that have no open request.
+func (s *mockShard) repairIdleGateways() {
+	for _, gateway := range s.gateways {
+		if gateway.openRequestCount.Load() == 0 {
+			gateway.fault.Store(nil)
+		}
+	}
 }
 
 func TestFalseStallReportsOfOneOperatorDelayNoMoreThanSilence(t *testing.T) {
@@ -140,7 +191,7 @@ func TestReleasedPhoneLearnsItsResultSoonAfterALongStall(t *testing.T) {
 	})
 }
 
-func TestPhoneWithAHeldRequestRarelyRetriesFailingGateways(t *testing.T) {
+func TestPhoneWithAHeldRequestDoesNotRetryFailingGateways(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 		n.config.PinGateways = true
 		for _, gateway := range n.shards[0].gateways[1:] {
@@ -148,18 +199,18 @@ func TestPhoneWithAHeldRequestRarelyRetriesFailingGateways(t *testing.T) {
 		}
 		n.shards[0].stallFor(25 * time.Second)
 		_, cost := wallet.settlePayment(0)
-		require.LessOrEqual(t, cost.requestCount, int64(3+5)) // After the first three, at 1, 1, 1.5, 3.5 and 11.5 s.
+		require.LessOrEqual(t, cost.requestCount, int64(3))
 	})
 }
 
-func TestPhoneKeepsTwoReportingGatewaysBesideASilentOne(t *testing.T) {
+func TestPhoneKeepsAReportingGatewayInsteadOfASilentOne(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 		const stall = 25 * time.Second
 		n.shards[0].gateways[0].fault.Store(&gatewayFault{isWithholding: true})
 		for range 12 {
 			n.shards[0].stallFor(stall)
 			_, cost := wallet.settlePayment(0)
-			require.LessOrEqual(t, cost.requestCount, int64(3))
+			require.LessOrEqual(t, cost.requestCount, int64(2))
 			require.Less(t, cost.duration, stall+time.Second)
 		}
 	})
@@ -178,16 +229,18 @@ func TestPhoneDoesNotRepeatARequestThatAGatewayHolds(t *testing.T) {
 	})
 }
 
-func TestStallReportExpiresOnASilentConnection(t *testing.T) {
-	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
-		for range 12 {
-			n.shards[0].setFaults(&gatewayFault{reportInterval: time.Hour, isWithholding: true})
-			n.shards[0].stallFor(2 * time.Second)
-			time.AfterFunc(2*time.Second, func() { n.shards[0].setFaults(nil) })
+func TestGatewayThatWithholdsAfterAStallCostsOneProofLifetime(t *testing.T) {
+	for _, isReplaying := range []bool{false, true} {
+		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+			const stall = 5500 * time.Millisecond
+			n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, isWithholding: true, replaysStallProof: isReplaying})
+			n.shards[0].stallFor(stall)
+			time.AfterFunc(stall, func() { n.shards[0].repairIdleGateways() })
 			_, cost := wallet.settlePayment(0)
-			require.Less(t, cost.duration, 2*single.StallReportInterval+time.Second)
-		}
-	})
+			require.EqualValues(t, 2, cost.requestCount)
+			require.Less(t, cost.duration, stall+protocol.StallProofLifetime)
+		})
+	}
 }
 
 func TestReleasedPhonePollsRarelyAndPaysOnce(t *testing.T) {
@@ -197,8 +250,8 @@ func TestReleasedPhonePollsRarelyAndPaysOnce(t *testing.T) {
 		for range paymentCount {
 			n.shards[0].stallFor(stall)
 			_, cost := wallet.settlePayment(0)
-			require.EqualValues(t, 3+1, cost.requestCount)
-			require.Less(t, cost.duration, 18*time.Second) // The third release at 3 s, and the longest delay of 14 s.
+			require.EqualValues(t, 1+1, cost.requestCount)
+			require.Less(t, cost.duration, 16*time.Second) // The release at 1 s, and the longest delay of 14 s.
 		}
 		require.Zero(t, n.countListRequests())
 		require.EqualValues(t, 10*(1+paymentCount), n.readReceivedAmount(0))
@@ -220,7 +273,7 @@ func TestFloodOfStallReportsEndsTheAttempt(t *testing.T) {
 	})
 }
 
-func TestOverloadInAConfirmedStallStartsNoSearch(t *testing.T) {
+func TestOverloadInAProvenStallStartsNoSearch(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 		n.shards[0].setFaults(&releasesRequests)
 		n.shards[0].stallFor(30 * time.Second)

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,9 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/sdk/failover"
-	"github.com/nalora/nalora/protocol"
 )
 
 func TestTransportMultiplexesFromTheFirstConcurrentRequest(t *testing.T) {
@@ -63,30 +59,5 @@ func TestRefusedHandshakeIsTransientAndReportedAfterADelay(t *testing.T) {
 			require.Equal(t, expectedDelay, failover.FindRetryAfter(err), err)
 			require.InDelta(t, expectedDelay, time.Since(startedAt), float64(expectedDelay/4))
 		})
-	}
-}
-
-func TestClosedHandshakeOfASpareOrCheckIsARelease(t *testing.T) {
-	for role, expectedProtocols := range map[attemptRole][]string{
-		rolePrimary: nil, roleSpare: {"http/1.1", single.SpareProtocol}, roleCheck: {"http/1.1", single.CheckProtocol},
-	} {
-		offered := make(chan []string, 1)
-		dial := func(ctx context.Context, _ Gateway, _ string) (net.Conn, error) {
-			clientSide, serverSide := net.Pipe()
-			server := tls.Server(serverSide, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-				offered <- hello.SupportedProtos
-				return nil, serverSide.Close()
-			}})
-			go func() { _ = server.HandshakeContext(context.WithoutCancel(ctx)) }()
-			return clientSide, nil
-		}
-		client := &Client{ctx: t.Context(), network: &Network{}, options: Options{DialGateway: dial}}
-		attempt := &singleAttempt{
-			owner:   &singleTransfer{ctx: t.Context(), events: make(chan singleEvent, 2)},
-			gateway: client.newConnection(Gateway{URL: "https://gateway.test"}, 1), debit: &protocol.Receipt{}, role: role,
-		}
-		_, err := attempt.openResponse(t.Context())
-		require.Equal(t, expectedProtocols, <-offered)
-		require.Equal(t, role != rolePrimary, errors.Is(err, errReleased), err)
 	}
 }

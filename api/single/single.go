@@ -26,15 +26,9 @@ const (
 	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
 	// transaction in the gateway's pool.
 	HoldQuery = "stall=hold"
-	// SpareQuery is HoldQuery for a client whose request another gateway holds. A gateway releases such requests first.
-	SpareQuery = "stall=spare"
-	// SpareProtocol is the name that such a client may offer by ALPN, beside "http/1.1". No server selects it. A gateway that
-	// would release the request closes the connection before the key exchange instead.
-	SpareProtocol = "nalora-stall-spare"
-	// CheckProtocol is SpareProtocol for a request that no gateway needs to hold. Any gateway of a stalled shard closes the connection.
-	CheckProtocol = "nalora-stall-check"
-	// StallReportInterval is the time between two stall reports of one response.
-	StallReportInterval = 15 * time.Second
+	// StallReportInterval is the time between two stall reports of one response. The rest of protocol.StallProofLifetime covers the
+	// age of a proof, and the time in which a gateway responds to its held requests after the stall.
+	StallReportInterval = 12 * time.Second
 
 	// MaxQueries bounds CreditsRequest.Queries.
 	MaxQueries = 4096
@@ -106,7 +100,7 @@ func (r *Refusal) Code(c *codec.Codec) {
 }
 
 // Message responds to one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.
-// A Message with neither is a stall report.
+// A stall report has only Stall.
 type Message struct {
 	Index uint64 // In CreditsRequest.Queries, or else 0.
 	// Receipt is the encoding of a protocol.ReceiptProof of one receipt, so it discloses no other client's transfer.
@@ -116,6 +110,7 @@ type Message struct {
 	Refusal       *Refusal
 	// Tariff accompanies a refusal that the current fee or block time explains.
 	Tariff *protocol.TariffProof
+	Stall  *protocol.StallProof // Of the gateway's own shard.
 }
 
 // Code implements codec.Value.
@@ -125,10 +120,8 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.PeerCommittee, (*protocol.PeerCommitteeProof).Code)
 	codec.Optional(c, &m.Refusal, (*Refusal).Code)
 	codec.Optional(c, &m.Tariff, (*protocol.TariffProof).Code)
+	codec.Optional(c, &m.Stall, (*protocol.StallProof).Code)
 }
-
-// IsStallReport reports whether m states, without proof, that the shard certifies no block.
-func (m *Message) IsStallReport() bool { return len(m.Receipt) == 0 && m.Refusal == nil }
 
 // DecodeReceipt returns the unverified proof in m.Receipt, which has exactly one receipt.
 func (m *Message) DecodeReceipt() (*protocol.ReceiptProof, error) {

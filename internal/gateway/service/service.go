@@ -90,7 +90,7 @@ func New(config Config) *Service {
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
 		retryQueue:     newWorkQueue(width, func() bool { return false }),
 		signatureQueue: newWorkQueue(width, func() bool { return false }),
-		heldRequests:   fairshare.NewPool(maxHeldRequests, spareIdleUnit),
+		heldRequests:   fairshare.NewPool(maxHeldRequests, singleLifetime), // No lease of it is idle.
 		chains:         newChainCache(config.Chain),
 		accounts:       newAccountWatcher(config.CoreCount),
 		startedAt:      time.Now(),

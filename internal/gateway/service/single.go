@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
@@ -45,8 +44,7 @@ func newSingleHandler[T any, P interface {
 			if err == nil {
 				wait := &singleWait{
 					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
-					heldRequests: s.heldRequests, timers: &s.singleTimers, isStalled: s.isShardStalled,
-					chargeBacklog: httplimit.ChargeBacklog,
+					heldRequests: s.heldRequests, timers: &s.singleTimers, getStallProof: s.getStallProof,
 				}
 				err = serve(ctx, writer, decoded, wait.streamOutcomes)
 			}
@@ -57,7 +55,7 @@ func newSingleHandler[T any, P interface {
 				writeSingleRefusal(writer, refusal)
 			}
 		}
-		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || !s.isShardStalled(time.Now()) {
+		if len(body) > maxDetachedBodyBytes || query != single.HoldQuery || s.getStallProof() == nil {
 			respond(request.Context(), writer, nil)
 			return
 		}

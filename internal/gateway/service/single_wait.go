@@ -2,16 +2,13 @@ package service
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/api/single"
-	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -25,46 +22,20 @@ const (
 	maxHeldRequests = 14336
 	// maxDetachedBodyBytes bounds a held request that leaves its handler, and with it the limiter's memory budget.
 	maxDetachedBodyBytes = 2048
-	// spareIdleUnit makes a spare request of any source yield to a new request, once it is maxHeldRequests of these units old.
-	spareIdleUnit = time.Millisecond
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
 	minStallCheckInterval = time.Second
-	// minStalledViewAge exceeds the age of a health summary, which can precede the first block after a stall.
-	minStalledViewAge = time.Second
 )
 
 // errReleased ends a response after a stall report, without a further message. A transaction stays in the pool.
 var errReleased = errors.New("the gateway holds too many requests through the stall")
 
-// isShardStalled requires that members with a third of the stake report no later block than this gateway has. Every quorum
-// includes one of them, so a gateway that is behind or cut off reports no stall.
-func (s *Service) isShardStalled(now time.Time) bool {
+// getStallProof returns the proof that the shard is stalled, or nil. A health summary can precede the first block after a stall.
+func (s *Service) getStallProof() *protocol.StallProof {
 	summary, view := s.config.GetHealth(), s.config.Follower.GetView()
-	if summary == nil || view == nil || !health.HasSeverity(summary.Conditions, health.SeverityStall) ||
-		now.Sub(view.ArrivedAt) < minStalledViewAge {
-		return false
+	if summary == nil || summary.StallProof == nil || summary.StallProof.Height != view.Tip.Header.Height {
+		return nil
 	}
-	var stake uint64
-	for index := range summary.Members {
-		if member := &summary.Members[index]; member.Height > 0 && member.Height <= view.Tip.Header.Height {
-			stake += member.Stake
-		}
-	}
-	return protocol.IntersectsQuorums(stake, summary.TotalStake)
-}
-
-// RefuseUnneededHandshake is a tls.Config.GetConfigForClient that implements single.SpareProtocol and single.CheckProtocol.
-func (s *Service) RefuseUnneededHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-	isUnneeded := slices.Contains(hello.SupportedProtos, single.CheckProtocol) ||
-		slices.Contains(hello.SupportedProtos, single.SpareProtocol) && s.heldRequests.IsFull()
-	if isUnneeded && s.isShardStalled(time.Now()) {
-		err = errors.Join(net.ErrClosed, hello.Conn.Close()) // The error alone would send an alert.
-	}
-	return nil, err
-}
-
-func permitsStallReports(query string) bool {
-	return query == single.HoldQuery || query == single.SpareQuery
+	return summary.StallProof
 }
 
 // singleWait is the wait of one request of the package single. It sends no heartbeats.
@@ -76,8 +47,7 @@ type singleWait struct {
 	selectSource  func() fairshare.Source
 	heldRequests  *fairshare.Pool
 	timers        *sharedTimers
-	isStalled     func(now time.Time) bool
-	chargeBacklog func(ctx context.Context, cost time.Duration) error
+	getStallProof func() *protocol.StallProof
 
 	startedAt, reportedAt time.Time
 	lease                 *fairshare.Lease // Of heldRequests, from the first stall report on.
@@ -103,7 +73,10 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-source.Ready():
-			if err = w.waitForTurn(ctx); err == nil {
+			if w.lease != nil { // Thousands of held requests become ready at once.
+				err = httplimit.ChargeBacklog(ctx, messageCost)
+			}
+			if err == nil {
 				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
 			}
 		case <-w.revoked:
@@ -121,50 +94,40 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 	return err
 }
 
-// waitForTurn queues a held request, because thousands become ready at once. A spare queues twice, and so follows the requests
-// that no other gateway responds to.
-func (w *singleWait) waitForTurn(ctx context.Context) error {
-	if w.lease == nil {
-		return nil
-	}
-	if err := w.chargeBacklog(ctx, messageCost); err != nil || w.query != single.SpareQuery {
-		return err
-	}
-	return w.chargeBacklog(ctx, messageCost)
-}
-
 func (w *singleWait) findDeadline() time.Time {
 	return peer.PickLatest(w.startedAt, w.reportedAt).Add(singleLifetime)
 }
 
-// findNextCheck spaces the checks for a stall by the request's age, because anyone can hold a request for a credit.
+// findNextCheck spaces the checks for a stall by the time for which a report has been due, because anyone can hold a request
+// for a credit.
 func (w *singleWait) findNextCheck(now time.Time) time.Time {
 	if w.isReleasing {
 		return w.startedAt.Add(minStallCheckInterval)
 	}
-	if reportAt := w.reportedAt.Add(single.StallReportInterval); reportAt.After(now) {
+	reportAt := peer.PickLatest(w.startedAt, w.reportedAt.Add(single.StallReportInterval))
+	if reportAt.After(now) {
 		return reportAt
 	}
-	return peer.PickEarliest(now.Add(max(minStallCheckInterval, now.Sub(w.startedAt)/2)), w.findDeadline())
+	return peer.PickEarliest(now.Add(max(minStallCheckInterval, now.Sub(reportAt)/2)), w.findDeadline())
 }
 
 // reportStall sends a stall report if the request permits one and the shard is stalled. The size of heldRequests bounds the
 // rate of reports, so they are not charged.
 func (w *singleWait) reportStall(now time.Time) error {
-	if !permitsStallReports(w.query) || !w.isStalled(now) {
+	proof := w.getStallProof()
+	if w.query != single.HoldQuery || proof == nil {
 		return nil
 	}
 	if w.lease == nil {
 		revoked := make(chan struct{})
 		w.lease, w.revoked = w.heldRequests.NewLease(w.selectSource(), func() { close(revoked) }), revoked
-		w.lease.SetIdle(w.query == single.SpareQuery) // A full pool revokes idle leases first.
 		w.isReleasing = !w.lease.Resize(1)
 		if w.isHTTP1 { // A released connection would otherwise stay open.
 			w.writer.Header().Set("Connection", "close")
 		}
 	}
 	w.reportedAt = now
-	err := errors.Join(single.WriteMessage(w.writer, &single.Message{}), http.NewResponseController(w.writer).Flush())
+	err := errors.Join(single.WriteMessage(w.writer, &single.Message{Stall: proof}), http.NewResponseController(w.writer).Flush())
 	if err == nil && w.detach != nil && !w.isReleasing {
 		w.detach()
 		w.detach = nil

@@ -2,11 +2,9 @@ package service
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -22,30 +20,23 @@ import (
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// newStallSummary returns a stalled shard in which members with 35% of the stake report height.
 func newStallSummary(height uint64) *health.Summary {
-	return &health.Summary{
-		Conditions: []health.Condition{health.CodeQuorumLost.GetDefinition()}, TotalStake: 100,
-		Members: []health.Member{{Stake: 20, Height: height}, {Stake: 15, Height: height}, {Stake: 65}},
-	}
+	return &health.Summary{StallProof: &protocol.StallProof{Height: height}}
 }
 
-func TestOnlyAGatewayAtTheHeightOfAThirdOfTheStakeReportsAStall(t *testing.T) {
+func TestGatewayReportsOnlyAStallProofOfItsOwnHeight(t *testing.T) {
 	f := newFixture(t)
-	view := f.service.config.Follower.GetView()
-	height, now := view.Tip.Header.Height, view.ArrivedAt.Add(minStalledViewAge)
-	running, cutOff := newStallSummary(height), newStallSummary(height)
-	running.Conditions, cutOff.Members[1].Height = nil, 0
-	for name, summary := range map[string]*health.Summary{"running": running, "cut off": cutOff, "behind": newStallSummary(height + 1)} {
+	height := f.service.config.Follower.GetView().Tip.Header.Height
+	for _, summary := range []*health.Summary{{}, newStallSummary(height - 1), newStallSummary(height + 1)} {
 		f.health.Store(summary)
-		require.False(t, f.service.isShardStalled(now), name)
+		require.Nil(t, f.service.getStallProof())
 	}
 	f.health.Store(newStallSummary(height))
-	require.True(t, f.service.isShardStalled(now))
-	require.False(t, f.service.isShardStalled(view.ArrivedAt), "a new block ends the stall before the next summary")
+	require.NotNil(t, f.service.getStallProof())
 }
 
 func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T) {
@@ -61,7 +52,6 @@ func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T)
 func checkHeldAndReleasedTransfer(t *testing.T, f *fixture) {
 	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
 	f.health.Store(newStallSummary(f.appliedHeight))
-	time.Sleep(minStalledViewAge)
 	var bodies []io.Reader
 	for nonce := range uint64(2) {
 		body := codec.Encode(&single.TransferRequest{Transaction: f.signTransfer(1, nonce+1).Bytes()})
@@ -73,7 +63,7 @@ func checkHeldAndReleasedTransfer(t *testing.T, f *fixture) {
 		defer func() { _ = response.Body.Close() }()
 		message, err := single.ReadMessage(response.Body)
 		require.NoError(t, err)
-		require.True(t, message.IsStallReport())
+		require.Equal(t, f.appliedHeight, message.Stall.Height)
 		bodies = append(bodies, response.Body)
 	}
 	_, err := single.ReadMessage(bodies[1])
@@ -85,48 +75,6 @@ func checkHeldAndReleasedTransfer(t *testing.T, f *fixture) {
 	proof, err := message.DecodeReceipt()
 	require.NoError(t, err)
 	require.EqualValues(t, 1, proof.Receipts[0].Nonce)
-}
-
-func TestStalledGatewayClosesACheckAndWhenFullASpare(t *testing.T) {
-	f := newFixture(t)
-	f.service.heldRequests = fairshare.NewPool(1, time.Hour)
-	listClosed := func() (names []string) {
-		for _, name := range []string{"h2", single.SpareProtocol, single.CheckProtocol} {
-			connection, _ := net.Pipe()
-			_, err := f.service.RefuseUnneededHandshake(&tls.ClientHelloInfo{Conn: connection, SupportedProtos: []string{"http/1.1", name}})
-			if err != nil && connection.SetDeadline(time.Time{}) != nil {
-				names = append(names, name)
-			}
-		}
-		return names
-	}
-	f.health.Store(newStallSummary(f.appliedHeight))
-	time.Sleep(minStalledViewAge)
-	require.Equal(t, []string{single.CheckProtocol}, listClosed())
-	f.service.heldRequests.NewLease(fairshare.Source{}, nil).Resize(1)
-	require.Equal(t, []string{single.SpareProtocol, single.CheckProtocol}, listClosed())
-	f.health.Store(&health.Summary{})
-	require.Empty(t, listClosed())
-}
-
-func TestHeldSpareRespondsAfterLaterRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		turns, responded := make(chan error), make(chan string, 2)
-		for _, query := range []string{single.SpareQuery, single.HoldQuery} {
-			wait := &singleWait{query: query, lease: &fairshare.Lease{}}
-			wait.chargeBacklog = func(context.Context, time.Duration) error { return <-turns }
-			go func() {
-				_ = wait.waitForTurn(t.Context())
-				responded <- query
-			}()
-			synctest.Wait()
-		}
-		for len(responded) < 2 {
-			turns <- nil
-			synctest.Wait()
-		}
-		require.Equal(t, single.HoldQuery, <-responded)
-	})
 }
 
 // waitFixture runs requests that never get an outcome.
@@ -150,7 +98,7 @@ func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFix
 	synctest.Test(t, func(t *testing.T) {
 		f := &waitFixture{
 			t: t, service: &Service{metrics: newMetrics(prometheus.NewRegistry())},
-			heldRequests: fairshare.NewPool(capacity, spareIdleUnit),
+			heldRequests: fairshare.NewPool(capacity, time.Hour),
 		}
 		f.isStalled.Store(true)
 		test(t, f)
@@ -165,7 +113,12 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 		wait := &singleWait{
 			writer: recorder, query: query, isHTTP1: true,
 			selectSource: func() fairshare.Source { return source }, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
-			isStalled: func(time.Time) bool { return f.isStalled.Load() },
+			getStallProof: func() *protocol.StallProof {
+				if !f.isStalled.Load() {
+					return nil
+				}
+				return &protocol.StallProof{}
+			},
 		}
 		reply := f.service.newReplyStream(1, func(refusals []*api.Refusal, _ []*api.ProvenReceipts) error {
 			result.refusalCode = refusals[0].GetCode()
@@ -174,7 +127,7 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 		err := wait.streamOutcomes(f.t.Context(), reply, subscription.New())
 		result.duration = time.Since(startedAt)
 		result.isReleased = errors.Is(err, errReleased) && recorder.Header().Get("Connection") == "close"
-		for message, err := single.ReadMessage(recorder.Body); err == nil && message.IsStallReport(); result.reportCount++ {
+		for message, err := single.ReadMessage(recorder.Body); err == nil && message.Stall != nil; result.reportCount++ {
 			message, err = single.ReadMessage(recorder.Body)
 		}
 		results <- result
@@ -218,25 +171,21 @@ func TestHeldRequestsShareTheirTimers(t *testing.T) {
 	})
 }
 
-func TestSpareRequestOfASmallSourceYieldsToALargeSource(t *testing.T) {
-	runWaitFixture(t, 100, func(t *testing.T, f *waitFixture) {
-		spare := f.startRequest(single.SpareQuery)
-		time.Sleep(5 * time.Second)
-		f.source.Index++
-		for range 100 {
-			f.startRequest(single.HoldQuery)
+func TestReportThatLacksAProofIsSentASecondLater(t *testing.T) {
+	runWaitFixture(t, 1, func(t *testing.T, f *waitFixture) {
+		held := f.startRequest(single.HoldQuery)
+		time.Sleep(3*single.StallReportInterval - time.Second/2)
+		for _, isStalled := range []bool{false, true, false} {
+			f.isStalled.Store(isStalled)
+			time.Sleep(time.Second)
 		}
-		time.Sleep(time.Second)
-		require.Len(t, spare, 1)
+		require.Equal(t, 4, (<-held).reportCount)
 	})
 }
 
-func TestFullGatewayReleasesSpareRequestsAndThenNewOnes(t *testing.T) {
+func TestFullGatewayReleasesNewRequests(t *testing.T) {
 	runWaitFixture(t, 2, func(t *testing.T, f *waitFixture) {
-		first, spare := f.startRequest(single.HoldQuery), f.startRequest(single.SpareQuery)
-		time.Sleep(5 * time.Second)
-		second := f.startRequest(single.HoldQuery)
-		require.Equal(t, waitResult{duration: 5 * time.Second, reportCount: 1, isReleased: true}, <-spare)
+		first, second := f.startRequest(single.HoldQuery), f.startRequest(single.HoldQuery)
 		require.Equal(t, waitResult{duration: minStallCheckInterval, reportCount: 1, isReleased: true}, <-f.startRequest(single.HoldQuery))
 		time.Sleep(time.Minute)
 		require.Empty(t, first)

@@ -63,9 +63,6 @@ func (p *Pool) GetUsage() int64 {
 	return p.usage
 }
 
-// IsFull reports whether a lease can grow only by revoking another.
-func (p *Pool) IsFull() bool { return p.GetUsage() == p.capacity }
-
 // HasLease reports whether source holds any of the capacity.
 func (p *Pool) HasLease(source Source) bool {
 	p.mutex.Lock()
