@@ -114,7 +114,8 @@ func TestInvalidStallProofsOfAllOperatorsPostponeNoAttempt(t *testing.T) {
 func TestReleaseOrRefusalPostponesNoAttemptBeyondTheProof(t *testing.T) {
 	for maxDuration, fault := range map[time.Duration]gatewayFault{
 		4 * time.Second: {
-			reportInterval: time.Hour, releasesRequests: true, isWithholding: true, stallProofAge: protocol.StallProofLifetime - 3*time.Second,
+			reportInterval: time.Hour, releasesRequests: true, isWithholding: true,
+			stallProofAge: protocol.StallProofLifetime - 3*time.Second,
 		},
 		2 * time.Second: {reportInterval: time.Hour, releasesRequests: true, isWithholding: true, refusesAfterRelease: true},
 	} {
@@ -282,5 +283,28 @@ func TestOverloadInAProvenStallStartsNoSearch(t *testing.T) {
 		time.AfterFunc(30*time.Second, func() { n.shards[0].setFaults(nil) })
 		wallet.settlePayment(0)
 		require.Zero(t, n.countListRequests())
+	})
+}
+
+func TestStallProofOfTheSourceDoesNotPostponeTheRequestForTheCredit(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, lacksRelay: true})
+		for range 5 {
+			n.shards[0].stallFor(time.Second)
+			_, cost := wallet.settlePayment(1)
+			require.Less(t, cost.duration, 1500*time.Millisecond)
+		}
+	})
+}
+
+func TestPhoneRarelyRetriesFailingGatewaysInAProvenStall(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 19 * time.Second
+		n.shards[0].setFaults(&releasesRequests)
+		n.shards[0].stallFor(stall)
+		time.AfterFunc(2*time.Second, func() { n.shards[0].setFaults(&gatewayFault{submitBody: []byte("no response")}) })
+		time.AfterFunc(stall, func() { n.shards[0].setFaults(nil) })
+		_, cost := wallet.settlePayment(0)
+		require.LessOrEqual(t, cost.requestCount, int64(1+5+1)) // The failures are at the earliest at about 8, 8, 8.5, 10.5 and 18.5 s.
 	})
 }

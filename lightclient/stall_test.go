@@ -15,7 +15,8 @@ import (
 func TestStallProofOfALaterEpochCausesACatchUp(t *testing.T) {
 	runAfterSleep(t, func(t *testing.T, f *fixture) {
 		gateways := newGateways(0, f.shards[0], f.shards[0], f.shards[0])
-		remaining, err := f.newClient(t, gateways).VerifyStall(t.Context(), gateways[0], f.shards[0].Chain.ProveStall(f.getTip().Time.Time()))
+		proof := f.shards[0].Chain.ProveStall(f.getTip().Time.Time())
+		remaining, err := f.newClient(t, gateways).VerifyStall(t.Context(), gateways[0], proof)
 		require.NoError(t, err)
 		require.Equal(t, protocol.StallProofLifetime, remaining)
 	})

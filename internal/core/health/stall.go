@@ -52,7 +52,8 @@ func (m *Monitor) signStallStatement(own *report) *protocol.Signature {
 func (m *Monitor) hasStallStatement(now time.Time, memberIndex int) bool {
 	record := m.records[m.committee.Directory.NodeKeys[memberIndex]]
 	newest := &record.report
-	if newest.StallSignature == nil || newest.Tip.Height != m.tip.Height || now.Sub(time.UnixMicro(newest.CreatedAt)).Abs() > reportTimeout {
+	if newest.StallSignature == nil || newest.Tip.Height != m.tip.Height ||
+		now.Sub(time.UnixMicro(newest.CreatedAt)).Abs() > reportTimeout {
 		return false
 	}
 	if record.stallStatus == signatureUnchecked {
