@@ -51,7 +51,7 @@ The last was dropped, because servers that respond `pending` for ever would keep
 | The gateway proves the stall with members' signed reports | It needs a new signed message, and would save one handshake of two. A proof cannot say that the stall continues. |
 | **Gateways of two operators report the stall, and hold the phone's requests until the result** | Chosen. The first hedge is unchanged, so one Byzantine operator gains nothing, and the result needs no handshake. Two colluding operators can now delay a payment that asks them first by 30 to 90 s instead of 2 s. |
 
-[The gateway's page](../docs/internals/gateway.md#phones-in-a-stall) has the current rules, which the next section changed. `scenarios/stall-phones.toml` has two one-core gateways, 455 phones a second and a stall of 50 s, which leaves 25,000 transfers waiting.
+[The gateway's page](../docs/internals/gateway.md#phones-in-a-stall) has the current rules, which the next two sections changed. `scenarios/stall-phones.toml` has two one-core gateways, 455 phones a second and a stall of 50 s, which leaves 25,000 transfers waiting.
 Before the stall a gateway used 30 to 37% of its core, so the load is somewhat above the intended quarter. `nalora-bench run` cannot run it: its load shares the limit of 20,000 open files with the process that restarts the validators.
 `scripts/run-with-load-processes` starts six load processes instead.
 
@@ -153,10 +153,61 @@ This variant has three gateways, 220 transfers/s and a stall of 90 s. Two gatewa
 
 The first pair starved each other. Reading the code for a cause, we found that phones whose gateway fails all reconnect at once, and after a refusal each searches for the gateway list on three more connections. 85f8f7b removes both.
 
+## Stall proofs
+
+`combined-committees.toml` at 4b58f25 ran with `load.phone_share=1` on separate one-core machines, with 15 gateways per shard at about 100 phones/s each. The gateways were 35 to 65% busy before the stall of 90 s.
+Those of the stalled shard were 100% busy from about its 25th second, and one accepted 85,000 connections. 33 of the 36 load machines left no record. The one that we examined had run out of memory, at about 250 KB per waiting phone.
+Such a gateway manages about 250 handshakes/s. In a stall it gets 140 new phones/s, including those that wait for a credit, and each phone needed two handshakes and a third connection.
+
+This entry had rejected signed statements twice, and had added one rule for each failing run instead. Now the gateway proves the stall. The roles, spares, checks, operator counts and rechecks are deleted; 51ae5d8 has them.
+
+| Question | Options and verdict |
+| --- | --- |
+| Threshold | Only two thirds would show that no block can be finalized whatever Byzantine members do, but the stall leaves 61 to 65% online. Half would fail if 11% of the stake then refused to sign. **A third** shows that the honest, connected members are no quorum. Whoever can falsify that can also stall the shard. |
+| Interval, for a lifetime of 20 s | At 15 s, a proof can expire about 3 s after the stall, before the gateway has responded. At 10 s a full gateway writes 1,400 reports/s. **12 s** was chosen on paper. |
+| Cost of repeated proofs | One batch verifies 12 statements, of 879 bytes, in 166 µs. So hash chains were not built. Verifying a sample would lose the bound of one lifetime. |
+| An overdue epoch | Asking witnesses for each proof would cost more handshakes than hedging. Never asking would let a third of a retired committee delay a phone for ever. They are asked **every 5 minutes**. |
+
+"Before" is 804c573. The machine was the shared one above, without the loops that keep its cores busy. Runs marked † could use all 32 cores, and the others shared 12 with other work, so the noise is large.
+The times are seconds from the quorum's return. The gateways' open files are the peak of their sum, and CPU times are sums over the run. The runs with two shards have three gateways each, and a third of their transfers cross.
+
+| `stall-phones.toml` | Build | Load average | p50 | p90 | Last | Without a result | `LIVENESS` violations | Gateways' open files | CPU s of gateways, load |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | Before; its load was 37 s late | 21, 91 | | | | 18,414 | 51,119 | 6,610 | 76, 579 |
+| | Before † | 9, 21 | 6.6 | 17.9 | 44.3 | 0 | 22,509 | 27,591 | 179, 717 |
+| | After | 29, 43 | 7.5 | 15.2 | 37.4 | 0 | 26,639 | 23,699 | 153, 462 |
+| | Before | 69, 43 | 21.4 | | | 8,437 | 38,920 | 13,834 | 133, 785 |
+| | After | 43, 44 | 10.9 | 18.1 | 50.0 | 0 | 26,791 | 22,354 | 147, 489 |
+| Two shards, 700/s | Before † | 6, 29 | 4.8 | 11.9 | 30.5 | 0 | 15,610 | 34,958 | 295, 691 |
+| | After | 43, 26 | 4.4 | 6.3 | 24.0 | 0 | 14,805 | 22,664 | 207, 354 |
+| The same with epochs of 40 s | After; its load was 44 s late | 44, 114 | | | | 34,390 | 76,121 | 17,950 | 232, 961 |
+| The same at 350/s | After | 62, 87 | | | | 8,385 | 23,162 | 11,908 | 237, 618 |
+| | Before | 87, 95 | | | | 9,290 | 24,149 | 19,174 | 238, 665 |
+
+With two shards at 700/s, the load's peak memory fell from 3.8 to 2.6 GiB. With one shard it stayed at 2.7 GiB; there the gateways had room for few spares.
+
+The last three runs were also flagged for `EXACTLY-ONCE`, and the first of them for `ISOLATION`. The ten examples in its report were debits without a verified credit. Their stall lasts past the end of its epoch, so each
+result needs witnesses. In the SDK's mock that costs a phone two more connections and three more requests, all at the moment when the shard resumes.
+
+### Tests
+
+| Deleted or replaced | Replacement |
+| --- | --- |
+| `TestPhoneAsksThreeOperatorsOnceInAReportedStall`, `TestLongReportedStallCostsAPhoneFewRequestsAndNoDelay`, `TestTwoGatewaysConfirmAStallIfOneOperatorRunsAll` | `TestProvenStallCostsOneConnectionPerShardAndNoDelay` |
+| `TestStallReportExpiresOnASilentConnection` | `TestGatewayThatWithholdsAfterAStallCostsOneProofLifetime` |
+| `TestOnlyAGatewayAtTheHeightOfAThirdOfTheStakeReportsAStall` | `TestGatewayReportsOnlyAStallProofOfItsOwnHeight`, and the stall tests of `internal/core/health` |
+| `TestFullGatewayReleasesSpareRequestsAndThenNewOnes` | `TestFullGatewayReleasesNewRequests` |
+| `TestPhoneWithAHeldRequestRarelyRetriesFailingGateways`, `TestPhoneKeepsTwoReportingGatewaysBesideASilentOne`, `TestReleasedPhonePollsRarelyAndPaysOnce` | The same with lower limits. The first two are renamed. |
+| `TestClosedHandshakeOfASpareOrCheckIsARelease`, `TestStalledGatewayClosesACheckAndWhenFullASpare`, `TestHeldSpareRespondsAfterLaterRequests`, `TestSpareRequestOfASmallSourceYieldsToALargeSource` | None: their subject is deleted. |
+
+Each of 23 mutations that disable one new rule failed a test.
+
 ## What remains
 
+- After a stall that lasts past the end of its epoch, all waiting phones ask witnesses at once, and overload the gateways.
+- If a gateway needs more than about 6 s for its backlog, proofs expire meanwhile, and those phones hedge. How much that slows the drain was not measured.
 - The scenario violated `LIVENESS` in every run. Whether it holds on a machine with steady memory is unknown.
 - New phones' handshakes precede the backlog, and took about half of the gateway's CPU time in the drain.
 - Released phones poll every 7 to 14 s, so once all gateways are full, the handshakes grow linearly with the stall.
 - While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
-- Neither `combined-committees.toml` nor the stall on separate machines has been repeated.
+- Stall proofs have run neither in `combined-committees.toml` nor on separate machines.
