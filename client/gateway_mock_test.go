@@ -34,6 +34,7 @@ type gatewayFault struct {
 	resultRefusal       *api.Refusal          // Is a refusal that leaves the reads intact.
 	laggingView         *protocol.AccountView // The response to GetAccount.
 	submitBody          []byte                // Is the whole body of each response to Submit.
+	resultDelay         time.Duration         // Precedes each message with results.
 	entryDelay          time.Duration         // Precedes each page, which then has one entry.
 	proofInterval       time.Duration         // Is announced by a feed, and follows each of its proofs.
 	feedRefusal         *api.Refusal          // The response to StreamEntries.
@@ -159,6 +160,7 @@ func (g *mockGateway) streamResults(ctx context.Context, count int, send func([]
 			return len(refusals)+len(results) > 0
 		})
 		if err == nil {
+			time.Sleep(fault.resultDelay)
 			err = send(refusals, results)
 		}
 		if err != nil {

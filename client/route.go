@@ -18,14 +18,18 @@ const (
 	minDelayedWindow = 1 << 13
 )
 
+// lagMargin is the latency that a gateway may have beyond twice that of another.
+const lagMargin = 250 * time.Millisecond
+
 // route is one lane's view of one gateway. The lane's mutex guards it.
 type route struct {
 	connection    *connection
 	health        failover.Health
 	attemptCount  int
 	inFlightCount int
-	window        int       // Shrinks to what an overloaded gateway admitted.
-	progressAt    time.Time // Of the newest verified result.
+	window        int           // Shrinks to what an overloaded gateway admitted.
+	progressAt    time.Time     // Of the newest verified result.
+	latency       time.Duration // Of that result; zero before the first.
 }
 
 func (r *route) isAvailable(now time.Time) bool { return !now.Before(r.health.GetRetryTime()) }
@@ -42,11 +46,18 @@ func (r *route) computeCapacity(now time.Time) int {
 	return probeSize
 }
 
+// lagsBehind reports whether other is much faster, and can take more transfers. A gateway that trails its shard delivers every
+// result late, and so never times out.
+func (r *route) lagsBehind(other *route) bool {
+	return other.latency > 0 && r.latency > 2*other.latency+lagMargin &&
+		other.health.GetRetryTime().IsZero() && other.inFlightCount < other.window
+}
+
 // recordProgress counts resultCount results of an attempt that began at startedAt.
 func (r *route) recordProgress(now, startedAt time.Time, resultCount int) {
 	r.health.RecordSuccess()
-	r.progressAt = now
-	if now.Sub(startedAt) > maxQueueingDelay && r.window >= minDelayedWindow {
+	r.progressAt, r.latency = now, now.Sub(startedAt)
+	if r.latency > maxQueueingDelay && r.window >= minDelayedWindow {
 		r.window = max(minDelayedWindow, r.window-resultCount/2)
 	} else {
 		r.window = min(maxRouteWindow, r.window+(resultCount+windowGrowthDivisor-1)/windowGrowthDivisor)

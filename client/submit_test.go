@@ -190,6 +190,29 @@ func TestPausedGatewayDelaysTransfersByUnderASecond(t *testing.T) {
 	})
 }
 
+func TestGatewayThatFallsBehindGetsOnlyProbesUntilItCatchesUp(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder, gateway, nonce := n.newClient(client.Options{}), &resultRecorder{}, n.shards[0].gateways[0], uint64(0)
+		countReceived := func(resultDelay time.Duration, transferCount int) int64 {
+			gateway.fault.Store(&gatewayFault{resultDelay: resultDelay})
+			initialCount := gateway.elementCount.Load()
+			for range transferCount {
+				nonce++
+				recorder.submitTransaction(t, connected, n.signTransfer(0, nonce))
+				time.Sleep(20 * time.Millisecond)
+			}
+			return gateway.elementCount.Load() - initialCount
+		}
+		for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond { // No step causes a timeout.
+			countReceived(delay, 15)
+		}
+		require.Less(t, countReceived(time.Second, 150), int64(8))
+		countReceived(0, 250)
+		require.Greater(t, countReceived(0, 60), int64(15))
+		require.Equal(t, map[client.Status]int{client.StatusSettled: int(nonce)}, recorder.awaitResults(t))
+	})
+}
+
 func TestShortCertificationGapCausesNoResubmission(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		const gap = 1200 * time.Millisecond

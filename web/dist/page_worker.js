@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-6e64c30b26e61621.wasm.xz", "dist/page-PLEFNTUD.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-ee2c9095615e378b.wasm.xz", "dist/page-2OGKLSHP.js", "dist/page-NTV4WCPH.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
