@@ -52,6 +52,16 @@ The changes were measured only together, on one group of faster machines, for 25
 
 At 400,000/s no leader but the proposer now sends over 2 MB in 10 s, and a member receives 13 to 16 MB of relay messages for 123,000 credits.
 
+## The whole network
+
+[The fleet's page](../docs/operate/fleet.md#capacity) has the runs. 467 machines could not be started, so 325 validators shared eight-core machines. The earlier fleet had other machines, so its failure at 400,000/s is no controlled comparison.
+
+We had given most gateways two cores, which left no room for steal time. In two runs one such gateway trailed by a median of 1.1 and 1.3 s. Its results kept arriving, so it never timed out, and it kept its turn in every client's batches and
+credit requests. The first violation of each run was a credit on that shard. In 4edd273 a gateway whose latency exceeds twice another's by 250 ms gets only probes: 50 of 150 transfers before, and fewer than 8 after, in the SDK's test.
+The fleet has not shown that gain, because we enlarged the gateways first. The one run with it had a worse p99 in shard 0, 1,541 ms against 887 ms, with another seed. We do not know whether the change contributed.
+
+In the run at 620,000/s the load processes were still signing at the start, and began up to 17 s late. It settled 603,135/s, left 273,924 transfers unfinished, and so failed `EXACTLY-ONCE`, `LIVENESS` and `ISOLATION`.
+
 ## What remains
 
 At 800,000/s the slowest necessary machines have no idle time. Execution takes 30% of them, signatures 19%, the tunnel and sockets 16%, and decoding batches 7%.

@@ -106,7 +106,7 @@ block rate fell while the gateways' commit lag stayed flat. Ratios of 0.53 and 1
 
 ## The fleet with terms
 
-87cefef ran on 480 machines, because the budget did not cover 1,000 again. `docs/operate/fleet.md` has the figures. The run cost about 206 core-hours. Its logs and reports were lost before they had been
+87cefef ran on 480 machines, because the budget did not cover 1,000 again. It settled 329,645, 392,744 and 468,734 of 400,000, 475,000 and 550,000 transfers per second, and no run drained. [The busiest shard](busiest-shard.md) has the likely cause. The run cost about 206 core-hours. Its logs and reports were lost before they had been
 read in full, so only the summaries that had been printed remain, and nothing below could be checked against a log.
 
 - **The rates were chosen from one and two shards, and were all too high.** One shard had settled 93,000 to 120,000/s, and two 78,000 to 85,000/s each, so we started at 400,000/s and went up. No lower rate was run, which leaves no

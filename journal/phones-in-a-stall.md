@@ -202,12 +202,26 @@ result needs witnesses. In the SDK's mock that costs a phone two more connection
 
 Each of 23 mutations that disable one new rule failed a test.
 
+## Stall proofs on separate machines
+
+[Two runs of 4edd273](../docs/operate/fleet.md#phones-in-a-stall) show that the stall itself now fits: a gateway accepted 121 to 128 connections per second from the stall's tenth second on, which is one per phone.
+The recovery does not. For four to eight seconds the two shards settled 3,000 to 8,000 per second, and then the connections took over. These are consecutive samples of 4 s on one first-tier gateway, from 1 s before the quorum's return:
+
+| Sample | New connections until the next sample | Refused so far | Tunnel's share of the machine |
+| --- | --- | --- | --- |
+| 1 | 1,119 | 94 | 34% |
+| 2 | 5,552 | 874 | 46% |
+| 3 | | 5,354 | 64% |
+
+The likely cause is that the backlog needs at least 20 s, while proofs expire 5 to 16 s after the stall, and each of those phones then hedges and retries. We did not trace the phones.
+A longer wait for a request that is still held would also lengthen the delay that a Byzantine gateway can cause, and was not tried. A drain within the bound also needs cheaper responses or more gateways.
+
 ## What remains
 
 - After a stall that lasts past the end of its epoch, all waiting phones ask witnesses at once, and overload the gateways.
-- If a gateway needs more than about 6 s for its backlog, proofs expire meanwhile, and those phones hedge. How much that slows the drain was not measured.
+- If a gateway needs more than about 6 s for its backlog, proofs expire meanwhile, and those phones hedge.
 - The scenario violated `LIVENESS` in every run. Whether it holds on a machine with steady memory is unknown.
 - New phones' handshakes precede the backlog, and took about half of the gateway's CPU time in the drain.
 - Released phones poll every 7 to 14 s, so once all gateways are full, the handshakes grow linearly with the stall.
 - While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
-- Stall proofs have run neither in `combined-committees.toml` nor on separate machines.
+- Stall proofs have not run with all faults of `combined-committees.toml`.
