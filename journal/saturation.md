@@ -47,6 +47,8 @@ leaders had no idle time at 25,000/s. So we compared three builds on two groups 
 
 The wait costs nothing on equal machines, and gains 10% in the median under slowed leaders, although the ranges overlap. That agrees with the single run above, so e0e732a restores it. The fixed interval gained nothing.
 
+On one 32-core machine with 170,000/s offered, 2a1e118 and 4edd273 ran alternately. They settled 87,452, 98,198 and 83,207/s against 94,398, 95,102 and 94,392/s. At 80,000/s their p99 was 1,036, 432 and 682 ms against 311, 407 and 412 ms.
+
 ## What remains
 
 - Under 140,000/s for 60 s, validators started 47 snapshot downloads and the largest took 858 MiB. A validator that was downloading a snapshot held 126 MB of decoded batches, and spent 11% of its machine on decoding them.
