@@ -36,18 +36,6 @@ const (
 	statusServiceUnavailable = 503
 )
 
-// errHandshakeRefused means that a server has closed the connection without any response to the ClientHello.
-var errHandshakeRefused error = handshakeRefusedError{}
-
-type handshakeRefusedError struct{}
-
-func (handshakeRefusedError) Error() string {
-	return "the server closed the connection before the TLS handshake, as an overloaded gateway does"
-}
-
-// GetRetryAfter implements failover.TransientError.
-func (handshakeRefusedError) GetRetryAfter() time.Duration { return busyRetryDelay }
-
 // httpRequest is a plain request to a gateway. connection.sendRequest sends it on every platform.
 type httpRequest struct {
 	method, path string

@@ -35,7 +35,7 @@ func (t *transfer) applyRefusal(
 	} else {
 		t.deferredBy |= sourceBit
 	}
-	switch canRetry := availableBits&^(t.refusedBy|t.deferredBy) != 0; {
+	switch canRetry := availableBits&^t.getAvoidedBits() != 0; {
 	case isPermanent && refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE && !signature.Verify(t.Transaction.NewBatchItem()),
 		t.endsIfStale && t.debit == nil && refusal.canFollowStalePoint(),
 		t.endsIfOutdated && t.debit == nil && refusal.canFollowOldTariff():
@@ -52,3 +52,6 @@ func (t *transfer) applyRefusal(
 	t.deferredBy, t.hasWaited = 0, true
 	return retryLater
 }
+
+// getAvoidedBits returns the gateways that have refused or deferred the transfer.
+func (t *transfer) getAvoidedBits() uint64 { return t.refusedBy | t.deferredBy }

@@ -235,7 +235,7 @@ func (s *singleTransfer) findAvailableBits(now time.Time) (bits uint64) {
 // startAttempt asks the next gateway. It skips those that are unavailable or have refused, unless all are.
 func (s *singleTransfer) startAttempt(now time.Time) {
 	index := s.nextIndex
-	availableBits := s.findAvailableBits(now) &^ (s.refusedBy | s.deferredBy)
+	availableBits := s.findAvailableBits(now) &^ s.getAvoidedBits()
 	for availableBits != 0 && availableBits&s.gateways[index].bit == 0 {
 		index = (index + 1) % len(s.gateways)
 	}

@@ -13,6 +13,18 @@ import (
 // finishedHoldTime is far below a round trip, and far above the time from a TLS handshake to its first request.
 const finishedHoldTime = 5 * time.Millisecond
 
+// errHandshakeRefused means that a server has closed the connection without any response to the ClientHello.
+var errHandshakeRefused error = handshakeRefusedError{}
+
+type handshakeRefusedError struct{}
+
+func (handshakeRefusedError) Error() string {
+	return "the server closed the connection before the TLS handshake, as an overloaded gateway does"
+}
+
+// GetRetryAfter implements failover.TransientError.
+func (handshakeRefusedError) GetRetryAfter() time.Duration { return busyRetryDelay }
+
 // refusableConn is a TLS client's connection whose Read fails with errHandshakeRefused.
 type refusableConn struct {
 	net.Conn

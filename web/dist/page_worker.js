@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-ee2c9095615e378b.wasm.xz", "dist/page-2OGKLSHP.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-c5104b6154c0a04d.wasm.xz", "dist/page-2ICRHDUU.js", "dist/page-NTV4WCPH.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

@@ -61,8 +61,11 @@ func sortTransfers(blocks []*protocol.Block) *transferOrder {
 	}
 	o := &transferOrder{transfers: make([]transfer, 0, transferCount)}
 	for _, block := range blocks {
-		for _, credit := range listCredits(nil, &block.Body) {
-			o.transfers = append(o.transfers, transfer{credit: credit})
+		for index := range block.Body.Slices {
+			credits := block.Body.Slices[index].Entries
+			for position := range credits {
+				o.transfers = append(o.transfers, transfer{credit: &credits[position]})
+			}
 		}
 		for _, transaction := range block.Body.Transactions {
 			o.transfers = append(o.transfers, transfer{transaction: transaction})
@@ -93,14 +96,4 @@ func (o *transferOrder) getTransfer(ordinal uint64) (transfer, error) {
 		return transfer{}, newOrdinalError(ordinal)
 	}
 	return o.transfers[o.keys[ordinal]&indexMask], nil
-}
-
-// listCredits appends the credits of body to credits.
-func listCredits(credits []*protocol.OutboxEntry, body *protocol.Body) []*protocol.OutboxEntry {
-	for index := range body.Slices {
-		for position := range body.Slices[index].Entries {
-			credits = append(credits, &body.Slices[index].Entries[position])
-		}
-	}
-	return credits
 }
