@@ -16,6 +16,6 @@ const (
 	// leaseDuration is how long a stream outlives its last renewal, and a relayer's subscription its term. On any
 	// channel, an entry that has been final for that long is overdue.
 	leaseDuration = 1200 * time.Millisecond
-	// relayerTerm is how long one leader relays a channel. The relayers' terms are staggered.
+	// relayerTerm is how long one member relays a channel. A leader beside a non-leader relays for half as long.
 	relayerTerm = 20 * time.Second
 )
