@@ -30,3 +30,9 @@ func FuzzFetchMessage(f *testing.F) {
 func FuzzNoticeMessage(f *testing.F) {
 	codectest.Fuzz(f, &noticeMessage{Notice: protocol.Notice{Ready: &protocol.Ready{}}})
 }
+
+func TestProposalOfProtocolVersion1IsRejected(t *testing.T) {
+	encoded := codec.Encode(&Proposal{Time: 1, Body: protocol.Body{IsVersion1: true}})
+	_, err := new(application).decodeProposal(encoded)
+	require.ErrorContains(t, err, "protocol version 1")
+}
