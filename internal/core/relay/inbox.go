@@ -106,9 +106,29 @@ func (b *inbox) coversCursor(cursor Position) bool {
 	return !cursor.isBefore(start) && !b.getEnd().isBefore(cursor)
 }
 
-// trimSlice drops the entries below index, which must not exceed the end of slice.
+// containsPosition reports whether position is inside a verified segment, or at its end.
+func (b *inbox) containsPosition(position Position) bool {
+	for index := range b.segments {
+		start, end := getStart(&b.segments[index]), getEnd(&b.segments[index])
+		if position == end || (position.Epoch == start.Epoch && start.Index <= position.Index && position.Index <= end.Index) {
+			return true
+		}
+	}
+	return false
+}
+
+// cloneSlice returns a copy that keeps neither the message of slice nor its trimmed entries in memory.
+func cloneSlice(slice protocol.Slice) protocol.Slice {
+	slice.Source.Certificate.Signers, slice.Entries = slices.Clone(slice.Source.Certificate.Signers), slices.Clone(slice.Entries)
+	for index := range slice.Entries {
+		slice.Entries[index].Reference = slices.Clone(slice.Entries[index].Reference)
+	}
+	return slice
+}
+
+// trimSlice drops the entries below index.
 func trimSlice(slice protocol.Slice, index uint64) protocol.Slice {
-	if index > slice.FirstIndex {
+	if index = min(index, getEnd(&slice).Index); index > slice.FirstIndex {
 		slice.Entries, slice.FirstIndex = slice.Entries[index-slice.FirstIndex:], index
 	}
 	return slice
@@ -147,7 +167,7 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if err != nil {
 		return err
 	}
-	b.frontier = frontier
+	slice, b.frontier = cloneSlice(slice), frontier
 	if slice.NextDocument != nil {
 		b.document = slice.NextDocument
 	}

@@ -45,6 +45,7 @@ func (r *Relay) OmitBroadcastEntries(collected []protocol.Slice) (omitted []Entr
 }
 
 // RestoreEntries reverses OmitBroadcastEntries on a copy of proposed. It fails with *MissingEntriesError if it can succeed later.
+// Each slice has at most one range, and omitted is in the order of proposed, so each entry is copied once.
 func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) ([]protocol.Slice, error) {
 	r.alignInboxes()
 	if err := r.checkRanges(omitted); err != nil {
@@ -55,14 +56,16 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 		return nil, &MissingEntriesError{Ranges: missing}
 	}
 	restored := slices.Clone(proposed)
+	remaining := restored
 	for _, named := range omitted {
-		index := slices.IndexFunc(restored, func(slice protocol.Slice) bool {
+		index := slices.IndexFunc(remaining, func(slice protocol.Slice) bool {
 			return slice.Source.Header.Shard == named.Source && slice.FirstIndex == named.EndIndex
 		})
 		if index < 0 {
 			return nil, fmt.Errorf("no slice of shard %d continues the omitted entries at index %d", named.Source, named.EndIndex)
 		}
-		slice := &restored[index]
+		slice := &remaining[index]
+		remaining = remaining[index+1:]
 		entries := make([]protocol.OutboxEntry, 0, int(named.EndIndex-named.FirstIndex)+len(slice.Entries))
 		slice.FirstIndex, slice.Entries = named.FirstIndex, append(r.inbound[named.Source].appendRange(entries, named), slice.Entries...)
 	}
