@@ -39,11 +39,17 @@ type download struct {
 	isEmpty bool
 }
 
-// claim is a source's unverified report of a height above this node's.
+// claim is a source's unverified report of a height above this node's. It stays open until that height is committed: an
+// imported block is of no use without a certificate.
 type claim struct {
 	source peer.ID
 	height uint64
 	dueAt  time.Time
+}
+
+// findClaim returns the index of the claim of source, or -1.
+func (d *download) findClaim(source peer.ID) int {
+	return slices.IndexFunc(d.claims, func(open claim) bool { return open.source == source })
 }
 
 // IsStreaming reports whether a download of several runs is making progress.
@@ -59,10 +65,10 @@ func (s *Syncer) CatchUp(now time.Time, source peer.ID) {
 // recordClaim keeps the source's oldest open claim, so that newer ones do not restart its grace period.
 func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
 	d := &s.download
-	index := slices.IndexFunc(d.claims, func(open claim) bool { return open.source == source })
+	index := d.findClaim(source)
 	if index < 0 {
 		d.claims = append(d.claims, claim{source, height, dueAt})
-	} else if open := &d.claims[index]; open.height < s.getNextHeight() || dueAt.Before(open.dueAt) {
+	} else if open := &d.claims[index]; open.height <= s.getHeight() || dueAt.Before(open.dueAt) {
 		*open = claim{source, height, dueAt}
 	}
 }
@@ -70,7 +76,7 @@ func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
 // listClaimants returns the sources whose claims are due, and when the next one is.
 func (s *Syncer) listClaimants(now time.Time) (claimants []peer.ID, nextDueAt time.Time) {
 	d := &s.download
-	d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.height < s.getNextHeight() })
+	d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.height <= s.getHeight() })
 	for _, open := range d.claims {
 		// After a partition every source has a penalty, so a node without progress ignores none.
 		if d.IsIgnored(now, open.source) && !s.IsStreaming() {
@@ -99,10 +105,11 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 		d.firstHeight, d.request = s.getNextHeight(), retry.Request{}
 		d.requestID++
 	}
-	query := &RangeRequest{d.firstHeight, s.getLagLimit()}
-	for _, source := range s.sendRequests(now, &d.requester, peer.ID{}, claimants, KindGetBlocks, query) {
-		d.state = max(d.state, downloadRequesting)
-		d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.source == source })
+	for _, source := range d.SelectSources(now, &d.request, peer.ID{}, claimants) {
+		// The source has a certificate at its claimed height, which commits the imported blocks up to there.
+		index := d.findClaim(source)
+		s.sendRequest(&d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit()})
+		d.state, d.claims = max(d.state, downloadRequesting), slices.Delete(d.claims, index, index+1)
 	}
 	if !d.request.IsStarted() {
 		d.state = downloadIdle
@@ -124,7 +131,7 @@ func (s *Syncer) handleBlocks(now time.Time, from peer.ID, header Envelope, body
 	d := &s.download
 	if header.Kind == KindData {
 		return s.enqueueRuns(now, &queuedRun{done: func(doneAt time.Time, run *queuedRun, err error) {
-			if err == nil && header.RequestID == d.requestID && s.getNextHeight() <= d.firstHeight {
+			if err == nil && !run.isApplied && header.RequestID == d.requestID && s.getNextHeight() <= d.firstHeight {
 				err = errNoProgress
 			}
 			if err != nil {

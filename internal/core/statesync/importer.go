@@ -61,6 +61,12 @@ func (r *queuedRun) getLastHeight() uint64 {
 
 func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
 
+// isAdvancedBy reports whether run contains the next block, or the certificate of an imported block that is not committed.
+func (s *Syncer) isAdvancedBy(run *queuedRun) bool {
+	return run.containsHeight(s.getNextHeight()) ||
+		(run.Last.Ancestor == nil && s.getHeight() < run.getLastHeight() && run.getLastHeight() <= s.importer.provedHeight)
+}
+
 // enqueueRuns decodes body as a runList, and calls last.done exactly once, after all of its runs. last then
 // describes the last run, except that isApplied and the error cover all of them.
 func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error {
@@ -101,9 +107,9 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 	}
 }
 
-// verifyRun skips a run that does not contain the next block.
+// verifyRun skips a run that does not advance the chain.
 func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
-	if !run.containsHeight(s.getNextHeight()) {
+	if !s.isAdvancedBy(run) {
 		s.finishRun(now, nil)
 		return
 	}

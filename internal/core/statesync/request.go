@@ -26,10 +26,14 @@ func newRequester(random *rand.Rand, fanout int) requester {
 func (s *Syncer) sendRequests(now time.Time, r *requester, preferred peer.ID, sources []peer.ID, kind Kind, body codec.Value) []peer.ID {
 	selected := r.SelectSources(now, &r.request, preferred, sources)
 	for _, source := range selected {
-		r.outstanding[source] = r.requestID
-		s.sendMessage(source, kind, r.requestID, body)
+		s.sendRequest(r, source, kind, body)
 	}
 	return selected
+}
+
+func (s *Syncer) sendRequest(r *requester, source peer.ID, kind Kind, body codec.Value) {
+	r.outstanding[source] = r.requestID
+	s.sendMessage(source, kind, r.requestID, body)
 }
 
 // acceptResponse reports whether header responds to the newest request to source, for the first time.
