@@ -21,6 +21,12 @@ type Flood struct {
 	TransactionCount int // Per batch.
 }
 
+// History reads and proves finalized blocks.
+type History interface {
+	ReadBlock(height uint64) (*protocol.Block, error)
+	ProveHeader(height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error)
+}
+
 // Config holds the dependencies of a Node. Its functions are called one at a time, on any goroutine.
 type Config struct {
 	Network peer.Network
@@ -37,6 +43,8 @@ type Config struct {
 	GetCommitted func() *ledger.Version
 	// GetTip returns that block's header, or nil at height 0.
 	GetTip func() *protocol.CertifiedHeader
+	// GetHistory returns the node's finalized blocks.
+	GetHistory func() History
 	// GetConsensusKey returns the node's key in document, or nil.
 	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
 	// HoldConnections keeps connections to a member's peer port open and silent for a moment. It must not block.

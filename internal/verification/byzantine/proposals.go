@@ -41,6 +41,14 @@ func (invalidBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Mes
 	return 0
 }
 
+// version1Blocks proposes blocks of protocol version 1, in which no transfer with a fee limit executes.
+type version1Blocks struct{}
+
+func (version1Blocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Message) time.Duration {
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Body.IsVersion1 = true })
+	return 0
+}
+
 // futureBlocks proposes block times a minute ahead.
 type futureBlocks struct{}
 

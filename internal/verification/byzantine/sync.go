@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
@@ -61,6 +62,32 @@ func (slowSync) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []
 	} else {
 		n.config.Network.Send(to, topic, payload)
 	}
+}
+
+// uncertifiedRuns replaces each run by the blocks below its last one, with a valid history proof and no certificate of their own.
+type uncertifiedRuns struct{}
+
+func (uncertifiedRuns) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {
+	var runs statesync.RunList
+	header, body, err := statesync.DecodeMessage(topic, payload)
+	if err != nil || !n.isHonest(to) || codec.Decode(body, &runs) != nil || runs[0].Last.Ancestor != nil {
+		n.config.Network.Send(to, topic, payload)
+		return
+	}
+	history, certified, blocks := n.config.GetHistory(), &runs[0].Last.Certified, runs[0].Blocks
+	proof, proofErr := history.ProveHeader(certified.Header.Height-1, certified)
+	previous, readErr := history.ReadBlock(certified.Header.Height - uint64(len(blocks)))
+	if proofErr != nil || readErr != nil || previous.Header.Epoch != certified.Header.Epoch {
+		n.sendAfter(dropMessage, to, topic, payload)
+		return
+	}
+	shifted := slices.Concat([][]byte{codec.Encode(previous)}, blocks[:len(blocks)-1])
+	n.sendAfter(0, to, topic, header.EncodeMessage(&statesync.RunList{{Last: proof, Blocks: shifted}}))
+}
+
+// sendFlood claims the next height, so that the members request blocks from this node.
+func (uncertifiedRuns) sendFlood(n *Node) {
+	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindStatus, Height: n.config.GetCommitted().Header.Height + 1}, nil)
 }
 
 // syncFlood keeps the members' old snapshots in use, and requests new ones and the oldest blocks all the time.

@@ -50,6 +50,7 @@ func (p *process) newByzantineNode() *byzantine.Node {
 		},
 		GetCommitted:    func() *ledger.Version { return p.replica.Chain().GetCommitted() },
 		GetTip:          func() *protocol.CertifiedHeader { return p.replica.Chain().Tip() },
+		GetHistory:      func() byzantine.History { return p.replica.Chain() },
 		GetConsensusKey: func(document *protocol.StakeDocument) *protocol.PrivateKey { return h.getConsensusKey(document.Epoch) },
 		HoldConnections: func(peer.ID) {},
 		ForgeSlice:      func() *protocol.Slice { return s.forgeSlice(p.replica.Chain().State().Head()) },

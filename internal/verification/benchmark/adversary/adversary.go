@@ -90,6 +90,7 @@ func createInterceptor(ctx context.Context, process *node.Node, observed *chain.
 		ColludingNodes: plan.ColludingNodes, Flood: flood,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), GetTime: time.Now, GetCommitted: observed.GetCommitted, GetTip: observed.Tip,
 		GetBehavior:     func(now time.Time) byzantine.Name { return current.Load().selectBehavior(now) },
+		GetHistory:      func() byzantine.History { return observed },
 		GetConsensusKey: func(*protocol.StakeDocument) *protocol.PrivateKey { return nil },
 		HoldConnections: newConnectionHolder(ctx, plan).holdConnections,
 	}
