@@ -74,6 +74,13 @@ func (x *Index) Rebuild(addEntries func() error) error {
 	return err
 }
 
+// RemoveRuns deletes all stored entries, atomically with storing recoveryPoint. It must precede any Add or Compact.
+func (x *Index) RemoveRuns(recoveryPoint []byte) error {
+	x.manifestMutex.Lock()
+	defer x.manifestMutex.Unlock()
+	return x.installRuns(nil, manifest{minValue: x.stored.minValue, recoveryPoint: recoveryPoint}, func() {})
+}
+
 // GetMinValue returns the value below which Flush has deleted the entries.
 func (x *Index) GetMinValue() uint64 {
 	x.mutex.Lock()

@@ -10,16 +10,29 @@ import (
 	"github.com/nalora/nalora/protocol/digest"
 )
 
-// The lists that the index holds for each account. A list's key is the account's key plus one of these.
+// The kinds of index entries. An entry's key is a hash whose lowest listBits are replaced by its kind, so no client's bytes can put
+// an entry among those of another kind.
 const (
-	listEntries = iota // The ordinal is Receipt.Sequence.
-	listNonces         // The ordinal is the used nonce.
-	listVoids          // The ordinal is the highest voided nonce.
+	// blockListKey is the whole key of the blocks that were the highest when they were added. The ordinal is the
+	// height. The log holds only lower blocks before such a block, so retention can cut it there.
+	blockListKey = iota
+	// The next three have the hash of the account.
+	listEntries // The ordinal is Receipt.Sequence.
+	listNonces  // The ordinal is the used nonce.
+	listVoids   // The ordinal is the highest voided nonce.
+	// The ordinal of the next two continues the hash.
+	listIDs
+	listPaymentKeys
+
+	listBits = 3
 )
 
-// blockListKey is the key of the blocks that were the highest when they were added. The ordinal is the
-// height. The log holds only lower blocks before such a block, so retention can cut it there.
-const blockListKey = 0
+func buildListKey(hash, list uint64) uint64 { return hash>>listBits<<listBits | list }
+
+// computeListKey returns the key of one list of an account.
+func computeListKey(address *protocol.Address, list uint64) uint64 {
+	return buildListKey(computeAccountKey(address), list)
+}
 
 // computeAccountKey hashes address again, because a payer can choose any recipient and could otherwise
 // fill the lists of another account.
@@ -42,14 +55,15 @@ func computeAccountKeys(receipts []protocol.Receipt) (keys [chunkReceipts]uint64
 	return keys
 }
 
-// splitID returns the key and the ordinal of a transaction ID.
-func splitID(id *protocol.Hash) (key, ordinal uint64) {
-	return binary.BigEndian.Uint64(id[:]), binary.BigEndian.Uint64(id[8:])
+// splitHash returns the key and the ordinal of a transaction ID or of a result of hashPaymentKey.
+func splitHash(hash protocol.Hash, list uint64) (key, ordinal uint64) {
+	return buildListKey(binary.BigEndian.Uint64(hash[:]), list), binary.BigEndian.Uint64(hash[8:])
 }
 
-// splitPaymentKey returns the key and the ordinal of a payment key of the account with accountKey.
-func splitPaymentKey(accountKey uint64, paymentKey *protocol.PaymentKey) (key, ordinal uint64) {
-	return accountKey ^ binary.BigEndian.Uint64(paymentKey[:]), binary.BigEndian.Uint64(paymentKey[8:])
+// hashPaymentKey hashes paymentKey again, because the ledger accepts any 16 bytes as one.
+func hashPaymentKey(account *protocol.Address, paymentKey *protocol.PaymentKey) protocol.Hash {
+	var buffer [len(account.KeyHash) + paymentKeyBytes]byte
+	return sha256.Sum256(append(append(buffer[:0], account.KeyHash[:]...), paymentKey[:]...))
 }
 
 // IsRemoteCredit reports whether receipt completes a cross-shard transfer.
@@ -71,7 +85,7 @@ func appendIndexEntries(entries []index.Entry, position store.Position, receipts
 	for slot := range receipts {
 		receipt, location, accountKey := &receipts[slot], position<<chunkLevel|uint64(slot), accountKeys[slot]
 		addToList := func(list, ordinal uint64) {
-			entries = append(entries, index.Entry{Key: accountKey + list, Ordinal: ordinal, Value: location})
+			entries = append(entries, index.Entry{Key: buildListKey(accountKey, list), Ordinal: ordinal, Value: location})
 		}
 		if addToList(listEntries, receipt.Sequence); isAnchor {
 			continue
@@ -80,14 +94,14 @@ func appendIndexEntries(entries []index.Entry, position store.Position, receipts
 			addToList(listNonces, receipt.Nonce)
 		}
 		if !receipt.PaymentKey.IsZero() {
-			key, ordinal := splitPaymentKey(accountKey, &receipt.PaymentKey)
+			key, ordinal := splitHash(hashPaymentKey(&receipt.Account, &receipt.PaymentKey), listPaymentKeys)
 			entries = append(entries, index.Entry{Key: key, Ordinal: ordinal, Value: location})
 		}
 		if len(receipt.Voided) > 0 {
 			addToList(listVoids, receipt.Voided[len(receipt.Voided)-1].Last)
 		}
 		if receipt.UsesNonce() || IsRemoteCredit(receipt) {
-			key, ordinal := splitID(&receipt.TransactionID)
+			key, ordinal := splitHash(receipt.TransactionID, listIDs)
 			entries = append(entries, index.Entry{Key: key, Ordinal: ordinal, Value: location})
 		}
 	}

@@ -180,10 +180,7 @@ func (r *Reader) findMatch(key, ordinal uint64, isExpected func(*protocol.Receip
 
 // FindByID returns the sender's receipt of a transaction, or the credit of a transfer from another shard.
 func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
-	key, ordinal := splitID(&id)
-	if key == blockListKey { // Its entries point to blocks, not to chunks.
-		return Match{}, r.explainMiss(1)
-	}
+	key, ordinal := splitHash(id, listIDs)
 	match, err := r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool { return receipt.TransactionID == id })
 	if isMiss(err) {
 		return r.findCold(err, func() (*coldstore.Entry, error) { return r.cold.FindByID(id) })
@@ -194,7 +191,7 @@ func (r *Reader) FindByID(id protocol.Hash) (Match, error) {
 // FindByKey returns the receipt that used a payment key of sender. The caller knows that the key is not among the first point keys
 // of sender, so its absence depends only on the blocks from the next key on.
 func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentKey, point uint64) (Match, error) {
-	key, ordinal := splitPaymentKey(computeAccountKey(&sender), &paymentKey)
+	key, ordinal := splitHash(hashPaymentKey(&sender, &paymentKey), listPaymentKeys)
 	match, err := r.findMatch(key, ordinal, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.PaymentKey == paymentKey
 	})
@@ -227,7 +224,7 @@ func (r *Reader) FindByNonce(sender protocol.Address, nonce uint64) (Match, erro
 }
 
 func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match, error) {
-	match, err := r.findMatch(computeAccountKey(&sender)+listNonces, nonce, func(receipt *protocol.Receipt) bool {
+	match, err := r.findMatch(computeListKey(&sender, listNonces), nonce, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == sender && receipt.UsesNonce() && receipt.Nonce == nonce
 	})
 	if !isMiss(err) {
@@ -235,7 +232,7 @@ func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match,
 	}
 	// One receipt voids nonces of one window, and later receipts void higher ones, so only the lowest
 	// ordinal from nonce on can cover it.
-	key := computeAccountKey(&sender) + listVoids
+	key := computeListKey(&sender, listVoids)
 	lowest := nonce + min(protocol.NonceWindow, math.MaxUint64-nonce)
 	if err := r.store.index.Scan(key, nonce, lowest, func(entry index.Entry) bool {
 		lowest = min(lowest, entry.Ordinal)
@@ -252,7 +249,7 @@ func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match,
 // It returns an anchor only for an expired entry.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, missingCount := make([]Match, count), count
-	err := r.scanMatches(computeAccountKey(&account)+listEntries, firstSequence,
+	err := r.scanMatches(computeListKey(&account, listEntries), firstSequence,
 		firstSequence+uint64(count)-1, count, func(match Match) bool {
 			offset := match.Receipt.Sequence - firstSequence
 			if match.Receipt.Account == account && offset < uint64(count) && matches[offset].IsAnchor() { // So is an empty Match.

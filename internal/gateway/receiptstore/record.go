@@ -93,26 +93,35 @@ type coverage struct {
 	firstHeight uint64
 	// needsExpiredKeys means that the key log has lost keys whose receipts may have been deleted.
 	needsExpiredKeys bool
-	lost             store.RangeSet // Not stored: the heights that damage has removed.
+	// keyedEnd is a position below which the key log has the keys of all receipts, so that a rebuild of the index need not add them.
+	keyedEnd store.Position
+	lost     store.RangeSet // Not stored: the heights that damage has removed.
 }
 
 // recoveryPoint states that the flushed index covers the log up to position.
 type recoveryPoint struct {
 	position store.Position
 	coverage
+	// hasRawKeys marks an index in which a payment key selects the position of its entry. Open rebuilds it.
+	hasRawKeys bool
 }
 
 // Code implements codec.Value.
 func (p *recoveryPoint) Code(c *codec.Codec) {
 	needsVersion2 := func() bool { return len(p.unusable) > 0 || p.firstHeight > 0 || p.needsExpiredKeys }
-	isExtended := c.ExtensibleTag(tagRecoveryPoint, needsVersion2())
+	isExtended, hasHashedKeys := c.TwiceExtensibleTag(tagRecoveryPoint, needsVersion2(), !p.hasRawKeys)
+	if c.IsDecoding() {
+		p.hasRawKeys = !hasHashedKeys
+	}
 	c.Varint(&p.position)
 	p.heights.Code(c)
 	if isExtended {
 		p.unusable.Code(c)
 		c.Varint(&p.firstHeight)
 		c.Bool(&p.needsExpiredKeys)
-		if !needsVersion2() {
+		if hasHashedKeys {
+			c.Varint(&p.keyedEnd)
+		} else if !needsVersion2() {
 			c.Failf("a recovery point of version 2 uses none of its fields")
 		}
 	}

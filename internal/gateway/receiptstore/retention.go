@@ -80,7 +80,7 @@ func (s *Store) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
 		return next[0].IsAnchor()
 	}
 	// After a read error, which schedules a repair, the anchor stays.
-	_ = reader.scanMatches(computeAccountKey(&anchor.Account)+listEntries, anchor.Sequence+1, math.MaxUint64, 1, func(later Match) bool {
+	_ = reader.scanMatches(computeListKey(&anchor.Account, listEntries), anchor.Sequence+1, math.MaxUint64, 1, func(later Match) bool {
 		isSuperseded = later.Receipt.Account == anchor.Account
 		return !isSuperseded
 	})

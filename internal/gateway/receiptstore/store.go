@@ -97,9 +97,15 @@ func Open(config Config) (*Store, error) {
 	if s.index, err = s.openIndex(receiptIndexDirectory, point); err != nil {
 		return nil, fmt.Errorf("open the receipt store %s: %w", config.Directory, err)
 	}
+	if point.hasRawKeys {
+		point, err = s.discardIndex(point)
+	}
 	s.coverage.Store(&point.coverage)
 	s.syncErr.Store(new(error))
-	if s.keys, err = s.openKeyLog(); err == nil {
+	if err == nil {
+		s.keys, err = s.openKeyLog()
+	}
+	if err == nil {
 		if err = s.recoverLog(point.position); err != nil {
 			err = errors.Join(err, s.keys.close())
 		}
@@ -132,6 +138,16 @@ func (s *Store) openIndex(name string, point codec.Value) (*index.Index, error) 
 	return opened, err
 }
 
+// discardIndex empties the index of stored, and returns the point from which recoverLog rebuilds it. That point has no heights, because
+// an index with raw keys can claim some that it has deleted.
+func (s *Store) discardIndex(stored *recoveryPoint) (*recoveryPoint, error) {
+	point := &recoveryPoint{position: s.getFloor(), coverage: coverage{
+		firstHeight: stored.firstHeight, needsExpiredKeys: stored.needsExpiredKeys, keyedEnd: stored.position,
+	}}
+	s.config.Logger.Info("rebuilding the receipt index of an earlier release", "log_bytes", stored.position-point.position)
+	return point, s.index.RemoveRuns(codec.Encode(point))
+}
+
 func (s *Store) recoverLog(start store.Position) (err error) {
 	directory := s.config.FS.PathJoin(s.config.Directory, receiptLogDirectory)
 	if s.log, err = store.ListSegments(s.config.FS, directory, s.config.SegmentBytes); err != nil {
@@ -144,12 +160,23 @@ func (s *Store) recoverLog(start store.Position) (err error) {
 			}
 			s.unflushedCount = 0
 		}
-		entries, err := block.decodeEntries(s.keys.addKeys)
+		entries, err := block.decodeEntries(func(receipts []protocol.Receipt) {
+			if block.position >= s.coverage.Load().keyedEnd {
+				s.keys.addKeys(receipts)
+			}
+		})
 		s.publishBlock(block.height, block.position, entries)
 		return err
 	}}
 	err = s.log.Recover(start, scanner.newVisitor())
 	s.repair.isDamaged.Store(len(scanner.holes) > 0)
+	if rebuilt := *s.coverage.Load(); err == nil && rebuilt.keyedEnd > s.log.GetEnd() { // New blocks will reuse the lost positions.
+		rebuilt.keyedEnd = 0
+		s.coverage.Store(&rebuilt)
+		if err = s.log.Sync(); err == nil {
+			err = s.flushIndex(s.freezeIndex(s.log.GetEnd(), 0), 0)
+		}
+	}
 	return err
 }
 

@@ -210,7 +210,7 @@ func FuzzChunkRecord(f *testing.F) {
 
 func FuzzRecoveryPoint(f *testing.F) {
 	codectest.Fuzz(f, &recoveryPoint{position: 9, coverage: coverage{heights: store.RangeSet{{Begin: 1, End: 4}, {Begin: 7, End: 8}}}},
-		&recoveryPoint{coverage: coverage{unusable: store.RangeSet{{End: 20}}, firstHeight: 3}})
+		&recoveryPoint{coverage: coverage{unusable: store.RangeSet{{End: 20}}, firstHeight: 3}, hasRawKeys: true})
 }
 
 // generateBlock returns the receipts of same-shard transfers between random accounts. Account 0 receives every hundredth.
