@@ -94,7 +94,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		e.repeatProbe(now)
 		return
 	}
-	isShardRunning := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake)
+	isShardRunning := hasQuorum && protocol.IntersectsQuorums(sumStakeFrom(responderActive), epoch.totalStake) && !epoch.hasSuccessor
 	hasCompleteThird := protocol.IntersectsQuorums(sumStakeFrom(responderComplete), epoch.totalStake) && !epoch.hasSuccessor
 	if !hasQuorum || isShardRunning || hasCompleteThird || recovery.incompleteSince.IsZero() {
 		recovery.incompleteSince = now

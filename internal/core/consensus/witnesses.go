@@ -27,10 +27,27 @@ func (e *Engine) InspectLaterCertificate(certificate *protocol.Certificate) {
 		vote.Epoch <= max(epoch.number, e.log.signer.Epoch) {
 		return
 	}
-	key, encodedVote := epoch.committee.Document.Members[epoch.selfIndex].ConsensusKey, codec.Encode(vote)
-	if slices.ContainsFunc(certificate.Signatures, func(signed protocol.Signature) bool { return key.Verify(encodedVote, &signed) }) {
-		epoch.isBehindWitness, epoch.hasSuccessor = true, true
-		e.distrustLog(vote)
+	keys, encodedVote := []protocol.PublicKey{epoch.committee.Document.Members[epoch.selfIndex].ConsensusKey}, codec.Encode(vote)
+	if e.config.ListLaterKeys != nil {
+		keys = slices.Compact(append(keys, e.config.ListLaterKeys(vote.Epoch)...))
+	}
+	for _, key := range keys {
+		if slices.ContainsFunc(certificate.Signatures, func(signed protocol.Signature) bool { return key.Verify(encodedVote, &signed) }) {
+			epoch.isBehindWitness, epoch.hasSuccessor = true, true
+			e.distrustLog(vote)
+			return
+		}
+	}
+}
+
+// ObserveSuccessor takes what other shards show of a later epoch. While isClaimed, no probe finds the shard stopped. Once
+// isProved, this validator signs nothing more in the current epoch.
+func (e *Engine) ObserveSuccessor(now time.Time, isClaimed, isProved bool) {
+	e.followTip(now)
+	epoch := e.epoch
+	epoch.isSuccessorClaimed = isClaimed
+	if isProved && !epoch.hasSuccessor {
+		epoch.isBehindWitness, epoch.hasSuccessor, e.recovery = true, true, recoveryState{}
 	}
 }
 
@@ -40,7 +57,7 @@ func (e *Engine) pollWitnesses(now time.Time) (isDone bool) {
 	if e.witnessDeadline.IsZero() {
 		e.witnessDeadline = now.Add(activeReplyTimeout)
 	}
-	return e.config.Application.QueryWitnesses() || e.pollDeadline(now, e.witnessDeadline)
+	return (e.config.Application.QueryWitnesses() || e.pollDeadline(now, e.witnessDeadline)) && !e.epoch.isSuccessorClaimed
 }
 
 // detectForgottenVote examines a valid certificate for a signature of this validator that its log lacks.

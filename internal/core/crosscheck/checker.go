@@ -44,6 +44,8 @@ type Config struct {
 	ObserveHeader func(now time.Time, header *protocol.CertifiedHeader, source peer.ID)
 	// ObserveLaterCertificate receives each unverified certificate of a later epoch, from a witness that lacks the closing header.
 	ObserveLaterCertificate func(certificate *protocol.Certificate)
+	// ObserveSuccessor receives whether such witnesses have an open claim that a later epoch exists, and whether they have proved it.
+	ObserveSuccessor func(now time.Time, isClaimed, isProved bool)
 	// GetBufferedHeader optionally returns the newest verified header of another shard that no block holds yet, or nil.
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
 }
@@ -138,6 +140,10 @@ func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID,
 	}
 	if change := c.config.Directory.GetEpochChange(shard, epoch); change != nil {
 		response.header = &change.Closing
+	} else if newestEpoch := c.config.Directory.GetCommittee(shard).Document.Epoch; newestEpoch > epoch {
+		if change := c.config.Directory.GetEpochChange(shard, newestEpoch-1); change != nil {
+			response.header = pickHigher(response.header, &change.Closing)
+		}
 	}
 	if tip := c.config.Chain.Tip(); tip != nil {
 		response.cursor = &Cursor{Tip: *tip, Channel: c.config.Chain.GetCommitted().BuildChannelTable().ProveChannel(shard)}

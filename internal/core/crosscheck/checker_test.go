@@ -53,6 +53,7 @@ func newFixture(t *testing.T, shardCount int) *fixture {
 	f.checker, err = Open(Config{
 		Chain: f.Chain, Directory: f, Network: f, Executor: f.Executor, Random: rand.New(rand.NewPCG(1, 1)),
 		Logger: slog.New(slog.DiscardHandler), FS: f.Disk, SignerDirectory: "/", ListSources: func() []peer.ID { return nil },
+		ObserveLaterCertificate: func(*protocol.Certificate) {},
 		ObserveHeader: func(_ time.Time, certified *protocol.CertifiedHeader, _ peer.ID) {
 			f.observedHeights = append(f.observedHeights, certified.Header.Height)
 		},

@@ -3,6 +3,7 @@ package crosscheck
 import (
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -12,17 +13,9 @@ func (c *Checker) RequireCursors(since []protocol.Timestamp) { c.cursorsSince = 
 // GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until a quorum of that
 // shard has responded, which includes a holder of each of its final blocks. See RequireCursors.
 func (c *Checker) GetCursor(shard protocol.ShardID) *protocol.Channel {
-	q, committee := &c.query, c.config.Directory.GetCommittee(shard)
-	if !q.isStarted || q.cursors[shard] == nil {
-		return nil
-	}
-	var stake uint64
-	for index, id := range committee.Directory.NodeKeys {
-		if slices.Contains(q.responders, id) {
-			stake += committee.Document.Members[index].Stake
-		}
-	}
-	if !protocol.IsQuorum(stake, committee.Document.SumStake()) {
+	q := &c.query
+	if !q.isStarted || q.cursors[shard] == nil ||
+		!protocol.IsQuorum(c.sumStake(shard, func(id peer.ID) bool { return slices.Contains(q.responders, id) })) {
 		return nil
 	}
 	return &q.cursors[shard].Channel.Channel
@@ -37,18 +30,25 @@ func (c *Checker) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
 	if header.Time < c.cursorsSince[shard] || (known != nil && known.Tip.Header.Height >= header.Height) {
 		return nil
 	}
-	if change := c.config.Directory.GetEpochChange(shard, header.Epoch); change == nil || change.Closing.Header != *header {
-		document := &c.config.Directory.GetCommittee(shard).Document
-		if header.Epoch != document.Epoch {
-			return nil
-		}
-		if err := cursor.Tip.Verify(c.network, document); err != nil {
-			return err
-		}
-	}
-	err := cursor.Channel.Verify(header, c.shard)
-	if err == nil {
+	isVerified, err := c.verifyCursor(shard, cursor)
+	if isVerified {
 		c.query.cursors[shard] = cursor
 	}
 	return err
+}
+
+// verifyCursor returns false without an error if the directory lacks the committee that has certified cursor.
+func (c *Checker) verifyCursor(shard protocol.ShardID, cursor *Cursor) (isVerified bool, err error) {
+	header := &cursor.Tip.Header
+	if change := c.config.Directory.GetEpochChange(shard, header.Epoch); change == nil || change.Closing.Header != *header {
+		document := &c.config.Directory.GetCommittee(shard).Document
+		if header.Epoch != document.Epoch {
+			return false, nil
+		}
+		if err := cursor.Tip.Verify(c.network, document); err != nil {
+			return false, err
+		}
+	}
+	err = cursor.Channel.Verify(header, c.shard)
+	return err == nil, err
 }

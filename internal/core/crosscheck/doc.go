@@ -7,7 +7,8 @@
 //
 // Invariants:
 //   - Only a certificate that verifies under the committee of the local chain, or that holds the validator's own
-//     signature, has any effect. An invalid, old or missing response can only withhold one.
+//     signature, has any effect. An invalid, old or missing response can only withhold one. The exception is a claim of
+//     a later epoch, which holds until a third of the claimant's shard denies it.
 //   - Evidence of a fork verifies by itself, and a halt lasts until the operator removes its file.
 //   - A restart ceremony resolves every earlier fork of its epoch, for the nodes that have committed a block after it.
 //   - Each peer has at most one message in progress.

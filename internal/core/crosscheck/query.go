@@ -24,6 +24,10 @@ type witnessQuery struct {
 	attemptCount int
 	sendAt       time.Time
 	cursors      []*Cursor // The highest verified one, by shard.
+
+	successorClaims   map[peer.ID]bool // By responder of another shard, the result of claimsSuccessor.
+	claimingShards    []bool           // By shard, whether any member has claimed a successor.
+	isSuccessorProved bool
 }
 
 // QueryWitnesses starts asking for the current epoch, unless it has, and reports whether every witness has responded. It is
@@ -34,6 +38,7 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 		*q = witnessQuery{
 			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(c.credited)),
 			cursors: make([]*Cursor, len(c.credited)), recipients: map[peer.ID]bool{},
+			successorClaims: map[peer.ID]bool{}, claimingShards: make([]bool, len(c.credited)),
 		}
 	}
 	return len(c.listAwaitedPeers()) == 0
@@ -52,6 +57,10 @@ func (c *Checker) listAwaitedPeers() []peer.ID {
 		case shard == c.shard:
 		case c.cursorsSince != nil && c.GetCursor(shard) == nil:
 			awaited = append(awaited, members...)
+		case q.claimingShards[shard] && !q.isSuccessorProved: // The directory may verify a claimant's cursor by now.
+			awaited = append(awaited, slices.DeleteFunc(slices.Clone(members), func(id peer.ID) bool {
+				return hasResponded(id) && !q.successorClaims[id]
+			})...)
 		case c.cursorsSince == nil && responseCount < requiredCount:
 			for offset := range requiredCount {
 				awaited = append(awaited, members[((selfIndex+q.attemptCount)*responsesPerShard+offset)%len(members)])
@@ -94,6 +103,11 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	}
 	if err := c.recordCursor(shard, response.cursor); err != nil {
 		return err
+	}
+	if shard != c.shard {
+		if err := c.recordSuccessorClaim(now, from, shard, response); err != nil {
+			return err
+		}
 	}
 	if slices.Contains(q.responders, from) {
 		return nil

@@ -145,6 +145,20 @@ func (s *Signer) FindConsensusKey(registeredKey protocol.PublicKey, epoch uint64
 	return s.findKey(epoch, func(key protocol.PublicKey) bool { return key == registeredKey })
 }
 
+// ListLaterKeys returns the keys that are current in epoch if the validator has made its steps in time, or has missed one.
+func (s *Signer) ListLaterKeys(epoch uint64) (laterKeys []protocol.PublicKey) {
+	const keysPerChain = 3 // findKey looks one step ahead.
+	for _, chain := range [...]*keyChain{&s.current, &s.replacement} {
+		var derived []protocol.PublicKey
+		chain.findKey(epoch, func(key protocol.PublicKey) bool {
+			derived = append(derived, key)
+			return false
+		})
+		laterKeys = append(laterKeys, derived[max(0, len(derived)-keysPerChain):]...)
+	}
+	return laterKeys
+}
+
 // GetNextConsensusKey returns the key to announce in epoch for the following one: the successor of
 // currentKey if the stored key was announced before the last multiple of KeyStepEpochs, and
 // otherwise currentKey. So a validator that missed a step makes it in a later epoch.
