@@ -27,7 +27,7 @@ const (
 
 var (
 	errEntriesEnded = fmt.Errorf("%w: the stream ended early", lightclient.ErrIncomplete)
-	errEntryGap     = errors.New("no gateway that responds stores the next entry")
+	errEntryGap     = errors.New("the retention of every gateway has deleted the next entry")
 )
 
 // entryReader reads the entries of one account without a gap, across any number of gateways.
@@ -35,7 +35,7 @@ type entryReader struct {
 	account     *Account
 	start, end  protocol.Timestamp // Hints for the gateway, or 0.
 	feed        *feedState         // Nil unless the reader follows the account.
-	endsAtGap   bool               // The reader ends with errEntryGap, instead of waiting for a gateway to repair its history.
+	endsAtGap   bool               // The reader ends with errEntryGap if every gateway has deleted the next entry.
 	handleEntry func(*protocol.Receipt) (isDone bool, err error)
 
 	sequence     uint64 // Of the last handled entry.
@@ -53,7 +53,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 		gateways := client.gateways.Load()
 		sources := listSources(gateways.byShard[shard])
 		var errs []error
-		isRefused, hasGap, initialMessageCount := true, false, r.messageCount
+		isRefused, expiredCount, initialMessageCount := true, 0, r.messageCount
 		for _, source := range r.feed.orderSources(sources) {
 			err := r.readStream(ctx, source, entryTimeout<<min(failedRounds-1, maxFailedRounds))
 			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
@@ -63,8 +63,8 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 				return err
 			case ctx.Err() != nil:
 				return context.Cause(ctx)
-			case r.endsAtGap && isHistoryIncomplete(err):
-				hasGap = true
+			case r.endsAtGap && isHistoryExpired(err):
+				expiredCount, errs = expiredCount+1, append(errs, fmt.Errorf("%s: %w", source, err))
 				continue
 			case errors.Is(err, errLongProofInterval):
 				continue
@@ -84,7 +84,7 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 			failedRounds = 0
 			continue
 		}
-		if hasGap {
+		if expiredCount > 0 && expiredCount == len(sources) {
 			return errEntryGap
 		}
 		// A stream that worked may end with a refusal, because its token expired.

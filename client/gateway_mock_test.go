@@ -341,7 +341,7 @@ func (g *mockGateway) StreamEntries(
 			return refusal.BuildError()
 		}
 		if sequence < g.getFault().expiredCount {
-			return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "expired").BuildError()
+			return (&api.Refusal{Code: api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE}).BuildError() // Expiry has no retry delay.
 		}
 		var page *api.StreamEntriesResponse
 		g.runLocked(ctx, func() { page = g.buildPage(token.Address, &sequence, protocol.Timestamp(request.GetStartTimeUs())) })

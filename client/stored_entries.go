@@ -12,9 +12,16 @@ func isHistoryIncomplete(err error) bool {
 	return isRefusal && refusal.Code == historyIncomplete
 }
 
+// isHistoryExpired distinguishes entries that a retention has deleted from those that a gateway cannot read now.
+func isHistoryExpired(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal && refusal.Code == historyIncomplete && refusal.RetryAfter == 0
+}
+
 // ReadStoredEntries calls visitEntry for the verified entries after the sequence number afterSequence, up to and including
-// lastSequence, in no particular order and possibly more than once. It omits the newest entry that no gateway stores, and may
-// omit any before it. So it works under a retention, and proves nothing about an entry's absence: ReadStatement does that.
+// lastSequence, in no particular order and possibly more than once. It omits the newest entry that every gateway's retention has
+// deleted, and may omit any before it. It fails if an entry is unreadable for another reason, such as an outage of the archive or of a
+// gateway that may store it. It proves nothing about an entry's absence: ReadStatement does that.
 func (a *Account) ReadStoredEntries(ctx context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error {
 	// Only a refusal shows where the stored entries begin, so each one halves the range that is read next.
 	for count := lastSequence - min(afterSequence, lastSequence); count > 0; count = min(count, lastSequence-afterSequence) {
