@@ -176,3 +176,34 @@ func TestDamageAndBadArgumentsAreReported(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrDamaged)
 	require.ErrorContains(t, err, "the block at height 1")
 }
+
+func TestBranchThatLacksAHeaderWhichAnotherShardAcceptedIsRejected(t *testing.T) {
+	for name, test := range map[string]struct {
+		isDebited    bool
+		branchHeight uint64
+	}{
+		"credit below the tip": {true, 5}, "credit at the tip": {true, 3}, "credit above a later tip": {true, 2}, "acknowledgement": {false, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := ledgertest.NewNetwork(ledgertest.Options{})
+			accepted, branch, other := network.NewChain(t, 0), network.NewChain(t, 0), network.NewChain(t, 1)
+			accepted.AppendTransactions()
+			accepted.AppendTransactions()
+			sendTransfer(other, 0, 7)
+			if test.isDebited {
+				sendTransfer(accepted, 1, 1000)
+			} else {
+				accepted.ReceiveFrom(other)
+			}
+			other.ReceiveFrom(accepted)
+			for index := range test.branchHeight {
+				branch.AppendBlockAt(accepted.State.Head().Header.Time+protocol.Timestamp(1+index), protocol.Body{})
+			}
+			_, err := auditNodes(t, storeChain(t, accepted, 3, 0), storeChain(t, other, 2, 0))
+			require.NoError(t, err)
+			_, err = auditNodes(t, storeChain(t, branch, test.branchHeight, 0), storeChain(t, other, 2, 0))
+			require.ErrorIs(t, err, audit.ErrViolation)
+			require.ErrorContains(t, err, "another branch of shard 0")
+		})
+	}
+}

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -11,6 +13,7 @@ import (
 type channel struct {
 	source, destination protocol.ShardID
 	sent, received      channelEnd
+	branch              sourceBranch
 }
 
 // channelEnd accumulates the entries of one end of a channel during re-execution.
@@ -28,12 +31,13 @@ func pairChannels(auditors []*shardAuditor) (channels []*channel) {
 			if source == destination {
 				continue
 			}
-			paired := &channel{source: source.config.Shard, destination: destination.config.Shard}
+			paired := &channel{source: source.config.Shard, destination: destination.config.Shard, branch: sourceBranch{chain: source.chain}}
 			paired.sent.commonSize = min(source.tip.Channels[paired.destination].Outbox.Size,
 				destination.tip.Channels[paired.source].Inbox.Size)
 			paired.received.commonSize = paired.sent.commonSize
 			source.outboxes[paired.destination] = &paired.sent
 			destination.inboxes[paired.source] = &paired.received
+			destination.sources[paired.source] = &paired.branch
 			channels = append(channels, paired)
 		}
 	}
@@ -71,5 +75,30 @@ func (c *channel) compareEnds() error {
 			ErrViolation, c.sent.commonSize, c.destination, c.source, c.received.commonAmount, c.sent.commonAmount,
 		)
 	}
-	return nil
+	if errors.Is(c.branch.err, chain.ErrConflict) {
+		return fmt.Errorf("%w: shard %d has accepted credits or acknowledgements from another branch of shard %d than the audited one: %w",
+			ErrViolation, c.destination, c.source, c.branch.err)
+	}
+	return c.branch.err
+}
+
+// sourceBranch checks that the headers which a destination has accepted belong to the audited chain of their source.
+type sourceBranch struct {
+	chain *chain.Chain
+	err   error // Of the first header that failed.
+}
+
+// checkHeader does nothing on a nil branch.
+func (b *sourceBranch) checkHeader(header *protocol.Header) {
+	if b == nil || b.err != nil {
+		return
+	}
+	if tip := &b.chain.GetCommitted().Header; header.Height <= tip.Height {
+		// The report lists the header hashes that have not been backfilled.
+		if err := b.chain.CheckHeaderHash(header); !errors.Is(err, chain.ErrUnavailable) {
+			b.err = err
+		}
+	} else if header.Time <= tip.Time { // Block times rise within one branch.
+		b.err = fmt.Errorf("%w: height %d is no newer than the audited tip at height %d", chain.ErrConflict, header.Height, tip.Height)
+	}
 }

@@ -30,6 +30,7 @@ type shardAuditor struct {
 	report ShardReport
 	// The ends of the channels with each peer shard; nil for a shard that is not audited.
 	outboxes, inboxes []*channelEnd
+	sources           []*sourceBranch
 
 	state *ledger.State
 }
@@ -47,6 +48,7 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 		config: config, chain: opened, tip: tip,
 		report:   ShardReport{Shard: config.Shard, Height: tip.Header.Height, Epoch: tip.Header.Epoch, Hash: tip.Hash},
 		outboxes: make([]*channelEnd, len(tip.Channels)), inboxes: make([]*channelEnd, len(tip.Channels)),
+		sources: make([]*sourceBranch, len(tip.Channels)),
 	}, nil
 }
 
@@ -168,6 +170,11 @@ func (a *shardAuditor) verifyBlocks(
 		for _, block := range blocks {
 			if err := a.executeBlock(block); err != nil {
 				return err
+			}
+			for index := range block.Body.Slices {
+				if header := &block.Body.Slices[index].Source.Header; int(header.Shard) < len(a.sources) {
+					a.sources[header.Shard].checkHeader(header)
+				}
 			}
 			transactions = append(transactions, block.Body.Transactions...)
 			a.report.TransactionCount += uint64(len(block.Body.Transactions))
