@@ -60,12 +60,17 @@ func (c *Chain) StoreNotarization(notarization *protocol.Certificate) error {
 
 // GetNotarizationAbove returns the highest stored notarization if it is later than both the tip and view in epoch, or nil.
 func (c *Chain) GetNotarizationAbove(epoch, view uint64) *protocol.Certificate {
-	highest, tip := c.notarizations.highest, c.Tip()
-	if !isAbove(highest, epoch, view) || highest.Vote.Epoch < c.GetCommitted().Committee.Document.Epoch ||
-		(tip != nil && !isAbove(highest, tip.Header.Epoch, tip.Certificate.Vote.View)) {
-		return nil
+	if highest := c.notarizations.highest; isAbove(highest, epoch, view) && c.IsAboveTip(highest) {
+		return highest
 	}
-	return highest
+	return nil
+}
+
+// IsAboveTip reports whether certificate is of a later view than the tip, and not of a closed epoch.
+func (c *Chain) IsAboveTip(certificate *protocol.Certificate) bool {
+	tip := c.Tip()
+	return certificate.Vote.Epoch >= c.GetCommitted().Committee.Document.Epoch &&
+		(tip == nil || isAbove(certificate, tip.Header.Epoch, tip.Certificate.Vote.View))
 }
 
 func (c *Chain) recoverNotarization(position store.Position, encoded []byte) error {

@@ -308,8 +308,8 @@ func TestBlockLogIsSyncedOncePerVote(t *testing.T) {
 	node := c.nodes[3]
 	node.blockSyncCount, node.mirrorCount = 0, 0
 	c.requireBlocks(20, 3*time.Second)
-	assert.InDelta(t, 20, node.blockSyncCount, 1, "finalize votes")
-	assert.InDelta(t, 20, node.mirrorCount, 1, "notarize votes")
+	assert.Zero(t, node.blockSyncCount)
+	assert.InDelta(t, 40, node.mirrorCount, 2, "notarize and finalize votes")
 }
 
 func TestAbandonedViewsAddNothingAfterARestart(t *testing.T) {

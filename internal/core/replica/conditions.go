@@ -34,7 +34,7 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	if engine.IsDuplicate {
 		conditions = append(conditions, health.CodeDuplicateProcess.NewCondition("this one does not vote"))
 	}
-	if engine.LacksCertifiedBlock {
+	if engine.LacksCertifiedBlock || r.lacksSignedBlocks(now, &engine) {
 		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
 			engine.Epoch, r.chain.GetCommitted().Header.Height))
 	} else if engine.LacksCompleteLogs {

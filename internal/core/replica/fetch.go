@@ -40,6 +40,7 @@ func (m *missingItem) isObsolete(now time.Time) bool { return now.Sub(m.required
 // fetcher obtains the batches and unfinalized blocks that consensus is waiting for, and serves them.
 type fetcher struct {
 	*Replica
+	mirrored mirroredHistory
 	// Leaders and holders of blocks have separate penalties, since a leader's reply waits behind its proposals.
 	batchSources, listedSources, blockSources *retry.Fetcher
 	batches                                   map[protocol.Hash]*batchFetch
@@ -117,6 +118,7 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 // tick imports fetched blocks, and forgets obsolete fetches and full budgets.
 func (f *fetcher) tick(now time.Time) {
 	f.importOrphans()
+	f.applyMirroredHistory(now)
 	maps.DeleteFunc(f.batches, func(_ protocol.Hash, state *batchFetch) bool { return state.isObsolete(now) })
 	maps.DeleteFunc(f.blocks, func(_ protocol.Hash, state *blockFetch) bool { return state.isObsolete(now) })
 	maps.DeleteFunc(f.replyBudgets, func(_ peer.ID, budget *rate.Limiter) bool { return budget.TokensAt(now) >= float64(budget.Burst()) })

@@ -9,39 +9,36 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// mirrorNameFormat holds a file's generation, its first position and the version of the record framing.
-	mirrorNameFormat = "%08x-%016x.v1"
-	copyBufferBytes  = 1 << 20
-)
+// mirrorNameFormat holds a file's generation, its first position and the version of the record framing.
+const mirrorNameFormat = "%08x-%016x.v1"
 
-// Mirror keeps the newest records of a Segments in a second directory, so that they survive the loss of the first. A mirror file
-// is a hard link to a segment, or a copy of its end if the directories cannot share a file. It is not safe for concurrent use.
+// Mirror keeps a copy of the newest records of a Segments in a second directory, so that they survive the loss of the first. It
+// is not safe for concurrent use.
 //
 // The source may have been deleted or restored since an earlier process wrote the mirror, so each process writes its own
 // generation of files, and deletes the previous generation once its own is complete.
 type Mirror struct {
 	fileOpener
-	source        *Segments
-	retainedBytes uint64
-	generation    uint64
-	earlierFiles  []mirrorFile // Of earlier generations, in the order of their names.
-	files         []mirrorFile // In the order of their positions.
-	copyBuffer    []byte
+	backlog      *mirrorBacklog
+	fileBytes    uint64 // The size from which a file takes no more records.
+	generation   uint64
+	earlierFiles []mirrorFile // Of earlier generations, in the order of their names.
+	files        []mirrorFile // In the order of their positions.
 }
 
-// mirrorFile holds a range of positions of one segment.
+// mirrorFile holds a range of positions of the source.
 type mirrorFile struct {
 	Range
 	generation uint64
-	base       Position // Of the segment.
-	isLink     bool
 }
 
 // OpenMirror returns the mirror of the newest retainedBytes of source in directory, and passes every intact record that earlier
 // processes left there to visitRecord. It writes nothing.
 func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitRecord func(payload []byte)) (*Mirror, error) {
-	m := &Mirror{fileOpener: fileOpener{fileSystem: source.fileSystem, directory: directory}, source: source, retainedBytes: retainedBytes}
+	m := &Mirror{
+		fileOpener: fileOpener{fileSystem: source.fileSystem, directory: directory}, fileBytes: source.segmentBytes,
+		backlog: &mirrorBacklog{retainedBytes: retainedBytes, chunkBytes: min(maxChunkBytes, source.segmentBytes/16)},
+	}
 	names, err := ListDirectory(m.fileSystem, directory)
 	if err != nil {
 		return nil, err
@@ -56,7 +53,10 @@ func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitR
 		}
 		m.earlierFiles, m.generation = append(m.earlierFiles, file), file.generation+1
 	}
-	return m, nil
+	source.syncMutex.Lock()
+	defer source.syncMutex.Unlock()
+	source.backlog = m.backlog
+	return m, m.backlog.loadSource(source)
 }
 
 func (f mirrorFile) getName() string { return fmt.Sprintf(mirrorNameFormat, f.generation, f.Begin) }
@@ -83,8 +83,8 @@ func (m *Mirror) scanFile(file mirrorFile, visitRecord func([]byte)) (err error)
 	return err
 }
 
-// Update makes the newest durable records of the source durable in the mirror, and deletes older files. It performs no I/O
-// while the source appends to a linked segment. After an error it can be called again.
+// Update makes the newest durable records of the source durable in the mirror, and deletes older files. After an error it can be
+// called again.
 func (m *Mirror) Update() error {
 	err := m.addFiles()
 	if err == nil {
@@ -97,8 +97,7 @@ func (m *Mirror) Update() error {
 }
 
 func (m *Mirror) addFiles() error {
-	end := m.source.GetBounds().End
-	begin := end - min(end, m.retainedBytes)
+	chunks, begin := m.backlog.listChunks()
 	if len(m.earlierFiles) > 0 { // Only the oldest generation was completed.
 		oldest := m.earlierFiles[0].generation
 		if err := m.removeFiles(&m.earlierFiles, func(file mirrorFile) bool { return file.generation > oldest }); err != nil {
@@ -108,70 +107,50 @@ func (m *Mirror) addFiles() error {
 	if err := m.removeFiles(&m.files, func(file mirrorFile) bool { return file.End <= begin }); err != nil {
 		return err
 	}
-	for _, segment := range m.source.listSegments(Range{begin, end}) {
-		index := slices.IndexFunc(m.files, func(file mirrorFile) bool { return file.base == segment.Begin })
-		if index < 0 {
-			file, err := m.createFile(segment.Begin, max(segment.Begin, begin))
-			if err != nil {
-				return err
-			}
-			index, m.files = len(m.files), append(m.files, file)
+	for len(chunks) > 0 {
+		file, err := m.selectFile(chunks[0].begin)
+		if err != nil {
+			return err
 		}
-		file := &m.files[index]
-		if !file.isLink && file.End < segment.End {
-			if err := m.copyRange(*file, segment.End); err != nil {
-				return err
-			}
+		chunkCount, end := 0, file.End
+		for chunkCount < len(chunks) && chunks[chunkCount].begin == end && end-file.Begin < m.fileBytes {
+			chunkCount, end = chunkCount+1, chunks[chunkCount].getEnd()
 		}
-		file.End = segment.End
+		if err := m.writeChunks(*file, chunks[:chunkCount]); err != nil {
+			return err
+		}
+		file.End, chunks = end, chunks[chunkCount:]
+		m.backlog.removeBefore(end)
 	}
 	return nil
 }
 
-// createFile links the segment at base, or else creates an empty file for its positions from begin on.
-func (m *Mirror) createFile(base, begin Position) (mirrorFile, error) {
-	link := mirrorFile{Range: Range{base, base}, generation: m.generation, base: base, isLink: true}
-	if err := m.makeDirectory(); err != nil {
-		return link, err
+// selectFile returns the newest file if it still exists, ends at position and has room, or else a new one.
+func (m *Mirror) selectFile(position Position) (*mirrorFile, error) {
+	if last := len(m.files) - 1; last >= 0 && m.files[last].End == position && position-m.files[last].Begin < m.fileBytes {
+		if _, err := m.fileSystem.Stat(m.getPath(m.files[last])); !errors.Is(err, fs.ErrNotExist) {
+			return &m.files[last], err
+		}
+		m.files = m.files[:last]
 	}
-	// A failed attempt may have left a file of that name.
-	if err := removeIfPresent(m.fileSystem, m.getPath(link)); err != nil {
-		return link, err
-	}
-	if m.fileSystem.Link(m.source.getPath(base), m.getPath(link)) == nil {
-		return link, SyncDirectory(m.fileSystem, m.directory)
-	}
-	file := mirrorFile{Range: Range{begin, begin}, generation: m.generation, base: base}
+	file := mirrorFile{Range: Range{position, position}, generation: m.generation}
+	m.hasDirectory = false // It may have been deleted too.
 	created, err := m.openDurable(m.getPath(file), true)
 	if err != nil {
-		return file, errors.Join(err, removeIfPresent(m.fileSystem, m.getPath(file)))
+		return nil, errors.Join(err, removeIfPresent(m.fileSystem, m.getPath(file)))
 	}
-	return file, created.Close()
+	m.files = append(m.files, file)
+	return &m.files[len(m.files)-1], created.Close()
 }
 
-// copyRange durably extends file up to end. It leaves a hole for what the source has lost.
-func (m *Mirror) copyRange(file mirrorFile, end Position) (err error) {
-	source, err := m.fileSystem.Open(m.source.getPath(file.base))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, source.Close()) }()
+func (m *Mirror) writeChunks(file mirrorFile, chunks []buffer) (err error) {
 	target, err := m.fileSystem.OpenReadWrite(m.getPath(file), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
-	if m.copyBuffer == nil {
-		m.copyBuffer = make([]byte, min(copyBufferBytes, m.retainedBytes))
-	}
-	for position := file.End; position < end; position += uint64(len(m.copyBuffer)) {
-		byteCount, err := source.ReadAt(m.copyBuffer[:min(uint64(len(m.copyBuffer)), end-position)], int64(position-file.base))
-		if err != nil && !IsUnreadable(err) {
-			return err
-		}
-		if _, err := target.WriteAt(m.copyBuffer[:byteCount], int64(position-file.Begin)); err != nil {
+	for _, chunk := range chunks {
+		if _, err := target.WriteAt(chunk.data, int64(chunk.begin-file.Begin)); err != nil {
 			return err
 		}
 	}

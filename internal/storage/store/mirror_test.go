@@ -121,15 +121,16 @@ func TestMirrorKeepsTheNewestRecordsWithinItsBound(t *testing.T) {
 	})
 }
 
-func TestLinkedMirrorAddsNoWrite(t *testing.T) {
+func TestMirrorSurvivesTheOverwritingOfItsSource(t *testing.T) {
 	disk := storetest.NewDisk()
 	log := openMirroredLog(t, disk)
 	log.writeRecord(1, 8)
 	require.NoError(t, log.Update())
-	log.writeRecord(2, 8)
-	disk.FailAfter(0)
-	require.NoError(t, log.Update())
-	require.Equal(t, []uint64{1, 2}, openMirroredLog(t, disk.Crash(0, 0)).foundIDs)
+	segment, err := disk.OpenReadWrite(storetest.ListFiles(t, disk, sourcePath)[0], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = segment.WriteAt(make([]byte, 24), 0)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{1}, openMirroredLog(t, disk).foundIDs)
 }
 
 func TestMirrorOnAFullDiskKeepsThePreviousGeneration(t *testing.T) {
@@ -148,13 +149,35 @@ func TestMirrorOnAFullDiskKeepsThePreviousGeneration(t *testing.T) {
 	require.NoError(t, restarted.Update())
 }
 
-func TestMirrorSkipsASegmentThatTheSourceHasLost(t *testing.T) {
+func TestMirrorKeepsTheRecordsOfADeletedSource(t *testing.T) {
+	disk := storetest.NewDisk()
+	openMirroredLog(t, disk).writeRecord(1, 8)
+	log := openMirroredLog(t, separateFS{disk, t, 1 << 30})
+	log.writeRecord(2, 8)
+	require.NoError(t, disk.RemoveAll(sourcePath))
+	log.writeRecord(3, 8) // The segment is still open.
+	require.NoError(t, log.Update())
+	require.Equal(t, []uint64{1, 2, 3}, openMirroredLog(t, disk).foundIDs)
+}
+
+func TestMirrorSkipsASegmentThatTheSourceLostBeforeItsStart(t *testing.T) {
 	disk := storetest.NewDisk()
 	log := openMirroredLog(t, disk)
-	for id := range uint64(5) {
+	for id := range uint64(9) {
 		log.writeRecord(id, maxMirrorRecordBytes)
 	}
-	require.NoError(t, disk.Remove(storetest.ListFiles(t, disk, sourcePath)[0]))
+	require.NoError(t, disk.Remove(storetest.ListFiles(t, disk, sourcePath)[1]))
+	require.NoError(t, openMirroredLog(t, disk).Update())
+	require.Equal(t, []uint64{2, 3, 8}, openMirroredLog(t, disk).foundIDs)
+}
+
+func TestMirrorContinuesAfterItsOwnDeletion(t *testing.T) {
+	disk := storetest.NewDisk()
+	log := openMirroredLog(t, disk)
+	log.writeRecord(1, 8)
 	require.NoError(t, log.Update())
-	require.Equal(t, []uint64{4}, openMirroredLog(t, disk).foundIDs)
+	require.NoError(t, disk.RemoveAll(mirrorPath))
+	log.writeRecord(2, 8)
+	require.NoError(t, log.Update())
+	require.Equal(t, []uint64{2}, openMirroredLog(t, disk.Crash(0, 0)).foundIDs)
 }

@@ -37,7 +37,8 @@ type Segments struct {
 	// the page cache, and after a failed fsync Linux marks its pages clean, so that another fsync alone would skip them.
 	recovered       buffer
 	spare           []byte
-	recentPeakBytes int // The size of the largest write, which decays with each later one.
+	recentPeakBytes int            // The size of the largest write, which decays with each later one.
+	backlog         *mirrorBacklog // Receives the durable records. Nil without a Mirror.
 
 	isNewestMissing atomic.Bool // A read has found that the newest segment was deleted.
 }

@@ -84,8 +84,6 @@ func (p *process) injectDiskFault(operation errorfs.Op) error {
 		return errProcessDead
 	case h.disk.isFull && needsSpace:
 		return syscall.ENOSPC
-	case operation.Kind == errorfs.OpLink && h.id[0]%2 == 0: // Half of the hosts have the signer on another file system.
-		return syscall.EXDEV
 	}
 	return nil
 }

@@ -55,8 +55,9 @@ var mutations = []mutation{
 	{"block not mirrored", TagFinality, "internal/core/replica/application.go", "a.chain.SyncMirror()", "a.chain.Sync()"},
 	{"no fsync of the mirror's copy", TagFinality, "internal/storage/store/mirror.go", "return target.SyncData()", "return nil"},
 	{
-		"no fsync of the mirror's link", TagFinality, "internal/storage/store/mirror.go",
-		"return link, SyncDirectory(m.fileSystem, m.directory)", "return link, nil",
+		"no fsync of the mirror's directory", TagFinality, "internal/storage/store/mirror.go",
+		"created, err := m.openDurable(m.getPath(file), true)",
+		"_ = m.makeDirectory(); created, err := m.fileSystem.Create(m.getPath(file), vfs.WriteCategoryUnspecified)",
 	},
 	{
 		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",

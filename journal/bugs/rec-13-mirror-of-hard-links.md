@@ -1,0 +1,13 @@
+# REC-13: On one file system, the mirror was no second copy
+
+**Found by** the simulator, in seeds 6002923 and 20000613 ([near misses](../near-misses.md)).
+
+**How it showed.** One flipped bit destroyed a block in `data/` and in `signer/blocks/`. Copying a backup over either directory damaged the other too.
+
+**Cause.** The mirror's files were hard links, which [saved a write](../one-write-per-block.md).
+
+**Fix.** The mirror always writes its own files. The links of an earlier release are read like any generation, and are deleted after the first vote.
+
+**Cost.** With both directories on one file system, each block is written twice, and a vote waits for a second fsync, as it already did on two. Not measured again.
+
+**Test.** `TestMirrorSurvivesTheOverwritingOfItsSource`. It replaces `TestLinkedMirrorAddsNoWrite`, and the seeded bug in the link's fsync became one in the fsync of the mirror's directory.
