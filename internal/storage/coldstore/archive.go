@@ -72,6 +72,7 @@ type Archive struct {
 	lastSegment   atomic.Pointer[[]*protocol.Block]
 	// verifiedReadSlot has one element while a read of receipts holds all blocks of its segment.
 	verifiedReadSlot chan struct{}
+	searches         searchState
 
 	releasedHeight atomic.Uint64
 	isReplayNeeded atomic.Bool
@@ -100,7 +101,7 @@ func New(ctx context.Context, config Config) *Archive {
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
 	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
 	a.transferPacks, _ = lru.New[packID, []transfer](cachedTransferPackCount)
-	a.verifiedReadSlot = make(chan struct{}, 1)
+	a.verifiedReadSlot, a.searches = make(chan struct{}, 1), newSearchState()
 	return a
 }
 

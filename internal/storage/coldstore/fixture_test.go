@@ -168,7 +168,7 @@ func (f *fixture) requireSegmentInCopy(store objectstore.Store, heights segment)
 		require.Equal(f.t, codec.Encode(result.Block), codec.Encode(block))
 		for _, receipt := range result.Receipts {
 			require.NoError(f.t, reader.readReceipts(heights, func(source receiptObject) error {
-				run, err := source.readRun(receipt.Account, receipt.Sequence, func(*protocol.Receipt) bool { return true })
+				run, err := source.readRun(receipt.Account, bySequence, receipt.Sequence, receipt.Sequence)
 				require.NoError(f.t, err)
 				require.Equal(f.t, codec.Encode(&receipt), run[0].Encoded)
 				return nil

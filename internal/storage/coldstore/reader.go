@@ -5,14 +5,39 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxConcurrentProbes bounds the segments that one search reads at a time.
-const maxConcurrentProbes = 32
+const (
+	// maxConcurrentProbes bounds the segments that one search reads at a time, and maxTotalProbes those of all searches.
+	maxConcurrentProbes = 32
+	maxTotalProbes      = 8 * maxConcurrentProbes
+	cachedHintCount     = 1 << 14
+)
+
+// searchState is shared by all Readers of an Archive. Its hints come from verified entries.
+type searchState struct {
+	probeSlots *semaphore.Weighted
+	// hitHeights has the height of each account's last found receipt, because payments are repeated in the groups in which they were
+	// made. The zero address stands for the lookups by ID.
+	hitHeights *lru.Cache[protocol.Address, uint64]
+	cursors    *lru.Cache[cursorKey, cursor]
+}
+
+func newSearchState() searchState {
+	state := searchState{probeSlots: semaphore.NewWeighted(maxTotalProbes)}
+	state.hitHeights, _ = lru.New[protocol.Address, uint64](cachedHintCount) // Fails only for a size below 1.
+	state.cursors, _ = lru.New[cursorKey, cursor](cachedHintCount)
+	return state
+}
 
 // Reader serves the lookups of one request. Every receipt that it returns is verified against the chain. That it finds none is only
 // the claim of intact indexes.
@@ -24,6 +49,16 @@ type Reader struct {
 	segments  []segment
 	endHeight uint64
 	pause     func()
+
+	pageDeadline time.Time     // Zero unless a page may be short.
+	observations []observation // Of findSegmentIndex.
+	provenTrees  sync.Map      // From the hash of a verified entry to its provenTree.
+}
+
+// provenTree is a result of proveEntries.
+type provenTree struct {
+	size     uint64
+	readNode protocol.NodeReader
 }
 
 // NewReader returns a Reader of the receipts up to tipHeight.
@@ -39,6 +74,35 @@ func (r *Reader) SetPause(pause func()) { r.pause = pause }
 // GetEndHeight returns the lowest height that no segment covers.
 func (r *Reader) GetEndHeight() uint64 { return r.endHeight }
 
+// probeSegments calls probe for the segments at indexes concurrently.
+func probeSegments[Result any](r *Reader, indexes []int, probe func(receiptObject) (Result, error)) ([]Result, []error) {
+	results, failures := make([]Result, len(indexes)), make([]error, len(indexes))
+	var probes sync.WaitGroup
+	for offset, index := range indexes {
+		if failures[offset] = r.archive.searches.probeSlots.Acquire(r.ctx, 1); failures[offset] != nil {
+			continue
+		}
+		probes.Go(func() {
+			defer r.archive.searches.probeSlots.Release(1)
+			failures[offset] = r.readReceipts(r.segments[index], func(source receiptObject) (err error) {
+				results[offset], err = probe(source)
+				return err
+			})
+		})
+	}
+	probes.Wait()
+	return results, failures
+}
+
+// findIndexAtHeight returns the index of the first segment that ends above height, or len(r.segments).
+func (r *Reader) findIndexAtHeight(height uint64) int {
+	index := sort.Search(len(r.segments), func(index int) bool { return r.segments[index].Begin+maxSegmentBlocks > height })
+	for index < len(r.segments) && r.segments[index].End <= height {
+		index++
+	}
+	return index
+}
+
 // searchBackward returns the index of the newest of the segments from begin to end-1 in which probe finds an entry, and that entry.
 // It skips segments without any of hashes, and doubles its concurrency after each miss.
 func (r *Reader) searchBackward(begin, end int, hashes []lookupHash, probe func(receiptObject) (*Entry, error)) (int, *Entry, error) {
@@ -50,17 +114,7 @@ func (r *Reader) searchBackward(begin, end int, hashes []lookupHash, probe func(
 		}
 		indexes := candidates[max(0, len(candidates)-width):]
 		candidates = candidates[:len(candidates)-len(indexes)]
-		entries, failures := make([]*Entry, len(indexes)), make([]error, len(indexes))
-		var probes sync.WaitGroup
-		for offset, index := range indexes {
-			probes.Go(func() {
-				failures[offset] = r.readReceipts(r.segments[index], func(source receiptObject) (err error) {
-					entries[offset], err = probe(source)
-					return err
-				})
-			})
-		}
-		probes.Wait()
+		entries, failures := probeSegments(r, indexes, probe)
 		for offset, entry := range slices.Backward(entries) {
 			if failures[offset] != nil {
 				return 0, nil, failures[offset]
@@ -78,28 +132,47 @@ type query struct {
 	isMatch func(*protocol.Receipt) bool
 }
 
-// findEntry returns the verified entry of the first of queries that matches in the newest segment with any match, or nil.
-func (r *Reader) findEntry(queries ...query) (*Entry, error) {
+// findEntry returns the verified entry of expected, which at most one receipt satisfies, or nil. The search ends at the newest segment
+// with a match of one of bounds.
+func (r *Reader) findEntry(account protocol.Address, expected query, bounds ...query) (entry *Entry, err error) {
+	if height, isKnown := r.archive.searches.hitHeights.Get(account); isKnown {
+		if index := r.findIndexAtHeight(height); index < len(r.segments) {
+			// A failure recurs below if the search needs this segment.
+			if entries, failures := probeSegments(r, []int{index}, newProbe(expected)); entries[0] != nil && failures[0] == nil {
+				return entries[0], nil
+			}
+		}
+	}
+	queries := append([]query{expected}, bounds...)
 	var hashes []lookupHash
 	for _, next := range queries {
 		hashes = append(hashes, next.hash)
 	}
-	_, entry, err := r.searchBackward(0, len(r.segments), hashes, func(source receiptObject) (*Entry, error) {
+	_, entry, err = r.searchBackward(0, len(r.segments), hashes, newProbe(queries...))
+	if entry == nil || !expected.isMatch(entry.Receipt) {
+		return nil, err
+	}
+	r.archive.searches.hitHeights.Add(account, entry.Height)
+	return entry, nil
+}
+
+// newProbe returns a function that finds the verified entry of the first of queries that matches in a segment.
+func newProbe(queries ...query) func(receiptObject) (*Entry, error) {
+	return func(source receiptObject) (*Entry, error) {
 		for _, next := range queries {
 			if entry, err := source.findByHash(next.hash, next.isMatch); err != nil {
 				return nil, err
 			} else if entry != nil {
-				return entry, source.verifyRun([]Entry{*entry})
+				return entry, source.verifyEntry(entry)
 			}
 		}
 		return nil, nil
-	})
-	return entry, err
+	}
 }
 
 // FindByID returns the sender's receipt of a transaction or the credit of a transfer from another shard, or nil.
 func (r *Reader) FindByID(id protocol.Hash) (*Entry, error) {
-	return r.findEntry(query{hashID(&id), func(receipt *protocol.Receipt) bool {
+	return r.findEntry(protocol.Address{}, query{hashID(&id), func(receipt *protocol.Receipt) bool {
 		return receipt.TransactionID == id && isFoundByID(receipt)
 	}})
 }
@@ -113,100 +186,16 @@ func newNonceQuery(account protocol.Address, nonce uint64) query {
 // FindByNonce returns the entry that used or voided a nonce of account, or nil.
 func (r *Reader) FindByNonce(account protocol.Address, nonce uint64) (*Entry, error) {
 	voidedHash := hashProperty(&account, propertyVoided, nil)
-	return r.findEntry(newNonceQuery(account, nonce), query{voidedHash, func(receipt *protocol.Receipt) bool {
+	return r.findEntry(account, newNonceQuery(account, nonce), query{voidedHash, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == account && receipt.Voided.Contains(nonce)
 	}})
 }
 
 // FindByKey returns the entry that used a payment key of account, or nil. The search ends at the account's first point keys.
 func (r *Reader) FindByKey(account protocol.Address, key protocol.PaymentKey, point uint64) (*Entry, error) {
-	entry, err := r.findEntry(query{hashProperty(&account, propertyKey, key[:]), func(receipt *protocol.Receipt) bool {
+	return r.findEntry(account, query{hashProperty(&account, propertyKey, key[:]), func(receipt *protocol.Receipt) bool {
 		return receipt.Account == account && receipt.PaymentKey == key
 	}}, newNonceQuery(account, protocol.KeyedNonceBase+point+1))
-	if entry == nil || entry.Receipt.PaymentKey != key {
-		return nil, err
-	}
-	return entry, nil
-}
-
-// findSegmentIndex returns the index of the first segment in which account has an entry whose ordinal is at least first, or
-// len(r.segments). Ordinals ascend, apart from zeros, which are ignored.
-func (r *Reader) findSegmentIndex(account protocol.Address, getOrdinal func(*protocol.Receipt) uint64, first uint64) (int, error) {
-	found, hashes := len(r.segments), []lookupHash{hashProperty(&account, propertyEntry, nil)}
-	for begin, end := 0, len(r.segments); begin < end; {
-		middle := (begin + end) / 2
-		index, entry, err := r.searchBackward(begin, middle+1, hashes, func(source receiptObject) (*Entry, error) {
-			return source.findNewest(account, func(receipt *protocol.Receipt) bool { return getOrdinal(receipt) > 0 })
-		})
-		switch {
-		case err != nil:
-			return 0, err
-		case entry != nil && getOrdinal(entry.Receipt) >= first:
-			found, end = index, index
-		default:
-			begin = middle + 1
-		}
-	}
-	return found, nil
-}
-
-// visitByOrdinal visits the entries of account with consecutive ordinals from first on, at most count of them. With isSequence,
-// it need not read the earlier entries of a segment.
-func (r *Reader) visitByOrdinal(
-	account protocol.Address, getOrdinal func(*protocol.Receipt) uint64, isSequence bool, first uint64, count int, visit func(Entry),
-) error {
-	next, end := first, first+uint64(count)
-	index, err := r.findSegmentIndex(account, getOrdinal, first)
-	isLast := func(receipt *protocol.Receipt) bool { return getOrdinal(receipt) >= end-1 }
-	for candidates := []int(nil); err == nil && next < end; candidates = candidates[1:] {
-		for width := r.archive.config.GroupSegments; len(candidates) == 0; width = min(2*width, maxConcurrentProbes*defaultGroupSegments) {
-			if r.pause(); index >= len(r.segments) {
-				return nil
-			}
-			hashes := []lookupHash{hashProperty(&account, propertyEntry, nil)}
-			candidates = r.listCandidates(index, min(index+width, len(r.segments)), hashes)
-			index += width
-		}
-		var run []Entry
-		var firstSequence uint64
-		if isSequence {
-			firstSequence = next
-		}
-		r.pause()
-		if err = r.readReceipts(r.segments[candidates[0]], func(source receiptObject) (err error) {
-			run, err = source.readRun(account, firstSequence, isLast)
-			return err
-		}); err != nil {
-			break
-		}
-		for _, entry := range run {
-			if ordinal := getOrdinal(entry.Receipt); ordinal > next {
-				return nil
-			} else if ordinal == next {
-				visit(entry)
-				next++
-			}
-		}
-	}
-	return err
-}
-
-// ListEntries returns at most count consecutive entries of account from firstSequence on.
-func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) (entries []Entry, err error) {
-	entries = make([]Entry, 0, count)
-	getSequence := func(receipt *protocol.Receipt) uint64 { return receipt.Sequence }
-	err = r.visitByOrdinal(account, getSequence, true, firstSequence, count, func(entry Entry) { entries = append(entries, entry) })
-	return entries, err
-}
-
-// VisitKeyedEntries visits the entries of at most count consecutive payment keys of account from firstNumber on.
-func (r *Reader) VisitKeyedEntries(account protocol.Address, firstNumber uint64, count int, visit func(Entry)) error {
-	return r.visitByOrdinal(account, func(receipt *protocol.Receipt) uint64 {
-		if receipt.PaymentKey.IsZero() {
-			return 0
-		}
-		return receipt.GetKeyNumber()
-	}, false, firstNumber, count, visit)
 }
 
 // ReadHeader returns the verified header at height.
@@ -222,6 +211,10 @@ func (r *Reader) LoadTree(entries []Entry) (size uint64, readNode protocol.NodeR
 	}
 	for index := range entries {
 		entries[index].hash = sha256.Sum256(entries[index].Encoded)
+	}
+	cached, _ := r.provenTrees.Load(entries[0].hash)
+	if tree, isProven := cached.(provenTree); isProven && len(entries) == 1 {
+		return tree.size, tree.readNode, nil
 	}
 	err = r.readReceipts(listed.segment, func(source receiptObject) (err error) {
 		size, readNode, err = source.proveEntries(entries)

@@ -21,7 +21,7 @@ type entryPackID struct {
 	number int
 }
 
-// receiptObject reads parts of one copy of a segment's receipts. Only proveEntries and verifyRun check them against the chain.
+// receiptObject reads parts of one copy of a segment's receipts. Only proveEntries and verifyEntry check them against the chain.
 type receiptObject struct {
 	*Reader
 	source      *object
@@ -218,28 +218,36 @@ func (o receiptObject) findNewest(account protocol.Address, isMatch func(*protoc
 	return found, err
 }
 
-// readRun returns the verified entries of account from firstSequence on, up to the one that satisfies isLast or the end of the segment.
-func (o receiptObject) readRun(account protocol.Address, firstSequence uint64, isLast func(*protocol.Receipt) bool) (run []Entry, _ error) {
-	if err := o.visitEntries(account, firstSequence, false, func(entry *Entry) bool {
-		run = append(run, *entry)
-		return !isLast(entry.Receipt)
-	}); err != nil {
+// readRun returns the verified entries of account whose ordinals are at least first, up to the first one that reaches last.
+func (o receiptObject) readRun(account protocol.Address, order ordering, first, last uint64) (run []Entry, err error) {
+	var firstSequence uint64
+	if order == bySequence {
+		firstSequence = first
+	}
+	var previous *Entry
+	var linkErr error
+	err = o.visitEntries(account, firstSequence, false, func(entry *Entry) bool {
+		if previous != nil && entry.Receipt.PreviousHash != previous.hash {
+			linkErr = fmt.Errorf("%w: entry %d does not follow its predecessor", errInvalid, entry.Receipt.Sequence)
+		}
+		ordinal := order.getOrdinal(entry.Receipt)
+		if previous = entry; ordinal >= first {
+			run = append(run, *entry)
+		}
+		return linkErr == nil && ordinal < last && uint64(len(run)) <= last-first
+	})
+	if err = errors.Join(err, linkErr); err != nil || previous == nil {
 		return nil, err
 	}
-	return run, o.verifyRun(run)
+	return run, o.verifyEntry(previous) // Its hash commits to the others.
 }
 
-// verifyRun proves the last entry, whose hash commits to the others.
-func (o receiptObject) verifyRun(run []Entry) error {
-	if len(run) == 0 {
-		return nil
+// verifyEntry proves entry, and keeps the proof for LoadTree.
+func (o receiptObject) verifyEntry(entry *Entry) error {
+	size, readNode, err := o.proveEntries([]Entry{*entry})
+	if err == nil {
+		o.provenTrees.Store(entry.hash, provenTree{size, readNode})
 	}
-	for index := 1; index < len(run); index++ {
-		if run[index].Receipt.PreviousHash != run[index-1].hash {
-			return fmt.Errorf("%w: entry %d does not follow its predecessor", errInvalid, run[index].Receipt.Sequence)
-		}
-	}
-	_, _, err := o.proveEntries(run[len(run)-1:])
 	return err
 }
 
