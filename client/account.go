@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,8 +36,9 @@ type Account struct {
 	signingSlots *semaphore.Weighted
 
 	signingOnce  sync.Once
-	signingState *SigningState // As it was loaded, or nil.
+	signingState atomic.Pointer[expiringSigningState]
 
+	tokenSlot  *semaphore.Weighted // Is held while a token is signed.
 	tokenMutex sync.Mutex
 	tokens     map[protocol.Scope]cachedToken
 }
@@ -45,7 +47,7 @@ type Account struct {
 func (c *Client) OpenAccount(config AccountConfig) *Account {
 	return &Account{
 		client: c, config: config, signingSlots: semaphore.NewWeighted(maxPendingPayments),
-		tokens: map[protocol.Scope]cachedToken{},
+		tokenSlot: semaphore.NewWeighted(1), tokens: map[protocol.Scope]cachedToken{},
 	}
 }
 

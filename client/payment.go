@@ -59,6 +59,7 @@ func (a *Account) ValidatePayment(payment Payment) error {
 // A transaction with a key becomes stale once the ledger forgets a key that the account used after the signing.
 func (a *Account) SignPayment(ctx context.Context, payment Payment) (*protocol.Transaction, error) {
 	pending := a.newSettlement(protocol.KindTransfer, payment)
+	pending.callStart = a.client.recordCallStart(a.config.Address.Shard, nil)
 	if err := pending.prepareContent(ctx); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,11 @@ type settlement struct {
 	payment   Payment
 	content   protocol.TransactionContent
 	callbacks Callbacks
-	// callerContext bounds the signings that follow an expiry. Those within the first one's validity do not depend on it.
+	// callerContext bounds each signing with a new fee limit or expiry. Others do not depend on it.
 	callerContext context.Context
+	callStart     callStart
+	signingID     protocol.Hash // Of the newest signing.
+	isRepeated    bool          // The first signing was submitted.
 	// isGenerated is set while content.KeyPoint is the one from before the key was generated, which needs no index.
 	isGenerated bool
 	isKeyUsed   bool              // The index holds the key, so a signing only fetches its receipt.
@@ -33,6 +37,10 @@ type settlement struct {
 }
 
 func (a *Account) newSettlement(kind protocol.TransactionKind, payment Payment) *settlement {
+	payment.Reference = bytes.Clone(payment.Reference) // The settlement outlasts the call, so it shares no memory with the caller.
+	if payment.MaxFee != nil {
+		payment.MaxFee = new(*payment.MaxFee)
+	}
 	return &settlement{account: a, payment: payment, content: protocol.TransactionContent{
 		Network: a.client.network.ID, Kind: kind, Sender: a.config.Address, Recipient: payment.Recipient,
 		Amount: payment.Amount, Nonce: payment.Nonce, Payload: payment.Reference, HasMaxFee: true,
@@ -74,10 +82,8 @@ func (s *settlement) prepareContent(ctx context.Context) (err error) {
 		s.content.MaxFee = *s.payment.MaxFee
 	} else if s.stored != nil {
 		s.content.MaxFee = s.stored.Fee
-	} else if tariff, err := s.account.client.GetTariff(ctx, s.content.Sender.Shard); err != nil {
+	} else if s.content.MaxFee, err = s.account.client.findDefaultFeeLimit(ctx, s.callStart); err != nil {
 		return err
-	} else {
-		s.content.MaxFee = tariff.Fee
 	}
 	if s.needsKey() {
 		if s.payment.Key, err = s.account.GenerateKey(ctx); err != nil {
@@ -104,6 +110,11 @@ func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, 
 			s.content.ValidUntil = protocol.NewTimestamp(s.payment.ValidUntil)
 		}
 	}
+	if s.isRepeated {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, signatureTimeout)
+		defer cancel()
+	}
 	signed, err := signMessage(ctx, s.account.config.Signer, codec.Encode(&s.content))
 	if err != nil {
 		return nil, err
@@ -122,6 +133,7 @@ func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, er
 	if !s.account.client.hasTariff(s.content.Sender.Shard) {
 		s.stored = s.account.loadSigningState()
 	}
+	s.callStart = s.account.client.recordCallStart(s.content.Sender.Shard, s.stored)
 	err := s.retryWhileUnreachable(func() error { return s.prepareContent(ctx) })
 	result := Result{Key: s.payment.Key, Nonce: s.payment.Nonce, Status: StatusRefused}
 	if err != nil {
@@ -147,6 +159,7 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 		return err
 	})
 	if err == nil {
+		s.signingID = transaction.ID
 		err = s.account.client.Submit(ctx, Submission{
 			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult,
 			endsIfStale: s.endsIfStale && !s.isKeyUsed && !s.content.PaymentKey.IsZero(), endsIfOutdated: s.stored != nil,
@@ -192,16 +205,21 @@ func (s *settlement) reportResult(callback func(Result), result Result) {
 	}
 }
 
+// recordReceipt accepts nil. The receipt of an earlier signing can have a fee of any age, which is therefore not stored.
+func (s *settlement) recordReceipt(receipt *protocol.Receipt) {
+	if s.account.recordKeyReceipt(receipt); receipt != nil && receipt.TransactionID == s.signingID {
+		s.account.saveSigningState(receipt)
+	}
+}
+
 func (s *settlement) handleDebit(result Result) {
-	s.account.recordKeyReceipt(result.Receipt)
-	s.account.saveSigningState(result.Receipt)
+	s.recordReceipt(result.Receipt)
 	s.reportResult(s.callbacks.OnDebited, result)
 }
 
 func (s *settlement) handleResult(result Result) {
 	if result.Credit == nil {
-		s.account.recordKeyReceipt(result.Receipt)
-		s.account.saveSigningState(result.Receipt)
+		s.recordReceipt(result.Receipt)
 	}
 	var refusalCode api.RefusalCode
 	var isPointStale, isTariffOld bool
@@ -233,9 +251,12 @@ func (s *settlement) handleResult(result Result) {
 
 // renewTariff replaces what was chosen from the stored state. The refusal has usually brought the tariff, so that nothing is read.
 func (s *settlement) renewTariff(ctx context.Context) error {
-	tariff, err := s.account.client.GetTariff(ctx, s.content.Sender.Shard)
-	if s.stored, s.content.ValidUntil = nil, 0; s.payment.MaxFee == nil {
-		s.content.MaxFee = tariff.Fee
+	feeLimit, err := s.account.client.findDefaultFeeLimit(ctx, s.callStart)
+	if s.stored = nil; s.callerContext.Err() != nil {
+		return nil // The same signing goes to all gateways, because only one has refused it.
+	}
+	if s.content.ValidUntil = 0; s.payment.MaxFee == nil {
+		s.content.MaxFee = feeLimit
 	}
 	return err
 }
@@ -279,8 +300,8 @@ func (s *settlement) signAgain(latest Result, prepare func(context.Context) erro
 		if prepare != nil {
 			err = s.retryWhileUnreachable(func() error { return prepare(client.ctx) })
 		}
-		if s.endsIfStale = false; err == nil {
-			_, err = s.submitSigning(client.ctx)
+		if s.endsIfStale, s.isRepeated = false, true; err == nil {
+			err = s.submitRepeatedSigning()
 		}
 		if err != nil {
 			reportFailure(err)
@@ -289,4 +310,17 @@ func (s *settlement) signAgain(latest Result, prepare func(context.Context) erro
 	if !isStarted {
 		reportFailure(ErrClosed)
 	}
+}
+
+// submitRepeatedSigning submits nothing with a new expiry once callerContext has ended. A new fee limit also has a new expiry.
+func (s *settlement) submitRepeatedSigning() error {
+	ctx := s.account.client.ctx
+	if s.content.ValidUntil == 0 {
+		callCtx, cancel := context.WithCancelCause(s.callerContext)
+		defer cancel(nil)
+		defer context.AfterFunc(ctx, func() { cancel(ErrClosed) })()
+		ctx = callCtx
+	}
+	_, err := s.submitSigning(ctx)
+	return err
 }

@@ -3,16 +3,20 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/nalora/nalora/protocol"
 )
+
+// signatureTimeout bounds a request to a Signer that other calls wait for, or that outlasts its call.
+const signatureTimeout = time.Minute
 
 // Signer signs with an Ed25519 key that may live elsewhere, such as in a hardware security module. It
 // must be safe for concurrent use.
 type Signer interface {
 	PublicKey() protocol.PublicKey
 	// Sign returns the plain Ed25519 signature of message, which starts with a domain tag: "NTX" for a
-	// transaction, "NRT" for a read token, "NRD" for a delegation and "NOR" for an order.
+	// transaction, "NRT" for a read token, "NRD" for a delegation and "NOR" for an order. It must return when ctx ends.
 	Sign(ctx context.Context, message []byte) (protocol.Signature, error)
 }
 

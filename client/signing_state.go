@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math"
+
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -28,22 +30,36 @@ type SigningStore interface {
 	SaveSigningState(network protocol.NetworkID, address protocol.Address, state SigningState)
 }
 
+// expiringSigningState is the SigningState of a running client.
+type expiringSigningState struct {
+	SigningState
+	expiresAt protocol.Timestamp // The end of the epoch of the client's last result. A loaded state lasts until the first result.
+}
+
 // loadSigningState returns the stored state or nil, and records its key count.
 func (a *Account) loadSigningState() *SigningState {
 	a.signingOnce.Do(func() {
 		if store, isSupported := a.client.store.(SigningStore); isSupported {
-			if a.signingState = store.LoadSigningState(a.client.network.ID, a.config.Address); a.signingState != nil {
-				a.keys.recordCount(a.signingState.KeyCount)
+			if state := store.LoadSigningState(a.client.network.ID, a.config.Address); state != nil {
+				a.signingState.CompareAndSwap(nil, &expiringSigningState{*state, math.MaxInt64})
+				a.keys.recordCount(state.KeyCount)
 			}
 		}
 	})
-	return a.signingState
+	shard := a.config.Address.Shard
+	if state := a.signingState.Load(); state != nil && int(shard) < len(a.client.shards) && !a.client.mayHavePassed(shard, state.expiresAt) {
+		return &state.SigningState
+	}
+	return nil
 }
 
 // saveSigningState stores what the account's receipt shows. A client that sends batches saves nothing, because it reads only once.
 func (a *Account) saveSigningState(receipt *protocol.Receipt) {
+	if checkpoint, err := a.client.GetCheckpoint(a.config.Address.Shard); err == nil && a.signingState.Load() != nil {
+		a.signingState.Store(&expiringSigningState{SigningState{Fee: receipt.Fee}, checkpoint.Document.EndsAt})
+	}
 	store, isSupported := a.client.store.(SigningStore)
-	if isSupported && receipt != nil && receipt.Kind == protocol.ReceiptDebit && !receipt.PaymentKey.IsZero() &&
+	if isSupported && receipt.Kind == protocol.ReceiptDebit && !receipt.PaymentKey.IsZero() &&
 		!a.client.hasLanes(a.config.Address.Shard) {
 		count, _ := a.keys.getCount()
 		store.SaveSigningState(a.client.network.ID, a.config.Address, SigningState{Fee: receipt.Fee, KeyCount: count})

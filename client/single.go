@@ -273,6 +273,10 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 		if result = s.classifyReceipt(event.receipt); result.Status != StatusDebited {
 			return result, true
 		}
+		if _, err := s.client.GetCheckpoint(event.receipt.Counterparty.Shard); err != nil { // A cancellation does not name that shard.
+			s.recordDebit(result)
+			return s.newAbandonedResult(err), true
+		}
 		for _, other := range s.attempts {
 			other.hedgeAt = time.Time{}
 		}

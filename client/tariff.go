@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
@@ -11,31 +12,51 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+// overdueTariffLifetime is the time for which a tariff is reused if its epoch is past its scheduled end, as in a stall.
+const overdueTariffLifetime = 100 * time.Millisecond
+
 // epochTariff is a verified tariff with the epoch in which it applies. A tariff changes only between epochs.
 type epochTariff struct {
 	protocol.Tariff
-	epoch uint64
+	epoch      uint64
+	beganBy    protocol.Timestamp // The epoch began at this block time or earlier.
+	readAt     time.Time
+	isDisputed bool // A refusal suggests that it is outdated.
 }
 
 // GetTariff returns the verified fee and currency of shard. It reads them once per epoch.
 func (c *Client) GetTariff(ctx context.Context, shard protocol.ShardID) (protocol.Tariff, error) {
-	checkpoint, err := c.verifier.GetCheckpoint(shard)
+	tariff, err := c.getEpochTariff(ctx, shard)
 	if err != nil {
 		return protocol.Tariff{}, err
 	}
-	if cached := c.tariffs[shard].Load(); cached != nil && cached.epoch >= checkpoint.Document.Epoch {
-		return cached.Tariff, nil
+	return tariff.Tariff, nil
+}
+
+func (c *Client) getEpochTariff(ctx context.Context, shard protocol.ShardID) (*epochTariff, error) {
+	checkpoint, err := c.verifier.GetCheckpoint(shard)
+	if err != nil {
+		return nil, err
+	}
+	if cached := c.tariffs[shard].Load(); cached != nil && !cached.isDisputed && cached.epoch >= checkpoint.Document.Epoch &&
+		(!c.mayHavePassed(shard, checkpoint.Document.EndsAt) || time.Since(cached.readAt) < overdueTariffLifetime) {
+		return cached, nil
 	}
 	select {
 	case call := <-c.tariffCalls.DoChan(strconv.Itoa(int(shard)), func() (any, error) { return c.fetchTariff(shard) }):
 		if tariff, _ := call.Val.(*epochTariff); call.Err == nil {
-			return tariff.Tariff, nil
+			return tariff, nil
 		}
 		err = call.Err
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
-	return protocol.Tariff{}, fmt.Errorf("read the fee of shard %d: %w", shard, err)
+	return nil, fmt.Errorf("read the fee of shard %d: %w", shard, err)
+}
+
+// mayHavePassed reports whether a verified block of shard, the local clock or the gateways' clocks have reached blockTime.
+func (c *Client) mayHavePassed(shard protocol.ShardID, blockTime protocol.Timestamp) bool {
+	return max(c.estimateBlockTime(shard), protocol.NewTimestamp(time.Now()), protocol.NewTimestamp(c.estimateGatewayTime())) >= blockTime
 }
 
 func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
@@ -53,7 +74,7 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 	return lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
 }
 
-// acceptTariff verifies proof, and makes it the tariff of the shard of source.
+// acceptTariff verifies proof, and makes it the tariff of the shard of source, unless the client has one of a later epoch.
 func (c *Client) acceptTariff(ctx context.Context, source *lightclient.Gateway, proof *protocol.TariffProof) (*epochTariff, error) {
 	if err := proof.VerifyInclusion(len(c.shards)); err != nil {
 		return nil, err
@@ -61,17 +82,32 @@ func (c *Client) acceptTariff(ctx context.Context, source *lightclient.Gateway, 
 	if err := c.verifier.VerifyHeader(ctx, source, &proof.Header); err != nil {
 		return nil, err
 	}
-	tariff := &epochTariff{Tariff: proof.Tariff, epoch: proof.Header.Header.Epoch}
-	if proof.Header.Header.IsClosing() {
+	header := &proof.Header.Header
+	tariff := &epochTariff{Tariff: proof.Tariff, epoch: header.Epoch, beganBy: header.Time, readAt: time.Now()}
+	if header.IsClosing() {
 		tariff.epoch++
 	}
-	c.tariffs[source.Shard].Store(tariff)
-	c.recordBlockTime(source.Shard, proof.Header.Header.Time)
-	return tariff, nil
+	if checkpoint, _ := c.GetCheckpoint(source.Shard); checkpoint.Document.Epoch == tariff.epoch && checkpoint.Closing != nil {
+		tariff.beganBy = checkpoint.Closing.Time
+	}
+	c.recordBlockTime(source.Shard, header.Time)
+	for {
+		if cached := c.tariffs[source.Shard].Load(); cached != nil && cached.epoch > tariff.epoch {
+			return cached, nil
+		} else if c.tariffs[source.Shard].CompareAndSwap(cached, tariff) {
+			return tariff, nil
+		}
+	}
 }
 
 // forgetTariff makes the next payment read the fee again, after a refusal suggests that it or the block time has changed.
-func (c *Client) forgetTariff(shard protocol.ShardID) { c.tariffs[shard].Store(nil) }
+func (c *Client) forgetTariff(shard protocol.ShardID) {
+	if cached := c.tariffs[shard].Load(); cached != nil {
+		disputed := *cached
+		disputed.isDisputed = true
+		c.tariffs[shard].CompareAndSwap(cached, &disputed)
+	}
+}
 
 func (c *Client) hasTariff(shard protocol.ShardID) bool {
 	return int(shard) < len(c.tariffs) && c.tariffs[shard].Load() != nil

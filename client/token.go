@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -27,12 +28,19 @@ func (a *Account) SignToken(ctx context.Context, scope protocol.Scope, expiresAt
 // IssueToken returns a short-lived read token, which it caches. It is valid even if the local clock is wrong, once a
 // response has shown that.
 func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protocol.ReadToken, error) {
-	a.tokenMutex.Lock()
-	defer a.tokenMutex.Unlock()
-	gatewayTime := a.client.estimateGatewayTime()
-	if cached, isCached := a.tokens[scope]; isCached && gatewayTime.Sub(cached.gatewayTime).Abs() <= tokenLifetime/2 {
-		return cached.token, nil
+	if token := a.findCachedToken(scope); token != nil {
+		return token, nil
 	}
+	if a.tokenSlot.Acquire(ctx, 1) != nil {
+		return nil, fmt.Errorf("wait for the signature of a read token: %w", context.Cause(ctx))
+	}
+	defer a.tokenSlot.Release(1)
+	if token := a.findCachedToken(scope); token != nil {
+		return token, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, signatureTimeout)
+	defer cancel()
+	gatewayTime := a.client.estimateGatewayTime()
 	now, err := a.client.estimateTokenTime(ctx, a.config.Address.Shard)
 	if err != nil {
 		return nil, err
@@ -41,8 +49,20 @@ func (a *Account) IssueToken(ctx context.Context, scope protocol.Scope) (*protoc
 	if err != nil {
 		return nil, err
 	}
+	a.tokenMutex.Lock()
+	defer a.tokenMutex.Unlock()
 	a.tokens[scope] = cachedToken{token, gatewayTime}
 	return token, nil
+}
+
+// findCachedToken returns nil if a new token must be signed.
+func (a *Account) findCachedToken(scope protocol.Scope) *protocol.ReadToken {
+	a.tokenMutex.Lock()
+	defer a.tokenMutex.Unlock()
+	if cached := a.tokens[scope]; a.client.estimateGatewayTime().Sub(cached.gatewayTime).Abs() <= tokenLifetime/2 {
+		return cached.token
+	}
+	return nil
 }
 
 // forgetTokensIfRefused empties the cache, and reports true, if err is the refusal of a token while the local clock is wrong.

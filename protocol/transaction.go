@@ -153,6 +153,7 @@ func (t TransactionContent) Sign(key *PrivateKey) *Transaction {
 
 // AttachSignature returns the transaction made of t and a signature of its encoding.
 func (t TransactionContent) AttachSignature(signed Signature) *Transaction {
+	t.Payload = slices.Clone(t.Payload)
 	transaction := &Transaction{TransactionContent: t, encoded: append(codec.Encode(&t), signed[:]...)}
 	transaction.computeHashes()
 	return transaction

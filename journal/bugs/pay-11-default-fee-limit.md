@@ -1,0 +1,14 @@
+# PAY-11: a pending payment raised its own fee limit
+
+**Found by** an independent test of the clients at 48128eb.
+
+**How it showed.** A proxy's request without `max_fee` ended with 202 under the fee 5. The fee rose during an outage, and the proxy signed the payment again with the limit 5,000.
+
+**Cause.** A payment that was signed from the stored signing state took any `fee_above_limit` for a sign that the stored fee was old. It could not tell that from a later rise, and ignored its caller's context. A client that signed from the stored state never read the tariff, so this held for all its payments. A first read of the fee that an outage delayed had the same effect.
+
+**Fix.** `findDefaultFeeLimit` is the one source of a default limit. It takes the verified fee only if that epoch had begun when the call started, and otherwise at most the fee that was known then. A signing with a new limit or expiry runs under the caller's context. After a client's first result, its state is that receipt's fee, until the epoch ends.
+Dropping the stored fee would be simpler, but adds a round trip to each payment of a phone. So a new client's first payment still signs the stored fee, which exceeds the fee in force if that has fallen. It can cost more than the fee at the call only if the fee rises again while the payment is pending, and never more than the account last paid.
+
+**Cost.** A payment whose first read of the fee waits across an epoch boundary can be refused once.
+
+**Test.** `TestPendingPaymentKeepsItsDefaultFeeLimit`, `TestStoredFeeIsNoLimitAfterALowerOneWasPaid` and `TestFeeThatRisesInAnOutageIsNoDefaultLimit` in `client`.

@@ -1,0 +1,13 @@
+# PAY-32: an idle client returned an earlier epoch's fee
+
+**Found by** an independent test of the clients at 48128eb.
+
+**How it showed.** Two epochs after the fee rose to 700, `GET /v1/tariff` returned 5.
+
+**Cause.** The cached tariff lasted as long as the checkpoint's epoch, which moves only when the client verifies something else.
+
+**Fix.** The cache also ends when the local clock, the gateways' clocks or a verified block reach the epoch's scheduled end. A lagging gateway's tariff no longer replaces that of a later epoch.
+
+**Cost.** One read in each epoch, and up to ten a second while an epoch is overdue and payments lack `MaxFee`.
+
+**Test.** `TestIdleClientReadsTheFeeOfANewEpoch` in `client`.
