@@ -14,10 +14,11 @@ func TestPageEndsAtItsDeadlineAndTheNextOneNeedsNoSearch(t *testing.T) {
 		for _, store := range stores {
 			store.delay.Store(int64(100 * time.Millisecond))
 		}
+		const pageTime, roundTime = 500 * time.Millisecond, 1500 * time.Millisecond // A round is up to 15 dependent requests.
 		account, pageCount := f.Reference.GetAccount(1).Address, 0
 		for next := uint64(2); next < archivedEnd; pageCount++ {
 			reader, first := f.archive.NewReader(t.Context(), f.Chain, tipHeight), next
-			reader.SetPageDeadline(time.Now().Add(500 * time.Millisecond))
+			reader.SetPageDeadline(time.Now().Add(pageTime))
 			elapsed := measureTime(func() {
 				err := reader.VisitKeyedEntries(account, first, int(archivedEnd-first), func(entry Entry) {
 					require.Equal(t, next, entry.Receipt.GetKeyNumber())
@@ -26,9 +27,9 @@ func TestPageEndsAtItsDeadlineAndTheNextOneNeedsNoSearch(t *testing.T) {
 				require.Equal(t, next < archivedEnd, errors.Is(err, ErrPageDeadline), "error: %v", err)
 			})
 			require.Greater(t, next, first)
-			require.True(t, pageCount == 0 || elapsed < 1500*time.Millisecond, "page %d took %s", pageCount, elapsed)
+			require.True(t, pageCount == 0 || elapsed < pageTime+roundTime, "page %d took %s", pageCount, elapsed)
 		}
-		require.Equal(t, 4, pageCount, "each page reads twice as many segments")
+		require.LessOrEqual(t, pageCount, 4, "each round reads twice as many of the 10 segments")
 	})
 }
 

@@ -45,6 +45,9 @@ const blockedDelay = 1000 * time.Hour
 // runWithSlowStores runs test on a simulated clock, with copyCount stores that have no delay yet.
 func runWithSlowStores(t *testing.T, copyCount int, test func(t *testing.T, f *fixture, stores []*slowStore)) {
 	t.Parallel()
+	// The shared codecs create their channels at their first use, which must be outside of any synctest bubble.
+	_, err := getDecoder().DecodeAll(getEncoder().EncodeAll([]byte{0}, nil), nil)
+	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		var config Config
 		stores := make([]*slowStore, copyCount)
