@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -42,4 +44,20 @@ func (a *Account) ReadStoredEntries(ctx context.Context, afterSequence, lastSequ
 		}
 	}
 	return nil
+}
+
+// AwaitBalance is GetBalance for a state from after the start of the call. It therefore has every payment that any host had
+// finished by then, even if a gateway lags. If the local clock is behind, the state can be up to 4 s older.
+func (a *Account) AwaitBalance(ctx context.Context) (*Balance, error) {
+	startedAt := time.Now()
+	for {
+		balance, err := a.GetBalance(ctx)
+		// The offset is negative if the local clock is behind.
+		if err != nil || !balance.Header.Time.Time().Before(startedAt.Add(-min(0, a.client.estimateClockOffset()))) {
+			return balance, err
+		}
+		if !failover.Sleep(ctx, periodPollInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }

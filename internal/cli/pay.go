@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,6 +24,15 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+const (
+	// batchIdleTimeout exceeds the time between a batch's commitment and its first payment.
+	batchIdleTimeout = 3 * time.Second
+	// maxClockError is the offset that the client leaves uncorrected, plus the resolution of the dates that reveal it.
+	maxClockError    = 4 * time.Second
+	dayDuration      = 24 * time.Hour
+	maxDuplicateDays = 3660
+)
+
 type payOptions struct {
 	wallet                walletFlags
 	file                  payout.FileOptions
@@ -32,6 +40,7 @@ type payOptions struct {
 	outputPath, batchName string
 	followUpPath          string
 	maxFee                uint64
+	duplicateDays         int
 }
 
 // payoutOutput is the JSON result of pay.
@@ -48,7 +57,7 @@ type payoutOutput struct {
 }
 
 func newPayCommand() *cobra.Command {
-	options := &payOptions{}
+	options := &payOptions{run: payout.Options{BatchIdleTimeout: batchIdleTimeout, MaxClockError: maxClockError}}
 	command := &cobra.Command{
 		Use:   "pay FILE",
 		Short: "Pay every row of a CSV or .xlsx file exactly once",
@@ -61,7 +70,7 @@ use --withdraw. A file that repeats recent payments is refused, and so is a fini
 The exit code is 0 only if every row is settled, or with --withdraw if every unpaid row is withdrawn.`,
 		Example: `  nalora pay may.csv --decimals 2 --dry-run
   nalora pay may.csv --decimals 2
-  nalora pay payroll.csv --batch june --allow-duplicates   # the same rows as last month
+  nalora pay payroll.csv --batch june --duplicate-days 20  # the same rows as last month
   nalora pay may.csv --decimals 2 --withdraw               # writes the unpaid rows to may.csv.follow-up.xlsx`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
@@ -79,6 +88,8 @@ The exit code is 0 only if every row is settled, or with --withdraw if every unp
 	flags.BoolVar(&options.run.IsDryRun, "dry-run", false, "make every check and print the totals and fees, but pay nothing")
 	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false,
 		"pay this batch's unpaid rows even if they resemble recent payments")
+	flags.IntVar(&options.duplicateDays, "duplicate-days", int(payout.DefaultDuplicateWindow/dayDuration),
+		"refuse rows that resemble payments of this many `days`; for a recurring payout, fewer than its interval")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
 	addDurationFlag(command, &options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
 	command.MarkFlagsMutuallyExclusive("withdraw", "retry-rejected")
@@ -99,24 +110,17 @@ func (o *payOptions) applyDefaults(command *cobra.Command, path string) {
 		stem = strings.TrimSuffix(filepath.Base(stem), filepath.Ext(stem))
 	}
 	o.outputPath = cmp.Or(o.outputPath, filepath.Join(filepath.Dir(path), strings.ReplaceAll(stem, "/", "-")+".results.csv"))
-	// The file's name is the default name of the follow-up batch, so it is the same on every host, and differs between batches.
-	o.followUpPath = filepath.Join(filepath.Dir(path), escapeFileName(o.batchName)+".follow-up.xlsx")
-}
-
-// escapeFileName maps different batch names to different file names.
-func escapeFileName(batchName string) string {
-	const maxNameBytes = 200
-	name := strings.NewReplacer("%", "%25", "/", "%2F", `\`, "%5C", ":", "%3A").Replace(batchName)
-	if len(name) > maxNameBytes {
-		return fmt.Sprintf("%%%x", sha256.Sum256([]byte(batchName)))
-	}
-	return name
+	o.followUpPath = filepath.Join(filepath.Dir(path), payout.BuildFollowUpName(o.batchName))
 }
 
 func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
+	if o.duplicateDays < 1 || o.duplicateDays > maxDuplicateDays {
+		return fmt.Errorf("--duplicate-days is %d, expected 1 to %d", o.duplicateDays, maxDuplicateDays)
+	}
+	o.run.DuplicateWindow = time.Duration(o.duplicateDays) * dayDuration
 	o.applyDefaults(command, path)
 	if err := o.checkOutputPath(path); err != nil {
 		return err
@@ -241,7 +245,7 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	if bar == nil {
 		return runErr
 	}
-	if _ = bar.Clear(); errors.Is(runErr, payout.ErrBatchConflict) {
+	if _ = bar.Clear(); errors.Is(runErr, payout.ErrBatchConflict) || errors.Is(runErr, payout.ErrDuplicates) {
 		return runErr
 	}
 	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {

@@ -11,8 +11,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxSearchedEntries bounds the account's newest entries that are read from the ledger.
-const maxSearchedEntries = 100_000
+// minPayoutInterval is below the interval of a daily payout.
+const minPayoutInterval = 12 * time.Hour
 
 // checkRun refuses a run that may not do what the user intends, and otherwise returns the cost of sending the rows at openIndexes.
 func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *protocol.Account) (Cost, error) {
@@ -23,6 +23,12 @@ func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *proto
 	if r.Withdraw && r.journal.commitment == nil && !r.journal.hasSentRows() {
 		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",
 			r.journal.batchName)
+	}
+	if err := r.checkUnfinishedBatch(); err != nil {
+		return Cost{}, err
+	}
+	if err := r.checkNameVariants(ctx); err != nil {
+		return Cost{}, err
 	}
 	if err := r.checkEarlierPayments(ctx, openIndexes, account.EntryCount); err != nil {
 		return Cost{}, err
@@ -48,47 +54,22 @@ func (r *runner) checkFinishedBatch() error {
 		period = "by " + lastSettledTime.Format(time.RFC3339)
 	}
 	return fmt.Errorf("a file named %s had paid these %d rows %s, and this run paid nothing.\n"+
-		"If this is a new payout, pass a new --batch name, and --allow-duplicates.\n"+
+		"If this is a new payout, pass a new --batch name, and --duplicate-days or --allow-duplicates.\n"+
 		"If it is that payout, pass --batch %q to write its results", journal.batchName, len(journal.states), period, journal.batchName)
 }
 
-// checkEarlierPayments searches for other rows under the name of a batch without a commitment, and for duplicates in other batches.
-// Both share one pass over those of the account's entryCount entries that the gateways still store.
-func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, entryCount uint64) (err error) {
-	var legacy *legacyCheck
-	var finder *duplicateFinder
-	if r.journal.commitment == nil {
-		legacy, err = r.startLegacyCheck(ctx)
+// checkUnfinishedBatch fails if a file that was written long after its batch started would continue it. Next month's
+// file would then pay only what last month's has left.
+func (r *runner) checkUnfinishedBatch() error {
+	journal := r.journal
+	if r.IsBatchExplicit || journal.commitment == nil ||
+		journal.File.ModificationTime.Sub(journal.commitment.time.Time()) < minPayoutInterval {
+		return nil
 	}
-	if r.watchdog.pause(); err == nil && !r.AllowDuplicates && !r.Withdraw {
-		finder = newDuplicateFinder(r.journal, openIndexes)
-		err = finder.searchJournals()
-	}
-	if err != nil || (legacy == nil && finder == nil) {
-		return err
-	}
-	afterSequence := entryCount - min(entryCount, maxSearchedEntries)
-	if legacy != nil && r.journal.hasSentRows() {
-		afterSequence = 0 // The batch exists, so its other rows can be of any age.
-	}
-	r.watchdog.reset()
-	if err := r.payer.ReadStoredEntries(ctx, afterSequence, entryCount, func(entry *protocol.Receipt) {
-		if r.watchdog.reset(); legacy != nil {
-			legacy.addEntry(entry)
-		}
-		if finder != nil {
-			finder.addEntry(entry)
-		}
-	}); err != nil {
-		return fmt.Errorf("search the account's entries: %w", err)
-	}
-	if legacy != nil {
-		err = legacy.describeConflict()
-	}
-	if err == nil && finder != nil {
-		err = finder.describeDuplicates(r.Tariff.Currency)
-	}
-	return err
+	return fmt.Errorf("a file named %s started to pay these %d rows at %s and has not finished, but %s was written later, "+
+		"and this run paid nothing.\nIf this is a new payout, pass a new --batch name.\n"+
+		"If it is that payout, pass --batch %[1]q to continue it",
+		journal.batchName, len(journal.states), journal.commitment.time.Time().Format(time.RFC3339), journal.File.Path)
 }
 
 func getPayment(entry *protocol.Receipt) Payment {

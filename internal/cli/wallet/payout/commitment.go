@@ -10,8 +10,11 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
+
+const commitmentPrefix = "payout batch "
 
 // commitmentDigestBytes is what fits a reference in hexadecimal, after its prefix.
 const commitmentDigestBytes = 24
@@ -23,6 +26,13 @@ var ErrBatchConflict = errors.New("the batch has other rows")
 type commitment struct {
 	reference string // It has the digest of the rows.
 	fee       uint64 // The fee in force when the batch started, which is the default limit for its rows.
+	// sequence and time are those of its receipt. The catalog stores neither, so there they are 0 and the time of the record.
+	sequence uint64
+	time     protocol.Timestamp
+}
+
+func newCommitment(receipt *protocol.Receipt) *commitment {
+	return &commitment{reference: string(receipt.Reference), fee: receipt.Fee, sequence: receipt.Sequence, time: receipt.Time}
 }
 
 // deriveCommitmentKey returns the payment key of a batch's commitment. Changing this function would let old batches change.
@@ -45,7 +55,7 @@ func computeCommitmentReference(rows []Row) string {
 	for index := range rowDigests {
 		hash.Write(rowDigests[index][:])
 	}
-	return "payout batch " + hex.EncodeToString(hash.Sum(nil)[:commitmentDigestBytes])
+	return commitmentPrefix + hex.EncodeToString(hash.Sum(nil)[:commitmentDigestBytes])
 }
 
 // readCommitment loads the batch's commitment if the ledger has one, and fails unless it is to the rows of the file.
@@ -81,12 +91,13 @@ func (r *runner) writeCommitment(ctx context.Context) error {
 	if err := r.acceptCommitment(result); err != nil {
 		return err
 	}
-	return r.checkFee() // The commitment can be another host's, at a lower fee.
+	r.areKeysSynced = false
+	return errors.Join(r.checkNameVariants(ctx), r.checkFee()) // The commitment can be another host's, at a lower fee.
 }
 
 // acceptCommitment takes the commitment from the receipt of its key. A rejected transfer records its reference too.
 func (r *runner) acceptCommitment(result client.Result) error {
-	r.journal.commitment = &commitment{reference: string(result.Receipt.Reference), fee: result.Receipt.Fee}
+	r.journal.commitment = newCommitment(result.Receipt)
 	return r.checkCommitment()
 }
 

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,11 +11,14 @@ import (
 )
 
 const (
-	// duplicateWindow is the age up to which a payment has duplicates. It exceeds the interval of a monthly payout.
-	duplicateWindow = 45 * 24 * time.Hour
+	// DefaultDuplicateWindow is the age up to which a payment has duplicates. It exceeds the interval of a monthly payout.
+	DefaultDuplicateWindow = 45 * 24 * time.Hour
 	// maxReportedDuplicates bounds the rows that one error lists.
 	maxReportedDuplicates = 5
 )
+
+// ErrDuplicates means that another batch has paid rows of the file, or can still pay them.
+var ErrDuplicates = errors.New("recent payments resemble")
 
 // earlierPayment is a payment that has executed or can still execute.
 type earlierPayment struct {
@@ -25,9 +29,11 @@ type earlierPayment struct {
 
 // duplicateFinder matches the unpaid rows of a journal with earlier payments.
 type duplicateFinder struct {
-	journal *Journal
-	indexes []int // Of the unpaid rows.
-	start   protocol.Timestamp
+	journal       *Journal
+	indexes       []int // Of the unpaid rows.
+	start         protocol.Timestamp
+	fileReference string // What the commitment to the file's rows has.
+	batches       batchHistory
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches map[Payment]*earlierPayment
 	// isOwnKey has the keys of the batch's rows up to their next attempts, which another host may have just used. It is built on first use.
@@ -36,9 +42,10 @@ type duplicateFinder struct {
 	isOwnNonce map[uint64]bool
 }
 
-func newDuplicateFinder(journal *Journal, unpaidIndexes []int) *duplicateFinder {
+func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Timestamp, fileReference string) *duplicateFinder {
 	finder := &duplicateFinder{
-		journal: journal, indexes: unpaidIndexes, start: protocol.NewTimestamp(time.Now().Add(-duplicateWindow)),
+		journal: journal, indexes: unpaidIndexes, start: start, fileReference: fileReference,
+		batches: batchHistory{commitments: map[protocol.PaymentKey]commitment{}, isCancelled: map[protocol.PaymentKey]bool{}},
 		matches: map[Payment]*earlierPayment{},
 	}
 	for _, index := range unpaidIndexes {
@@ -92,7 +99,7 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 	mayHavePaid := map[rowID]bool{}
 	log, err := f.journal.catalog.openJournalLog(journalName, func(state *RowState) {
 		if f.resemblesUnpaidRow(state.Payment) {
-			mayHavePaid[state.rowID] = state.mayHavePaid()
+			mayHavePaid[state.rowID] = state.mayHavePaid() && (state.Time == 0 || state.Time >= f.start)
 		}
 	})
 	if err != nil {
@@ -108,9 +115,13 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 
 // addEntry considers an entry of the ledger, which also has the payments of other hosts and programs.
 func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
+	if debit.Time < f.start {
+		return
+	}
+	f.batches.addEntry(debit)
 	payment := getPayment(debit)
 	isTransfer := debit.Kind == protocol.ReceiptDebit && debit.Operation == protocol.KindTransfer
-	if !isTransfer || debit.Time < f.start || !f.resemblesUnpaidRow(payment) {
+	if !isTransfer || !f.resemblesUnpaidRow(payment) {
 		return
 	}
 	if f.isOwnKey == nil {
@@ -163,14 +174,14 @@ func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
 		fmt.Fprintf(&examples, "line %d: a payment %s is %s\n", f.journal.File.Rows[index].Line, source, earlier.format(currency))
 	}
 	if duplicateCount == 0 {
-		return nil
+		return f.describeEqualBatch()
 	}
 	if otherBatchName != "" {
 		fmt.Fprintf(&examples, "If this file has the rows of that batch, pass --batch %q to skip what it has paid.\n", otherBatchName)
 	}
 	return fmt.Errorf(
-		"recent payments resemble %d of the %d unpaid rows of %s, and this run paid nothing:\n%s"+
-			"To pay those rows again, pass --allow-duplicates",
-		duplicateCount, len(f.indexes), f.journal.File.Path, &examples,
+		"%w %d of the %d unpaid rows of %s, and this run paid nothing:\n%s"+
+			"For a recurring payout, pass a --duplicate-days below its interval. To pay those rows again, pass --allow-duplicates",
+		ErrDuplicates, duplicateCount, len(f.indexes), f.journal.File.Path, &examples,
 	)
 }

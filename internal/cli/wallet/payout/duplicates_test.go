@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestSecondFileAfterSettledPayout(t *testing.T) {
@@ -84,4 +85,64 @@ func TestRejectedRowIsPaidByOnlyOneBatch(t *testing.T) {
 	_, err = runPayout(t, fileSystem, buildFile("may", "10 rent", "99 water"), ledger, payout.Options{RetryRejected: true})
 	require.ErrorContains(t, err, `in batch "retry"`)
 	require.Equal(t, map[string]int{"rent": 1}, ledger.paymentCounts)
+}
+
+const resemblance = "recent payments resemble"
+
+func TestBatchWithoutPaymentsBlocksItsCopyUntilItIsWithdrawn(t *testing.T) {
+	ledger := newMockLedger()
+	ledger.setStatus(client.StatusUnknown)
+	requireRun(t, vfs.NewMem(), newFile("may:1", 2), ledger, payout.Options{}, 0, "")
+	ledger.setStatus(client.StatusSettled)
+	followUp := newFile(payout.BuildFollowUpName("may:1"), 2)
+	requireRun(t, vfs.NewMem(), followUp, ledger, payout.Options{}, 0, `Pass --batch "may:1"`)
+	requireRun(t, vfs.NewMem(), newFile("copy", 2), ledger, payout.Options{}, 0, "a batch with those rows and another name")
+	requireRun(t, vfs.NewMem(), newFile("may:1", 2), ledger, payout.Options{Withdraw: true}, 0, "")
+	requireRun(t, vfs.NewMem(), followUp, ledger, payout.Options{}, 2, "")
+}
+
+func TestOtherSpellingOfFileNameIsNoNewBatch(t *testing.T) {
+	for first, second := range map[string]string{"June.csv": "june.csv", "may.csv": "MAY.CSV", "März.csv": "Ma\u0308rz.csv"} {
+		ledger, options := newMockLedger(), payout.Options{AllowDuplicates: true}
+		requireRun(t, vfs.NewMem(), newFile("/"+first, 2), ledger, options, 2, "")
+		requireRun(t, vfs.NewMem(), newFile("/"+second, 2), ledger, options, 0, `pass --batch "`+first+`"`)
+	}
+}
+
+func TestSearchCoversItsWholeWindow(t *testing.T) {
+	ledger := newMockLedger()
+	requireRun(t, vfs.NewMem(), newFile("may", 2), ledger, payout.Options{}, 2, "")
+	for range 140_000 {
+		ledger.entries = append(ledger.entries,
+			protocol.Receipt{Kind: protocol.ReceiptCredit, Sequence: uint64(len(ledger.entries) + 1), Time: ledger.entries[0].Time})
+	}
+	requireRun(t, vfs.NewMem(), newFile("copy", 1), ledger, payout.Options{}, 0, resemblance)
+}
+
+func TestRecurringPayoutKeepsItsDuplicateSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, ledger, options := vfs.NewMem(), newMockLedger(), payout.Options{DuplicateWindow: 20 * 24 * time.Hour}
+		requireRun(t, disk, newFile("may", 2), ledger, options, 2, "")
+		time.Sleep(28 * 24 * time.Hour)
+		requireRun(t, disk, newFile("may", 2), ledger, options, 0, "") // Writing its results again makes no payment recent.
+		requireRun(t, disk, newFile("june", 2), ledger, options, 2, "")
+		requireRun(t, vfs.NewMem(), newFile("copy", 2), ledger, options, 0, resemblance)
+	})
+}
+
+func TestNextMonthsFileDoesNotContinueUnfinishedBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, ledger, original := vfs.NewMem(), newMockLedger(), newFile("/may/payroll.csv", 2)
+		ledger.beforeReply = func() error {
+			ledger.setStatus(client.StatusRefused)
+			return nil
+		}
+		requireRun(t, disk, original, ledger, payout.Options{}, 1, "")
+		ledger.setStatus(client.StatusSettled)
+		time.Sleep(30 * 24 * time.Hour)
+		for _, host := range []vfs.FS{disk, vfs.NewMem()} {
+			requireRun(t, host, newFile("/june/payroll.csv", 2), ledger, payout.Options{AllowDuplicates: true}, 0, "was written later")
+		}
+		requireRun(t, vfs.NewMem(), original, ledger, payout.Options{}, 1, "")
+	})
 }

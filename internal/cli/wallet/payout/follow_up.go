@@ -2,8 +2,11 @@ package payout
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -14,9 +17,30 @@ import (
 )
 
 const (
+	followUpSuffix      = ".follow-up.xlsx"
 	textNumberFormat    = 49 // The built-in format "@".
 	followUpColumnWidth = 52 // In characters: an address fits.
 )
+
+// BuildFollowUpName returns the file name of the follow-up of batchName. It is the default name of the follow-up batch, so it is
+// the same on every host, and differs between batches.
+func BuildFollowUpName(batchName string) string {
+	const maxNameBytes = 200
+	name := strings.NewReplacer("%", "%25", "/", "%2F", `\`, "%5C", ":", "%3A").Replace(batchName)
+	if len(name) > maxNameBytes {
+		name = fmt.Sprintf("%%%x", sha256.Sum256([]byte(batchName)))
+	}
+	return name + followUpSuffix
+}
+
+// listParentBatchNames reverses BuildFollowUpName as often as it applies to batchName.
+func listParentBatchNames(batchName string) (names []string) {
+	escaped, isFollowUp := strings.CutSuffix(batchName, followUpSuffix)
+	if parent, err := url.PathUnescape(escaped); isFollowUp && err == nil {
+		return append(listParentBatchNames(parent), parent)
+	}
+	return nil
+}
 
 // IsClosed reports whether no host can pay another row of the batch, and it is proved which rows are paid.
 func (j *Journal) IsClosed() bool {

@@ -49,7 +49,7 @@ func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName stri
 	}
 	j.states, j.rowIndexes = buildPendingStates(file.Rows)
 	if run, isFound := catalog.findLastRun(j.journalName, eventCommit); isFound {
-		j.commitment = &run.commitment
+		j.commitment, run.commitment.time = &run.commitment, run.time
 	}
 	if err = j.loadLegacyJournal(); err == nil {
 		j.log, err = catalog.openJournalLog(j.journalName, func(state *RowState) {

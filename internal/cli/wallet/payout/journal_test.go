@@ -17,7 +17,7 @@ func FuzzStateRecord(f *testing.F) {
 }
 
 func FuzzRunRecord(f *testing.F) {
-	codectest.Fuzz(f, &runRecord{"may", 1, eventCommit, commitment{"payout batch 00", 3}})
+	codectest.Fuzz(f, &runRecord{"may", 1, eventCommit, commitment{reference: "payout batch 00", fee: 3}})
 }
 
 func FuzzFingerprintRecord(f *testing.F) { codectest.Fuzz(f, &fingerprintRecord{1, 2}) }

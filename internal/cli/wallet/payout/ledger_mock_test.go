@@ -61,6 +61,14 @@ func (l *mockLedger) GetBalance(context.Context) (*client.Balance, error) {
 	return &client.Balance{Account: account, Header: protocol.Header{Time: l.blockTime}}, nil
 }
 
+func (l *mockLedger) AwaitBalance(ctx context.Context) (*client.Balance, error) {
+	balance, err := l.GetBalance(ctx)
+	balance.Header.Time = protocol.NewTimestamp(time.Now())
+	return balance, err
+}
+
+func (l *mockLedger) SyncKeys(context.Context) error { return nil }
+
 func (l *mockLedger) ReadStoredEntries(_ context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -26,6 +26,8 @@ const (
 type Payer interface {
 	GetAddress() protocol.Address
 	GetBalance(ctx context.Context) (*client.Balance, error)
+	AwaitBalance(ctx context.Context) (*client.Balance, error)
+	SyncKeys(ctx context.Context) error
 	ReadStoredEntries(ctx context.Context, afterSequence, lastSequence uint64, visitEntry func(*protocol.Receipt)) error
 	ListUsedKeys(ctx context.Context, keys []string) ([]bool, error)
 	ListIndexedKeys(ctx context.Context, keys []string) ([]bool, error)
@@ -49,6 +51,11 @@ type Options struct {
 	AllowDuplicates bool          // Pays rows that resemble recent payments.
 	IsDryRun        bool          // Ends the run after its checks. It then executes and writes nothing.
 	ProgressTimeout time.Duration // The run ends after this long without a result.
+	DuplicateWindow time.Duration // The age up to which a payment has duplicates, or 0 for DefaultDuplicateWindow.
+	// BatchIdleTimeout is the time without a payment after which another host's recent batch counts as ended. The run waits for that.
+	BatchIdleTimeout time.Duration
+	// MaxClockError bounds how much older than its call the state from Payer.AwaitBalance can be. A resumed batch waits that long.
+	MaxClockError time.Duration
 	// OnStart is called after the checks, before any transaction can execute.
 	OnStart func(Cost) error
 	// OnProgress is called for each final result of a transaction of this run.
@@ -75,9 +82,12 @@ type runner struct {
 	watchdog      *watchdog
 	fileReference string // What the commitment to the file's rows has.
 	feeLimit      uint64
-	areKeysSynced bool        // The payer has read its keys since the run last sent rows.
-	events        chan *event // Has room for every callback, so none blocks.
-	awaitedCount  int         // The number of sent rows without a last result.
+	blockTime     protocol.Timestamp // Of the balance with which the run started.
+	finder        *duplicateFinder   // Nil unless the run searches for duplicates.
+	searchedCount uint64             // The sequence number up to which finder has the entries.
+	areKeysSynced bool               // The payer has read its keys since the run last sent rows.
+	events        chan *event        // Has room for every callback, so none blocks.
+	awaitedCount  int                // The number of sent rows without a last result.
 }
 
 // Run pays every row of journal that is not yet paid, rejected or withdrawn. A nil error means that it has a last
@@ -109,11 +119,11 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 		}
 	}
 	// The balance is read before the keys, so that a row which another host pays meanwhile is not counted twice.
-	r.watchdog.reset()
-	balance, err := r.payer.GetBalance(ctx)
+	balance, err := r.readBalance(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the payer's balance: %w", err)
 	}
+	r.blockTime = balance.Header.Time
 	if err := r.readCommitment(ctx); err != nil {
 		return nil, err
 	}
@@ -130,8 +140,12 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 	if r.watchdog.pause(); err == nil {
 		err = r.OnStart(cost)
 	}
-	if err == nil && !r.IsDryRun && journal.commitment == nil && len(openIndexes) > 0 {
+	isResumed := journal.commitment != nil
+	if err == nil && !r.IsDryRun && !isResumed && len(openIndexes) > 0 {
 		err = r.writeCommitment(ctx)
+	}
+	if err == nil && !r.IsDryRun {
+		err = r.completeSearch(ctx, isResumed)
 	}
 	if r.watchdog.pause(); err != nil || r.IsDryRun {
 		return nil, err
@@ -141,6 +155,20 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 		return isSent(state) || (state.Status == client.StatusDebited && !r.Withdraw)
 	})
 	return indexes, errors.Join(journal.recordStart(), r.saveStates(readIndexes))
+}
+
+// readBalance first downloads the payer's keys, which can take minutes, so that the balance is recent when the checks use it.
+func (r *runner) readBalance(ctx context.Context) (*client.Balance, error) {
+	r.watchdog.reset()
+	if _, err := r.payer.GetBalance(ctx); err != nil { // Unlike the download, this ends at ProgressTimeout if no gateway responds.
+		return nil, err
+	}
+	r.watchdog.pause()
+	if err := r.payer.SyncKeys(ctx); err != nil {
+		return nil, err
+	}
+	r.watchdog.reset()
+	return r.payer.AwaitBalance(ctx)
 }
 
 // runPass sends the rows at indexes, and returns those that need their next key.

@@ -1,0 +1,142 @@
+package payout
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// legacyEntryCount is the number of newest entries that are searched for a batch without a commitment.
+	legacyEntryCount = 100_000
+	// firstRangeEntries and maxRangeEntries bound the entries that one read covers.
+	firstRangeEntries = 1024
+	maxRangeEntries   = 1 << 16
+	// maxBatchDuration is the time after its commitment for which another host's batch is assumed to be running.
+	maxBatchDuration  = 2 * time.Minute
+	entryPollInterval = 250 * time.Millisecond
+)
+
+// checkEarlierPayments searches for other rows under the name of a batch without a commitment, and for duplicates in other batches.
+// Both share one pass over those of the account's entryCount entries that the gateways still store.
+func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, entryCount uint64) (err error) {
+	var legacy *legacyCheck
+	if r.journal.commitment == nil {
+		legacy, err = r.startLegacyCheck(ctx)
+	}
+	if r.watchdog.pause(); err == nil && !r.AllowDuplicates && !r.Withdraw {
+		r.finder = newDuplicateFinder(r.journal, openIndexes, r.computeWindowStart(), r.fileReference)
+		err = r.finder.searchJournals()
+	}
+	if err != nil || (legacy == nil && r.finder == nil) {
+		return err
+	}
+	isLegacyBatch := legacy != nil && r.journal.hasSentRows() // The batch exists, so its other rows can be of any age.
+	r.searchedCount = entryCount
+	readErr := r.readEntriesBackward(ctx, entryCount, func(entry *protocol.Receipt) {
+		if legacy != nil {
+			legacy.addEntry(entry)
+		}
+		if r.finder != nil {
+			r.finder.addEntry(entry)
+		}
+	}, func(oldest *protocol.Receipt) (needsOlder bool) {
+		return isLegacyBatch || (legacy != nil && entryCount-oldest.Sequence < legacyEntryCount) ||
+			(r.finder != nil && oldest.Time >= r.finder.start)
+	})
+	if legacy != nil {
+		err = legacy.describeConflict()
+	}
+	if err == nil && r.finder != nil && readErr == nil {
+		err = r.finder.describeDuplicates(r.Tariff.Currency)
+	}
+	// With AllowDuplicates, the user accepts whatever other batches have paid.
+	if err == nil && readErr != nil && (r.finder != nil || isLegacyBatch || ctx.Err() != nil) {
+		return describeSearchFailure(readErr)
+	}
+	return err
+}
+
+func describeSearchFailure(err error) error {
+	return fmt.Errorf("the account's earlier payments cannot be read now, and this run paid nothing. Run it again later, "+
+		"or pass --allow-duplicates to pay without a search for duplicates: %w", err)
+}
+
+// computeWindowStart returns the time from which a payment has duplicates. The window of a batch does not move once it has
+// started, so a refused batch is not paid by a later repeat.
+func (r *runner) computeWindowStart() protocol.Timestamp {
+	end := min(r.blockTime, protocol.NewTimestamp(time.Now()))
+	if r.journal.commitment != nil {
+		end = min(end, r.journal.commitment.time)
+	}
+	if r.DuplicateWindow > 0 {
+		return protocol.NewTimestamp(end.Time().Add(-r.DuplicateWindow))
+	}
+	return protocol.NewTimestamp(end.Time().Add(-DefaultDuplicateWindow))
+}
+
+// readEntriesBackward visits ranges of entries from lastSequence down, while needsOlder accepts the oldest entry of the last range,
+// and until the entries that a retention has deleted.
+func (r *runner) readEntriesBackward(
+	ctx context.Context, lastSequence uint64, visitEntry func(*protocol.Receipt), needsOlder func(oldest *protocol.Receipt) bool,
+) error {
+	for count, continues := uint64(firstRangeEntries), true; continues && lastSequence > 0; count = min(2*count, maxRangeEntries) {
+		afterSequence := lastSequence - min(lastSequence, count)
+		continues = false
+		r.watchdog.reset()
+		if err := r.payer.ReadStoredEntries(ctx, afterSequence, lastSequence, func(entry *protocol.Receipt) {
+			r.watchdog.reset()
+			if visitEntry(entry); entry.Sequence == afterSequence+1 {
+				continues = needsOlder(entry)
+			}
+		}); err != nil {
+			return err
+		}
+		lastSequence = afterSequence
+	}
+	return nil
+}
+
+// completeSearch extends the search for duplicates to the batch's commitment, which the ledger orders after every finished
+// payout, and before or after the commitment of every concurrent one. The commitment of a resumed batch is older than the
+// run, so its search extends to a block that certainly follows the run's start.
+func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
+	if r.finder == nil {
+		return nil
+	}
+	own := r.journal.commitment
+	err := r.extendSearch(ctx, own.sequence)
+	// A commitment does not reveal its rows, so only its payments show whether a batch with other rows shares some.
+	needsLaterBlock := func(blockTime protocol.Timestamp) bool {
+		return r.finder.isOtherBatchActive(blockTime, r.BatchIdleTimeout) ||
+			(isResumed && blockTime.Time().Sub(r.blockTime.Time()) < r.MaxClockError)
+	}
+	for blockTime := r.blockTime; err == nil && needsLaterBlock(blockTime); {
+		if r.watchdog.reset(); !failover.Sleep(ctx, entryPollInterval) {
+			return context.Cause(ctx)
+		}
+		balance, balanceErr := r.payer.AwaitBalance(ctx)
+		if balanceErr != nil {
+			return describeSearchFailure(balanceErr)
+		}
+		blockTime, err = balance.Header.Time, r.extendSearch(ctx, balance.Account.EntryCount)
+	}
+	return err
+}
+
+// extendSearch searches the entries up to lastSequence that the run has not read yet.
+func (r *runner) extendSearch(ctx context.Context, lastSequence uint64) error {
+	r.watchdog.reset()
+	if err := r.payer.ReadStoredEntries(ctx, r.searchedCount, lastSequence, func(entry *protocol.Receipt) {
+		r.watchdog.reset()
+		r.finder.addEntry(entry)
+	}); err != nil {
+		return describeSearchFailure(err)
+	}
+	r.searchedCount = max(r.searchedCount, lastSequence)
+	r.watchdog.pause()
+	return r.finder.describeDuplicates(r.Tariff.Currency)
+}
