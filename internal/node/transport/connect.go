@@ -49,7 +49,7 @@ func (t *Transport) dialChannel(target *channel) {
 }
 
 func (t *Transport) dialPeer(key channelKey, address string) error {
-	connection, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(t.ctx, "tcp", address)
+	connection, err := t.dialer.dial(t.ctx, address)
 	if err != nil {
 		return err
 	}

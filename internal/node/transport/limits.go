@@ -31,6 +31,13 @@ const (
 	allUnknownFrameBurst      = 1000
 )
 
+// Bounds on name lookups.
+const (
+	lookupTimeout    = time.Minute // Above the resolver's own attempts at three name servers.
+	maxCachedHosts   = 4096
+	maxHostAddresses = 16
+)
+
 // Timeouts. After a partition ends, a control connection is usable within connectTimeout and two round
 // trips, or at its next retransmission, which controlAcknowledgeTimeout keeps under a second away.
 const (

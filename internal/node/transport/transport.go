@@ -43,6 +43,7 @@ type Transport struct {
 	self           peer.ID
 	instanceID     peer.InstanceID
 	listener       net.Listener
+	dialer         *hostDialer
 	protocols      []string
 	certificate    tls.Certificate
 	metrics        *metrics
@@ -83,6 +84,7 @@ func Listen(config Config) (*Transport, error) {
 		routesChanged:  make(chan struct{}, 1), channels: map[channelKey]*channel{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.dialer = newHostDialer(t.reportFailure)
 	t.SetRoutes(nil)
 	t.SetFaultRules(nil)
 	return t, nil
