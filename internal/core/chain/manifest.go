@@ -140,6 +140,9 @@ func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	reservations := c.maintenance.reservations
 	next.garbage.nextCheckpointID = c.maintenance.nextID
 	next.garbage.liveCheckpointIDs = append(slices.Collect(maps.Keys(reservations)), next.listCheckpointIDs()...)
+	for _, snapshot := range c.served {
+		next.garbage.liveCheckpointIDs = append(next.garbage.liveCheckpointIDs, snapshot.checkpointIDs...)
+	}
 	next.garbage.outboxFloor = slices.Min(append(slices.Collect(maps.Values(reservations)), next.restart.outboxFloor))
 	if shouldSave {
 		c.maintenance.dueRevision = next.revision

@@ -197,7 +197,7 @@ func (c *Chain) storeEpochCopy(epoch uint64, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := record.verifyRecord(c.network, &committee.Document); err != nil {
+	if err := record.verifyRecord(c, &committee.Document); err != nil {
 		return err
 	}
 	// A retired quorum can sign another end of its epoch. Until the header hashes are backfilled, the next document excludes that.

@@ -174,7 +174,7 @@ func (r *Restore) addEpoch(part []byte) error {
 	if err := codec.Decode(part, record); err != nil {
 		return err
 	}
-	if err := record.verifyRecord(r.chain.network, &r.committee.Document); err != nil {
+	if err := record.verifyRecord(r.chain, &r.committee.Document); err != nil {
 		return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
 	}
 	r.committee = new(record.change.Next)
@@ -187,15 +187,16 @@ func (r *Restore) addEpoch(part []byte) error {
 	return r.verifyTip()
 }
 
-func (r *epochRecord) verifyRecord(network protocol.NetworkID, document *protocol.StakeDocument) error {
-	if err := r.change.Verify(network, document); err != nil {
+func (r *epochRecord) verifyRecord(c *Chain, document *protocol.StakeDocument) error {
+	if err := r.change.Verify(c.network, document); err != nil {
 		return err
 	}
-	return r.verifyChannels()
+	return r.verifyChannels(len(c.config.Genesis.Shards))
 }
 
-func (r *epochRecord) verifyChannels() error {
-	if r.channels.ComputeTree() != r.change.Closing.Header.Channels {
+// verifyChannels checks shardCount too, because a channel's hash among the extra leaves gives the same root.
+func (r *epochRecord) verifyChannels(shardCount int) error {
+	if len(r.channels.Channels) != shardCount || r.channels.ComputeTree() != r.change.Closing.Header.Channels {
 		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
 	}
 	return nil
@@ -264,6 +265,7 @@ func (r *Restore) installSnapshot(now time.Time) {
 		outboxes: r.outboxes, replayPosition: c.findReplayPosition(), outboxFloor: findOutboxFloor(r.outboxes, c.files.outbox.GetEnd()),
 	}
 	c.releaseID(r.id)
+	c.endServedSnapshots(now)
 	c.updateManifest(true, func(next *manifest) {
 		if c.config.OnBackfill != nil {
 			next.setReplay(replay{base: next.restart.checkpoint, end: header.Height + 1})

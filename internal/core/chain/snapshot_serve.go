@@ -31,6 +31,9 @@ type servedSnapshot struct {
 	createdAt, usedAt time.Time
 	jobCount          int    // The jobs that are reading state.
 	firstChunk        uint64 // The chunks below it have been released.
+	// isEnded means that another state has replaced the one that it reads. Until its jobs finish, checkpointIDs are not deleted.
+	isEnded       bool
+	checkpointIDs []uint64
 	// requests holds the newest request of each peer that uses the snapshot. A peer uses at most one.
 	requests map[peer.ID]PartRequest
 }
@@ -47,7 +50,7 @@ func getFirstChunk(request PartRequest) uint64 {
 }
 
 func (s *servedSnapshot) canServe(request PartRequest) bool {
-	return (request.Kind == PartHeader || request.Height == s.tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
+	return !s.isEnded && (request.Kind == PartHeader || request.Height == s.tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
 }
 
 // releaseServedChunks frees the records that all requesters have received. No job may be running.
@@ -135,7 +138,7 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 	if count := len(c.served); count > 0 {
 		newest := c.served[count-1]
 		isRecent := newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge
-		if isRecent && newest.tip.Header.Height >= minHeight && newest.firstChunk == 0 {
+		if isRecent && !newest.isEnded && newest.tip.Header.Height >= minHeight && newest.firstChunk == 0 {
 			return newest
 		}
 	}
@@ -144,6 +147,18 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 	}
 	c.served = append(c.served, taken)
 	return taken
+}
+
+// endServedSnapshots must precede the replacement of the state, whose absent pages are in a checkpoint that then becomes garbage.
+func (c *Chain) endServedSnapshots(now time.Time) {
+	for _, snapshot := range c.served {
+		snapshot.isEnded = true
+		clear(snapshot.requests)
+		if paged := c.files.accounts; paged != nil {
+			snapshot.checkpointIDs = append(snapshot.checkpointIDs, paged.id)
+		}
+	}
+	c.expireSnapshots(now)
 }
 
 // expireSnapshots also applies Limits.PinnedRecords. Above half of it the snapshots free what they have served, and so can no

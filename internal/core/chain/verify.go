@@ -33,7 +33,8 @@ func (c *Chain) VerifyAncestry(ctx context.Context) error {
 	for epoch := range committed.Committee.Document.Epoch {
 		record, err := c.readEpochRecord(epoch)
 		if err == nil {
-			err = errors.Join(record.verifyChannels(), ignoreUnavailable(c.CheckHeaderHash(&record.change.Closing.Header)))
+			err = errors.Join(record.verifyChannels(len(c.config.Genesis.Shards)),
+				ignoreUnavailable(c.CheckHeaderHash(&record.change.Closing.Header)))
 		}
 		if err != nil {
 			return fmt.Errorf("end of epoch %d: %w", epoch, err)
