@@ -42,16 +42,17 @@ type Options struct {
 
 // Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.
 type Client struct {
-	network   *Network
-	verifier  *lightclient.Client
-	store     lightclient.Store
-	options   Options
-	gateways  atomic.Pointer[gatewaySet]
-	discovery discovery
-	capacity  *semaphore.Weighted
-	workers   sync.WaitGroup
-	ctx       context.Context // Ends with Close.
-	cancel    context.CancelCauseFunc
+	network    *Network
+	verifier   *lightclient.Client
+	store      lightclient.Store
+	options    Options
+	gateways   atomic.Pointer[gatewaySet]
+	discovery  discovery
+	operations operationLog
+	capacity   *semaphore.Weighted
+	workers    sync.WaitGroup
+	ctx        context.Context // Ends with Close.
+	cancel     context.CancelCauseFunc
 
 	tariffs     []atomic.Pointer[epochTariff] // By shard.
 	tariffCalls singleflight.Group

@@ -36,13 +36,14 @@ type receiptLocation struct {
 // mockShard produces blocks from a pool. The lock of Shard guards its maps and its pool.
 type mockShard struct {
 	*clienttest.Shard
-	isStalled atomic.Bool
-	pool      []*protocol.Transaction
-	entries   map[protocol.Address][]receiptLocation
-	byID      map[protocol.Hash]receiptLocation // The sender's receipt, or a cross-shard credit.
-	byNonce   map[nonceKey]receiptLocation
-	byKey     map[accountKey]receiptLocation
-	gateways  []*mockGateway
+	isStalled  atomic.Bool
+	producedAt time.Time // Of the newest block, whose own time can be ahead.
+	pool       []*protocol.Transaction
+	entries    map[protocol.Address][]receiptLocation
+	byID       map[protocol.Hash]receiptLocation // The sender's receipt, or a cross-shard credit.
+	byNonce    map[nonceKey]receiptLocation
+	byKey      map[accountKey]receiptLocation
+	gateways   []*mockGateway
 }
 
 type nonceKey struct {
@@ -63,10 +64,11 @@ func (s *mockShard) produceBlock(peers []*mockShard) {
 			}
 		}
 		s.pool = s.pool[count:]
-		if count+len(body.Slices) == 0 && time.Since(head.Header.Time.Time()) < idleBlockInterval &&
+		if count+len(body.Slices) == 0 && max(time.Since(head.Header.Time.Time()), time.Since(s.producedAt)) < idleBlockInterval &&
 			protocol.NewTimestamp(time.Now()) < head.Committee.Document.EndsAt {
 			return
 		}
+		s.producedAt = time.Now()
 		result := chain.AppendBlockAt(max(protocol.NewTimestamp(time.Now()), head.Header.Time+1), body)
 		for index := range result.Receipts {
 			location := receiptLocation{&result.Receipts[index], result.Version.Header.Height, uint64(index)}
@@ -115,7 +117,7 @@ func runOnNetwork(t *testing.T, options ledgertest.Options, test func(*testing.T
 		var gateways []client.Gateway
 		for id, shard := range clienttest.NewShards(t, n.Network) {
 			n.shards = append(n.shards, &mockShard{
-				Shard: shard, entries: map[protocol.Address][]receiptLocation{},
+				Shard: shard, producedAt: time.Now(), entries: map[protocol.Address][]receiptLocation{},
 				byID: map[protocol.Hash]receiptLocation{}, byNonce: map[nonceKey]receiptLocation{},
 				byKey: map[accountKey]receiptLocation{},
 			})

@@ -74,7 +74,13 @@ func (a *Account) Execute(ctx context.Context, transaction *protocol.Transaction
 // ExecuteOperation is Pay, under a new random key, for a transaction other than a transfer. To rotate keys, pass
 // protocol.NewSetAccountKeysOperation, and open the account with the new Signer once that is settled.
 func (a *Account) ExecuteOperation(ctx context.Context, operation protocol.Operation) (Result, error) {
-	content := Payment{Recipient: a.config.Address, Amount: operation.Amount, Reference: operation.Payload}
+	return a.ExecuteKeyedOperation(ctx, "", operation)
+}
+
+// ExecuteKeyedOperation is ExecuteOperation under key, as in Payment.Key, so that it can be repeated. If another client
+// has executed it, the error wraps ErrUnknownPayload.
+func (a *Account) ExecuteKeyedOperation(ctx context.Context, key string, operation protocol.Operation) (Result, error) {
+	content := Payment{Key: key, Recipient: a.config.Address, Amount: operation.Amount, Reference: operation.Payload}
 	return a.newSettlement(operation.Kind, content).awaitResult(ctx)
 }
 

@@ -38,8 +38,8 @@ type Result struct {
 	// Nonce is 0 for a payment with a key until it has executed. The ledger then gives it one.
 	Nonce  uint64
 	Status Status
-	// Receipt used the key or nonce: the debit, the rejection or the cancellation. With StatusConflict, and with
-	// StatusNotExecuted under a nonce, it can be another payment's receipt or a void receipt.
+	// Receipt used the key or nonce: the debit, the rejection or the cancellation. With StatusConflict, with ErrUnknownPayload,
+	// and with StatusNotExecuted under a nonce, it can be another payment's receipt or a void receipt.
 	Receipt *protocol.Receipt
 	Credit  *protocol.Receipt // The destination's receipt of a settled cross-shard transfer.
 	// Err says why a last result is not final: ErrKeyConflict, a *RefusalError, a *lightclient.ConflictError,
@@ -74,6 +74,7 @@ type Submission struct {
 	endsIfStale bool
 	// endsIfOutdated is the same for a fee limit or an expiry that was chosen without reading the shard.
 	endsIfOutdated bool
+	operations     *operationLog // Nil if a receipt holds the transaction's whole content.
 }
 
 // transfer is a pending Submission. One queue or one attempt owns it at a time.
@@ -108,7 +109,13 @@ func (t *transfer) newRefusedResult() Result {
 // classifyReceipt returns the result that receipt, which consumes the transaction, proves.
 func (s *Submission) classifyReceipt(receipt *protocol.Receipt) Result {
 	result := s.newResult(lightclient.ClassifyReceipt(s.Transaction, receipt), nil)
+	if result.Status == StatusUnknown && s.operations != nil {
+		result.Status = s.operations.classifyReceipt(s.Transaction, receipt)
+	}
 	switch {
+	case result.Status == StatusUnknown:
+		result.Err = fmt.Errorf("%w: transaction %s of the kind %s, which is %s",
+			ErrUnknownPayload, receipt.TransactionID, receipt.Operation, lightclient.ClassifyOwnReceipt(receipt))
 	case result.Status == StatusConflict:
 		result.Err = fmt.Errorf("%w: %s of %d minor units to %s with the reference %q",
 			ErrKeyConflict, receipt.Operation, receipt.Amount, receipt.Counterparty, receipt.Reference)
@@ -160,6 +167,10 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 		if _, err := c.GetCheckpoint(transaction.Recipient.Shard); err != nil {
 			return err
 		}
+	}
+	if !transaction.Kind.HasReference() && transaction.Kind != protocol.KindCancel {
+		submission.operations = &c.operations
+		c.operations.recordSigning(transaction)
 	}
 	err := c.capacity.Acquire(ctx, 1)
 	if pending := (&transfer{Submission: submission}); err == nil && !c.startSingle(pending) {

@@ -19,14 +19,19 @@ type Balance struct {
 }
 
 // VerifyBalance returns the state of address that view proves. The committee of checkpoint.Document must have finalized the
-// view's header, and the header must extend checkpoint. If it is more than maxAge older than now, the error is a *StaleError.
+// view's header, and the header must extend checkpoint. If it is more than maxAge older than now, or more than 3 s ahead
+// of now, the error is a *StaleError.
 func VerifyBalance(
 	view *protocol.AccountView, address protocol.Address, checkpoint *Checkpoint, now time.Time, maxAge time.Duration,
 ) (*Balance, error) {
 	if err := view.Header.Verify(checkpoint.Network, &checkpoint.Document); err != nil {
 		return nil, err
 	}
-	return checkAccountProofs(view, address, checkpoint, now, maxAge)
+	balance, err := checkAccountProofs(view, address, checkpoint, now, maxAge)
+	if err == nil && isAhead(&balance.Header, now) {
+		return nil, &StaleError{Balance: balance, Age: now.Sub(balance.Header.Time.Time())}
+	}
+	return balance, err
 }
 
 // checkAccountProofs is VerifyBalance without the certificate, which a Client verifies under the document of the header's epoch.
@@ -81,6 +86,9 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	for {
 		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
 		balance, err := c.queryBalance(ctx, shard, token)
+		if err == nil && isAhead(&balance.Header, c.config.Now()) {
+			balance, err = c.awaitAdvance(ctx, shard, token, balance)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -104,7 +112,7 @@ func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *pro
 		if stale, ok := errors.AsType[*StaleError](err); ok {
 			newest.Lock()
 			defer newest.Unlock()
-			if newest.stale == nil || stale.Age < newest.stale.Age {
+			if newest.stale == nil || stale.Balance.Header.Height > newest.stale.Balance.Header.Height {
 				newest.stale = stale
 			}
 		}
@@ -124,7 +132,7 @@ func (s *shardState) readBalance(ctx context.Context, source *Gateway, token *pr
 		if balance, err = s.fetchBalance(ctx, source, token); err != nil {
 			return nil, err
 		}
-		if err = balance.checkAge(s.config.Now(), s.config.MaxHeaderAge); err == nil {
+		if err = s.checkAge(balance, s.config.Now()); err == nil {
 			return balance, nil
 		}
 	}
@@ -143,13 +151,16 @@ func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *p
 	}
 	// This order keeps a header that does not extend the checkpoint from raising the minimum height.
 	balance, err := checkAccountProofs(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
-	if _, isStale := errors.AsType[*StaleError](err); err != nil && !isStale {
+	if stale, isStale := errors.AsType[*StaleError](err); isStale {
+		balance = stale.Balance
+	} else if err != nil {
 		if view.Header.Header.Height == checkpoint.Height {
 			_, _ = s.acceptHeader(&view.Header) // A second certified header of this height halts the client.
 		}
 		return nil, err
 	}
-	if err := cmp.Or(s.verifyHeader(ctx, source, &view.Header), err); err != nil {
+	// A gateway that skips its own check of the key must not make a wallet take an unrecorded key for a working one.
+	if err := cmp.Or(s.verifyHeader(ctx, source, &view.Header), token.CheckKey(&balance.Account), err); err != nil {
 		return nil, err
 	}
 	return balance, s.extendCheckpoint(checkpoint.Height, &balance.Header)

@@ -55,12 +55,18 @@ func VerifyNewestEntry(view *protocol.AccountView, address protocol.Address, enc
 func (c *Client) VerifyEntryCount(
 	ctx context.Context, source *Gateway, view *protocol.AccountView, address protocol.Address, entryCount uint64,
 ) error {
-	if err := c.VerifyHeader(ctx, source, &view.Header); err != nil {
+	shard, err := c.openShard(source.Shard)
+	if err == nil {
+		err = shard.verifyHeader(ctx, source, &view.Header)
+	}
+	if err != nil {
 		return err
 	}
 	balance, err := checkAccountProofs(view, address, &Checkpoint{}, c.config.Now(), c.config.MaxHeaderAge)
 	if stale, isStale := errors.AsType[*StaleError](err); isStale {
 		balance = stale.Balance
+	} else if err == nil {
+		err = shard.checkAge(balance, c.config.Now())
 	}
 	if balance != nil && balance.Account.EntryCount != entryCount {
 		err = fmt.Errorf("%w: the account has %d entries, %d were received", ErrIncomplete, balance.Account.EntryCount, entryCount)

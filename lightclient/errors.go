@@ -24,7 +24,7 @@ var (
 // StaleError carries a balance that is verified but not current, as on a stalled shard.
 type StaleError struct {
 	Balance *Balance
-	Age     time.Duration
+	Age     time.Duration // Negative if it is unknown, because the header is ahead of the local clock.
 	// ClockErr is the result of Config.CheckClock. If it is not nil, the local clock may be the only fault.
 	ClockErr error
 }
@@ -32,6 +32,10 @@ type StaleError struct {
 func (e *StaleError) Error() string {
 	text := fmt.Sprintf("stale: the newest verified header of shard %d is from %s, %s ago",
 		e.Balance.Header.Shard, e.Balance.Header.Time.Time().Format(time.RFC3339), e.Age.Round(time.Second))
+	if e.Age < 0 {
+		text = fmt.Sprintf("stale: the newest verified header of shard %d is %s ahead of the local clock, and no later one shows its age",
+			e.Balance.Header.Shard, -e.Age.Round(time.Second))
+	}
 	if e.ClockErr != nil {
 		text += "; " + e.ClockErr.Error()
 	}

@@ -73,7 +73,7 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 		if closing := checkpoint.Closing; closing == nil || (*closing != *header && closing.ParentHash != protocol.HashValue(header)) {
 			return requirement{}, fmt.Errorf("%w: epoch %d, the client is at epoch %d", ErrRetired, header.Epoch, document.Epoch)
 		}
-		s.highestHeight = max(s.highestHeight, header.Height)
+		s.raiseHeight(header, now)
 		return requirement{}, nil
 	}
 	if err := certified.Verify(s.config.Network, document); err != nil {
@@ -91,6 +91,6 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 		return requirement{isOpenEpoch: true}, nil
 	}
 	s.accepted[header.Height%maxCachedHeaders] = retained
-	s.highestHeight = max(s.highestHeight, header.Height)
+	s.raiseHeight(header, now)
 	return requirement{}, nil
 }

@@ -71,17 +71,26 @@ func DescribesTransfer(receipt *protocol.Receipt, recipient protocol.Address, am
 		receipt.Counterparty == recipient && receipt.Amount == amount && bytes.Equal(receipt.Reference, reference)
 }
 
-// isOtherSigning reports whether receipt, which consumes transaction, is of the same content. A receipt does not
-// hold the payload of an operation, so only a payment key and the kind identify that.
-func isOtherSigning(transaction *protocol.Transaction, receipt *protocol.Receipt) bool {
+// matchesContent reports whether receipt agrees with transaction in every field that it holds. That is the whole content
+// of a transfer, but not the payload of an operation.
+func matchesContent(transaction *protocol.Transaction, receipt *protocol.Receipt) bool {
 	if transaction.Kind.HasReference() {
 		return DescribesTransfer(receipt, transaction.Recipient, transaction.Amount, transaction.Payload)
 	}
-	return !transaction.PaymentKey.IsZero() && receipt.Operation == transaction.Kind
+	return receipt.Operation == transaction.Kind && receipt.Amount == transaction.GetDebitAmount()
+}
+
+// ClassifyOtherContent returns the status of transaction if other content has used its key or nonce.
+func ClassifyOtherContent(transaction *protocol.Transaction) Status {
+	if transaction.PaymentKey.IsZero() {
+		return StatusNotExecuted
+	}
+	return StatusConflict
 }
 
 // ClassifyReceipt returns what a verified receipt proves about the payment of transaction: StatusUnknown if
-// nothing. The payment of a cancellation is whichever transaction used its key or nonce.
+// nothing. The payment of a cancellation is whichever transaction used its key or nonce. The receipt of another operation with
+// the same kind and amount decides nothing, because its payload may or may not be that of transaction.
 func ClassifyReceipt(transaction *protocol.Transaction, receipt *protocol.Receipt) Status {
 	isOwn := receipt.TransactionID == transaction.ID
 	switch {
@@ -91,12 +100,13 @@ func ClassifyReceipt(transaction *protocol.Transaction, receipt *protocol.Receip
 		return StatusUnknown
 	case receipt.Kind == protocol.ReceiptVoid, receipt.Kind == protocol.ReceiptCancelled:
 		return StatusNotExecuted
-	case isOwn, transaction.Kind == protocol.KindCancel, isOtherSigning(transaction, receipt):
-		return ClassifyOwnReceipt(receipt)
-	case transaction.PaymentKey.IsZero():
-		return StatusNotExecuted
+	case isOwn, transaction.Kind == protocol.KindCancel:
+	case !matchesContent(transaction, receipt):
+		return ClassifyOtherContent(transaction)
+	case !transaction.Kind.HasReference():
+		return StatusUnknown
 	}
-	return StatusConflict
+	return ClassifyOwnReceipt(receipt)
 }
 
 // VerifyReceipts checks that the shard of source finalized the receipts of proof, and that they belong

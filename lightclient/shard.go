@@ -29,6 +29,7 @@ type shardState struct {
 	epochChanged  chan struct{} // Closed and replaced when the trusted document changes, or the client halts.
 	savedAt       time.Time
 	highestHeight uint64
+	heights       heightLog
 	openUntil     time.Time // Witnesses recently confirmed that the overdue trusted epoch is open.
 	// provedPages holds the furthest page of each gateway, until the client trusts a later epoch.
 	provedPages map[*Gateway]*page
@@ -70,6 +71,14 @@ func (s *shardState) getHighestHeight() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.highestHeight
+}
+
+// raiseHeight records an accepted header. It requires the mutex.
+func (s *shardState) raiseHeight(header *protocol.Header, now time.Time) {
+	if header.Height >= s.highestHeight {
+		s.recordHeight(header, now)
+	}
+	s.highestHeight = max(s.highestHeight, header.Height)
 }
 
 func (s *shardState) checkHalted() error {

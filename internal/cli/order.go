@@ -156,6 +156,10 @@ func newOrderSubmitCommand(flags *walletFlags) *cobra.Command {
 		}
 		output := jsonview.NewResult(result)
 		switch {
+		case errors.Is(err, client.ErrOrderUndecided):
+			err = fmt.Errorf("%w: %s", err, rejectionCauses[result.Receipt.Reason])
+		case result.Status == client.StatusNotExecuted && result.Receipt.TransactionID != result.ID:
+			err = fmt.Errorf("the order can never execute (order_nonce): transaction %s has used its --nonce", result.Receipt.TransactionID)
 		case err != nil:
 			err = fmt.Errorf("no final result; repeat this command, and do not propose the order under another --nonce: %w", err)
 		case result.Status == client.StatusRejected:

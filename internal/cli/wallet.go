@@ -70,6 +70,13 @@ type openedWallet struct {
 
 // openWallet performs no network I/O. The caller closes the client.
 func (f *walletFlags) openWallet(command *cobra.Command) (*openedWallet, error) {
+	return f.openWalletWithTimeout(command, func() (context.Context, context.CancelFunc) { return context.WithCancel(command.Context()) })
+}
+
+// openWalletWithTimeout is openWallet with a bound on the request to an SSH agent.
+func (f *walletFlags) openWalletWithTimeout(
+	command *cobra.Command, startTimeout func() (context.Context, context.CancelFunc),
+) (*openedWallet, error) {
 	network, err := f.loadNetwork()
 	if err != nil {
 		return nil, err
@@ -79,7 +86,9 @@ func (f *walletFlags) openWallet(command *cobra.Command) (*openedWallet, error) 
 		return nil, err
 	}
 	wallet := &openedWallet{publicKey: key.PublicKey, stateDirectory: f.getStateDirectory(f.walletPath, key.Address)}
-	if wallet.signer, err = f.openSigner(command.Context(), key.PublicKey, key.Key); err != nil {
+	ctx, cancel := startTimeout()
+	defer cancel()
+	if wallet.signer, err = f.openSigner(ctx, key.PublicKey, key.Key); err != nil {
 		return nil, err
 	}
 	config := client.AccountConfig{Address: key.Address, Signer: wallet.signer}
@@ -137,7 +146,7 @@ type walletRun struct {
 func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(context.Context, walletRun) error) *cobra.Command {
 	startTimeout := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		wallet, err := f.openWallet(command)
+		wallet, err := f.openWalletWithTimeout(command, startTimeout)
 		if err != nil {
 			return err
 		}

@@ -56,7 +56,11 @@ func NewResult(result client.Result) Result {
 		ISO20022: result.Status.GetISO20022Code(),
 	}
 	switch receipt := cmp.Or(result.Receipt, result.Credit); {
-	case result.Status == client.StatusConflict:
+	case errors.Is(result.Err, client.ErrOrderUndecided):
+		output.Reason = receipt.Reason.String()
+	case errors.Is(result.Err, client.ErrUnknownPayload) && receipt.PaymentKey.IsZero():
+		output.Reason = "nonce_used_by_" + receipt.TransactionID.String()
+	case result.Status == client.StatusConflict, errors.Is(result.Err, client.ErrUnknownPayload):
 		output.Reason = "key_used_by_" + receipt.TransactionID.String()
 	case result.Status == client.StatusNotExecuted && receipt.Kind == protocol.ReceiptCancelled:
 		output.Reason, output.Fee, output.Time = receipt.Kind.String(), receipt.Fee, receipt.Time.Time()
