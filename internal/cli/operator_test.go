@@ -143,6 +143,7 @@ func TestValidatorLifecycle(t *testing.T) {
 	consensusKeyPath := user.joinPath("joiner", "signer", keys.ConsensusKeyFile)
 	firstKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)
 	require.NoError(t, err)
+	user.requireFailure("--new-consensus-key", asOwner("rotate-keys", "--proof", "proof.json")...)
 	user.runCommand(asOwner("rotate-keys")...)
 	user.waitForStatus(configPath, "it votes with the new key and stake", func(status validator.Status) bool {
 		storedKey, err := keys.ReadFile(vfs.Default, consensusKeyPath)

@@ -13,6 +13,8 @@ const keyProofFileVersion = 1
 type keyProofFile struct {
 	Version int `json:"version"`
 	protocol.KeyProof
+	// IsNewConsensusKey means that the consensus key was generated for this proof.
+	IsNewConsensusKey bool `json:"is_new_consensus_key,omitempty"`
 }
 
 func newValidatorCommand() *cobra.Command {
@@ -34,7 +36,7 @@ func newProveKeysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return writeJSON(command.OutOrStdout(), keyProofFile{keyProofFileVersion, proof})
+		return writeJSON(command.OutOrStdout(), keyProofFile{keyProofFileVersion, proof, needsNewKey})
 	})
 	addTextFlag(command, "owner", &owner, "the `address` of the account that owns the stake")
 	command.Flags().BoolVar(&needsNewKey, "new-consensus-key", false, "generate a replacement consensus key, for rotate-keys")

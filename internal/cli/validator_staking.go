@@ -69,7 +69,7 @@ type stakingRequest struct {
 	amount                uint64
 	owner                 protocol.Address
 	settings              *config.Node
-	proof                 *protocol.KeyProof
+	proof                 *keyProofFile
 }
 
 // loadFiles reads the key proof, or else the configuration if the command needs it.
@@ -91,7 +91,7 @@ func (r *stakingRequest) loadKeyProof(network protocol.NetworkID) error {
 	if err := configfile.DecodeJSONFile(r.proofPath, keyProofFileVersion, &file); err != nil {
 		return err
 	}
-	r.proof, r.localNodeKey = &file.KeyProof, file.NodeKey
+	r.proof, r.localNodeKey = &file, file.NodeKey
 	if !r.proof.Verify(network, r.owner) {
 		return fmt.Errorf("%s is not a key proof for the owner %s on network %s", r.proofPath, r.owner, network)
 	}
@@ -114,10 +114,14 @@ func (r *stakingRequest) loadNodeConfig() (err error) {
 }
 
 func (r *stakingRequest) getKeyProof(needsNewKey bool) (protocol.KeyProof, error) {
-	if r.proof != nil {
-		return *r.proof, nil
+	if r.proof == nil {
+		return provision.ProveKeys(r.settings, r.owner, needsNewKey)
 	}
-	return provision.ProveKeys(r.settings, r.owner, needsNewKey)
+	if needsNewKey && !r.proof.IsNewConsensusKey {
+		return protocol.KeyProof{}, fmt.Errorf(
+			"%s may name a consensus key that is already in use; create it with 'nalora validator prove-keys --new-consensus-key'", r.proofPath)
+	}
+	return r.proof.KeyProof, nil
 }
 
 func newStakingCommand(action stakingAction) *cobra.Command {

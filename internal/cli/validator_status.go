@@ -145,6 +145,8 @@ func explainCanStop(status *validator.Status) string {
 	switch {
 	case status.CanStop:
 		return "yes"
+	case status.IsErasurePending:
+		return "no: it has not erased its consensus key"
 	case status.IsRetired:
 		return "no: members with a third of the stake have not yet reported that they store its blocks"
 	case status.Role == replica.RoleFollower:

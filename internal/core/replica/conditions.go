@@ -21,6 +21,9 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	if r.ejection.isEjected {
 		conditions = append(conditions, health.CodeEjected.GetDefinition())
 	}
+	if r.erasureErr != nil {
+		conditions = append(conditions, health.CodeKeyNotErased.NewCondition("%v", r.erasureErr))
+	}
 	if r.getRole(now, &engine) == RoleFollower {
 		height := r.chain.GetCommitted().Header.Height
 		if height == 0 { // It may have joined after the genesis.

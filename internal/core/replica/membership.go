@@ -61,7 +61,7 @@ func (r *Replica) GetConsensusKey(document *protocol.StakeDocument) *protocol.Pr
 }
 
 func (r *Replica) loadReplacementKey() {
-	if err := r.config.Signer.LoadReplacementKey(); err != nil {
+	if err := r.config.Signer.LoadReplacementKeys(); err != nil {
 		r.config.Logger.Error("cannot read the replacement consensus key", "error", err)
 	}
 }

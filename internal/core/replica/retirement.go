@@ -74,29 +74,51 @@ func (r *Replica) applyRetirement(now time.Time) {
 	}
 }
 
-// eraseRetiredKeys erases the consensus keys that finalized state has superseded.
-func (r *Replica) eraseRetiredKeys(now time.Time) {
-	committed, signer := r.chain.State().Committed(), r.config.Signer
+// findRecordOfStoredKey returns this validator's record, or nil if the signer lacks its consensus key. The key file is then newer
+// than the committed state, or is already erased.
+func (r *Replica) findRecordOfStoredKey() *protocol.Validator {
+	committed := r.chain.State().Committed()
 	record := committed.Registry.FindValidator(r.self)
-	epoch := committed.Committee.Document.Epoch
 	if record == nil && r.ejection.isEjected { // The boundary that forfeited its bond has deleted its record.
 		record = &protocol.Validator{NodeKey: r.self, ConsensusKey: r.ejection.consensusKey}
 	}
-	if record == nil || record.NodeKey != r.self {
-		return
+	if record == nil || record.NodeKey != r.self ||
+		r.config.Signer.FindConsensusKey(record.ConsensusKey, committed.Committee.Document.Epoch) == nil {
+		return nil
 	}
-	key := signer.FindConsensusKey(record.ConsensusKey, epoch)
+	return record
+}
+
+// canJoin reports whether record is admitted and not a member, so that its validator may register its key again.
+func canJoin(record *protocol.Validator) bool { return record.IsAdmitted && record.Stake == 0 }
+
+// isErasurePending reports whether a retired validator still stores a key that it must erase.
+func (r *Replica) isErasurePending() bool {
+	record := r.findRecordOfStoredKey()
+	return record != nil && !canJoin(record)
+}
+
+// eraseRetiredKeys erases the consensus keys that finalized state has superseded. The next call repeats a failed erasure.
+func (r *Replica) eraseRetiredKeys(now time.Time) {
+	committed, signer, record := r.chain.State().Committed(), r.config.Signer, r.findRecordOfStoredKey()
+	epoch := committed.Committee.Document.Epoch
 	var err error
 	switch {
-	case key == nil: // The key file is newer than this state, or is already erased.
+	case record == nil:
+		return
 	// An old tip alone proves nothing: the validator may have registered the same key again since.
-	case (!record.IsAdmitted || record.Stake > 0) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
-		err = signer.EraseConsensusKeys()
+	case !canJoin(record) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
+		if err = signer.EraseKeysBefore(record.ConsensusKey, epoch); err == nil {
+			err = signer.EraseConsensusKeys()
+		}
 	// Until a block follows the closing one, a power loss can take its only certificate, and the old key must sign again.
-	case key != signer.StoredConsensusKey() && !committed.Header.IsClosing():
+	case committed.Header.IsClosing():
+		return
+	default:
 		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)
 	}
-	if err != nil {
+	if err != nil && r.erasureErr == nil {
 		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)
 	}
+	r.erasureErr = err
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
@@ -15,10 +16,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// startAtTip applies the tip of reference to a new replica with the keys of index. It reports whether that replica
-// considers itself ejected, and whether its consensus key is still on the disk.
-func startAtTip(t *testing.T, reference *ledgertest.Chain, index int) (isEjected, hasKey bool) {
-	node, fileSystem, network := chaintest.NewNode(t, reference, chain.Config{}), vfs.NewMem(), reference.Network
+// newReplicaAtTip returns a replica with the keys of index, at the tip of reference.
+func newReplicaAtTip(t *testing.T, reference *ledgertest.Chain, index int, fileSystem vfs.FS) *Replica {
+	node, network := chaintest.NewNode(t, reference, chain.Config{}), reference.Network
 	node.AdvanceToTip()
 	nodeKey, logger := network.GetNodeKey(0, index), slog.New(slog.DiscardHandler)
 	require.NoError(t, keys.CreateSigner(fileSystem, "signer", nodeKey, network.GetConsensusKey(0, index)))
@@ -31,8 +31,15 @@ func startAtTip(t *testing.T, reference *ledgertest.Chain, index int) (isEjected
 	})
 	require.NoError(t, err)
 	r.applyMembership(node.GetCommitted())
-	r.eraseRetiredKeys(node.GetCommitted().Header.Time.Time())
-	_, err = fileSystem.Stat(fileSystem.PathJoin("signer", keys.ConsensusKeyFile))
+	return r
+}
+
+// startAtTip reports whether a new replica considers itself ejected, and whether its consensus key stays on the disk.
+func startAtTip(t *testing.T, reference *ledgertest.Chain, index int) (isEjected, hasKey bool) {
+	fileSystem := vfs.NewMem()
+	r := newReplicaAtTip(t, reference, index, fileSystem)
+	r.eraseRetiredKeys(r.chain.GetCommitted().Header.Time.Time())
+	_, err := fileSystem.Stat(fileSystem.PathJoin("signer", keys.ConsensusKeyFile))
 	return r.ejection.isEjected, err == nil
 }
 
@@ -55,6 +62,20 @@ func TestEjectedValidatorErasesItsKeyOnceTheNextCommitteeHasFinalizedABlock(t *t
 	requireState(ejectedIndex, true, true)
 	reference.AppendBlock(protocol.Body{})
 	requireState(ejectedIndex, true, false)
+
+	t.Run("failed erasure stays pending", func(t *testing.T) {
+		failures := &errorfs.Toggle{Injector: errorfs.ErrInjected}
+		r := newReplicaAtTip(t, reference, ejectedIndex, errorfs.Wrap(vfs.NewMem(), failures))
+		now := r.chain.GetCommitted().Header.Time.Time()
+		failures.On()
+		r.eraseRetiredKeys(now)
+		require.ErrorIs(t, r.erasureErr, errorfs.ErrInjected)
+		require.True(t, r.isErasurePending())
+		failures.Off()
+		r.eraseRetiredKeys(now)
+		require.NoError(t, r.erasureErr)
+		require.False(t, r.isErasurePending())
+	})
 
 	reference.CloseEpoch()
 	reference.AppendBlock(protocol.Body{})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -99,7 +100,11 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 // eraseFile calls unlinkFile, which must durably replace or remove the existing file at path, and
 // then overwrites that file's blocks. In this order a crash never leaves a damaged file at path.
 func eraseFile(fileSystem vfs.FS, path string, unlinkFile func() error) (err error) {
-	if _, err := fileSystem.Stat(path); err != nil {
+	info, err := fileSystem.Stat(path)
+	if err == nil && info.Mode().Perm()&0o200 == 0 {
+		err = os.Chmod(path, 0o600)
+	}
+	if err != nil {
 		return err
 	}
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

@@ -44,3 +44,13 @@ func TestKeyFileIsNeverReadableByOthers(t *testing.T) {
 	require.NoError(t, CreateFile(fileSystem, path, protocol.GeneratePrivateKey()))
 	require.Equal(t, []fs.FileMode{0o600}, fileSystem.modes)
 }
+
+// Root can write a file of any mode, so the test checks the mode instead of the error.
+func TestReadOnlyKeyFileIsMadeWritableAndErased(t *testing.T) {
+	fileSystem, path := &modeSamplingFS{FS: vfs.Default}, filepath.Join(t.TempDir(), ConsensusKeyFile)
+	require.NoError(t, CreateFile(vfs.Default, path, protocol.GeneratePrivateKey()))
+	require.NoError(t, os.Chmod(path, 0o400))
+	require.NoError(t, removeKeyFile(fileSystem, path))
+	require.Equal(t, []fs.FileMode{0o600}, fileSystem.modes)
+	require.NoFileExists(t, path)
+}

@@ -144,8 +144,8 @@ func TestCrashAtEachOperationKeepsRegisteredKey(t *testing.T) {
 			}
 			return nil
 		})))
-		require.NoError(t, keys.CreateFile(fileSystem, signerDirectory+"/"+keys.ReplacementKeyFile, replacementKey))
-		require.NoError(t, signer.LoadReplacementKey())
+		require.NoError(t, keys.CreateFile(fileSystem, signerDirectory+"/replacement.key", replacementKey))
+		require.NoError(t, signer.LoadReplacementKeys())
 		crashImages = nil
 		require.NoError(t, signer.EraseKeysBefore(registeredKey.PublicKey(), 33))
 		require.NotEmpty(t, crashImages)
@@ -154,8 +154,36 @@ func TestCrashAtEachOperationKeepsRegisteredKey(t *testing.T) {
 			restarted := loadSigner(t, image)
 			require.Equal(t, registeredKey, restarted.StoredConsensusKey())
 			require.Nil(t, restarted.FindConsensusKey(firstKey.PublicKey(), 33))
-			_, err := image.Stat(signerDirectory + "/" + keys.ReplacementKeyFile)
+			_, err := image.Stat(signerDirectory + "/replacement.key")
 			require.Equal(t, registeredKey == replacementKey, err != nil, "the replacement file is removed exactly once it is in use")
 		}
 	}
+}
+
+func TestRegisteredReplacementErasesOnlyItselfAndOlderOnes(t *testing.T) {
+	fileSystem := createSigner(t)
+	running := loadSigner(t, fileSystem)
+	var created []protocol.PublicKey
+	for range 12 {
+		key, err := loadSigner(t, fileSystem).CreateReplacementKey()
+		require.NoError(t, err)
+		created = append(created, key.PublicKey())
+	}
+	const registeredIndex = 9
+	require.NoError(t, running.LoadReplacementKeys())
+	require.NoError(t, running.EraseKeysBefore(created[registeredIndex], 5))
+	for index, key := range created {
+		require.Equal(t, index >= registeredIndex, loadSigner(t, fileSystem).FindConsensusKey(key, 5) != nil, "key %d", index)
+	}
+}
+
+func TestFailedErasureCanBeRepeated(t *testing.T) {
+	fileSystem, failures := createSigner(t), &errorfs.Toggle{Injector: errorfs.ErrInjected}
+	signer := loadSigner(t, errorfs.Wrap(fileSystem, failures))
+	failures.On()
+	require.Error(t, signer.EraseConsensusKeys())
+	require.NotNil(t, signer.FindConsensusKey(firstKey.PublicKey(), 0), "the key is still on the disk")
+	failures.Off()
+	require.NoError(t, signer.EraseConsensusKeys())
+	require.Nil(t, loadSigner(t, fileSystem).StoredConsensusKey())
 }

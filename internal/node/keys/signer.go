@@ -15,9 +15,8 @@ import (
 
 // Files of a signer directory.
 const (
-	NodeKeyFile        = "node.key"
-	ConsensusKeyFile   = "consensus.key"
-	ReplacementKeyFile = "replacement.key" // A consensus key that waits for a key change to take effect.
+	NodeKeyFile      = "node.key"
+	ConsensusKeyFile = "consensus.key"
 )
 
 const (
@@ -64,11 +63,11 @@ func (c *keyChain) findKey(epoch uint64, matches func(protocol.PublicKey) bool) 
 
 // Signer holds the keys of one signer directory. It is not safe for concurrent use.
 type Signer struct {
-	fileSystem  vfs.FS
-	directory   string
-	nodeKey     *protocol.PrivateKey
-	current     keyChain // Empty on a gateway, and after EraseConsensusKeys.
-	replacement keyChain
+	fileSystem   vfs.FS
+	directory    string
+	nodeKey      *protocol.PrivateKey
+	current      keyChain         // Empty on a gateway, and after EraseConsensusKeys.
+	replacements []replacementKey // Oldest first.
 }
 
 // CreateSigner creates a signer directory of mode 0700. consensusKey is nil for a gateway. It
@@ -95,7 +94,7 @@ func LoadSigner(fileSystem vfs.FS, directory string) (*Signer, error) {
 		return nil, err
 	}
 	signer := &Signer{fileSystem: fileSystem, directory: directory, nodeKey: nodeKey}
-	if err := errors.Join(signer.loadChain(&signer.current, ConsensusKeyFile), signer.LoadReplacementKey()); err != nil {
+	if err := errors.Join(signer.loadChain(&signer.current, ConsensusKeyFile), signer.LoadReplacementKeys()); err != nil {
 		return nil, err
 	}
 	return signer, nil
@@ -113,10 +112,6 @@ func (s *Signer) loadChain(chain *keyChain, name string) error {
 	return nil
 }
 
-// LoadReplacementKey reads the replacement key file again, if it exists. A running validator calls
-// it when the ledger names a key that FindConsensusKey does not find.
-func (s *Signer) LoadReplacementKey() error { return s.loadChain(&s.replacement, ReplacementKeyFile) }
-
 // NodeKey returns the key that authenticates peer links.
 func (s *Signer) NodeKey() *protocol.PrivateKey { return s.nodeKey }
 
@@ -128,11 +123,21 @@ func (s *Signer) StoredConsensusKey() *protocol.PrivateKey {
 	return s.current.keys[0]
 }
 
-func (s *Signer) findKey(epoch uint64, matches func(protocol.PublicKey) bool) *protocol.PrivateKey {
-	if key := s.current.findKey(epoch, matches); key != nil {
-		return key
+func (s *Signer) listChains() []*keyChain {
+	chains := []*keyChain{&s.current}
+	for index := range s.replacements {
+		chains = append(chains, &s.replacements[index].keyChain)
 	}
-	return s.replacement.findKey(epoch, matches)
+	return chains
+}
+
+func (s *Signer) findKey(epoch uint64, matches func(protocol.PublicKey) bool) *protocol.PrivateKey {
+	for _, chain := range s.listChains() {
+		if key := chain.findKey(epoch, matches); key != nil {
+			return key
+		}
+	}
+	return nil
 }
 
 // GetConsensusKey returns the key with which this validator is a member of document, or nil.
@@ -148,7 +153,7 @@ func (s *Signer) FindConsensusKey(registeredKey protocol.PublicKey, epoch uint64
 // ListLaterKeys returns the keys that are current in epoch if the validator has made its steps in time, or has missed one.
 func (s *Signer) ListLaterKeys(epoch uint64) (laterKeys []protocol.PublicKey) {
 	const keysPerChain = 3 // findKey looks one step ahead.
-	for _, chain := range [...]*keyChain{&s.current, &s.replacement} {
+	for _, chain := range s.listChains() {
 		var derived []protocol.PublicKey
 		chain.findKey(epoch, func(key protocol.PublicKey) bool {
 			derived = append(derived, key)
@@ -170,7 +175,7 @@ func (s *Signer) GetNextConsensusKey(currentKey *protocol.PrivateKey, epoch uint
 }
 
 // EraseKeysBefore stores the private half of registeredKey, which finalized state names in epoch, and
-// erases the keys that preceded it. It performs no I/O if that key is already the stored one.
+// erases the keys that preceded it. It performs no I/O if there are none.
 func (s *Signer) EraseKeysBefore(registeredKey protocol.PublicKey, epoch uint64) error {
 	key := s.FindConsensusKey(registeredKey, epoch)
 	if key == nil {
@@ -189,19 +194,15 @@ func (s *Signer) EraseKeysBefore(registeredKey protocol.PublicKey, epoch uint64)
 		}
 		s.current = keyChain{keys: []*protocol.PrivateKey{key}, epoch: announcedEpoch}
 	}
-	if s.replacement.findKey(epoch, func(key protocol.PublicKey) bool { return key == registeredKey }) == nil {
-		return nil
-	}
-	if err := removeKeyFile(s.fileSystem, s.joinPath(ReplacementKeyFile)); err != nil {
-		return err
-	}
-	s.replacement = keyChain{}
-	return nil
+	return s.eraseReplacementsThrough(registeredKey, epoch)
 }
 
-// EraseConsensusKeys erases the consensus key of a validator that has left. A replacement key stays,
-// because the operator can register it to join again.
+// EraseConsensusKeys erases the consensus key of a validator that has left. Replacement keys stay,
+// because the operator can register one to join again. After an error the call can be repeated.
 func (s *Signer) EraseConsensusKeys() error {
+	if err := removeKeyFile(s.fileSystem, s.joinPath(ConsensusKeyFile)); err != nil {
+		return err
+	}
 	s.current = keyChain{}
-	return removeKeyFile(s.fileSystem, s.joinPath(ConsensusKeyFile))
+	return nil
 }

@@ -1,10 +1,6 @@
 package provision
 
 import (
-	"errors"
-	"io/fs"
-	"path/filepath"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/config"
@@ -14,8 +10,8 @@ import (
 )
 
 // ProveKeys returns the proof with which owner registers a validator's keys or changes to them. It
-// names the replacement consensus key if there is one. It generates that key if needsNewKey is set, or if
-// the validator has erased its key after leaving. So a repeated call names the same key.
+// generates a consensus key if needsNewKey is set, or if the stored one is erased or about to be replaced. It never
+// names the replacement key of an earlier call, which a copy of the signer directory can contain.
 func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) (proof protocol.KeyProof, err error) {
 	loaded, err := genesis.Load(settings.Genesis)
 	if err != nil {
@@ -25,17 +21,11 @@ func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) 
 	if err != nil {
 		return proof, err
 	}
-	replacementPath := filepath.Join(settings.SignerDirectory, keys.ReplacementKeyFile)
-	consensusKey, err := keys.ReadFile(vfs.Default, replacementPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		consensusKey, err = signer.StoredConsensusKey(), nil
-		if consensusKey == nil || needsNewKey {
-			consensusKey = protocol.GeneratePrivateKey()
-			err = keys.CreateFile(vfs.Default, replacementPath, consensusKey)
+	consensusKey := signer.StoredConsensusKey()
+	if consensusKey == nil || needsNewKey || signer.HasReplacementKey() {
+		if consensusKey, err = signer.CreateReplacementKey(); err != nil {
+			return proof, err
 		}
-	}
-	if err != nil {
-		return proof, err
 	}
 	return protocol.NewKeyProof(loaded.ComputeNetworkID(), owner, signer.NodeKey(), consensusKey), nil
 }

@@ -1,0 +1,30 @@
+package provision_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/cli/operator/provision"
+	"github.com/nalora/nalora/internal/node/keys"
+)
+
+func TestRotationNamesNoKeyThatAnEarlierCopyOfTheSignerDirectoryHolds(t *testing.T) {
+	c := newCeremony(t)
+	_, err := c.generate(t, "output")
+	require.NoError(t, err)
+	settings := c.loadNode(t, "alpha", "alpha")
+	loadSigner := func() *keys.Signer {
+		signer, err := keys.LoadSigner(vfs.Default, settings.SignerDirectory)
+		require.NoError(t, err)
+		return signer
+	}
+	for _, needsNewKey := range []bool{true, true, false} {
+		stolen := loadSigner()
+		proof, err := provision.ProveKeys(settings, newAddress(0, 0), needsNewKey)
+		require.NoError(t, err)
+		require.Nil(t, stolen.FindConsensusKey(proof.ConsensusKey, 0))
+		require.NotNil(t, loadSigner().FindConsensusKey(proof.ConsensusKey, 0))
+	}
+}
