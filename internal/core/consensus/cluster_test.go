@@ -246,7 +246,8 @@ type testNode struct {
 	records, unsyncedRecords [][]byte
 	diskErr                  error
 	diskDelay                time.Duration // Added to the syncDelay of the cluster.
-	wakeAt                   time.Duration
+	blockLogDelay            time.Duration // Added to diskDelay for the block log.
+	jobStartedAt, wakeAt     time.Duration
 	schedulingDelay          time.Duration // Added to every event of this node.
 	pausedUntil              time.Duration // Its events wait until then.
 	restart                  *Restart
@@ -346,7 +347,12 @@ func (n *testNode) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) b
 }
 
 func (n *testNode) Go(work func(), done func(now time.Time)) {
-	n.runOnLoop(n.cluster.syncDelay+n.diskDelay, func(now time.Time) {
+	delay := n.cluster.syncDelay + n.diskDelay
+	if n.jobStartedAt == n.cluster.Now() { // The second job of a write syncs the block log.
+		delay += n.blockLogDelay
+	}
+	n.jobStartedAt = n.cluster.Now()
+	n.runOnLoop(delay, func(now time.Time) {
 		work()
 		done(now)
 	})

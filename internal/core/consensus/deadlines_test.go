@@ -110,6 +110,19 @@ func TestTimeoutsFollowOneSlowDiskBesideAStoppedMember(t *testing.T) {
 	}
 }
 
+// A nullify vote writes only the vote log, so slow and fast writes alternate.
+func TestTimeoutsFollowASlowBlockLogBesideAFastVoteLog(t *testing.T) {
+	for _, slowIndex := range []int{0, 2} {
+		c := startLedCluster(t, []uint64{1, 1, 1, 1})
+		c.killNodes(c.nodes[3])
+		c.nodes[slowIndex].blockLogDelay = 1500 * time.Millisecond
+		c.requireBlocks(8, 30*time.Second)
+		c.nodes[slowIndex].blockLogDelay = 0
+		c.RunFor(10 * time.Second)
+		assert.Equal(t, minTermTimeout, c.nodes[1].engine.timing.getTermTimeout())
+	}
+}
+
 func TestSlowDisksThatTheQuorumDoesNotNeedLeaveTheTimeoutsAlone(t *testing.T) {
 	c := startLedCluster(t, equalStakes)
 	for _, node := range c.nodes[1 : 1+faultyCount] {
