@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strconv"
 	"time"
 
 	"filippo.io/age"
@@ -108,6 +109,12 @@ func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "nalora_archive_height", Help: "The height up to which the archive holds the chain.",
 	}, func() float64 { return float64(max(1, n.archiver.GetStatus().ArchivedHeight) - 1) })
+	for index := range n.Config.Archive.Copies {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "nalora_archive_copy_height", Help: "The height up to which one copy lists the chain.",
+			ConstLabels: prometheus.Labels{"copy": strconv.Itoa(index)},
+		}, func() float64 { return float64(max(1, n.archiver.GetStatus().CopyHeights[index]) - 1) })
+	}
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "nalora_archive_repaired_objects_total", Help: "Objects that were damaged or missing in one copy, and were written again.",
 	}, func() float64 { return float64(n.archiver.GetStatus().RepairedCount) })

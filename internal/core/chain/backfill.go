@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -180,12 +181,32 @@ func (c *Chain) appendBackfill(block codec.Value, record *commitRecord) (err err
 	return err
 }
 
+// HasHeaderHash reports whether height is neither above the tip nor among the header hashes that a gap lacks. It is safe off the loop.
+func (c *Chain) HasHeaderHash(height uint64) bool {
+	return height <= c.GetCommitted().Header.Height &&
+		!slices.ContainsFunc(c.manifest.Load().gaps, func(gap Gap) bool { return gap.NextHash <= height && height < gap.End })
+}
+
+// CountHeaderHashes returns the number of heights that satisfy HasHeaderHash. It is safe off the loop.
+func (c *Chain) CountHeaderHashes() uint64 {
+	count := c.GetCommitted().Header.Height + 1
+	for _, gap := range c.manifest.Load().gaps {
+		count -= gap.End - min(gap.NextHash, gap.End)
+	}
+	return count
+}
+
+// ReadHeaderHash returns the hash of the finalized header at height. It needs no block, and is safe off the loop.
+func (c *Chain) ReadHeaderHash(height uint64) (protocol.Hash, error) {
+	if tipHeight := c.GetCommitted().Header.Height; height > tipHeight {
+		return protocol.Hash{}, fmt.Errorf("%w: header hash at height %d, the tip is at %d", ErrUnavailable, height, tipHeight)
+	}
+	return c.readNode(kindHistoryNode + RecordID(computeNodeRow(0, height)))
+}
+
 // CheckHeaderHash fails unless header is finalized. It needs no block, and is safe off the loop.
 func (c *Chain) CheckHeaderHash(header *protocol.Header) error {
-	if tipHeight := c.GetCommitted().Header.Height; header.Height > tipHeight {
-		return fmt.Errorf("%w: header hash at height %d, the tip is at %d", ErrUnavailable, header.Height, tipHeight)
-	}
-	hash, err := c.readNode(kindHistoryNode + RecordID(computeNodeRow(0, header.Height)))
+	hash, err := c.ReadHeaderHash(header.Height)
 	if err != nil {
 		return err
 	}

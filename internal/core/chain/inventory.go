@@ -2,7 +2,9 @@ package chain
 
 import (
 	"slices"
+	"time"
 
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -52,15 +54,22 @@ func (c *Chain) CanFillGap(other *BlockInventory) bool {
 }
 
 // IsCoveredBy reports whether the node with the inventory other stores, up to its tip, every block and header hash that this
-// node does. Blocks that its retention has deleted count as stored if this node has a retention too, or if they are archived.
+// node does. Blocks that it has deleted count as stored if this node has verified them in the archive.
 func (c *Chain) IsCoveredBy(other *BlockInventory) bool {
-	isStoredHere := func(gap Gap) bool {
+	if slices.ContainsFunc(other.Gaps, func(gap Gap) bool {
 		return c.hasMissingHashes(gap) || c.hasBlockInRange(min(gap.NextHash, gap.NextBlock), gap.End)
+	}) {
+		return false
 	}
-	var archivedHeight uint64
-	if c.config.Archive != nil {
-		archivedHeight = c.config.Archive.GetArchivedHeight()
+	return !c.hasBlockInRange(0, other.FirstHeight) ||
+		(c.config.Archive != nil && !c.hasBlockInRange(c.config.Archive.GetArchivedHeight(), other.FirstHeight))
+}
+
+// HaveBlocksExpired reports whether the stored blocks below endHeight are older at now than this node's retention.
+func (c *Chain) HaveBlocksExpired(now time.Time, endHeight uint64) bool {
+	if !c.HasRetention() {
+		return false
 	}
-	return !slices.ContainsFunc(other.Gaps, isStoredHere) &&
-		(c.config.Retention > 0 || !c.hasBlockInRange(archivedHeight, other.FirstHeight))
+	newest, err := c.ReadHeader(min(c.FindStoredHeight(endHeight-1), c.GetCommitted().Header.Height))
+	return err == nil && c.isExpired(newest, &protocol.Header{Time: protocol.NewTimestamp(now)})
 }

@@ -18,6 +18,9 @@ type retentionBoundary struct {
 	position store.Position // Of the block in the block log, or zero if it is in the backfill log.
 }
 
+// HasRetention reports whether blocks expire.
+func (c *Chain) HasRetention() bool { return c.config.Retention > 0 }
+
 func (c *Chain) isExpired(header, newest *protocol.Header) bool {
 	return c.config.Retention > 0 && header.Time.Add(c.config.Retention) < newest.Time
 }

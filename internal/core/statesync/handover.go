@@ -108,7 +108,7 @@ func (s *Syncer) handleOffer(now time.Time, from peer.ID, header Envelope) {
 }
 
 // handleInventory offers the blocks that the sender lacks, or records that it lacks none.
-func (s *Syncer) handleInventory(from peer.ID, header Envelope, body []byte) error {
+func (s *Syncer) handleInventory(now time.Time, from peer.ID, header Envelope, body []byte) error {
 	var report InventoryReport
 	if err := codec.Decode(body, &report); err != nil {
 		return err
@@ -124,6 +124,9 @@ func (s *Syncer) handleInventory(from peer.ID, header Envelope, body []byte) err
 	h := &s.handover
 	if h.successors == nil || header.RequestID != h.requestID || header.Height < h.height {
 		return nil
+	}
+	if s.chain.HaveBlocksExpired(now, report.FirstHeight) { // This node would not keep them either.
+		report.FirstHeight = 0
 	}
 	if s.chain.IsCoveredBy(&report.BlockInventory) && !slices.Contains(h.replicas, from) {
 		h.replicas = append(h.replicas, from)

@@ -13,6 +13,7 @@ import (
 
 	"filippo.io/age"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/storage/objectstore"
@@ -63,8 +64,9 @@ type Archive struct {
 	prefix           string
 	blocks, receipts *catalog
 	// penaltyEnds holds a time in Unix nanoseconds for each copy. Reads try the copies in the order of these times.
-	penaltyEnds [maxCopies]atomic.Int64
-	suspensions suspensions
+	penaltyEnds  [maxCopies]atomic.Int64
+	suspensions  suspensions
+	memoryBudget *semaphore.Weighted
 
 	objects       *lru.Cache[objectID, *object]
 	entryPacks    *lru.Cache[entryPackID, []lazyEntry]
@@ -76,6 +78,9 @@ type Archive struct {
 
 	releasedHeight atomic.Uint64
 	isReplayNeeded atomic.Bool
+	// Once isVerificationNeeded is set, the Archiver verifies the copies of the stored blocks, and advances verifiedHeight.
+	isVerificationNeeded atomic.Bool
+	verifiedHeight       atomic.Uint64
 	// pendingSeriesCount counts the series that have a segment to upload or to release.
 	pendingSeriesCount atomic.Int32
 	unreadableGroup    atomic.Pointer[[]segment] // Its summary must be written again.
@@ -93,10 +98,10 @@ func New(ctx context.Context, config Config) *Archive {
 	format := "v1"
 	if config.Identity != nil {
 		fingerprint := sha256.Sum256([]byte(config.Identity.Recipient().String()))
-		format = fmt.Sprintf("v1-age-%x", fingerprint[:8])
+		format = fmt.Sprintf("%s%x", encryptedFormatPrefix, fingerprint[:8])
 	}
 	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
-	a.suspensions.ends = map[int]time.Time{}
+	a.suspensions.ends, a.memoryBudget = map[int]time.Time{}, newMemoryBudget()
 	a.blocks, a.receipts = newCatalog(a.prefix+"blocks/"), newCatalog(a.prefix+"receipts/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
 	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
@@ -110,8 +115,8 @@ func (a *Archive) GetReleasedHeight() uint64 { return a.releasedHeight.Load() }
 
 // GetArchivedHeight implements chain.Archive.
 func (a *Archive) GetArchivedHeight() uint64 {
-	_, missingHeight := a.blocks.listSegments(0)
-	return missingHeight
+	a.isVerificationNeeded.Store(true)
+	return max(a.verifiedHeight.Load(), a.releasedHeight.Load())
 }
 
 // IsDrained implements chain.Archive.
@@ -124,10 +129,9 @@ func (a *Archive) IsReplayNeeded() bool { return a.isReplayNeeded.Load() }
 
 // readSegment calls read, which verifies what it uses, with each copy of a segment until it succeeds.
 func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segment, read func(*object) error) error {
-	name := series.getName(heights)
 	var failures []error
 	for _, copyIndex := range a.rankCopies() {
-		err := a.readCopy(ctx, objectID{copyIndex, name}, read)
+		err := a.readCopy(ctx, objectID{copyIndex, series.getStoredName(heights, copyIndex)}, read)
 		if err == nil {
 			return nil
 		} else if errors.Is(err, chain.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.
@@ -137,7 +141,7 @@ func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segm
 		a.penaltyEnds[copyIndex].Store(time.Now().Add(failurePenalty).UnixNano())
 		failures = append(failures, fmt.Errorf("%s: %w", a.config.Copies[copyIndex], err))
 	}
-	return fmt.Errorf("%w of %s: %w", ErrUnavailable, name, errors.Join(failures...))
+	return fmt.Errorf("%w of %s: %w", ErrUnavailable, series.getStoredName(heights, 0), errors.Join(failures...))
 }
 
 // rankCopies returns the indexes of the copies in the order in which a read tries them.
@@ -165,7 +169,7 @@ func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object
 		return err
 	}
 	if cached, isCached := a.objects.Get(id); isCached {
-		err := read(cached)
+		err := cached.runRead(read)
 		if err == nil || errors.Is(err, chain.ErrUnavailable) {
 			return err
 		}
@@ -181,7 +185,7 @@ func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object
 	}
 	opened, err := a.openObject(remote, size)
 	if err == nil {
-		err = read(opened)
+		err = opened.runRead(read)
 	}
 	if err == nil {
 		a.objects.Add(id, opened)

@@ -1,12 +1,10 @@
 package coldstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,15 +51,15 @@ type Archiver struct {
 	config  ArchiverConfig
 	series  []*series
 
-	probeMutex        sync.Mutex
-	independentCopies copySet
-	releaseMutex      sync.Mutex
-	repairedCount     atomic.Uint64
+	independence  independenceState
+	releaseMutex  sync.Mutex
+	repairedCount atomic.Uint64
 }
 
 // NewArchiver returns an Archiver, which does nothing before Run.
 func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 	config.SegmentSpan = cmp.Or(config.SegmentSpan, defaultSegmentSpan)
+	a.setChain(config.Chain)
 	archiver := &Archiver{archive: a, config: config}
 	archiver.addSeries(a.blocks, archiver.buildBlocks, archiver.verifyBlocks)
 	if config.Receipts != nil {
@@ -150,20 +148,29 @@ func (a *Archiver) Run(ctx context.Context) {
 
 // Status describes the progress of an Archiver.
 type Status struct {
-	// ArchivedHeight is the lowest height that the required copies do not list yet.
+	// ArchivedHeight is the lowest height that the required copies do not list.
 	ArchivedHeight uint64
-	RepairedCount  uint64 // Objects that were damaged or missing in one copy, and have been written again.
-	Err            error  // Of the last attempt.
+	CopyHeights    [maxCopies]uint64 // The same for each of Config.Copies.
+	RepairedCount  uint64            // Objects that were damaged or missing in one copy, and have been written again.
+	Err            error             // Of the last attempt.
 }
 
 // GetStatus is safe for concurrent use.
 func (a *Archiver) GetStatus() Status {
-	status := Status{ArchivedHeight: a.series[0].archivedHeight.Load(), RepairedCount: a.repairedCount.Load()}
-	for _, s := range a.series {
-		status.ArchivedHeight = min(status.ArchivedHeight, s.archivedHeight.Load())
+	status := Status{ArchivedHeight: math.MaxUint64, RepairedCount: a.repairedCount.Load()}
+	for seriesIndex, s := range a.series {
+		status.ArchivedHeight = min(status.ArchivedHeight, s.archivedHeight.Load(), s.coverage.requiredHeight.Load())
+		for index := range status.CopyHeights {
+			if height := s.coverage.copyHeights[index].Load(); seriesIndex == 0 || height < status.CopyHeights[index] {
+				status.CopyHeights[index] = height
+			}
+		}
 		if err := s.lastErr.Load(); err != nil {
 			status.Err = cmp.Or(status.Err, *err)
 		}
+	}
+	if err := a.independence.lastErr.Load(); err != nil {
+		status.Err = cmp.Or(status.Err, *err)
 	}
 	return status
 }
@@ -188,36 +195,4 @@ func (a *Archiver) isOutsideWindow(end uint64) bool {
 	laterBytes := source.EstimateBytesFrom(end)
 	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= a.config.WindowBytes ||
 		(a.config.IsBudgetReached != nil && a.config.IsBudgetReached())
-}
-
-// checkIndependence fails unless RequiredCopies of copies are different stores. It writes another value to one name in each, so
-// that two addresses of one store overwrite each other.
-func (a *Archiver) checkIndependence(copies copySet) error {
-	a.probeMutex.Lock()
-	defer a.probeMutex.Unlock()
-	if (a.independentCopies & copies).countCopies() >= RequiredCopies {
-		return nil
-	}
-	probes, values := map[int]remoteObject{}, map[int][]byte{}
-	for index, store := range a.archive.config.Copies {
-		if copies&(1<<index) != 0 {
-			name := fmt.Sprintf("%sprobes/%s", a.archive.prefix, a.config.NodeKey)
-			probes[index] = remoteObject{ctx: a.archive.ctx, store: store, name: name}
-			values[index] = []byte(rand.Text())
-			if err := probes[index].uploadAll(values[index]); err != nil {
-				return fmt.Errorf("%s: %w", store, err)
-			}
-		}
-	}
-	for index, probe := range probes {
-		value, err := probe.downloadAll(nil)
-		if err == nil && !bytes.Equal(value, values[index]) {
-			err = errors.New("it is the same store as another copy")
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", probe.store, err)
-		}
-	}
-	a.independentCopies = copies
-	return nil
 }

@@ -218,7 +218,7 @@ func measureSummaryBytes(b *testing.B, archive *Archive, heights segment) float6
 	summary, err := archive.openObject(memoryReader(data), int64(len(data)))
 	require.NoError(b, err)
 	var lists summaryPack
-	require.NoError(b, summary.visitFrames(0, summary.countFrames(), framesPerPack, func(frames [][]byte) error {
+	require.NoError(b, summary.visitFrames(0, summary.countFrames(), framesPerPack, maxReadBytes, func(frames [][]byte) error {
 		lists = append(lists, nil)
 		return decodePack(frames, lists[len(lists)-1:].codePack)
 	}))

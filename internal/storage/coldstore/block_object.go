@@ -69,6 +69,10 @@ type prefixList []bodyPrefix
 func (l *prefixList) Code(c *codec.Codec) {
 	codec.List(c, (*[]bodyPrefix)(l), framePrefixes, func(prefix *bodyPrefix, c *codec.Codec) {
 		if prefix.body.Code(c); c.IsDecoding() {
+			hasEntries := func(slice protocol.Slice) bool { return len(slice.Entries) > 0 }
+			if len(prefix.body.Transactions) > 0 || slices.ContainsFunc(prefix.body.Slices, hasEntries) {
+				c.Failf("a body holds transfers outside their packs")
+			}
 			prefix.counts = make([]uint64, len(prefix.body.Slices)+1)
 			prefix.signers, prefix.signatures = make([][]byte, len(prefix.body.Slices)), make([][]byte, len(prefix.body.Slices))
 		}
@@ -129,21 +133,33 @@ func buildBlockFrames(blocks []*protocol.Block) [][]byte {
 	return appendTransferPacks(frames, sortTransfers(blocks))
 }
 
-// readHeaders returns the headers of source, verified against the header hashes of trusted.
-func readHeaders(trusted *chain.Chain, heights segment, source *object) (headers headerList, _ error) {
-	if cached := source.headers.Load(); cached != nil {
-		return *cached, nil
-	}
+// decodeHeaders returns the headers of source, which are linked by their hashes but not verified.
+func decodeHeaders(heights segment, source *object) (headers headerList, _ error) {
 	if err := source.decodeFrame(headersFrame, &headers); err != nil {
 		return nil, err
 	}
-	if uint64(len(headers)) != heights.End-heights.Begin || headers[len(headers)-1].Height != heights.End-1 {
+	isExpected := uint64(len(headers)) == heights.End-heights.Begin
+	for index := range headers {
+		if isExpected = isExpected && headers[index].Height == heights.Begin+uint64(index); index > 0 {
+			headers[index].ParentHash = protocol.HashValue(&headers[index-1])
+		}
+	}
+	if !isExpected {
 		return nil, fmt.Errorf("%w: its headers are not those of the heights %d to %d", errInvalid, heights.Begin, heights.End-1)
 	}
-	for index := 1; index < len(headers); index++ {
-		headers[index].ParentHash = protocol.HashValue(&headers[index-1])
+	return headers, nil
+}
+
+// readHeaders returns the headers of source, verified against the header hashes of trusted.
+func readHeaders(trusted *chain.Chain, heights segment, source *object) (headerList, error) {
+	if cached := source.headers.Load(); cached != nil {
+		return *cached, nil
 	}
-	if err := trusted.CheckHeaderHash(&headers[len(headers)-1]); err != nil {
+	headers, err := decodeHeaders(heights, source)
+	if err == nil {
+		err = trusted.CheckHeaderHash(&headers[len(headers)-1])
+	}
+	if err != nil {
 		return nil, err
 	}
 	source.headers.Store(&headers)

@@ -24,6 +24,7 @@ func (a *Archive) findBlockSegment(height uint64) (segment, error) {
 
 // readBlockObject calls read with a copy of the segment that has the block at height.
 func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, height uint64, read func(headerList, *object) error) error {
+	a.setChain(trusted)
 	heights, err := a.findBlockSegment(height)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ const (
 	slotFirstCredit
 )
 
+// maxSegmentTransfers bounds the transfers of a segment, rounded up to packs. Each has a receipt.
+const maxSegmentTransfers = maxSegmentReceipts + protocol.MaxBlockTransfers + protocol.MaxBlockCredits
+
 // bodyDecoder returns the transfers of an object of blocks to their bodies.
 type bodyDecoder struct {
 	pack transferPack
@@ -31,6 +35,7 @@ type bodyDecoder struct {
 	bodySignatures []protocol.Signature
 	nextIndex      int // Of the first transfer of the next body.
 	needsBlocks    bool
+	remainingBytes int // Of decompressed frames.
 }
 
 // verifierPool recycles the memory of verifyBlocks.
@@ -38,15 +43,42 @@ var verifierPool = sync.Pool{New: func() any { return new(bodyDecoder) }}
 
 // verifyBlocks succeeds exactly if decodeBlocks does.
 func verifyBlocks(headers headerList, source *object) error {
+	_, err := measureBlocks(headers, source)
+	return err
+}
+
+// measureBlocks is verifyBlocks, and returns the size of the decompressed frames. It holds only one of them at a time.
+func measureBlocks(headers headerList, source *object) (byteCount int, err error) {
 	d := verifierPool.Get().(*bodyDecoder)
 	defer verifierPool.Put(d)
-	_, err := d.decodeObject(headers, source)
-	return err
+	d.remainingBytes = maxObjectBytes
+	_, err = d.decodeObject(headers, source)
+	return maxObjectBytes - d.remainingBytes, err
 }
 
 // decodeBlocks returns the blocks of source, verified against its headers.
 func decodeBlocks(headers headerList, source *object) ([]*protocol.Block, error) {
-	return (&bodyDecoder{needsBlocks: true}).decodeObject(headers, source)
+	blocks, err := (&bodyDecoder{needsBlocks: true, remainingBytes: maxUnverifiedBytes}).decodeObject(headers, source)
+	if !errors.Is(err, errFramesTooLarge) {
+		return blocks, err
+	}
+	byteCount, err := measureBlocks(headers, source)
+	if err != nil {
+		return nil, err
+	}
+	return (&bodyDecoder{needsBlocks: true, remainingBytes: byteCount}).decodeObject(headers, source)
+}
+
+// visitFrames is that of source, and counts the frames against remainingBytes.
+func (d *bodyDecoder) visitFrames(source *object, begin, end, stride int, limit int64, visit func(frames [][]byte) error) error {
+	return source.visitFrames(begin, end, stride, limit, func(frames [][]byte) error {
+		for _, frame := range frames {
+			if d.remainingBytes -= len(frame); d.remainingBytes < 0 {
+				return errFramesTooLarge
+			}
+		}
+		return visit(frames)
+	})
 }
 
 func (d *bodyDecoder) decodeObject(headers headerList, source *object) (blocks []*protocol.Block, err error) {
@@ -55,17 +87,20 @@ func (d *bodyDecoder) decodeObject(headers headerList, source *object) (blocks [
 		return nil, fmt.Errorf("%w: it has %d frames, expected at least %d", errInvalid, source.countFrames(), firstTransferFrame)
 	}
 	transferCount, bodyCount, maxCount := 0, 0, (source.countFrames()-firstTransferFrame)/framesPerPack*packTransfers
+	if maxCount > maxSegmentTransfers {
+		return nil, fmt.Errorf("%w: it has packs for %d transfers, the limit is %d", errInvalid, maxCount, maxSegmentTransfers)
+	}
 	d.slots, d.credits, d.nextIndex = append(d.slots[:0], make([]uint32, maxCount)...), d.credits[:0], 0
 	d.ids = slices.Grow(d.ids[:0], hashBytes*maxCount)[:hashBytes*maxCount]
 	d.transactions = slices.Grow(d.transactions[:0], maxCount)[:maxCount]
-	if err := source.visitFrames(firstTransferFrame, source.countFrames(), framesPerPack, func(frames [][]byte) error {
+	if err := d.visitFrames(source, firstTransferFrame, source.countFrames(), framesPerPack, maxReadBytes, func(frames [][]byte) error {
 		err := d.addPack(frames)
 		transferCount += len(d.pack.transfers)
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	err = source.visitFrames(firstPrefixFrame, firstTransferFrame, 1, func(frames [][]byte) error {
+	err = d.visitFrames(source, firstPrefixFrame, firstTransferFrame, 1, maxPrefixFrameBytes, func(frames [][]byte) error {
 		var prefixes prefixList
 		if err := codec.Decode(frames[0], &prefixes); err != nil {
 			return err

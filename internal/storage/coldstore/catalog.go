@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -18,6 +19,7 @@ const (
 	// directoryShift puts the segments that begin within 2^16 heights into one directory.
 	directoryShift    = 16
 	segmentNameFormat = "%016x-%016x"
+	branchNameFormat  = segmentNameFormat + "-%016x"
 	maxSuspects       = 64
 	// maxListedSegments bounds the memory of one listing. It is more than ten years at any load that a committee can archive.
 	maxListedSegments = 1 << 26
@@ -31,30 +33,67 @@ type listedSegment struct {
 	copies copySet
 }
 
-// catalog holds the names of one kind of object. They are only claims of the stores.
+func compareSegments(left, right segment) int {
+	return cmp.Or(cmp.Compare(left.Begin, right.Begin), cmp.Compare(left.End, right.End))
+}
+
+// listing holds the names of one segment of this node's branch.
+type listing struct {
+	branch branchID // Zero without branchCopies.
+	// Of a copy that lists both names, only the one with the branch is used. The other is never written.
+	branchCopies, version3Copies copySet
+}
+
+func (l listing) getCopies() copySet { return l.branchCopies | l.version3Copies }
+
+// catalog holds the names of one kind of object, except those of other branches. They are only claims of the stores.
 type catalog struct {
 	prefix   string
 	suspects chan segment // Segments of which a read has failed.
+	trusted  atomic.Pointer[chain.Chain]
+
+	claimMutex sync.Mutex // Serializes addClaims, and guards the next group.
+	// unresolved holds the claims whose header hash the chain does not have yet, in ascending order.
+	unresolved []claim
+	// resolvedHashCount is the number of header hashes that the chain had when unresolved was last examined.
+	resolvedHashCount uint64
 
 	mutex sync.RWMutex
 	// segments ascends. They overlap only if a writer began in the middle of the chain. Readers share it, so no element is overwritten.
-	segments []segment
-	copies   []copySet      // Of each of segments.
-	heights  store.RangeSet // The union of segments.
+	segments  []segment
+	listings  []listing      // Of each of segments.
+	heights   store.RangeSet // The union of segments.
+	listedEnd atomic.Uint64
 }
 
 func newCatalog(prefix string) *catalog {
 	return &catalog{prefix: prefix, suspects: make(chan segment, maxSuspects)}
 }
 
-func (c *catalog) getName(heights segment) string {
-	return fmt.Sprintf("%s%012x/"+segmentNameFormat, c.prefix, heights.Begin>>directoryShift, heights.Begin, heights.End)
+func (c *catalog) findListing(heights segment) listing {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if index, isListed := slices.BinarySearchFunc(c.segments, heights, compareSegments); isListed {
+		return c.listings[index]
+	}
+	return listing{}
 }
 
-func (c *catalog) parseName(name string) (heights segment, isValid bool) {
-	_, err := fmt.Sscanf(path.Base(name), segmentNameFormat, &heights.Begin, &heights.End)
-	return heights, err == nil && 0 < heights.Begin && heights.Begin < heights.End &&
-		heights.End-heights.Begin <= maxSegmentBlocks && c.getName(heights) == name
+// getName returns the name under which heights is written. No object has it if the chain lacks the header hash.
+func (c *catalog) getName(heights segment) string {
+	if found := c.findListing(heights); found.branchCopies != 0 {
+		return c.formatName(claim{segment: heights, branch: found.branch, hasBranch: true})
+	}
+	own, _ := c.readBranch(heights)
+	return c.formatName(own)
+}
+
+// getStoredName returns the name under which heights is read from a copy.
+func (c *catalog) getStoredName(heights segment, copyIndex int) string {
+	if found := c.findListing(heights); found.branchCopies&(1<<copyIndex) == 0 && found.version3Copies != 0 {
+		return c.formatName(claim{segment: heights})
+	}
+	return c.getName(heights)
 }
 
 func (c *catalog) reportSuspect(heights segment) {
@@ -64,20 +103,63 @@ func (c *catalog) reportSuspect(heights segment) {
 	}
 }
 
-func (c *catalog) addCopies(heights segment, added copySet) {
+// mergeClaims adds ascending claims. It copies the segments at most once.
+func (c *catalog) mergeClaims(claims []claim) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index, isListed := slices.BinarySearchFunc(c.segments, heights, func(listed, target segment) int {
-		return cmp.Or(cmp.Compare(listed.Begin, target.Begin), cmp.Compare(listed.End, target.End))
-	})
-	if !isListed {
-		if index < len(c.segments) {
-			c.segments = slices.Clip(c.segments)
-		}
-		c.segments, c.copies = slices.Insert(c.segments, index, heights), slices.Insert(c.copies, index, 0)
-		c.heights = c.heights.AddRange(heights.Begin, heights.End)
+	// Those that follow an inserted segment.
+	var laterSegments []segment
+	var laterListings []listing
+	appendLater := func(count int) {
+		c.segments, laterSegments = append(c.segments, laterSegments[:count]...), laterSegments[count:]
+		c.listings, laterListings = append(c.listings, laterListings[:count]...), laterListings[count:]
 	}
-	c.copies[index] |= added
+	for _, claimed := range claims {
+		appendLater(sort.Search(len(laterSegments), func(index int) bool {
+			return compareSegments(laterSegments[index], claimed.segment) > 0
+		}))
+		index, isListed := slices.BinarySearchFunc(c.segments, claimed.segment, compareSegments)
+		if !isListed {
+			if index < len(c.segments) {
+				c.segments, laterSegments = c.segments[:index:index], c.segments[index:]
+				c.listings, laterListings = c.listings[:index:index], c.listings[index:]
+			}
+			c.segments, c.listings = append(c.segments, claimed.segment), append(c.listings, listing{})
+			c.heights = c.heights.AddRange(claimed.Begin, claimed.End)
+		}
+		if found := &c.listings[index]; claimed.hasBranch {
+			found.branch, found.branchCopies = claimed.branch, found.branchCopies|claimed.copies
+		} else {
+			found.version3Copies |= claimed.copies
+		}
+	}
+	appendLater(len(laterSegments))
+}
+
+// getListedEnd returns the end of the highest segment that a copy has listed, on any branch.
+func (c *catalog) getListedEnd() uint64 { return c.listedEnd.Load() }
+
+// findMissingHeight returns the lowest height from height on that is in no segment whose copies satisfy isEnough.
+func (c *catalog) findMissingHeight(height uint64, isEnough func(copySet) bool) uint64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	index := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin+maxSegmentBlocks > height })
+	for ; index < len(c.segments) && c.segments[index].Begin <= height; index++ {
+		if isEnough(c.listings[index].getCopies()) {
+			height = max(height, c.segments[index].End)
+		}
+	}
+	return height
+}
+
+// findNextBegin returns the first height of the first segment that begins above height, or else defaultHeight.
+func (c *catalog) findNextBegin(height, defaultHeight uint64) uint64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if index := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin > height }); index < len(c.segments) {
+		return c.segments[index].Begin
+	}
+	return defaultHeight
 }
 
 // findSegment returns the segment with the most copies that contains height.
@@ -86,7 +168,7 @@ func (c *catalog) findSegment(height uint64) (found listedSegment, isFound bool)
 	defer c.mutex.RUnlock()
 	end := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin > height })
 	for index := end - 1; index >= 0 && height-c.segments[index].Begin < maxSegmentBlocks; index-- {
-		listed := listedSegment{c.segments[index], c.copies[index]}
+		listed := listedSegment{c.segments[index], c.listings[index].getCopies()}
 		if height < listed.End && listed.copies.countCopies() > found.copies.countCopies() {
 			found, isFound = listed, true
 		}
@@ -113,13 +195,16 @@ func (a *Archive) refreshCatalog(c *catalog, firstHeight uint64) error {
 			defer cancel(nil)
 			idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), 0
 			defer idleTimer.Stop()
-			startAfter := c.getName(segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)})
+			startAfter := c.formatName(claim{segment: segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)}})
+			var claims []claim
+			defer func() { c.addClaims(claims...) }()
 			visitName := func(name string) {
 				if nameCount++; nameCount <= maxListedSegments {
 					idleTimer.Reset(requestTimeout)
 				}
-				if heights, isValid := c.parseName(name); isValid && nameCount <= maxListedSegments {
-					c.addCopies(heights, 1<<index)
+				if claimed, isValid := c.parseName(name); isValid && nameCount <= maxListedSegments {
+					claimed.copies = 1 << index
+					claims = append(claims, claimed)
 				}
 			}
 			if err := a.runUnlessSuspended(index, func() error {

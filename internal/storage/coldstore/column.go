@@ -12,8 +12,10 @@ const (
 	// maxStepBits is the number of bits that one 64-bit load yields at any offset.
 	maxStepBits = 56
 	// paddingBytes follow the last whole byte of a column, for that load.
-	paddingBytes    = 8
-	maxColumnValues = 1 << 20
+	paddingBytes = 8
+	// A column of equal values takes no bytes for them. Only in a summary can one exceed maxFreeValues, and then each takes a bit.
+	maxFreeValues   = 1 << 12
+	maxColumnValues = 1 << 18
 )
 
 // column holds the integers of one field. Each takes about the bits by which it exceeds the least.
@@ -32,11 +34,12 @@ type columnCode struct {
 // Code implements codec.Value. Decoding reuses the column's memory.
 func (l *column) Code(c *codec.Codec) {
 	count := uint64(len(l.values))
-	if c.Varint(&count); count > maxColumnValues {
+	if c.Varint(&count); count > maxColumnValues && c.IsDecoding() {
 		c.Failf("a column has %d values, the limit is %d", count, maxColumnValues)
 		return
 	}
-	if l.values, l.readCount = slices.Grow(l.values[:0], int(count))[:count], 0; count == 0 {
+	if l.readCount = 0; count == 0 {
+		l.values = l.values[:0]
 		return
 	}
 	var code columnCode
@@ -48,7 +51,13 @@ func (l *column) Code(c *codec.Codec) {
 	c.Varint(&code.minValue)
 	c.Uint8(&code.width)
 	c.Bool(&code.isFixed)
-	if c.Bytes(&data, maxObjectBytes); c.IsDecoding() && !code.decodeValues(l.values, data) {
+	if c.Bytes(&data, maxObjectBytes); !c.IsDecoding() {
+		return
+	}
+	if l.values = l.values[:0]; count <= max(maxFreeValues, 8*uint64(len(data))) {
+		l.values = slices.Grow(l.values, int(count))[:count]
+	}
+	if len(l.values) == 0 || !code.decodeValues(l.values, data) {
 		c.Failf("%d bytes do not hold exactly the %d values of a column", len(data), count)
 	}
 }

@@ -2,10 +2,12 @@ package coldstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -65,29 +68,41 @@ type segmentCheck struct {
 // ensureCopies downloads and verifies every copy of a segment, and writes those that are missing or damaged, from another or from the
 // node. It returns the copies that it has verified, and an error unless those are all.
 func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
-	check, name := &segmentCheck{series: s, heights: heights}, s.catalog.getName(heights)
+	own, err := s.catalog.readBranch(heights)
+	if err != nil {
+		return 0, err
+	}
+	check, name := &segmentCheck{series: s, heights: heights}, s.catalog.formatName(own)
 	copies := make([]*segmentCopy, len(s.archive.config.Copies))
 	for index, store := range s.archive.config.Copies {
-		copies[index] = &segmentCopy{remoteObject{ctx: s.archive.ctx, store: store, name: name}, index, downloadPool.Get().(*[]byte), nil}
+		remote := remoteObject{ctx: s.archive.ctx, store: store, name: s.catalog.getStoredName(heights, index)}
+		copies[index] = &segmentCopy{remote, index, downloadPool.Get().(*[]byte), nil}
 		defer downloadPool.Put(copies[index].data)
 	}
 	check.verifyCopies(copies, nil)
-	faulty := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool { return !needsUpload(other.err) })
-	if len(faulty) > 0 {
-		check.writeCopies(faulty)
+	if slices.ContainsFunc(copies, check.isFaulty) {
+		check.writeCopies(copies, name)
 	}
 	var failures []error
 	for _, checked := range copies {
-		if checked.err == nil {
-			verified |= 1 << checked.index
-		} else {
-			failures = append(failures, fmt.Errorf("%s/%s: %w", checked.store, name, checked.err))
+		if checked.err != nil {
+			failures = append(failures, fmt.Errorf("%s/%s: %w", checked.store, checked.name, checked.err))
+		} else if named, isValid := s.catalog.parseName(checked.name); isValid {
+			named.copies = 1 << checked.index
+			verified |= named.copies
+			s.catalog.addClaims(named)
 		}
 	}
-	if verified != 0 {
-		s.catalog.addCopies(heights, verified)
-	}
 	return verified, errors.Join(failures...)
+}
+
+// verifyIndependentCopies is ensureCopies, and fails unless RequiredCopies different stores have passed.
+func (s *series) verifyIndependentCopies(now time.Time, heights segment) error {
+	verified, err := s.ensureCopies(heights)
+	if verified.countCopies() >= RequiredCopies {
+		err = s.checkIndependence(now, verified)
+	}
+	return err
 }
 
 // verifyCopies sets the err of each of copies. It first uploads uploaded, unless that is nil. The stores work concurrently.
@@ -100,7 +115,7 @@ func (c *segmentCheck) verifyCopies(copies []*segmentCopy, uploaded []byte) {
 					err = next.uploadAll(uploaded)
 				}
 				if err == nil {
-					*next.data, err = next.downloadAll(*next.data)
+					err = c.downloadCopy(next, int64(len(uploaded)))
 				}
 				return err
 			})
@@ -114,22 +129,57 @@ func (c *segmentCheck) verifyCopies(copies []*segmentCopy, uploaded []byte) {
 	}
 }
 
-func (c *segmentCheck) writeCopies(faulty []*segmentCopy) {
-	if c.valid == nil {
-		if err := c.buildObject(c.heights, c.verifyData); err != nil {
-			for _, next := range faulty {
-				next.err = errors.Join(next.err, err)
-			}
-			return
-		}
-		// Of several nodes that have built the object, all but the first find it.
-		_, err := faulty[0].getSize()
-		c.isStandby = err == nil && errors.Is(faulty[0].err, fs.ErrNotExist)
+// downloadCopy first verifies an object that exceeds both maxUnverifiedBytes and expectedSize in its store.
+func (c *segmentCheck) downloadCopy(next *segmentCopy, expectedSize int64) error {
+	size, err := next.getSize()
+	if err == nil && size > max(maxUnverifiedBytes, expectedSize) {
+		err = c.verifyContent(next.remoteObject, size)
 	}
-	listed, _ := c.catalog.findSegment(c.heights.Begin)
+	if err == nil {
+		*next.data, err = next.downloadAll(*next.data, size)
+	}
+	return err
+}
+
+// isFaulty reports whether checked is to be written. A store with checksums reports damage as any error, and writing verified bytes is
+// harmless. But an object is not built for a store that fails every request.
+func (c *segmentCheck) isFaulty(checked *segmentCopy) bool {
+	return checked.err != nil && checked.isResponsive() && !errors.Is(checked.err, objectstore.ErrRangeIgnored) &&
+		!errors.Is(checked.err, chain.ErrUnavailable) &&
+		(c.valid != nil || needsUpload(checked.err) || errors.Is(checked.err, errRequestFailed))
+}
+
+func (c *segmentCopy) isResponsive() bool {
+	return !errors.Is(c.err, context.DeadlineExceeded) && !errors.Is(c.err, context.Canceled) && !errors.Is(c.err, errSuspended)
+}
+
+// writeCopies writes the faulty ones of copies under name.
+func (c *segmentCheck) writeCopies(copies []*segmentCopy, name string) {
+	responsive := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool { return !other.isResponsive() })
+	faulty := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool { return !c.isFaulty(other) })
+	var listErrs [maxCopies]error
+	var encryptionErr, buildErr error
+	var request sync.WaitGroup
+	request.Go(func() { listErrs, encryptionErr = c.archive.checkEncryption(responsive) })
+	if c.valid == nil {
+		if buildErr = c.buildObject(c.heights, c.verifyData); buildErr == nil {
+			// Of several nodes that have built the object, all but the first find it.
+			_, err := faulty[0].getSize()
+			c.isStandby = err == nil && errors.Is(faulty[0].err, fs.ErrNotExist)
+		}
+	}
+	request.Wait()
+	faulty = slices.DeleteFunc(faulty, func(next *segmentCopy) bool {
+		err := cmp.Or(encryptionErr, buildErr, listErrs[next.index])
+		if next.err = errors.Join(err, next.err); err == nil {
+			next.name = name
+		}
+		return err != nil
+	})
+	listed := c.catalog.findListing(c.heights).getCopies()
 	c.verifyCopies(faulty, c.valid)
 	for _, next := range faulty {
-		if next.err == nil && listed.copies&(1<<next.index) != 0 {
+		if next.err == nil && listed&(1<<next.index) != 0 {
 			c.repairedCount.Add(1)
 		}
 	}
@@ -138,6 +188,17 @@ func (c *segmentCheck) writeCopies(faulty []*segmentCopy) {
 // needsUpload reports whether err shows that an object is missing or damaged, rather than that its store or this node has failed.
 func needsUpload(err error) bool {
 	return (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid)) && !errors.Is(err, chain.ErrUnavailable)
+}
+
+func (c *segmentCheck) verifyContent(reader io.ReaderAt, size int64) error {
+	opened, err := c.archive.openObject(reader, size)
+	if err == nil {
+		err = opened.runRead(func(source *object) error { return c.verifyObject(c.heights, source) })
+	}
+	if err == nil || errors.Is(err, chain.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
+		return err
+	}
+	return fmt.Errorf("%w: %w", errInvalid, err)
 }
 
 // verifyData sets valid if it succeeds.
@@ -150,14 +211,8 @@ func (c *segmentCheck) verifyData(data []byte) error {
 		c.valid = data
 		return nil
 	}
-	opened, err := c.archive.openObject(memoryReader(data), int64(len(data)))
-	if err == nil {
-		err = c.verifyObject(c.heights, opened)
-	}
-	if errors.Is(err, chain.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
+	if err := c.verifyContent(memoryReader(data), int64(len(data))); err != nil {
 		return err
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", errInvalid, err)
 	}
 	if c.valid = data; c.heights.End > c.archivedHeight.Load() {
 		c.digests.Add(c.heights, protocol.Hash(sha256.Sum256(data)))

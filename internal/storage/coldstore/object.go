@@ -2,6 +2,7 @@ package coldstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,9 +15,9 @@ import (
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/internal/storage/objectstore"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // An object is a sequence of zstd frames, then the 4-byte length of each, and then their 4-byte count. With a key, it is an age file
@@ -24,15 +25,15 @@ import (
 const (
 	lengthBytes  = 4
 	encoderCount = 3
-	maxFrames    = 1 << 16
-	// maxObjectBytes bounds an object, and the sum of its decompressed frames.
+	maxFrames    = bucketCount * packsPerBucket * framesPerPack // Those of a summary. A segment has fewer than half as many.
+	// maxObjectBytes bounds an object, and the sum of the decompressed frames of its blocks.
 	maxObjectBytes = 1 << 30
+	// An object above maxUnverifiedBytes is verified frame by frame before it is held in memory, compressed or decoded.
+	maxUnverifiedBytes = 48 << 20
 	// A request may take requestTimeout, and one more second for each minBytesPerSecond.
 	requestTimeout    = 5 * time.Second
 	minBytesPerSecond = 256 << 10
 )
-
-var errFramesTooLarge = fmt.Errorf("%w: its frames exceed %d bytes", errInvalid, maxObjectBytes)
 
 // The options are constant and valid, so neither constructor fails.
 var (
@@ -42,7 +43,7 @@ var (
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxObjectBytes))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxObjectBytes), zstd.WithDecodeAllCapLimit(true))
 		return decoder
 	})
 )
@@ -83,15 +84,20 @@ func (r remoteObject) ReadAt(buffer []byte, offset int64) (int, error) {
 	return len(buffer), nil
 }
 
-// downloadAll reuses the memory of buffer.
-func (r remoteObject) downloadAll(buffer []byte) ([]byte, error) {
-	size, err := r.getSize()
-	if err != nil {
-		return nil, err
-	}
+// downloadAll reuses the memory of buffer. Its second request begins within the object, as those of readers do, so it fails for a store
+// from which they cannot read.
+func (r remoteObject) downloadAll(buffer []byte, size int64) ([]byte, error) {
 	data := slices.Grow(buffer[:0], int(size))[:size]
-	_, err = r.ReadAt(data, 0)
-	return data, err
+	trailerOffset := max(0, size-lengthBytes)
+	var trailerErr error
+	var request sync.WaitGroup
+	request.Go(func() { _, trailerErr = r.ReadAt(data[trailerOffset:], trailerOffset) })
+	_, err := r.ReadAt(data[:trailerOffset], 0)
+	request.Wait()
+	if err = cmp.Or(err, trailerErr); err != nil {
+		return data, fmt.Errorf("%w: %w", errRequestFailed, err)
+	}
+	return data, nil
 }
 
 func (r remoteObject) uploadAll(data []byte) error {
@@ -142,6 +148,9 @@ type object struct {
 	// One of the next two caches the first frame.
 	headers          atomic.Pointer[headerList]
 	receiptDirectory atomic.Pointer[receiptDirectory]
+
+	memoryBudget *semaphore.Weighted
+	chargedBytes atomic.Int64
 }
 
 func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err error) {
@@ -150,8 +159,8 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 			return nil, err
 		}
 	}
-	opened := &object{reader: reader, offsets: []int64{0}}
-	trailer, err := opened.readRange(size-lengthBytes, size, nil)
+	opened := &object{reader: reader, offsets: []int64{0}, memoryBudget: a.memoryBudget}
+	trailer, err := opened.readRange(size-lengthBytes, size)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +169,7 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 		return nil, fmt.Errorf("%w: it has %d frames, the limit is %d", errInvalid, frameCount, maxFrames)
 	}
 	framesEnd := size - lengthBytes*(frameCount+1)
-	lengths, err := opened.readRange(framesEnd, size-lengthBytes, nil)
+	lengths, err := opened.readRange(framesEnd, size-lengthBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -173,15 +182,17 @@ func (a *Archive) openObject(reader io.ReaderAt, size int64) (_ *object, err err
 	return opened, nil
 }
 
-// readRange can reuse the memory of buffer.
-func (o *object) readRange(begin, end int64, buffer []byte) ([]byte, error) {
+func (o *object) readRange(begin, end int64) ([]byte, error) {
 	if begin < 0 {
 		return nil, fmt.Errorf("%w: it is too short for its list of frames", errInvalid)
 	}
 	if data, isInMemory := o.reader.(memoryReader); isInMemory {
 		return data[begin:end], nil
 	}
-	data := slices.Grow(buffer[:0], int(end-begin))[:end-begin]
+	if err := o.chargeMemory(end - begin); err != nil {
+		return nil, err
+	}
+	data := make([]byte, end-begin)
 	if _, err := io.ReadFull(io.NewSectionReader(o.reader, begin, end-begin), data); err != nil {
 		return nil, fmt.Errorf("%w: %w", errRequestFailed, err)
 	}
@@ -190,56 +201,12 @@ func (o *object) readRange(begin, end int64, buffer []byte) ([]byte, error) {
 
 func (o *object) countFrames() int { return len(o.offsets) - 1 }
 
-// readFrames returns the frames from begin to end-1, with one request.
-func (o *object) readFrames(begin, end int) (frames [][]byte, _ error) {
-	if end > o.countFrames() {
-		return nil, fmt.Errorf("%w: it has no frame %d", errInvalid, end-1)
-	}
-	compressed, err := o.readRange(o.offsets[begin], o.offsets[end], nil)
-	for index, totalBytes := begin, 0; index < end && err == nil; index++ {
-		var frame []byte
-		frame, err = getDecoder().DecodeAll(compressed[o.offsets[index]-o.offsets[begin]:o.offsets[index+1]-o.offsets[begin]], nil)
-		if frames, totalBytes = append(frames, frame), totalBytes+len(frame); totalBytes > maxObjectBytes {
-			err = errFramesTooLarge
-		}
-	}
-	return frames, err
-}
-
-// readPack returns the frames of a pack, whose number counts from the one at firstFrame.
-func (o *object) readPack(firstFrame, number int) ([][]byte, error) {
-	return o.readFrames(firstFrame+number*framesPerPack, firstFrame+(number+1)*framesPerPack)
-}
-
-// loadFrames returns a copy of the object in memory, with one request.
+// loadFrames returns a copy of the object in memory, with one request, or o itself if it exceeds maxUnverifiedBytes.
 func (o *object) loadFrames() (*object, error) {
-	data, err := o.readRange(0, o.offsets[o.countFrames()], nil)
-	return &object{reader: memoryReader(data), offsets: o.offsets}, err
-}
-
-// visitFrames passes the frames from begin to end-1 of an object in memory to visit, stride at a time, in buffers that it then reuses.
-func (o *object) visitFrames(begin, end, stride int, visit func(frames [][]byte) error) (err error) {
-	var compressed []byte
-	frames, totalBytes := make([][]byte, stride), 0
-	for index := begin; index < end && err == nil; index++ {
-		frame := &frames[(index-begin)%stride]
-		if compressed, err = o.readRange(o.offsets[index], o.offsets[index+1], compressed); err != nil {
-			return err
-		}
-		*frame, err = getDecoder().DecodeAll(compressed, (*frame)[:0])
-		if totalBytes += len(*frame); totalBytes > maxObjectBytes {
-			return errFramesTooLarge
-		} else if err == nil && (index+1-begin)%stride == 0 {
-			err = visit(frames)
-		}
+	size := o.offsets[o.countFrames()]
+	if size > maxUnverifiedBytes {
+		return o, nil
 	}
-	return err
-}
-
-func (o *object) decodeFrame(index int, value codec.Value) error {
-	frames, err := o.readFrames(index, index+1)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(frames[0], value)
+	data, err := o.readRange(0, size)
+	return &object{reader: memoryReader(data), offsets: o.offsets, memoryBudget: o.memoryBudget}, err
 }

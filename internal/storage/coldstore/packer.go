@@ -28,8 +28,14 @@ type denseData struct {
 
 // Code implements codec.Value.
 func (d *denseData) Code(c *codec.Codec) {
+	valueCount := 0
 	for index := range c.Length(d.columnCount, maxColumns) {
+		if valueCount > maxColumnValues && c.IsDecoding() {
+			c.Failf("a pack has more than %d values", maxColumnValues)
+			return
+		}
 		d.columns[index].Code(c)
+		valueCount += len(d.columns[index].values)
 	}
 	c.Bytes(&d.opaque, maxObjectBytes)
 }

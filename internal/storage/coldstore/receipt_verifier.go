@@ -34,7 +34,7 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	if err != nil {
 		return err
 	}
-	if err := source.visitFrames(len(indexFrames), source.countFrames(), framesPerPack, v.addPack); err != nil {
+	if err := source.visitFrames(len(indexFrames), source.countFrames(), framesPerPack, maxReadBytes, v.addPack); err != nil {
 		return err
 	}
 	if v.indexes.entryCount != receiptCount {

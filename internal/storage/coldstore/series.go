@@ -19,9 +19,13 @@ const (
 	maxSegmentReceipts = 1 << 17
 	defaultSegmentSpan = time.Minute
 	// replayDelay is how long a gateway waits for another to upload receipts that it lacks, before it recomputes them.
-	replayDelay       = 2 * defaultSegmentSpan
-	scrubInterval     = time.Minute
-	cachedDigestCount = 1 << 12
+	replayDelay        = 2 * defaultSegmentSpan
+	scrubInterval      = time.Minute
+	scrubRetryInterval = 10 * time.Second
+	cachedDigestCount  = 1 << 12
+	// verifiedSkippedSegments is how many of the newest segments a node verifies before it gives up their backfill. Peers have usually
+	// verified and deleted the older ones.
+	verifiedSkippedSegments = 32
 )
 
 // series archives one kind of object. One goroutine runs its steps.
@@ -45,6 +49,12 @@ type series struct {
 	// Every copy lists the segments below completeHeight. completeNext pauses until completeAt after a failure.
 	completeHeight uint64
 	completeAt     time.Time
+	coverage       coverage
+	// failedSegment has failed its scrub. It is checked again at retryScrubAt, and scrubErr stays until it passes.
+	failedSegment  segment
+	retryScrubAt   time.Time
+	handoverListAt time.Time
+	handoverErr    error
 	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
 }
@@ -62,17 +72,19 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 		listErr = s.archive.refreshCatalog(s.catalog, 1)
 		s.isListed = listErr == nil
 	}
+	s.catalog.addClaims()
 	isUploaded, uploadErr := s.uploadNext(now)
-	isReleased, releaseErr := s.releaseNext()
+	isReleased, releaseErr := s.releaseNext(now)
 	s.setPending(isUploaded || isReleased || s.hasTriedUpload || releaseErr != nil)
 	s.scrubNext(now)
 	isCompleted := s.completeNext(now)
-	err = cmp.Or(uploadErr, releaseErr, listErr)
+	isVerified, verifyErr := s.verifyNext(now)
+	err = cmp.Or(uploadErr, releaseErr, listErr, verifyErr)
 	if isUploaded { // With more copies than required, an upload can succeed although one fails.
 		s.uploadErr = uploadErr
 	}
-	s.lastErr.Store(new(cmp.Or(err, s.uploadErr, s.scrubErr)))
-	return isUploaded || isReleased || isCompleted, err
+	s.lastErr.Store(new(cmp.Or(err, s.updateCoverage(now), s.uploadErr, s.scrubErr)))
+	return isUploaded || isReleased || isCompleted || isVerified, err
 }
 
 func (s *series) setPending(isPending bool) {
@@ -95,7 +107,7 @@ func (s *series) skipArchived() uint64 {
 	height := max(s.archivedHeight.Load(), s.releasedHeight.Load())
 	for {
 		listed, isFound := s.findSegment(height)
-		if !isFound || listed.copies.countCopies() < min(RequiredCopies, len(s.archive.config.Copies)) {
+		if !isFound || !s.hasRequiredCopies(listed.copies) {
 			s.archivedHeight.Store(height)
 			return height
 		}
@@ -152,7 +164,10 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, chain.ErrUnavailable) {
 		return hasProgressed, cmp.Or(err, listErr)
 	}
-	// The node has joined by snapshot. Usually another one uploads the segment soon.
+	// The node has joined by snapshot. Usually another one uploads the segment soon, or has done so and the header hashes will show it.
+	if !s.config.Chain.HasHeaderHash(height) {
+		s.blockedSince = now
+	}
 	if s.blockedSince = cmp.Or(s.blockedSince, now); now.Sub(s.blockedSince) < replayDelay {
 		return false, listErr
 	}
@@ -163,20 +178,21 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 }
 
 // releaseNext verifies the oldest segment that the node stores, if it has left the window, and then allows its deletion.
-func (s *series) releaseNext() (hasProgressed bool, _ error) {
+func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 	source, height := s.config.Chain, s.releasedHeight.Load()
 	listed, isFound := s.findSegment(height)
 	if !isFound || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(listed.End) {
 		return false, nil
 	}
-	if source.FindStoredHeight(height) < listed.End { // Otherwise the release deletes nothing.
-		verified, err := s.ensureCopies(listed.segment)
-		if verified.countCopies() >= RequiredCopies {
-			err = s.checkIndependence(verified)
-		}
-		if err != nil {
-			return false, err
-		}
+	earlier, _ := s.catalog.listSegments(listed.End)
+	if all, _ := s.catalog.listSegments(source.GetCommitted().Header.Height); source.FindStoredHeight(height) < listed.End ||
+		len(all)-len(earlier) < verifiedSkippedSegments {
+		err = s.verifyIndependentCopies(now, listed.segment)
+	} else { // The release deletes nothing, but it ends the backfill.
+		err = s.checkIndependence(now, listed.copies)
+	}
+	if err != nil {
+		return false, err
 	}
 	s.releasedHeight.Store(listed.End)
 	if s.publishRelease(); s.catalog == s.archive.receipts && source.IsHistoryComplete() {
@@ -192,8 +208,9 @@ func (s *series) completeNext(now time.Time) (hasProgressed bool) {
 	}
 	for s.completeHeight = max(1, s.completeHeight); s.completeHeight < s.archivedHeight.Load(); {
 		listed, isFound := s.findSegment(s.completeHeight)
-		if !isFound {
-			return false
+		if !isFound { // No copy has it, which updateCoverage reports.
+			s.completeHeight = s.catalog.findNextBegin(s.completeHeight, s.archivedHeight.Load())
+			continue
 		} else if listed.copies.countCopies() == len(s.archive.config.Copies) {
 			s.completeHeight = listed.End
 			continue
@@ -208,17 +225,25 @@ func (s *series) completeNext(now time.Time) (hasProgressed bool) {
 
 // scrubNext verifies and repairs a segment of which a read has failed, or else now and then a random one.
 func (s *series) scrubNext(now time.Time) {
-	var heights segment
+	if s.scrubErr != nil && !now.Before(s.retryScrubAt) {
+		s.scrubSegment(now, s.failedSegment)
+	}
 	select {
-	case heights = <-s.catalog.suspects:
+	case heights := <-s.catalog.suspects:
+		s.scrubSegment(now, heights)
 	default:
 		if s.scrubAt = cmp.Or(s.scrubAt, now.Add(scrubInterval)); now.Before(s.scrubAt) {
 			return
 		}
 		listed, isFound := s.findSegment(rand.N(max(1, s.archivedHeight.Load()))) //nolint:gosec // It only spreads the work.
-		if heights, s.scrubAt = listed.segment, now.Add(scrubInterval); !isFound {
-			return
+		if s.scrubAt = now.Add(scrubInterval); isFound {
+			s.scrubSegment(now, listed.segment)
 		}
 	}
-	_, s.scrubErr = s.ensureCopies(heights)
+}
+
+func (s *series) scrubSegment(now time.Time, heights segment) {
+	if _, err := s.ensureCopies(heights); s.scrubErr == nil || heights == s.failedSegment {
+		s.failedSegment, s.scrubErr, s.retryScrubAt = heights, err, now.Add(scrubRetryInterval)
+	}
 }

@@ -40,13 +40,18 @@ func (s *slowStore) List(ctx context.Context, prefix, startAfter string, visit f
 	return s.Store.List(ctx, prefix, startAfter, visit)
 }
 
+func (s *slowStore) ListChildren(ctx context.Context, prefix string, visit func(string)) error {
+	s.waitForDelay()
+	return s.Store.ListChildren(ctx, prefix, visit)
+}
+
 const blockedDelay = 1000 * time.Hour
 
 // runWithSlowStores runs test on a simulated clock, with copyCount stores that have no delay yet.
 func runWithSlowStores(t *testing.T, copyCount int, test func(t *testing.T, f *fixture, stores []*slowStore)) {
 	t.Parallel()
 	// The shared codecs create their channels at their first use, which must be outside of any synctest bubble.
-	_, err := getDecoder().DecodeAll(getEncoder().EncodeAll([]byte{0}, nil), nil)
+	_, err := getDecoder().DecodeAll(getEncoder().EncodeAll([]byte{0}, nil), make([]byte, 0, 1))
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		var config Config

@@ -49,11 +49,15 @@ func (s summaryPack) codePack(p *packer) {
 	}
 }
 
-// getSummaryName depends on every segment of group, because nodes with different listings form different groups.
+// getSummaryName depends on every segment of group, because nodes with different listings form different groups, and on the
+// branch of each whose name has one.
 func (a *Archive) getSummaryName(group []segment) string {
 	var bounds []byte
 	for _, heights := range group {
 		bounds = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(bounds, heights.Begin), heights.End)
+		if found := a.receipts.findListing(heights); found.branchCopies != 0 {
+			bounds = binary.BigEndian.AppendUint64(bounds, uint64(found.branch))
+		}
 	}
 	return fmt.Sprintf("%ssummaries/%016x-%.16x", a.prefix, group[0].Begin, sha256.Sum256(bounds))
 }

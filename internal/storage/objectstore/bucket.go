@@ -8,10 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
+
+// ErrRangeIgnored means that a response has other bytes than the requested ones.
+var ErrRangeIgnored = errors.New("the store, or a proxy in front of it, ignores the Range header")
 
 // BucketConfig holds the arguments of NewBucket. All fields are required.
 type BucketConfig struct {
@@ -67,17 +71,34 @@ func (b *Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset 
 	if err := options.SetRange(offset, offset+int64(len(buffer))-1); err != nil {
 		return err
 	}
-	body, _, _, err := b.client.GetObject(ctx, b.name, name, options)
+	body, information, header, err := b.client.GetObject(ctx, b.name, name, options)
 	if err != nil {
 		return convertError(err)
 	}
-	_, err = io.ReadFull(body, buffer)
+	isRequestedRange := offset == 0 || information.Size == int64(len(buffer)) // The whole object would be longer.
+	if contentRange := header.Get("Content-Range"); contentRange != "" {
+		isRequestedRange = strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset))
+	}
+	if err = ErrRangeIgnored; isRequestedRange {
+		_, err = io.ReadFull(body, buffer)
+	}
 	return errors.Join(err, body.Close())
 }
 
 // List implements Store.
 func (b *Bucket) List(ctx context.Context, prefix, startAfter string, visit func(name string)) error {
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: startAfter, Recursive: true}
+	return b.listKeys(ctx, minio.ListObjectsOptions{Prefix: prefix, StartAfter: startAfter, Recursive: true}, visit)
+}
+
+// ListChildren implements Store.
+func (b *Bucket) ListChildren(ctx context.Context, prefix string, visit func(element string)) error {
+	return b.listKeys(ctx, minio.ListObjectsOptions{Prefix: prefix}, func(key string) {
+		element, _, _ := strings.Cut(strings.TrimPrefix(key, prefix), "/")
+		visit(element)
+	})
+}
+
+func (b *Bucket) listKeys(ctx context.Context, options minio.ListObjectsOptions, visit func(key string)) error {
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return object.Err

@@ -80,3 +80,16 @@ func (d Directory) List(ctx context.Context, prefix, startAfter string, visit fu
 		return ctx.Err()
 	})
 }
+
+// ListChildren implements Store.
+func (d Directory) ListChildren(_ context.Context, prefix string, visit func(element string)) error {
+	path, err := d.getPath(prefix)
+	if err != nil {
+		return err
+	}
+	names, err := store.ListDirectory(vfs.Default, path)
+	for _, name := range names {
+		visit(name)
+	}
+	return err
+}

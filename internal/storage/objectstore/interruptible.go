@@ -91,6 +91,16 @@ func (s *interruptible) ReadAt(ctx context.Context, name string, buffer []byte, 
 
 // List implements Store.
 func (s *interruptible) List(ctx context.Context, prefix, startAfter string, visit func(name string)) error {
+	return s.runListing(ctx, visit, func(visit func(string)) error { return s.Store.List(ctx, prefix, startAfter, visit) })
+}
+
+// ListChildren implements Store.
+func (s *interruptible) ListChildren(ctx context.Context, prefix string, visit func(element string)) error {
+	return s.runListing(ctx, visit, func(visit func(string)) error { return s.Store.ListChildren(ctx, prefix, visit) })
+}
+
+// runListing never calls visit after it has returned.
+func (s *interruptible) runListing(ctx context.Context, visit func(string), list func(visit func(string)) error) error {
 	var mutex sync.Mutex
 	isAbandoned := false
 	defer func() {
@@ -99,7 +109,7 @@ func (s *interruptible) List(ctx context.Context, prefix, startAfter string, vis
 		isAbandoned = true
 	}()
 	return s.runCall(ctx, func() error {
-		return s.Store.List(ctx, prefix, startAfter, func(name string) {
+		return list(func(name string) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !isAbandoned {

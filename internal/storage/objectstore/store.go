@@ -12,6 +12,8 @@ type Store interface {
 	ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error
 	// List visits the names that begin with prefix, which ends with a slash, and that sort after startAfter.
 	List(ctx context.Context, prefix, startAfter string, visit func(name string)) error
+	// ListChildren visits the path elements that follow prefix, which ends with a slash, in any name. It may repeat one.
+	ListChildren(ctx context.Context, prefix string, visit func(element string)) error
 	// String returns the location, without credentials.
 	String() string
 }

@@ -1,0 +1,68 @@
+package coldstore
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// While a copy lacks released segments, it is listed again after minRelistInterval, or relistFactor times the last listing's duration.
+	minRelistInterval = 5 * time.Second
+	relistFactor      = 20
+)
+
+// coverage is how far the copies list a series without a hole, also below the heights that the node stores.
+type coverage struct {
+	requiredHeight atomic.Uint64            // The lowest height that the required copies do not list.
+	copyHeights    [maxCopies]atomic.Uint64 // The lowest height that each copy does not list.
+	relistAt       time.Time
+}
+
+// findExpectedHeight returns the height from which the archive must be complete. A retention may have deleted the blocks before its
+// first segment.
+func (s *series) findExpectedHeight() uint64 {
+	if !s.config.Chain.HasRetention() {
+		return 1
+	}
+	height := s.releasedHeight.Load()
+	if segments, _ := s.catalog.listSegments(height); len(segments) > 0 {
+		return segments[0].Begin
+	}
+	return height
+}
+
+// updateCoverage returns an error if fewer than the required copies list a height that the node no longer stores.
+func (s *series) updateCoverage(now time.Time) error {
+	c, archivedHeight, firstHeight := &s.coverage, s.archivedHeight.Load(), s.findExpectedHeight()
+	if s.catalog.hasUnresolvedBelow(archivedHeight) || (firstHeight > 1 && !s.isListed) {
+		return nil // The header hashes or the listing that tell are still missing.
+	}
+	advanceHeight := func(height *atomic.Uint64, isEnough func(copySet) bool) uint64 {
+		height.Store(s.catalog.findMissingHeight(max(firstHeight, height.Load()), isEnough))
+		return height.Load()
+	}
+	lowestHeight, lowestIndex := archivedHeight, 0
+	for index := range s.archive.config.Copies {
+		height := advanceHeight(&c.copyHeights[index], func(copies copySet) bool { return copies&(1<<index) != 0 })
+		if height < lowestHeight {
+			lowestHeight, lowestIndex = height, index
+		}
+	}
+	requiredHeight := advanceHeight(&c.requiredHeight, s.hasRequiredCopies)
+	if lowestHeight < archivedHeight && s.isListed && !now.Before(c.relistAt) {
+		startedAt := time.Now()
+		_ = s.archive.refreshCatalog(s.catalog, lowestHeight) // The next upload reports a failing store.
+		s.completeHeight = min(s.completeHeight, lowestHeight)
+		c.relistAt = now.Add(max(minRelistInterval, relistFactor*time.Since(startedAt)))
+	}
+	if requiredHeight >= archivedHeight {
+		return nil
+	}
+	return fmt.Errorf("too few copies have %s at height %d, which this node has deleted; %s needs the objects from height %d",
+		s.catalog.prefix, requiredHeight, s.archive.config.Copies[lowestIndex], lowestHeight)
+}
+
+func (s *series) hasRequiredCopies(copies copySet) bool {
+	return copies.countCopies() >= min(RequiredCopies, len(s.archive.config.Copies))
+}

@@ -1,0 +1,17 @@
+# ARC-4: One branch overwrote the history of the other
+
+**Found by** an independent test of the archive at 48128eb.
+
+**How it showed.** After an undeclared rollback, the new branch replaced 32 of the old branch's 40 objects in both copies. The union then kept the old branch, whose history was gone.
+
+**Cause.** A name held only heights, so an object of another branch looked like damage.
+
+**Fix.** A name ends with 8 bytes of the hash of the segment's last header. The catalog accepts a name once the chain has that hash, and drops it if the hash differs. Objects with the names of version 3 are still
+read, but a repair writes the new name, so they are never replaced.
+
+**Rejected.** Refusing to overwrite would stop all deletion after every ceremony. Saving the old bytes under another name loses nothing, but a reader would still take the other branch's indexes for its own, and
+report receipts as missing.
+
+**Cost.** A start reads one header hash for each listed name. A node with an empty disk recognizes the archive only as it fetches the header hashes. Version 3 cannot read the new names.
+
+**Test.** `TestBranchesShareAnArchiveWithoutReplacingObjects`.
