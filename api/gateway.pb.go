@@ -80,6 +80,8 @@ const (
 	RefusalCode_REFUSAL_CODE_FROZEN RefusalCode = 26
 	// What remains of the operating key's daily limit is below the fee.
 	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
+	// The response needs the archive. Repeat the element in a request without skip_archive.
+	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
 )
 
 // Enum value maps for RefusalCode.
@@ -113,6 +115,7 @@ var (
 		25: "REFUSAL_CODE_FEE_ABOVE_LIMIT",
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
+		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":        0,
@@ -143,6 +146,7 @@ var (
 		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
 		"REFUSAL_CODE_FROZEN":             26,
 		"REFUSAL_CODE_DAILY_LIMIT":        27,
+		"REFUSAL_CODE_ARCHIVE_SKIPPED":    28,
 	}
 )
 
@@ -535,7 +539,9 @@ func (x *ReceiptSummary) GetImportedNonce() uint64 {
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.Transaction; at most 4,096.
-	Transactions  [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Refuse the elements that would wait for the archive, so that the client can give them other timeouts.
+	SkipArchive   bool `protobuf:"varint,2,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +581,13 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
 }
 
 // An empty SubmitResponse is a heartbeat, which the gateway sends after 1 s without another message.
@@ -806,7 +819,9 @@ func (x *CreditQuery) GetTransactionId() []byte {
 type WatchCreditsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096.
-	Credits       []*CreditQuery `protobuf:"bytes,1,rep,name=credits,proto3" json:"credits,omitempty"`
+	Credits []*CreditQuery `protobuf:"bytes,1,rep,name=credits,proto3" json:"credits,omitempty"`
+	// As in SubmitRequest.
+	SkipArchive   bool `protobuf:"varint,2,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +861,13 @@ func (x *WatchCreditsRequest) GetCredits() []*CreditQuery {
 		return x.Credits
 	}
 	return nil
+}
+
+func (x *WatchCreditsRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
 }
 
 // An empty WatchCreditsResponse is a heartbeat, as in Submit.
@@ -1221,9 +1243,11 @@ type ListPaymentKeysRequest struct {
 	// 1 to 65,536. The account must have after_count + count keys.
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// The gateway waits up to 2 s until it has reached this height.
-	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinHeight uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Permit fewer than count keys, if the others would wait for the archive.
+	AllowShortPage bool `protobuf:"varint,5,opt,name=allow_short_page,json=allowShortPage,proto3" json:"allow_short_page,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPaymentKeysRequest) Reset() {
@@ -1284,9 +1308,16 @@ func (x *ListPaymentKeysRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ListPaymentKeysRequest) GetAllowShortPage() bool {
+	if x != nil {
+		return x.AllowShortPage
+	}
+	return false
+}
+
 type ListPaymentKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly count keys of 16 bytes each, concatenated.
+	// Keys of 16 bytes each, concatenated: exactly count, or with allow_short_page 1 to count.
 	PaymentKeys   []byte `protobuf:"bytes,1,opt,name=payment_keys,json=paymentKeys,proto3" json:"payment_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1501,8 +1532,10 @@ type StreamEntriesRequest struct {
 	// The longest time for which a stream that follows may stay silent. Values below 1,000 mean 1,000.
 	// A gateway uses more than that only while it holds many feeds.
 	MaxProofIntervalMs uint32 `protobuf:"varint,6,opt,name=max_proof_interval_ms,json=maxProofIntervalMs,proto3" json:"max_proof_interval_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Send an empty message each second while the next page waits for the archive.
+	SendHeartbeats bool `protobuf:"varint,7,opt,name=send_heartbeats,json=sendHeartbeats,proto3" json:"send_heartbeats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamEntriesRequest) Reset() {
@@ -1575,6 +1608,13 @@ func (x *StreamEntriesRequest) GetMaxProofIntervalMs() uint32 {
 		return x.MaxProofIntervalMs
 	}
 	return 0
+}
+
+func (x *StreamEntriesRequest) GetSendHeartbeats() bool {
+	if x != nil {
+		return x.SendHeartbeats
+	}
+	return false
 }
 
 // A StreamEntriesResponse is either a page of entries, or a proof that there is no further entry. A
@@ -2626,9 +2666,10 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\treference\x18\f \x01(\fR\treference\x12\x1f\n" +
 	"\vpayment_key\x18\r \x01(\tR\n" +
 	"paymentKey\x12%\n" +
-	"\x0eimported_nonce\x18\x0e \x01(\x04R\rimportedNonce\"3\n" +
+	"\x0eimported_nonce\x18\x0e \x01(\x04R\rimportedNonce\"V\n" +
 	"\rSubmitRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"u\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12!\n" +
+	"\fskip_archive\x18\x02 \x01(\bR\vskipArchive\"u\n" +
 	"\x0eSubmitResponse\x12.\n" +
 	"\brefusals\x18\x01 \x03(\v2\x12.nalora.v1.RefusalR\brefusals\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.nalora.v1.ProvenReceiptsR\aresults\"4\n" +
@@ -2641,9 +2682,10 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\vCreditQuery\x12!\n" +
 	"\fsource_shard\x18\x01 \x01(\rR\vsourceShard\x12!\n" +
 	"\foutbox_index\x18\x02 \x01(\x04R\voutboxIndex\x12%\n" +
-	"\x0etransaction_id\x18\x03 \x01(\fR\rtransactionId\"G\n" +
+	"\x0etransaction_id\x18\x03 \x01(\fR\rtransactionId\"j\n" +
 	"\x13WatchCreditsRequest\x120\n" +
-	"\acredits\x18\x01 \x03(\v2\x16.nalora.v1.CreditQueryR\acredits\"{\n" +
+	"\acredits\x18\x01 \x03(\v2\x16.nalora.v1.CreditQueryR\acredits\x12!\n" +
+	"\fskip_archive\x18\x02 \x01(\bR\vskipArchive\"{\n" +
 	"\x14WatchCreditsResponse\x12.\n" +
 	"\brefusals\x18\x01 \x03(\v2\x12.nalora.v1.RefusalR\brefusals\x123\n" +
 	"\aresults\x18\x02 \x03(\v2\x19.nalora.v1.ProvenReceiptsR\aresults\":\n" +
@@ -2664,14 +2706,15 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"paymentKey\"q\n" +
 	"\x15GetKeyReceiptResponse\x12#\n" +
 	"\rreceipt_proof\x18\x01 \x01(\fR\freceiptProof\x123\n" +
-	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"\x84\x01\n" +
+	"\areceipt\x18\x02 \x01(\v2\x19.nalora.v1.ReceiptSummaryR\areceipt\"\xae\x01\n" +
 	"\x16ListPaymentKeysRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1f\n" +
 	"\vafter_count\x18\x02 \x01(\x04R\n" +
 	"afterCount\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x04 \x01(\x04R\tminHeight\"<\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10allow_short_page\x18\x05 \x01(\bR\x0eallowShortPage\"<\n" +
 	"\x17ListPaymentKeysResponse\x12!\n" +
 	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
@@ -2687,14 +2730,15 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\rhighest_nonce\x18\x05 \x01(\x04R\fhighestNonce\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
 	"entryCount\x12*\n" +
-	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\xe2\x01\n" +
+	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\x8b\x02\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
 	"\rstart_time_us\x18\x03 \x01(\x03R\vstartTimeUs\x12\x1e\n" +
 	"\vend_time_us\x18\x04 \x01(\x03R\tendTimeUs\x12\x16\n" +
 	"\x06follow\x18\x05 \x01(\bR\x06follow\x121\n" +
-	"\x15max_proof_interval_ms\x18\x06 \x01(\rR\x12maxProofIntervalMs\"\xa7\x01\n" +
+	"\x15max_proof_interval_ms\x18\x06 \x01(\rR\x12maxProofIntervalMs\x12'\n" +
+	"\x0fsend_heartbeats\x18\a \x01(\bR\x0esendHeartbeats\"\xa7\x01\n" +
 	"\x15StreamEntriesResponse\x12\x1a\n" +
 	"\breceipts\x18\x01 \x03(\fR\breceipts\x12#\n" +
 	"\rreceipt_proof\x18\x02 \x01(\fR\freceiptProof\x12!\n" +
@@ -2782,7 +2826,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"arrived_us\x18\x03 \x01(\x03R\tarrivedUs\x12+\n" +
 	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12!\n" +
 	"\fcredit_count\x18\x05 \x01(\x04R\vcreditCount\x125\n" +
-	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xec\x06\n" +
+	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\x8e\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -2812,7 +2856,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x18REFUSAL_CODE_STALE_POINT\x10\x18\x12 \n" +
 	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x19\x12\x17\n" +
 	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
-	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b2\xcd\b\n" +
+	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b\x12 \n" +
+	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xcd\b\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +

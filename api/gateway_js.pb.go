@@ -69,6 +69,8 @@ const (
 	RefusalCode_REFUSAL_CODE_FROZEN RefusalCode = 26
 	// What remains of the operating key's daily limit is below the fee.
 	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
+	// The response needs the archive. Repeat the element in a request without skip_archive.
+	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
 )
 
 // Enum value maps for RefusalCode.
@@ -102,6 +104,7 @@ var (
 		25: "REFUSAL_CODE_FEE_ABOVE_LIMIT",
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
+		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":        0,
@@ -132,6 +135,7 @@ var (
 		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
 		"REFUSAL_CODE_FROZEN":             26,
 		"REFUSAL_CODE_DAILY_LIMIT":        27,
+		"REFUSAL_CODE_ARCHIVE_SKIPPED":    28,
 	}
 )
 
@@ -408,6 +412,8 @@ type SubmitRequest struct {
 	unknownFields []byte
 	// protocol.Transaction; at most 4,096.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Refuse the elements that would wait for the archive, so that the client can give them other timeouts.
+	SkipArchive bool `protobuf:"varint,2,opt,name=skip_archive,json=skipArchive,proto3" json:"skipArchive,omitempty"`
 }
 
 func (x *SubmitRequest) Reset() {
@@ -421,6 +427,13 @@ func (x *SubmitRequest) GetTransactions() [][]byte {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
 }
 
 // An empty SubmitResponse is a heartbeat, which the gateway sends after 1 s without another message.
@@ -549,6 +562,8 @@ type WatchCreditsRequest struct {
 	unknownFields []byte
 	// At most 4,096.
 	Credits []*CreditQuery `protobuf:"bytes,1,rep,name=credits,proto3" json:"credits,omitempty"`
+	// As in SubmitRequest.
+	SkipArchive bool `protobuf:"varint,2,opt,name=skip_archive,json=skipArchive,proto3" json:"skipArchive,omitempty"`
 }
 
 func (x *WatchCreditsRequest) Reset() {
@@ -562,6 +577,13 @@ func (x *WatchCreditsRequest) GetCredits() []*CreditQuery {
 		return x.Credits
 	}
 	return nil
+}
+
+func (x *WatchCreditsRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
 }
 
 // An empty WatchCreditsResponse is a heartbeat, as in Submit.
@@ -756,6 +778,8 @@ type ListPaymentKeysRequest struct {
 	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	// The gateway waits up to 2 s until it has reached this height.
 	MinHeight uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"minHeight,omitempty"`
+	// Permit fewer than count keys, if the others would wait for the archive.
+	AllowShortPage bool `protobuf:"varint,5,opt,name=allow_short_page,json=allowShortPage,proto3" json:"allowShortPage,omitempty"`
 }
 
 func (x *ListPaymentKeysRequest) Reset() {
@@ -792,9 +816,16 @@ func (x *ListPaymentKeysRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ListPaymentKeysRequest) GetAllowShortPage() bool {
+	if x != nil {
+		return x.AllowShortPage
+	}
+	return false
+}
+
 type ListPaymentKeysResponse struct {
 	unknownFields []byte
-	// Exactly count keys of 16 bytes each, concatenated.
+	// Keys of 16 bytes each, concatenated: exactly count, or with allow_short_page 1 to count.
 	PaymentKeys []byte `protobuf:"bytes,1,opt,name=payment_keys,json=paymentKeys,proto3" json:"paymentKeys,omitempty"`
 }
 
@@ -931,6 +962,8 @@ type StreamEntriesRequest struct {
 	// The longest time for which a stream that follows may stay silent. Values below 1,000 mean 1,000.
 	// A gateway uses more than that only while it holds many feeds.
 	MaxProofIntervalMs uint32 `protobuf:"varint,6,opt,name=max_proof_interval_ms,json=maxProofIntervalMs,proto3" json:"maxProofIntervalMs,omitempty"`
+	// Send an empty message each second while the next page waits for the archive.
+	SendHeartbeats bool `protobuf:"varint,7,opt,name=send_heartbeats,json=sendHeartbeats,proto3" json:"sendHeartbeats,omitempty"`
 }
 
 func (x *StreamEntriesRequest) Reset() {
@@ -979,6 +1012,13 @@ func (x *StreamEntriesRequest) GetMaxProofIntervalMs() uint32 {
 		return x.MaxProofIntervalMs
 	}
 	return 0
+}
+
+func (x *StreamEntriesRequest) GetSendHeartbeats() bool {
+	if x != nil {
+		return x.SendHeartbeats
+	}
+	return false
 }
 
 // A StreamEntriesResponse is either a page of entries, or a proof that there is no further entry. A
@@ -1913,6 +1953,11 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SkipArchive {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SkipArchive)
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Transactions) > 0 {
 		for iNdEx := len(m.Transactions) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Transactions[iNdEx])
@@ -2143,6 +2188,11 @@ func (m *WatchCreditsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SkipArchive {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SkipArchive)
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Credits) > 0 {
 		for iNdEx := len(m.Credits) - 1; iNdEx >= 0; iNdEx-- {
@@ -2506,6 +2556,11 @@ func (m *ListPaymentKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AllowShortPage {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AllowShortPage)
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.MinHeight != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinHeight))
 		i--
@@ -2713,6 +2768,11 @@ func (m *StreamEntriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SendHeartbeats {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SendHeartbeats)
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MaxProofIntervalMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MaxProofIntervalMs))
@@ -3638,6 +3698,7 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeBytesSlice(1, m.Transactions)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SkipArchive)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3710,6 +3771,7 @@ func (m *WatchCreditsRequest) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SkipArchive)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3822,6 +3884,7 @@ func (m *ListPaymentKeysRequest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.AfterCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinHeight)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.AllowShortPage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3882,6 +3945,7 @@ func (m *StreamEntriesRequest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndTimeUs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Follow)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MaxProofIntervalMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SendHeartbeats)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4604,6 +4668,16 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Transactions = append(m.Transactions, v)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipArchive", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SkipArchive = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4915,6 +4989,16 @@ func (m *WatchCreditsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipArchive", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SkipArchive = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5418,6 +5502,16 @@ func (m *ListPaymentKeysRequest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowShortPage", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AllowShortPage = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5739,6 +5833,16 @@ func (m *StreamEntriesRequest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendHeartbeats", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SendHeartbeats = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -38,7 +38,7 @@ func (a *attempt) runAttempt() {
 	defer cancel(nil)
 	a.watchProgress(ctx, cancel)
 	err, recordFirstMessage := errStreamEnded, sync.OnceFunc(a.recordFirstMessage)
-	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch) {
+	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch, a.lane.parent == nil) {
 		if streamErr == nil {
 			recordFirstMessage()
 			streamErr = a.handleResults(ctx, message)
@@ -68,7 +68,11 @@ func (a *attempt) handleResults(ctx context.Context, message resultMessage) erro
 				a.batch[index] = nil
 			}
 		}
-		a.lane.handleRefusal(a.route, refused, newRefusalError(refusal), len(refused) == len(a.batch))
+		if refusal.GetCode() == api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED && a.lane.parent == nil {
+			a.lane.handleSkipped(a.route, refused)
+		} else {
+			a.lane.handleRefusal(a.route, refused, newRefusalError(refusal), len(refused) == len(a.batch))
+		}
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ const (
 	entryRetryDelay = 500 * time.Millisecond
 	// maxFailedRounds ends a statement after this many rounds over all gateways without a new entry.
 	maxFailedRounds = 3
+	// A round in which no gateway was fast enough, and one was reading the archive, does not count. It doubles entryTimeout and
+	// quadruples timeoutPerEntry, up to maxSlowRounds times. So a slow gateway is tolerated only if there is no faster one.
+	maxSlowRounds = 6
 )
 
 var (
@@ -40,6 +43,8 @@ type entryReader struct {
 
 	sequence     uint64 // Of the last handled entry.
 	messageCount int    // Of verified messages.
+	slowRounds   int
+	hasHeartbeat bool // In the current stream.
 	isDone       bool
 	result       error // Of handleEntry, once isDone.
 }
@@ -50,57 +55,72 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 		return err
 	}
 	for failedRounds := 1; ; failedRounds++ {
-		gateways := client.gateways.Load()
-		sources := listSources(gateways.byShard[shard])
-		var errs []error
-		isRefused, expiredCount, initialMessageCount := true, 0, r.messageCount
-		for _, source := range r.feed.orderSources(sources) {
-			err := r.readStream(ctx, source, entryTimeout<<min(failedRounds-1, maxFailedRounds))
-			switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
-			case r.isDone:
-				return r.result
-			case isHalted:
-				return err
-			case ctx.Err() != nil:
-				return context.Cause(ctx)
-			case r.endsAtGap && isHistoryExpired(err):
-				expiredCount, errs = expiredCount+1, append(errs, fmt.Errorf("%s: %w", source, err))
-				continue
-			case errors.Is(err, errLongProofInterval):
-				continue
-			}
-			source.GetHealth().RecordFailure(time.Now(), err)
-			refusal, isRefusal := errors.AsType[*RefusalError](err)
-			isRefused = isRefused && isRefusal && refusal.RetryAfter == 0
-			errs = append(errs, fmt.Errorf("%s: %w", source, err))
-			if len(errs) >= min(searchOperatorCount, len(sources)) {
-				client.discovery.SearchGateways(ctx)
-			}
-			if client.gateways.Load() != gateways {
-				break
-			}
+		gateways, initialMessageCount := client.gateways.Load(), r.messageCount
+		round, err := r.runRound(ctx, gateways, entryTimeout<<max(r.slowRounds, min(failedRounds-1, maxFailedRounds)))
+		if r.isDone || err != nil {
+			return err
 		}
-		if client.gateways.Load() != gateways {
+		switch err = errors.Join(round.errs...); {
+		case client.gateways.Load() != gateways:
 			failedRounds = 0
 			continue
-		}
-		if expiredCount > 0 && expiredCount == len(sources) {
+		case round.expiredCount == max(1, round.sourceCount):
 			return errEntryGap
-		}
-		// A stream that worked may end with a refusal, because its token expired.
-		err := errors.Join(errs...)
-		if r.messageCount > initialMessageCount || len(errs) < len(sources) {
-			failedRounds, isRefused = 0, false
-		} else if r.feed != nil && !isRefused {
+		case round.isSlow && r.slowRounds < maxSlowRounds:
+			failedRounds, r.slowRounds = 0, r.slowRounds+1
+		case r.messageCount > initialMessageCount || len(round.errs) < round.sourceCount:
+			failedRounds = 0 // A stream that worked may end with a refusal, because its token expired.
+		case round.isRefused || (r.feed == nil && failedRounds >= maxFailedRounds):
+			return client.explainError(err)
+		case r.feed != nil:
 			r.feed.reportStatus(client.explainError(err))
-		}
-		if isRefused || (r.feed == nil && failedRounds >= maxFailedRounds) {
-			return r.account.client.explainError(err)
 		}
 		if !failover.Sleep(ctx, failover.AddJitter(max(entryRetryDelay, failover.FindRetryAfter(err)))) {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// entryRound is the result of one stream from each gateway.
+type entryRound struct {
+	errs                      []error
+	sourceCount, expiredCount int
+	isRefused                 bool // No error permits a retry.
+	isSlow                    bool // A stream has timed out while its gateway was reading the archive.
+}
+
+// runRound ends early if the reader is done, or the client's gateways change. Its error ends the reader.
+func (r *entryReader) runRound(ctx context.Context, gateways *gatewaySet, firstTimeout time.Duration) (entryRound, error) {
+	client, sources := r.account.client, listSources(gateways.byShard[r.account.config.Address.Shard])
+	round := entryRound{sourceCount: len(sources), isRefused: true}
+	for _, source := range r.feed.orderSources(sources) {
+		err := r.readStream(ctx, source, firstTimeout)
+		switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
+		case r.isDone:
+			return round, r.result
+		case isHalted:
+			return round, err
+		case ctx.Err() != nil:
+			return round, context.Cause(ctx)
+		case errors.Is(err, errLongProofInterval):
+			continue
+		}
+		if round.errs = append(round.errs, fmt.Errorf("%s: %w", source, err)); r.endsAtGap && isHistoryExpired(err) {
+			round.expiredCount++
+			continue
+		}
+		source.GetHealth().RecordFailure(time.Now(), err)
+		refusal, isRefusal := errors.AsType[*RefusalError](err)
+		round.isRefused = round.isRefused && isRefusal && refusal.RetryAfter == 0
+		round.isSlow = round.isSlow || (r.hasHeartbeat && errors.Is(err, errNoProgress))
+		if len(round.errs) >= min(searchOperatorCount, len(sources)) {
+			client.discovery.SearchGateways(ctx)
+		}
+		if client.gateways.Load() != gateways {
+			break
+		}
+	}
+	return round, nil
 }
 
 // readStream returns nil only if the reader is done. firstTimeout bounds the wait for the first message. It doubles after
@@ -117,10 +137,12 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 	watchdog := time.AfterFunc(firstTimeout, func() { cancel(errNoProgress) })
 	defer watchdog.Stop()
 	request := &api.StreamEntriesRequest{
-		Token:         codec.Encode(token),
-		AfterSequence: r.sequence,
-		EndTimeUs:     int64(r.end),
+		Token:          codec.Encode(token),
+		AfterSequence:  r.sequence,
+		EndTimeUs:      int64(r.end),
+		SendHeartbeats: true,
 	}
+	r.hasHeartbeat = false
 	if r.feed != nil {
 		request.Follow, request.MaxProofIntervalMs = true, uint32(maxProofInterval.Milliseconds())
 		r.feed.startStream(source)
@@ -132,11 +154,17 @@ func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gatewa
 		if err != nil {
 			return errors.Join(context.Cause(streamCtx), err)
 		}
+		if len(message.GetReceiptProof())+len(message.GetReceipts())+len(message.GetAccountView()) == 0 {
+			r.hasHeartbeat = true // It proves nothing, so it extends no timeout.
+			continue
+		}
 		watchdog.Stop() // A slow handleEntry is not the gateway's failure.
-		timeout := time.Until(deadline) + time.Duration(len(message.GetReceipts())+1)*timeoutPerEntry
-		timeout = min(timeout, entryTimeout)
+		timeout := time.Until(deadline) + time.Duration(len(message.GetReceipts())+1)*timeoutPerEntry<<(2*r.slowRounds)
+		timeout = min(timeout, entryTimeout<<r.slowRounds)
 		if r.feed != nil && len(message.GetReceiptProof())+len(message.GetReceipts()) == 0 {
-			timeout, err = r.handleIdleProof(ctx, source, message)
+			if timeout, err = r.handleIdleProof(ctx, source, message); err == nil {
+				r.slowRounds, r.hasHeartbeat = 0, false
+			}
 		} else if err = r.handleMessage(ctx, source, message); err == nil {
 			r.messageCount++
 		}

@@ -52,6 +52,9 @@ type gatewayFault struct {
 	replaysStallProof   bool                  // Repeats its last report after the stall.
 	releasesRequests    bool                  // Ends a response a second after its first report.
 	refusesAfterRelease bool                  // Ends it with PENDING.
+	archiveHeight       uint64                // A receipt below it takes archiveDelay, which starts again with each request.
+	archiveDelay        time.Duration
+	claimsArchive       bool // Refuses every element of a request with skip_archive, and withholds the results of any other.
 	alterKeys           func([]byte) []byte
 	alterProof          func(*api.ProvenReceipts)
 	selectEntries       func([]receiptLocation) []receiptLocation
@@ -72,6 +75,7 @@ type mockGateway struct {
 	streamTimes      []time.Time  // The lock of shard guards it.
 	elementCount     atomic.Int64 // In all requests for result streams.
 	list             atomic.Pointer[protocol.GatewayList]
+	archiveReadyAt   atomic.Pointer[time.Time] // Of the lookup that refuseUntilRead has started.
 	listRequestCount atomic.Int64
 	listedKeyCount   atomic.Int64 // In all requests for payment keys.
 }
@@ -186,6 +190,9 @@ func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32)
 }
 
 func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+	if isHandled, err := g.delayArchivedResults(ctx, request, stream); isHandled {
+		return err
+	}
 	return g.submitTransactions(ctx, request.GetTransactions(), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 	})
@@ -356,6 +363,7 @@ func (g *mockGateway) StreamEntries(
 		proof := &api.StreamEntriesResponse{AccountView: codec.Encode(view), ProofIntervalMs: uint32(interval.Milliseconds())}
 		if page != nil {
 			time.Sleep(g.getFault().entryDelay)
+			g.waitForArchive(ctx, func() { _ = stream.Send(&api.StreamEntriesResponse{}) })
 			err = stream.Send(page)
 		} else if err = stream.Send(proof); request.GetFollow() {
 			if !failover.Sleep(ctx, interval) {

@@ -86,9 +86,25 @@ func (d *keyDownload) fetchPages(ctx context.Context, source *lightclient.Gatewa
 	return nil
 }
 
-// fetchPage repeats a request that a busy gateway refused, so that a long download does not start again.
+// fetchPage continues a page that the gateway reads from the archive, in parts.
 func (d *keyDownload) fetchPage(
 	ctx context.Context, source *lightclient.Gateway, afterCount uint64, count int,
+) (keys []protocol.PaymentKey, _ error) {
+	for len(keys) < count {
+		part, err := repeatWhilePending(ctx, func(recordError func(error) error) ([]protocol.PaymentKey, error) {
+			return d.fetchPart(ctx, source, afterCount+uint64(len(keys)), count-len(keys), recordError)
+		})
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, part...)
+	}
+	return keys, nil
+}
+
+// fetchPart returns 1 to count keys. It repeats a request that a busy gateway refused, so that a long download does not start again.
+func (d *keyDownload) fetchPart(
+	ctx context.Context, source *lightclient.Gateway, afterCount uint64, count int, recordError func(error) error,
 ) ([]protocol.PaymentKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, lightclient.DefaultQueryTimeout)
 	defer cancel()
@@ -97,22 +113,22 @@ func (d *keyDownload) fetchPage(
 		return nil, err
 	}
 	request := &api.ListPaymentKeysRequest{
-		Token: codec.Encode(token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight,
+		Token: codec.Encode(token), AfterCount: afterCount, Count: uint32(count), MinHeight: d.minHeight, AllowShortPage: true,
 	}
 	return failover.RetryTransient(ctx, func() ([]protocol.PaymentKey, error) {
 		response, err := getService(source).ListPaymentKeys(ctx, request)
 		if err != nil {
-			err = convertError(err)
+			err = recordError(convertError(err))
 			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == historyIncomplete {
 				refusal.RetryAfter = 0 // A gap does not close within this request's timeout.
 			}
 			return nil, err
 		}
 		data := response.GetPaymentKeys()
-		if len(data) != count*paymentKeyBytes {
+		if len(data) == 0 || len(data) > count*paymentKeyBytes || len(data)%paymentKeyBytes != 0 {
 			return nil, fmt.Errorf("%w: %d bytes for %d payment keys", lightclient.ErrIncomplete, len(data), count)
 		}
-		keys := make([]protocol.PaymentKey, count)
+		keys := make([]protocol.PaymentKey, len(data)/paymentKeyBytes)
 		for index := range keys {
 			keys[index] = protocol.PaymentKey(data[index*paymentKeyBytes:])
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	// lookupIdleTimeout ends LookUpKeys, because a missing receipt or a stalled destination produces no response.
+	// After lookupIdleTimeout, LookUpKeys asks for one key by itself, because a missing receipt or a stalled destination produces
+	// no response in a shared request.
 	lookupIdleTimeout = 5 * time.Second
 	// maxImportLookups bounds the concurrent lookups of imported keys, each of which is a request of its own.
 	maxImportLookups = 256
@@ -27,8 +29,9 @@ type keyResult struct {
 }
 
 // LookUpKeys is LookUpKey for many keys, in shared requests. It executes nothing. It returns when every key has its last
-// result, or after 5 s without any result, and calls visitResult once for each key, on the caller's goroutine. A key without a receipt
-// has StatusUnknown, and a debit without a credit has StatusDebited. Select the used keys with ListUsedKeys first.
+// result, or when 5 s and a LookUpKey of one remaining key have brought no result. It calls visitResult once for each key, on the
+// caller's goroutine. A key without a receipt has StatusUnknown, and a debit without a credit has StatusDebited.
+// Select the used keys with ListUsedKeys first.
 func (a *Account) LookUpKeys(ctx context.Context, keys []string, visitResult func(index int, result Result)) error {
 	if a.config.Delegation != nil {
 		return ErrReadOnly
@@ -49,7 +52,7 @@ func (a *Account) LookUpKeys(ctx context.Context, keys []string, visitResult fun
 			}
 		}()
 	}
-	results, err := collectResults(ctx, responses, len(keys))
+	results, err := a.collectResults(ctx, responses, keys)
 	if err == nil {
 		err = a.resolveImports(ctx, results)
 	}
@@ -84,27 +87,69 @@ func (a *Account) requestReceipt(ctx context.Context, key string, callbacks Call
 	})
 }
 
-// collectResults returns the newest result that has a receipt for each of keyCount keys, or nil.
-func collectResults(ctx context.Context, responses <-chan *keyResult, keyCount int) ([]*Result, error) {
-	results := make([]*Result, keyCount)
-	idleTimer := time.NewTimer(lookupIdleTimeout)
+// keyResults holds the newest result that has a receipt for each of some keys, or nil.
+type keyResults struct {
+	results      []*Result
+	isFinished   []bool
+	awaitedCount int
+}
+
+// addResponse reports whether response is new.
+func (k *keyResults) addResponse(response *keyResult) bool {
+	index, hasReceipt := response.index, response.result.Receipt != nil
+	if k.isFinished[index] || (!response.isLast && (!hasReceipt || k.results[index] != nil)) {
+		return false
+	}
+	if hasReceipt {
+		k.results[index] = &response.result
+	}
+	if k.isFinished[index] = response.isLast; response.isLast {
+		k.awaitedCount--
+	}
+	return true
+}
+
+// findAwaitedIndex prefers a key without any result to one that lacks only its credit.
+func (k *keyResults) findAwaitedIndex() int {
+	for index, isFinished := range k.isFinished {
+		if !isFinished && k.results[index] == nil {
+			return index
+		}
+	}
+	return slices.Index(k.isFinished, false)
+}
+
+// collectResults returns the newest result that has a receipt for each of keys, or nil.
+func (a *Account) collectResults(ctx context.Context, responses <-chan *keyResult, keys []string) ([]*Result, error) {
+	collected := keyResults{make([]*Result, len(keys)), make([]bool, len(keys)), len(keys)}
+	idleTimer, probes := time.NewTimer(lookupIdleTimeout), make(chan *keyResult, 1)
 	defer idleTimer.Stop()
-	for awaitedCount := keyCount; awaitedCount > 0; idleTimer.Reset(lookupIdleTimeout) {
+	for isProbing, isIdle := false, false; collected.awaitedCount > 0; {
+		var response *keyResult
 		select {
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-idleTimer.C:
-			return results, nil
-		case response := <-responses:
-			if response.result.Receipt != nil {
-				results[response.index] = &response.result
+			if !isProbing {
+				go func(index int) {
+					result, _ := a.LookUpKey(ctx, keys[index]) // After an error it has no receipt.
+					probes <- &keyResult{index, result, result.Status.IsFinal()}
+				}(collected.findAwaitedIndex())
 			}
-			if response.isLast {
-				awaitedCount--
-			}
+			isProbing, isIdle = true, true
+			continue
+		case response = <-probes:
+			isProbing = false
+		case response = <-responses:
+		}
+		if collected.addResponse(response) {
+			isIdle = false
+			idleTimer.Reset(lookupIdleTimeout)
+		} else if isIdle && !isProbing {
+			break
 		}
 	}
-	return results, nil
+	return collected.results, context.Cause(ctx)
 }
 
 // resolveImports replaces each result that is an import with the result of its nonce.

@@ -27,6 +27,9 @@ func (g *mockGateway) GetKeyReceipt(ctx context.Context, request *api.GetKeyRece
 	if err != nil {
 		return nil, err
 	}
+	if err := g.refuseUntilRead(); err != nil {
+		return nil, err
+	}
 	var key protocol.PaymentKey
 	_ = key.UnmarshalText([]byte(request.GetPaymentKey()))
 	proof, err := g.proveReceipt(ctx, func() receiptLocation { return g.shard.byKey[accountKey{token.Address, key}] })
@@ -41,6 +44,11 @@ func (g *mockGateway) ListPaymentKeys(ctx context.Context, request *api.ListPaym
 	fault, response := g.getFault(), &api.ListPaymentKeysResponse{}
 	if fault.lacksKeys {
 		return nil, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE, "history is incomplete").BuildError()
+	}
+	if err := g.refuseUntilRead(); err != nil {
+		return nil, err
+	} else if fault.archiveDelay > 0 && request.GetAllowShortPage() {
+		request.Count = 1
 	}
 	g.runLocked(ctx, func() {
 		for offset := range uint64(request.GetCount()) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
@@ -126,25 +127,49 @@ func isLocalCredit(receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.Counterparty.Shard == receipt.Account.Shard
 }
 
+// maxPendingQueries bounds repeatWhilePending, because a gateway's claim proves nothing.
+const maxPendingQueries = 20
+
+// repeatWhilePending repeats a query that has failed while a gateway was reading the archive, unless another one has found nothing.
+// runQuery passes each gateway's error through recordError.
+func repeatWhilePending[T any](ctx context.Context, runQuery func(recordError func(error) error) (T, error)) (T, error) {
+	for queryCount := 1; ; queryCount++ {
+		var isPending, isAbsent atomic.Bool
+		result, err := runQuery(func(err error) error {
+			if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_PENDING {
+				isPending.Store(true)
+			} else if errors.Is(err, ErrNotFound) {
+				isAbsent.Store(true)
+			}
+			return err
+		})
+		if err == nil || !isPending.Load() || isAbsent.Load() || ctx.Err() != nil || queryCount == maxPendingQueries {
+			return result, err
+		}
+	}
+}
+
 // queryReceipt returns the first verified receipt that isRequested accepts.
 func (c *Client) queryReceipt(ctx context.Context, shard protocol.ShardID,
 	fetchProof func(context.Context, api.GatewayServiceClient) ([]byte, error), isRequested func(*protocol.Receipt) bool,
 ) (*protocol.Receipt, error) {
-	return lightclient.Query(ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
-		encoded, err := fetchProof(ctx, getService(source))
-		if err != nil {
-			return nil, convertError(err)
-		}
-		proof, err := c.verifyReceipts(ctx, source, encoded)
-		if err != nil {
-			return nil, err
-		}
-		for index := range proof.Receipts {
-			if isRequested(&proof.Receipts[index]) {
-				return &proof.Receipts[index], nil
+	return repeatWhilePending(ctx, func(recordError func(error) error) (*protocol.Receipt, error) {
+		return lightclient.Query(ctx, c.verifier, shard, func(ctx context.Context, source *lightclient.Gateway) (*protocol.Receipt, error) {
+			encoded, err := fetchProof(ctx, getService(source))
+			if err != nil {
+				return nil, recordError(convertError(err))
 			}
-		}
-		return nil, fmt.Errorf("%w: the receipts match another request", protocol.ErrInvalidProof)
+			proof, err := c.verifyReceipts(ctx, source, encoded)
+			if err != nil {
+				return nil, err
+			}
+			for index := range proof.Receipts {
+				if isRequested(&proof.Receipts[index]) {
+					return &proof.Receipts[index], nil
+				}
+			}
+			return nil, fmt.Errorf("%w: the receipts match another request", protocol.ErrInvalidProof)
+		})
 	})
 }
 

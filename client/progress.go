@@ -57,28 +57,31 @@ func (a *attempt) watchProgress(ctx context.Context, cancel context.CancelCauseF
 	if ctx.Err() != nil {
 		return
 	}
-	switch remaining, linkDelay := a.computeRemainingTime(); {
+	switch remaining, lifetime := a.computeRemainingTime(); {
 	case remaining <= 0:
 		cancel(errNoProgress)
-	case time.Since(a.startedAt) >= attemptTimeout+linkDelay:
+	case time.Since(a.startedAt) >= lifetime:
 		cancel(errAttemptTimeout)
 	default:
 		time.AfterFunc(min(remaining, minProgressTimeout), func() { a.watchProgress(ctx, cancel) })
 	}
 }
 
-func (a *attempt) computeRemainingTime() (remaining, linkDelay time.Duration) {
+func (a *attempt) computeRemainingTime() (remaining, lifetime time.Duration) {
 	l, now := a.lane, time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	timeout := max(latencyFactor*l.latency, minProgressTimeout) << l.timeoutCount
 	silence := min(now.Sub(a.startedAt), now.Sub(a.route.progressAt)) - l.linkDelay
+	if l.parent != nil {
+		return archiveTimeout<<l.timeoutCount - silence, archiveTimeout << maxArchiveTimeoutCount
+	}
 	remaining = timeout - min(silence, now.Sub(l.resumedAt))
 	if remaining <= 0 && now.Sub(l.progressAt) > timeout/2 && l.attemptCount > a.route.attemptCount {
 		// Sending the transfers to another silent gateway would only give the validators duplicates.
 		l.isSilent, remaining = true, maxProgressTimeout
 	}
-	return min(remaining, maxProgressTimeout-silence), l.linkDelay
+	return min(remaining, maxProgressTimeout-silence), attemptTimeout + l.linkDelay
 }
 
 // recordFirstMessage measures the link by the time until the attempt's first result or heartbeat.
@@ -102,7 +105,9 @@ func (a *attempt) recordProgress(resultCount int) {
 	a.route.connection.streamErr.Store(nil)
 	a.hasResult = true
 	l.isSilent = false
-	l.timeoutCount = 0
+	if l.parent == nil {
+		l.timeoutCount = 0
+	}
 	l.progressAt = now
 	a.route.inFlightCount -= resultCount
 	a.route.recordProgress(now, a.startedAt, resultCount)
@@ -121,7 +126,11 @@ func (a *attempt) recordFailure(now time.Time, cause error) {
 	if errors.Is(cause, errAttemptTimeout) {
 		return
 	}
-	if errors.Is(cause, errNoProgress) && l.progressAt.Before(a.startedAt.Add(now.Sub(a.startedAt)/2)) {
+	if errors.Is(cause, errNoProgress) && l.parent != nil {
+		if !a.startedAt.Before(l.timeoutAt) {
+			l.timeoutCount, l.timeoutAt = min(l.timeoutCount+1, maxArchiveTimeoutCount), now
+		}
+	} else if errors.Is(cause, errNoProgress) && l.progressAt.Before(a.startedAt.Add(now.Sub(a.startedAt)/2)) {
 		if l.isSilent || l.timeoutCount > 0 {
 			cause = errShardSilent
 		}

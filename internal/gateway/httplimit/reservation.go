@@ -16,6 +16,9 @@ import (
 // refusalTimeout bounds the time for which a refused or revoked request holds memory outside of any budget.
 const refusalTimeout = 250 * time.Millisecond
 
+// maxDetachedBytes bounds the charges of a response that has outlived its handler, and with it its lease.
+const maxDetachedBytes = 256 << 10
+
 // reservation is the memory that one request is charged for.
 type reservation struct {
 	meter      *meter
@@ -30,6 +33,8 @@ type reservation struct {
 	// mutex keeps revoke from using controller after the handler has returned.
 	mutex                   sync.Mutex
 	isReceiving, isReleased bool
+	// The next two are the charges of ChargeResponse and of ChargeMemory, and are guarded by mutex.
+	responseBytes, heldBytes int64
 }
 
 type reservationKey struct{}
@@ -55,9 +60,38 @@ func GetClient(ctx context.Context) *Client { return getReservation(ctx).meter.c
 // ChargeResponse charges the request of ctx for a response message of byteCount bytes, which stays in memory
 // until the client reads it. It replaces the charge for the previous message. Its error is a Connect error.
 func ChargeResponse(ctx context.Context, byteCount int) error {
-	if r := getReservation(ctx); !r.lease.Resize(r.baseBytes + responseExpansion*int64(byteCount)) {
+	r := getReservation(ctx)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.setCharges(responseExpansion*int64(byteCount), r.heldBytes)
+}
+
+// ChargeMemory adds byteCount to the charge of the request of ctx, if it has one, until RefundMemory or the request's end.
+// Both are safe for concurrent use. Its error is a Connect error.
+func ChargeMemory(ctx context.Context, byteCount int) error {
+	r, isRequest := ctx.Value(reservationKey{}).(*reservation)
+	if !isRequest {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.setCharges(r.responseBytes, r.heldBytes+int64(byteCount))
+}
+
+// RefundMemory takes back byteCount of the charges of ChargeMemory.
+func RefundMemory(ctx context.Context, byteCount int) {
+	if byteCount > 0 {
+		_ = ChargeMemory(ctx, -byteCount) // It fails only for a request that has been revoked.
+	}
+}
+
+// setCharges requires the mutex.
+func (r *reservation) setCharges(responseBytes, heldBytes int64) error {
+	isDetached := r.isReleased && responseBytes+heldBytes <= maxDetachedBytes
+	if !isDetached && !r.lease.Resize(r.baseBytes+responseBytes+heldBytes) {
 		return newOverloadRefusal().BuildError()
 	}
+	r.responseBytes, r.heldBytes = responseBytes, heldBytes
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/gateway/index"
@@ -70,6 +71,31 @@ func (s *Store) NewColdReader(ctx context.Context, height uint64, pause func()) 
 	return reader
 }
 
+// NewReaderAfter returns a Reader for a lookup that has found nothing in the blocks up to searchedHeight.
+func (s *Store) NewReaderAfter(searchedHeight, height uint64) *Reader {
+	reader := s.NewReader(height)
+	reader.coldEnd = searchedHeight + 1
+	return reader
+}
+
+// HasColdStore reports whether NewColdReader may be called.
+func (s *Store) HasColdStore() bool { return s.config.NewColdReader != nil }
+
+// SetPageDeadline lets ListEntries and ListKeys return part of their result, instead of waiting for the cold store after deadline.
+func (r *Reader) SetPageDeadline(deadline time.Time) {
+	if r.cold != nil {
+		r.cold.SetPageDeadline(deadline)
+	}
+}
+
+// EstimateSequences is coldstore.Reader.EstimateSequences, or returns zeros without a cold store.
+func (r *Reader) EstimateSequences(account protocol.Address, startTime protocol.Timestamp) (earlier, later uint64) {
+	if r.cold != nil {
+		earlier, later, _ = r.cold.EstimateSequences(account, startTime) // After an error they are only further apart.
+	}
+	return earlier, later
+}
+
 // NeedsColdStore reports whether a lookup that has failed with err could succeed with NewColdReader.
 func (r *Reader) NeedsColdStore(err error) bool {
 	return r.cold == nil && r.store.config.NewColdReader != nil && (errors.Is(err, ErrIncomplete) || errors.Is(err, chain.ErrUnavailable))
@@ -104,7 +130,7 @@ func (r *Reader) findCold(missErr error, search func() (*coldstore.Entry, error)
 }
 
 // fillColdEntries replaces the empty matches and the anchors, of which matches has at least one, with archived entries.
-func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64, matches []Match) error {
+func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64, matches []Match) ([]Match, error) {
 	begin, end := slices.IndexFunc(matches, func(match Match) bool { return match.IsAnchor() }), len(matches)
 	for !matches[end-1].IsAnchor() {
 		end--
@@ -113,7 +139,10 @@ func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64,
 	for offset := range entries {
 		matches[begin+offset] = newColdMatch(&entries[offset])
 	}
-	return r.checkColdRead(err)
+	if errors.Is(err, coldstore.ErrPageDeadline) {
+		return matches[:begin+len(entries)], nil
+	}
+	return matches, r.checkColdRead(err)
 }
 
 // fillColdKeys adds the archived keys that page lacks, which are at least one.
@@ -128,9 +157,15 @@ func (r *Reader) fillColdKeys(account protocol.Address, page *keyPage) error {
 	for !page.getKey(end - 1).IsZero() {
 		end--
 	}
-	return r.checkColdRead(r.cold.VisitKeyedEntries(account, page.firstNumber+begin, int(end-begin), func(entry coldstore.Entry) {
+	err := r.cold.VisitKeyedEntries(account, page.firstNumber+begin, int(end-begin), func(entry coldstore.Entry) {
 		page.setKey(entry.Receipt.GetKeyNumber(), entry.Receipt.PaymentKey)
-	}))
+		end = entry.Receipt.GetKeyNumber() + 1 - page.firstNumber
+	})
+	if errors.Is(err, coldstore.ErrPageDeadline) {
+		page.keys, page.missingCount = page.keys[:end*uint64(paymentKeyBytes)], 0
+		return nil
+	}
+	return r.checkColdRead(err)
 }
 
 // loadColdTree is LoadTree for a block that has left the log.
@@ -149,6 +184,9 @@ func (r *Reader) loadColdTree(matches []Match) (size uint64, readNode protocol.N
 // ProveHeader is chain.Chain.ProveHeader, but can take a deleted header from the cold store.
 func (r *Reader) ProveHeader(source *chain.Chain, height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error) {
 	proof, err := source.ProveHeader(height, under)
+	if err != nil && !r.store.HasColdStore() && height < source.GetFirstHeight() { // The chain applies the retention before the store.
+		return proof, fmt.Errorf("%w: the block at height %d has expired", ErrExpired, height)
+	}
 	if r.cold == nil || !errors.Is(err, chain.ErrUnavailable) {
 		return proof, err
 	}

@@ -21,8 +21,19 @@ var (
 	// ErrIncomplete means that the receipt may be in a block that the store lacks.
 	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
 	// ErrExpired is an ErrIncomplete that will not end, because the store lacks only blocks beyond its retention.
-	ErrExpired = fmt.Errorf("%w, because of its retention", ErrIncomplete)
-	errDeleted = fmt.Errorf("%w: some were deleted during the request", ErrIncomplete)
+	ErrExpired      = fmt.Errorf("%w, because of its retention", ErrIncomplete)
+	errDeleted      = fmt.Errorf("%w: some were deleted during the request", ErrIncomplete)
+	errPageTooLarge = errors.New("the entries exceed the memory of a reader")
+)
+
+const (
+	// maxLoadedBytes is the memory at which a Reader is full. One void receipt can take over 2 MiB.
+	maxLoadedBytes  = 16 << 20
+	nonceRangeBytes = 16
+	// maxGroupChunks bounds the chunks that a Reader loads before it checks its memory.
+	maxGroupChunks = 128
+	// maxPageBytes bounds the encodings of a page, unless it has only two entries.
+	maxPageBytes = 1 << 20
 )
 
 // Match is a stored receipt.
@@ -37,7 +48,7 @@ type Match struct {
 // IsAnchor reports whether the receipt has expired, so that only the hash in its successor or its account proves it.
 func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
 
-// Reader serves the lookups of one request as of one height. It keeps every chunk that it reads, and
+// Reader serves the lookups of one request as of one height. It keeps every chunk and void receipt that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
 	store    *Store
@@ -47,7 +58,13 @@ type Reader struct {
 	floors   [2]store.Position // The result of getFloors at the reader's creation.
 	cold     *coldstore.Reader // Nil unless NewColdReader has created the reader.
 	coldEnd  uint64            // cold has the heights below it.
+
+	voidReceipts map[uint64]*protocol.Receipt // By location.
+	loadedBytes  int                          // Of chunks and voidReceipts.
 }
+
+// IsFull reports whether further lookups should use a new Reader.
+func (r *Reader) IsFull() bool { return r.loadedBytes >= maxLoadedBytes }
 
 func (s *Store) getFloors() [2]store.Position {
 	return [...]store.Position{s.getFloor(), s.keys.index.GetMinValue()}
@@ -68,6 +85,7 @@ func (s *Store) NewReader(height uint64) *Reader {
 	}
 	return &Reader{
 		store: s, height: height, coverage: s.coverage.Load(), chunks: map[store.Position]*chunkRecord{}, floors: s.getFloors(),
+		voidReceipts: map[uint64]*protocol.Receipt{},
 	}
 }
 
@@ -116,6 +134,7 @@ func (r *Reader) readChunks(locations []uint64) error {
 		chunk := &chunkRecord{}
 		if err = codec.Decode(records[index], chunk); err == nil {
 			r.chunks[positions[index]] = chunk
+			r.loadedBytes += len(records[index])
 		}
 	}
 	return err
@@ -128,13 +147,22 @@ func (r *Reader) decodeMatch(location uint64) (Match, error) {
 		return Match{}, fmt.Errorf("%w: the chunk at position %d has no slot %d", store.ErrDamaged, position, slot)
 	}
 	match := Match{
-		Receipt: &protocol.Receipt{},
+		Receipt: r.voidReceipts[location],
 		Encoded: chunk.receipts[slot],
 		Height:  chunk.height,
 		Index:   chunk.chunkIndex*chunkReceipts + slot,
 		chunk:   chunk,
 	}
-	return match, codec.Decode(match.Encoded, match.Receipt)
+	if match.Receipt != nil {
+		return match, nil
+	}
+	match.Receipt = new(protocol.Receipt)
+	err := codec.Decode(match.Encoded, match.Receipt)
+	if rangeCount := len(match.Receipt.Voided); err == nil && rangeCount > 0 {
+		r.voidReceipts[location] = match.Receipt
+		r.loadedBytes += rangeCount * nonceRangeBytes
+	}
+	return match, err
 }
 
 // scanMatches passes the receipts of a range of the index to visit, until that returns false. It reads
@@ -245,25 +273,46 @@ func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match,
 	})
 }
 
-// ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing.
-// It returns an anchor only for an expired entry.
+// ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing. It returns
+// fewer if they are very large, or after SetPageDeadline. It returns an anchor only for an expired entry.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
-	matches, missingCount := make([]Match, count), count
+	matches, err := r.listLocalEntries(account, firstSequence, count)
+	for errors.Is(err, errPageTooLarge) {
+		clear(r.chunks)
+		clear(r.voidReceipts)
+		r.loadedBytes, count = 0, max(2, count/4)
+		matches, err = r.listLocalEntries(account, firstSequence, count)
+	}
+	if err == nil && r.cold != nil && slices.ContainsFunc(matches, func(match Match) bool { return match.IsAnchor() }) {
+		matches, err = r.fillColdEntries(account, firstSequence, matches)
+	}
+	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
+		err = r.explainMiss(1)
+	}
+	for index, byteCount := 0, 0; index < len(matches); index++ {
+		if byteCount += len(matches[index].Encoded); byteCount > maxPageBytes && index >= 2 { // An anchor needs its successor.
+			return matches[:index], err
+		}
+	}
+	return matches, err
+}
+
+// listLocalEntries leaves the Match of a missing entry empty.
+func (r *Reader) listLocalEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
+	matches, missingCount, isTooLarge := make([]Match, count), count, false
 	err := r.scanMatches(computeListKey(&account, listEntries), firstSequence,
-		firstSequence+uint64(count)-1, count, func(match Match) bool {
+		firstSequence+uint64(count)-1, min(count, maxGroupChunks), func(match Match) bool {
 			offset := match.Receipt.Sequence - firstSequence
 			if match.Receipt.Account == account && offset < uint64(count) && matches[offset].IsAnchor() { // So is an empty Match.
 				if matches[offset] = match; !match.IsAnchor() {
 					missingCount--
 				}
 			}
-			return missingCount > 0
+			isTooLarge = missingCount > 0 && count > 2 && r.IsFull()
+			return missingCount > 0 && !isTooLarge
 		})
-	if err == nil && missingCount > 0 && r.cold != nil {
-		err = r.fillColdEntries(account, firstSequence, matches)
-	}
-	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
-		err = r.explainMiss(1)
+	if isTooLarge {
+		return nil, errPageTooLarge
 	}
 	return matches, err
 }

@@ -63,6 +63,7 @@ func TestPeriodDoesNotStartNextToAMissingEntry(t *testing.T) {
 	f.commitTransactions(f.signTransfer(1, 3))
 	f.removeReceipts(missing.Height)
 	// The search itself must fail, because a repair can restore the entry before the first page is read.
-	_, err := countEarlierEntries(f.service.config.Receipts.NewReader(f.appliedHeight), f.source.GetAccount(1).Address, 0, 3, missing.Time)
+	query := seekQuery{account: f.source.GetAccount(1).Address, startTime: missing.Time}
+	_, err := query.countEarlierEntries(f.service.config.Receipts.NewReader(f.appliedHeight), 3)
 	require.ErrorIs(t, err, receiptstore.ErrIncomplete)
 }

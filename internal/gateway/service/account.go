@@ -81,20 +81,16 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 	return response, nil
 }
 
-// findReceipt returns the proof and the summary of the receipt that find selects under view.
-func (s *Service) findReceipt(ctx context.Context, view *follower.View, find func(*receiptstore.Reader) (receiptstore.Match, error),
-) (proof []byte, summary *api.ReceiptSummary, err error) {
-	err = s.runLookup(ctx, s.readQueue, view.Tip.Header.Height, func(reader *receiptstore.Reader) error {
-		match, err := find(reader)
-		if err == nil {
-			summary = summarizeReceipt(match.Receipt)
-			proof, err = s.proveMatch(view, reader, match)
-		} else if errors.Is(err, receiptstore.ErrNotFound) {
-			err = cmp.Or(s.checkFollowing(), err)
-		}
-		return cmp.Or(err, httplimit.ChargeResponse(ctx, len(proof)))
-	})
-	return proof, summary, err
+// findReceipt returns the proof and the summary of the receipt that query selects under view.
+func (s *Service) findReceipt(ctx context.Context, view *follower.View, query receiptQuery) ([]byte, *api.ReceiptSummary, error) {
+	proven, err := s.newReceiptLookup(view.Tip.Header.Height, query).runUnary(ctx, s, s.readQueue)
+	if errors.Is(err, receiptstore.ErrNotFound) {
+		err = cmp.Or(s.checkFollowing(), err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return proven.proof, summarizeReceipt(&proven.receipt), httplimit.ChargeResponse(ctx, len(proven.proof))
 }
 
 // GetReceipt implements api.GatewayServiceHandler.
@@ -103,9 +99,7 @@ func (s *Service) GetReceipt(ctx context.Context, request *api.GetReceiptRequest
 	if err := id.UnmarshalText([]byte(request.GetTransactionId())); err != nil {
 		return nil, fmt.Errorf("%w: transaction_id: %w", errMalformed, err)
 	}
-	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), func(reader *receiptstore.Reader) (receiptstore.Match, error) {
-		return reader.FindByID(id)
-	})
+	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), receiptQuery{id: id})
 	if err != nil {
 		return nil, err
 	}
@@ -134,11 +128,9 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 		return nil, cmp.Or(s.checkFollowing(),
 			fmt.Errorf("%w: nonce %d is unused at height %d", receiptstore.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *receiptstore.Reader) (receiptstore.Match, error) {
-		return reader.FindByNonce(token.Address, nonce)
-	})
+	proof, summary, err := s.findReceipt(ctx, state.View, receiptQuery{account: token.Address, nonce: nonce})
 	if err != nil {
-		return nil, err
+		return nil, rejectAbsence(err)
 	}
 	return &api.GetNonceReceiptResponse{ReceiptProof: proof, Receipt: summary}, nil
 }

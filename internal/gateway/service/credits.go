@@ -24,7 +24,7 @@ func (s *Service) WatchCredits(
 	reply := s.newCreditStream(ctx, credits, func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
 	})
-	return s.streamCredits(ctx, reply, credits, newHeartbeatStreamer(streamLifetime))
+	return s.streamCredits(ctx, reply, credits, newHeartbeatStreamer(streamLifetime, request.GetSkipArchive()))
 }
 
 func (s *Service) newCreditStream(ctx context.Context, credits []subscription.Credit, sendMessage messageSender) *replyStream {
@@ -77,25 +77,17 @@ func (s *Service) parseCredits(queries []*api.CreditQuery) ([]subscription.Credi
 func (s *Service) findCredits(
 	ctx context.Context, reply *replyStream, credits []subscription.Credit, outcomes []subscription.Outcome,
 ) error {
-	view := s.config.Follower.GetView()
-	matches := map[uint32]receiptstore.Match{}
-	findCredit := func(reader *receiptstore.Reader, outcome subscription.Outcome) (receiptstore.Match, error) {
-		return reader.FindByID(credits[outcome.Index].TransactionID)
-	}
-	height := view.Tip.Header.Height
-	err := lookUpEach(ctx, s, height, outcomes, findCredit, func(outcome subscription.Outcome, match receiptstore.Match, err error) {
-		switch credit := &credits[outcome.Index]; {
-		case err != nil:
-			reply.refuseElement(outcome.Index, err)
-		case match.Receipt.Counterparty.Shard != credit.Source || match.Receipt.OutboxIndex != credit.OutboxIndex ||
-			!receiptstore.IsRemoteCredit(match.Receipt):
-			reply.refuseElement(outcome.Index, subscription.ErrOtherTransfer)
-		default:
-			matches[outcome.Index] = match
+	elements, height := make([]elementLookup, len(outcomes)), s.config.Follower.GetView().Tip.Header.Height
+	for position, outcome := range outcomes {
+		credit := &credits[outcome.Index]
+		checkResult := func(receipt *protocol.Receipt, err error) error {
+			if err == nil && (receipt.Counterparty.Shard != credit.Source || receipt.OutboxIndex != credit.OutboxIndex ||
+				!receiptstore.IsRemoteCredit(receipt)) {
+				return subscription.ErrOtherTransfer
+			}
+			return err
 		}
-	})
-	if err != nil {
-		return err
+		elements[position] = elementLookup{outcome.Index, height, receiptQuery{id: credit.TransactionID}, checkResult}
 	}
-	return reply.addMatches(ctx, view, matches)
+	return reply.resolveLocally(ctx, elements, reply.refuseOrQueue)
 }

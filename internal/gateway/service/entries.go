@@ -4,8 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sort"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +13,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -39,6 +39,7 @@ type entryStream struct {
 	changed          <-chan struct{} // It signals new entries to a feed.
 	proofDueAt       time.Time
 	maxProofInterval time.Duration
+	sendsHeartbeats  bool
 }
 
 // StreamEntries implements api.GatewayServiceHandler.
@@ -56,7 +57,7 @@ func (s *Service) StreamEntries(
 	}
 	entries := &entryStream{
 		service: s, stream: stream, token: token, endTime: endTime, sentSequence: request.GetAfterSequence(),
-		maxProofInterval: time.Duration(request.GetMaxProofIntervalMs()) * time.Millisecond,
+		maxProofInterval: time.Duration(request.GetMaxProofIntervalMs()) * time.Millisecond, sendsHeartbeats: request.GetSendHeartbeats(),
 	}
 	if request.GetFollow() {
 		var stopWatching func()
@@ -94,30 +95,32 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	if startTime == 0 {
 		return nil
 	}
-	return e.service.runLookup(ctx, e.service.historyQueue, state.View.Tip.Header.Height, func(reader *receiptstore.Reader) error {
-		earlierCount, err := countEarlierEntries(reader, e.token.Address, e.sentSequence, entryCount, startTime)
-		if err == nil {
-			e.sentSequence += uint64(max(0, earlierCount-1))
-		}
-		return err
+	query := seekQuery{account: e.token.Address, afterSequence: e.sentSequence, startTime: startTime}
+	earlierCount, err := runEntryLookup(ctx, e, lookup[int]{
+		key: query, height: state.View.Tip.Header.Height,
+		read: func(reader *receiptstore.Reader) (int, error) { return query.countEarlierEntries(reader, entryCount) },
 	})
+	e.sentSequence += uint64(max(0, earlierCount-1))
+	return err
 }
 
-// countEarlierEntries returns the number of entries of account after afterSequence that precede startTime. An entry that is not
-// stored counts as earlier, so a recent period needs no older history: the receipt store keeps each account's newest expired entry. The
-// search fails if it ends next to another missing one, which can be in the period.
-func countEarlierEntries(
-	reader *receiptstore.Reader, account protocol.Address, afterSequence, entryCount uint64, startTime protocol.Timestamp,
-) (earlierCount int, err error) {
-	earlierCount = sort.Search(int(entryCount-afterSequence), func(offset int) bool {
-		matches, readErr := reader.ListEntries(account, afterSequence+1+uint64(offset), 1)
-		isInPeriod := readErr == nil && matches[0].Receipt.Time >= startTime
-		if !isInPeriod {
-			err = readErr // The last such call is for the entry that precedes the result.
+// runEntryLookup sends the stream's heartbeats while it waits for the cold store.
+func runEntryLookup[Result any](ctx context.Context, e *entryStream, entries lookup[Result]) (Result, error) {
+	result, needsColdStore, err := entries.runLocal(ctx, e.service, e.service.historyQueue)
+	if !needsColdStore {
+		return result, rejectAbsence(err)
+	}
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sender.Go(func() {
+		for isOpen := e.sendsHeartbeats; isOpen && failover.Sleep(ctx, api.HeartbeatInterval); {
+			isOpen = chargeMessage(ctx, 0) == nil && e.stream.Send(&api.StreamEntriesResponse{}) == nil
 		}
-		return isInPeriod
 	})
-	return earlierCount, err
+	result, err = entries.runCold(ctx, e.service, false)
+	return result, rejectAbsence(err)
 }
 
 // sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.
@@ -129,15 +132,7 @@ func (e *entryStream) sendState(ctx context.Context, state *follower.AccountStat
 		if err := chargeMessage(ctx, pageItemCount+count/entriesPerItem); err != nil {
 			return false, err
 		}
-		var page *api.StreamEntriesResponse
-		height := state.View.Tip.Header.Height
-		if err := e.service.runLookup(ctx, e.service.historyQueue, height, func(reader *receiptstore.Reader) (err error) {
-			page, hasEnded, err = e.readPage(ctx, reader, state, count)
-			return err
-		}); err != nil {
-			return false, err
-		}
-		if err := e.stream.Send(page); err != nil || hasEnded {
+		if hasEnded, err = e.sendPage(ctx, state, count); err != nil || hasEnded {
 			return hasEnded, err
 		}
 	}
@@ -167,42 +162,29 @@ func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountStat
 	return httplimit.ChargeResponse(ctx, 0)
 }
 
-func (e *entryStream) readPage(
-	ctx context.Context, reader *receiptstore.Reader, state *follower.AccountState, count int,
-) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
-	matches, err := reader.ListEntries(e.token.Address, e.sentSequence+1, count)
+// sendPage sends 1 to count entries.
+func (e *entryStream) sendPage(ctx context.Context, state *follower.AccountState, count int) (hasEnded bool, _ error) {
+	s, query := e.service, pageQuery{account: e.token.Address, afterSequence: e.sentSequence, endTime: e.endTime}
+	page, err := runEntryLookup(ctx, e, lookup[entryPage]{
+		key: query, height: state.View.Tip.Header.Height,
+		read: func(reader *receiptstore.Reader) (entryPage, error) { return query.readPage(s, reader, count) },
+	})
+	if err == nil {
+		err = httplimit.ChargeResponse(ctx, page.byteCount)
+	}
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
-	isAfterPeriod := func(match receiptstore.Match) bool { return e.endTime != 0 && match.Receipt.Time >= e.endTime }
-	if last := slices.IndexFunc(matches, isAfterPeriod); last >= 0 {
-		matches, hasEnded = matches[:last+1], true
+	message := &api.StreamEntriesResponse{Receipts: page.receipts, ReceiptProof: page.proof}
+	if e.sentSequence = page.lastSequence; page.proof == nil { // The account's hash of its newest entry replaces the receipt proof.
+		if page.lastSequence != countEntries(state) {
+			return false, fmt.Errorf("%w: the block of entry %d has expired", receiptstore.ErrExpired, page.lastSequence)
+		}
+		if message.AccountView, err = s.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof}); err != nil {
+			return false, err
+		}
 	}
-	if last := matches[0]; last.IsAnchor() && last.Receipt.Sequence == countEntries(state) {
-		return e.proveAnchor(ctx, state, last)
-	}
-	page = &api.StreamEntriesResponse{Receipts: make([][]byte, len(matches)-1)}
-	if page.ReceiptProof, err = e.service.proveMatch(state.View, reader, matches[len(matches)-1]); err != nil {
-		return nil, false, err
-	}
-	byteCount := len(page.GetReceiptProof())
-	for index := range page.GetReceipts() {
-		// A match aliases its whole chunk, which a page that waits for its client must not keep alive.
-		page.Receipts[index] = slices.Clone(matches[index].Encoded)
-		byteCount += len(matches[index].Encoded)
-	}
-	e.sentSequence += uint64(len(matches))
-	return page, hasEnded, httplimit.ChargeResponse(ctx, byteCount)
-}
-
-// proveAnchor returns the page of an account whose newest entry has expired. The account's hash of it replaces its receipt proof.
-func (e *entryStream) proveAnchor(
-	ctx context.Context, state *follower.AccountState, anchor receiptstore.Match,
-) (page *api.StreamEntriesResponse, hasEnded bool, err error) {
-	page = &api.StreamEntriesResponse{Receipts: [][]byte{slices.Clone(anchor.Encoded)}}
-	page.AccountView, err = e.service.encodeView(ctx, &protocol.AccountView{Header: *state.View.Tip, Account: state.Proof})
-	e.sentSequence++
-	return page, e.endTime != 0 && anchor.Receipt.Time >= e.endTime, err
+	return page.hasEnded, e.stream.Send(message)
 }
 
 // waitForState returns the account's state when the watcher signals it or a proof is due. It checks the token

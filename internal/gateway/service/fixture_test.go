@@ -129,6 +129,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		cancel()
 		server.Close()
 		running.Wait()
+		f.service.Close()
 		require.NoError(t, errors.Join(blocks.Close(), receipts.Close()))
 	})
 	return f

@@ -3,7 +3,7 @@ package service
 import (
 	"context"
 	"fmt"
-	"sync"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
@@ -30,9 +30,7 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 	if err != nil {
 		return nil, err
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, func(reader *receiptstore.Reader) (receiptstore.Match, error) {
-		return reader.FindByKey(token.Address, key, 0)
-	})
+	proof, summary, err := s.findReceipt(ctx, state.View, receiptQuery{account: token.Address, paymentKey: key})
 	if err != nil {
 		return nil, err
 	}
@@ -58,20 +56,34 @@ func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentK
 		return nil, fmt.Errorf("%w: the request is for %d payment keys after %d, the account has %d at height %d",
 			receiptstore.ErrNotFound, count, afterCount, keyCount, height)
 	}
-	queue, response := s.historyQueue, &api.ListPaymentKeysResponse{}
+	queue := s.historyQueue
 	if count <= maxRefreshKeys {
 		queue = s.readQueue
 	}
-	chargeOnce := sync.OnceValue(func() error { return httplimit.ChargeResponse(ctx, int(count)*len(protocol.PaymentKey{})) })
-	if err := s.runLookup(ctx, queue, height, func(reader *receiptstore.Reader) (err error) {
-		if err = chargeOnce(); err == nil {
-			response.PaymentKeys, err = reader.ListKeys(token.Address, afterCount, int(count))
-		}
-		return err
-	}); err != nil {
+	query := keyPageQuery{account: token.Address, afterCount: afterCount, count: int(count), canBeShort: request.GetAllowShortPage()}
+	keys, err := lookup[[]byte]{key: query, height: height, read: query.listKeys}.runUnary(ctx, s, queue)
+	if err == nil {
+		err = httplimit.ChargeResponse(ctx, cap(keys))
+	}
+	if err != nil {
 		return nil, err
 	}
-	return response, nil
+	return &api.ListPaymentKeysResponse{PaymentKeys: keys}, nil
+}
+
+// keyPageQuery selects the count keys of account that follow its first afterCount.
+type keyPageQuery struct {
+	account    protocol.Address
+	afterCount uint64
+	count      int
+	canBeShort bool
+}
+
+func (q keyPageQuery) listKeys(reader *receiptstore.Reader) ([]byte, error) {
+	if q.canBeShort {
+		reader.SetPageDeadline(time.Now().Add(coldPageTime))
+	}
+	return reader.ListKeys(q.account, q.afterCount, q.count)
 }
 
 // countPaymentKeys returns 0 for an absent account.

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -54,15 +53,16 @@ func proveReferences(block *blockReferences) *api.ProvenReceipts {
 	return proven
 }
 
-// proveMatches proves stored receipts of one block, which resolve the elements at elementIndexes.
+// proveMatches proves stored receipts of one block, which resolve the elements at elementIndexes. It uses the newest header,
+// because a lookup in the cold store can outlast an epoch.
 func (s *Service) proveMatches(
-	view *follower.View, reader *receiptstore.Reader, matches []receiptstore.Match, elementIndexes []uint32,
+	reader *receiptstore.Reader, matches []receiptstore.Match, elementIndexes []uint32,
 ) (_ *api.ProvenReceipts, err error) {
 	var block blockReferences
 	if block.treeSize, block.readNode, err = reader.LoadTree(matches); err != nil {
 		return nil, err
 	}
-	if block.header, err = reader.ProveHeader(s.config.Chain, matches[0].Height, view.Tip); err != nil {
+	if block.header, err = reader.ProveHeader(s.config.Chain, matches[0].Height, s.config.Follower.GetView().Tip); err != nil {
 		return nil, err
 	}
 	for index, match := range matches {
@@ -76,7 +76,7 @@ func (s *Service) proveMatches(
 }
 
 // proveMatch returns the encoded protocol.ReceiptProof of one stored receipt.
-func (s *Service) proveMatch(view *follower.View, reader *receiptstore.Reader, match receiptstore.Match) ([]byte, error) {
-	proven, err := s.proveMatches(view, reader, []receiptstore.Match{match}, []uint32{0})
+func (s *Service) proveMatch(reader *receiptstore.Reader, match receiptstore.Match) ([]byte, error) {
+	proven, err := s.proveMatches(reader, []receiptstore.Match{match}, []uint32{0})
 	return proven.GetReceiptProof(), err
 }

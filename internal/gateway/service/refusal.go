@@ -38,6 +38,7 @@ var refusalCauses = []struct {
 	{errQueueBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{pool.ErrUndelivered, api.RefusalCode_REFUSAL_CODE_PENDING},
 	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
+	{errArchiveSkipped, api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED},
 	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
 	{api.ErrTooManyFields, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
-	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 )
 
@@ -18,6 +16,8 @@ const (
 	streamLifetime = time.Minute
 	// examinedPerMessage bounds one turn in the retry queue, and the number of certificates in one message.
 	examinedPerMessage = 256
+	// maxMessageBytes is the charge for new results at which they are sent before the next one is built.
+	maxMessageBytes = 1 << 20
 )
 
 // messageSender sends one message, which is a heartbeat if both lists are empty.
@@ -27,8 +27,9 @@ type messageSender func(refusals []*api.Refusal, results []*api.ProvenReceipts) 
 type outcomeStreamer func(ctx context.Context, reply *replyStream, source *subscription.Subscription) error
 
 // newHeartbeatStreamer returns the outcomeStreamer of an RPC.
-func newHeartbeatStreamer(lifetime time.Duration) outcomeStreamer {
+func newHeartbeatStreamer(lifetime time.Duration, skipsArchive bool) outcomeStreamer {
 	return func(ctx context.Context, reply *replyStream, source *subscription.Subscription) error {
+		reply.skipsArchive = skipsArchive
 		return reply.streamOutcomes(ctx, source, lifetime)
 	}
 }
@@ -37,16 +38,19 @@ func newHeartbeatStreamer(lifetime time.Duration) outcomeStreamer {
 type replyStream struct {
 	service     *Service
 	sendMessage messageSender
-	// needsExamination reports whether examine must resolve an element whose wait ended with err.
+	// needsExamination reports whether examine must resolve or queue an element whose wait ended with err.
 	needsExamination func(err error) bool
 	examine          func(ctx context.Context, outcomes []subscription.Outcome) error
 	// hasSeparateProofs gives each element its own result, because the elements belong to different clients.
 	hasSeparateProofs bool
+	skipsArchive      bool
 
 	isResolved      []bool
 	unresolvedCount int
 	refusals        map[error]*api.Refusal // Of the next message.
 	results         []*api.ProvenReceipts
+	resultBytes     int // The charge for results.
+	cold            coldElements
 	observeRefusals func([]*api.Refusal)
 }
 
@@ -73,38 +77,19 @@ func (r *replyStream) refuseElement(index uint32, err error) {
 	r.markResolved(index)
 }
 
-// addResult resolves the elements at indexes with proven, or with err if that is not nil.
-func (r *replyStream) addResult(indexes []uint32, proven *api.ProvenReceipts, err error) {
-	for _, index := range indexes {
-		if err != nil {
-			r.refuseElement(index, err)
-		} else {
-			r.markResolved(index)
+// addResult resolves the elements of proven. If the request's budget has no room for it, the client must ask again.
+func (r *replyStream) addResult(ctx context.Context, proven *api.ProvenReceipts) {
+	byteCount := cap(proven.GetReceiptProof()) + len(proven.GetReceiptProof()) // With its encoding in the message.
+	if httplimit.ChargeMemory(ctx, byteCount) != nil {
+		for _, index := range proven.GetIndexes() {
+			r.refuseElement(index, errPending)
 		}
+		return
 	}
-	if err == nil {
-		r.results = append(r.results, proven)
+	for _, index := range proven.GetIndexes() {
+		r.markResolved(index)
 	}
-}
-
-// addMatches resolves elements with the stored receipts that matches holds for their indexes.
-func (r *replyStream) addMatches(ctx context.Context, view *follower.View, matches map[uint32]receiptstore.Match) error {
-	indexesByHeight := map[uint64][]uint32{}
-	for index, match := range matches {
-		indexesByHeight[match.Height] = append(indexesByHeight[match.Height], index)
-	}
-	var groups [][]uint32
-	for _, height := range slices.Sorted(maps.Keys(indexesByHeight)) {
-		groups = slices.AppendSeq(groups, slices.Chunk(indexesByHeight[height], r.getMaxProofElements()))
-	}
-	proveGroup := func(reader *receiptstore.Reader, indexes []uint32) (*api.ProvenReceipts, error) {
-		blockMatches := make([]receiptstore.Match, len(indexes))
-		for position, index := range indexes {
-			blockMatches[position] = matches[index]
-		}
-		return r.service.proveMatches(view, reader, blockMatches, indexes)
-	}
-	return lookUpEach(ctx, r.service, view.Tip.Header.Height, groups, proveGroup, r.addResult)
+	r.results, r.resultBytes = append(r.results, proven), r.resultBytes+byteCount
 }
 
 // getMaxProofElements returns the number of elements that may share one proof.
@@ -116,28 +101,28 @@ func (r *replyStream) getMaxProofElements() int {
 }
 
 // addReceipts responds with the receipts of outcomes, which all name the same block.
-func (r *replyStream) addReceipts(outcomes []subscription.Outcome) {
+func (r *replyStream) addReceipts(ctx context.Context, outcomes []subscription.Outcome) {
 	source := outcomes[0].Block
 	block := blockReferences{
 		treeSize:   uint64(len(source.Receipts)),
 		readNode:   source.ReadNode,
 		references: make([]receiptReference, len(outcomes)),
 	}
-	indexes := make([]uint32, len(outcomes))
 	for position, outcome := range outcomes {
 		block.references[position] = receiptReference{
 			elementIndex: outcome.Index,
 			receiptIndex: uint64(outcome.ReceiptIndex),
 			receipt:      &source.Receipts[outcome.ReceiptIndex],
 		}
-		indexes[position] = outcome.Index
 	}
-	var proven *api.ProvenReceipts
 	var err error
 	if block.header, err = r.service.config.Chain.ProveHeader(source.Height, r.service.config.Follower.GetView().Tip); err == nil {
-		proven = proveReferences(&block)
+		r.addResult(ctx, proveReferences(&block))
+		return
 	}
-	r.addResult(indexes, proven, err)
+	for _, outcome := range outcomes {
+		r.refuseElement(outcome.Index, err)
+	}
 }
 
 // countPaidReceipts leaves out repeated receipts, so one fee earns one client one result, however many requests wait for it.
@@ -151,14 +136,15 @@ func countPaidReceipts(outcomes []subscription.Outcome) (count int) {
 }
 
 // flushResponses sends the responses since the last call, if there are any.
-func (r *replyStream) flushResponses() error {
+func (r *replyStream) flushResponses(ctx context.Context) error {
 	if len(r.refusals)+len(r.results) == 0 {
 		return nil
 	}
 	refusals := slices.Collect(maps.Values(r.refusals))
 	results := r.results
 	resultCount := 0
-	r.refusals, r.results = nil, nil
+	defer httplimit.RefundMemory(ctx, r.resultBytes)
+	r.refusals, r.results, r.resultBytes = nil, nil, 0
 	for _, refusal := range refusals {
 		r.service.metrics.countRefusal(refusal.GetCode(), len(refusal.GetIndexes()))
 	}
@@ -182,7 +168,12 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 				count++
 			}
 			for group := range slices.Chunk(outcomes[:count], r.getMaxProofElements()) {
-				r.addReceipts(group)
+				if r.addReceipts(ctx, group); r.resultBytes < maxMessageBytes {
+					continue
+				}
+				if err := r.flushResponses(ctx); err != nil {
+					return err
+				}
 			}
 			httplimit.CreditResults(ctx, countPaidReceipts(outcomes[:count]))
 		case r.needsExamination(first.Err):
@@ -192,7 +183,7 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 		}
 		outcomes = outcomes[count:]
 	}
-	err := r.flushResponses()
+	err := r.flushResponses(ctx)
 	var examineErr error
 	for group := range slices.Chunk(examined, examinedPerMessage) {
 		if err != nil {
@@ -202,18 +193,20 @@ func (r *replyStream) sendOutcomes(ctx context.Context, outcomes []subscription.
 			examineErr = r.examine(ctx, group)
 		}
 		for _, outcome := range group {
-			if !r.isResolved[outcome.Index] {
+			if examineErr != nil && !r.isResolved[outcome.Index] {
 				r.refuseElement(outcome.Index, examineErr)
 			}
 		}
-		err = r.flushResponses()
+		r.cold.queued = slices.DeleteFunc(r.cold.queued, func(element elementLookup) bool { return r.isResolved[element.index] })
+		r.startColdLookups(ctx)
+		err = r.flushResponses(ctx)
 	}
 	return err
 }
 
 // streamOutcomes sends responses until every element has one. After lifetime it refuses the rest as pending.
 func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.Subscription, lifetime time.Duration) error {
-	err, deadline := r.flushResponses(), time.Now().Add(lifetime)
+	err, deadline := r.flushResponses(ctx), time.Now().Add(lifetime)
 	heartbeat := time.NewTimer(api.HeartbeatInterval)
 	defer heartbeat.Stop()
 	for err == nil && r.unresolvedCount > 0 && time.Now().Before(deadline) {
@@ -222,6 +215,8 @@ func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.S
 			return ctx.Err()
 		case <-source.Ready():
 			err = r.sendOutcomes(ctx, source.TakeOutcomes())
+		case result := <-r.cold.results:
+			err = r.sendColdResult(ctx, result)
 		case <-heartbeat.C:
 			if err = chargeMessage(ctx, 0); err == nil {
 				err = r.sendMessage(nil, nil)
@@ -232,14 +227,14 @@ func (r *replyStream) streamOutcomes(ctx context.Context, source *subscription.S
 	if err != nil {
 		return err
 	}
-	return r.refuseUnresolved()
+	return r.refuseUnresolved(ctx)
 }
 
-func (r *replyStream) refuseUnresolved() error {
+func (r *replyStream) refuseUnresolved(ctx context.Context) error {
 	for index, isResolved := range r.isResolved {
 		if !isResolved {
 			r.refuseElement(uint32(index), errPending)
 		}
 	}
-	return r.flushResponses()
+	return r.flushResponses(ctx)
 }

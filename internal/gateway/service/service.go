@@ -66,11 +66,11 @@ type Service struct {
 	errorWriter *connect.ErrorWriter
 
 	// Work queues keep each kind of work from taking the cores that block execution and admission need.
-	readQueue      *workQueue   // Account reads and lookups.
-	historyQueue   *workQueue   // Pages of statements, and chains that are not cached.
-	retryQueue     *workQueue   // Transactions that the state does not admit, and credits of the past.
-	coldQueue      *slicedQueue // Lookups that wait for the cold store.
-	signatureQueue *workQueue   // Batches of clients without recent results.
+	readQueue      *workQueue // Account reads and lookups.
+	historyQueue   *workQueue // Pages of statements, and chains that are not cached.
+	retryQueue     *workQueue // Transactions that the state does not admit, and credits of the past.
+	coldJobs       *coldJobs  // Lookups that wait for the cold store.
+	signatureQueue *workQueue // Batches of clients without recent results.
 
 	heldRequests *fairshare.Pool // The single requests that wait through a stall.
 	singleTimers sharedTimers
@@ -96,11 +96,14 @@ func New(config Config) *Service {
 		startedAt:      time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
-	s.coldQueue = newSlicedQueue(coldQueueWidth, s.isCongested)
+	s.coldJobs = newColdJobs(s.isCongested)
 	s.readQueue = newWorkQueue(width, s.isCongested)
 	s.historyQueue = newWorkQueue(width, s.isCongested)
 	return s
 }
+
+// Close ends the lookups that have outlived their requests. It must precede the closing of Config.Chain and Config.Receipts.
+func (s *Service) Close() { s.coldJobs.close() }
 
 // RegisterHandlers adds the API to mux.
 func (s *Service) RegisterHandlers(mux *http.ServeMux) {

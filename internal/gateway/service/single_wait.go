@@ -57,7 +57,7 @@ type singleWait struct {
 
 // streamOutcomes is the outcomeStreamer of the request.
 func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, source *subscription.Subscription) error {
-	err := reply.flushResponses()
+	err := reply.flushResponses(ctx)
 	if err != nil || reply.unresolvedCount == 0 {
 		return err
 	}
@@ -79,6 +79,8 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 			if err == nil {
 				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
 			}
+		case result := <-reply.cold.results:
+			err = reply.sendColdResult(ctx, result)
 		case <-w.revoked:
 			w.isReleasing, w.revoked = true, nil
 		case <-w.timers.getChannel(w.findNextCheck(time.Now())):
@@ -87,7 +89,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 			}
 			now := time.Now()
 			if err = w.reportStall(now); !now.Before(w.findDeadline()) {
-				return reply.refuseUnresolved()
+				return reply.refuseUnresolved(ctx)
 			}
 		}
 	}

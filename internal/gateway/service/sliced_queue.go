@@ -47,13 +47,18 @@ func (q *slicedQueue) runTask(ctx context.Context, source fairshare.Source, task
 		})
 	})
 	defer stop()
-	for isPaused := true; isPaused; {
-		if err := q.turns.runTurn(ctx, source, func() error {
-			turnStartedAt = time.Now()
-			_, isPaused = resume()
-			return nil
-		}); err != nil {
-			return err
+	isPaused := false
+	runTurn := func() time.Duration {
+		turnStartedAt = time.Now()
+		_, isPaused = resume()
+		return min(time.Since(turnStartedAt), timeSlice)
+	}
+	if err := q.turns.runTurn(ctx, source, func() error { runTurn(); return nil }); err != nil {
+		return err
+	}
+	for isPaused { // These turns have no timeout, which would discard the task's progress.
+		if q.turns.slots.RunInTurn(ctx, source, runTurn) != nil {
+			return errQueueBusy
 		}
 	}
 	if taskErr != nil && errors.Is(context.Cause(ctx), errQueueBusy) {

@@ -41,7 +41,7 @@ func TestEndlessLookupsOfOneSourceLeaveAnotherItsShare(t *testing.T) {
 		for range 2 * maxLongTasks {
 			flood.Go(func() {
 				for floodContext.Err() == nil {
-					if err := runSteps(floodContext, 1, int(coldLookupTimeout/stepTime)); floodContext.Err() == nil {
+					if err := runSteps(floodContext, 1, int(30*time.Second/stepTime)); floodContext.Err() == nil {
 						assert.ErrorIs(t, err, errQueueBusy)
 					}
 				}

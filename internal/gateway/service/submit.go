@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block th
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
 	return s.submitTransactions(ctx, request.GetTransactions(),
-		newHeartbeatStreamer(streamLifetime), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+		newHeartbeatStreamer(streamLifetime, request.GetSkipArchive()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 		})
 }
@@ -48,7 +47,7 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 		}
 		return nil
 	}
-	streamer := newHeartbeatStreamer(submitOneTimeout)
+	streamer := newHeartbeatStreamer(submitOneTimeout, false)
 	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, streamer, storeResponse); err != nil {
 		return nil, err
 	}
@@ -169,77 +168,107 @@ func dependsOnState(err error) bool {
 // receipt without a signature check, because its ID covers the signature. Every other response goes only to a
 // transaction that the sender's key signed.
 func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
-	s := r.service
-	view := s.config.Follower.GetView()
-	matches, causes := map[uint32]receiptstore.Match{}, map[uint32]error{}
-	var unproven []uint32
-	findMatch := func(reader *receiptstore.Reader, outcome subscription.Outcome) (receiptstore.Match, error) {
-		return findConsumer(reader, r.transactions[outcome.Index], outcome.Err)
-	}
-	recordMatch := func(outcome subscription.Outcome, match receiptstore.Match, cause error) {
-		if cause == nil {
-			matches[outcome.Index] = match
-		}
-		if cause != nil || match.Receipt.TransactionID != r.transactions[outcome.Index].ID {
-			unproven = append(unproven, outcome.Index)
-			causes[outcome.Index] = cause
+	height := r.service.config.Follower.GetView().Tip.Header.Height
+	var elements []elementLookup
+	for _, outcome := range outcomes {
+		if transaction := r.transactions[outcome.Index]; mayHaveConsumer(transaction, outcome.Err) {
+			query := receiptQuery{id: transaction.ID}
+			elements = append(elements, elementLookup{outcome.Index, height, query, newOwnReceiptCheck(transaction)})
 		}
 	}
-	if err := lookUpEach(ctx, s, view.Tip.Header.Height, outcomes, findMatch, recordMatch); err != nil {
+	if err := r.resolveLocally(ctx, elements, func(context.Context, elementLookup, error, bool) {}); err != nil {
 		return err
 	}
-	if err := s.retryQueue.runWork(ctx, func() error {
-		r.refuseInvalidSignatures(unproven)
-		return nil
-	}); err != nil {
-		return err
-	}
-	unproven = slices.DeleteFunc(unproven, func(index uint32) bool { return r.isResolved[index] })
-	if err := r.refuseUnproven(ctx, unproven, causes); err != nil {
-		return err
-	}
-	maps.DeleteFunc(matches, func(index uint32, _ receiptstore.Match) bool { return r.isResolved[index] })
-	return r.addMatches(ctx, view, matches)
-}
-
-// findConsumer returns the receipt that used the payment key or nonce of transaction, which was not admitted because of
-// cause. Without one, it returns the reason to refuse.
-func findConsumer(reader *receiptstore.Reader, transaction *protocol.Transaction, cause error) (match receiptstore.Match, err error) {
-	isUsed := errors.Is(cause, ledger.ErrNonceUsed) || errors.Is(cause, ledger.ErrKeyUsed) || errors.Is(cause, pool.ErrConsumed)
-	switch {
-	case !transaction.PaymentKey.IsZero(): // The state holds only recent keys, so any cause can hide an older use.
-		match, err = reader.FindByKey(transaction.Sender, transaction.PaymentKey, transaction.KeyPoint)
-	case isUsed:
-		match, err = reader.FindByNonce(transaction.Sender, transaction.Nonce)
-	default:
-		return match, cause
-	}
-	switch isAbsent := errors.Is(err, receiptstore.ErrNotFound); {
-	case isUsed && isAbsent:
-		return match, errUseUncertified
-	case isAbsent:
-		return match, cause
-	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(err, receiptstore.ErrIncomplete):
-		return match, cause // The state has checked every key after the transaction's point.
-	}
-	return match, err
-}
-
-// refuseUnproven refuses the validly signed transactions at indexes that have a wrong key or another cause.
-func (r *submission) refuseUnproven(ctx context.Context, indexes []uint32, causes map[uint32]error) error {
-	if len(indexes) == 0 {
-		return nil
-	}
-	isAuthorized, err := r.service.config.Follower.CheckKeys(ctx, r.selectTransactions(indexes))
+	outcomes, isAuthorized, err := r.authenticateUnresolved(ctx, outcomes)
 	if err != nil {
 		return err
 	}
-	for position, index := range indexes {
-		if !isAuthorized[position] {
-			r.refuseElement(index, ledger.ErrWrongKey)
-		} else if causes[index] != nil {
-			r.refuseElement(index, causes[index])
+	elements = elements[:0]
+	for position, outcome := range outcomes {
+		transaction := r.transactions[outcome.Index]
+		element := elementLookup{outcome.Index, height, receiptQuery{
+			account: transaction.Sender, paymentKey: transaction.PaymentKey, point: transaction.KeyPoint, nonce: transaction.Nonce,
+		}, func(_ *protocol.Receipt, err error) error { return selectRefusalCause(outcome.Err, err) }}
+		switch {
+		case !isAuthorized[position]:
+			r.refuseWrongKey(ctx, element, outcome.Err)
+		case mayHaveConsumer(transaction, outcome.Err):
+			elements = append(elements, element)
+		default:
+			r.refuseElement(outcome.Index, outcome.Err)
 		}
 	}
-	return nil
+	return r.resolveLocally(ctx, elements, r.refuseOrQueue)
+}
+
+// authenticateUnresolved refuses the unresolved elements of outcomes that have an invalid signature. It returns the others, and
+// whether a current key of its sender has signed each.
+func (r *submission) authenticateUnresolved(ctx context.Context, outcomes []subscription.Outcome) ([]subscription.Outcome, []bool, error) {
+	outcomes = slices.Clone(outcomes)
+	listUnresolved := func() (indexes []uint32) {
+		outcomes = slices.DeleteFunc(outcomes, func(outcome subscription.Outcome) bool { return r.isResolved[outcome.Index] })
+		for _, outcome := range outcomes {
+			indexes = append(indexes, outcome.Index)
+		}
+		return indexes
+	}
+	indexes := listUnresolved()
+	if len(indexes) == 0 {
+		return nil, nil, nil
+	}
+	err := r.service.retryQueue.runWork(ctx, func() error {
+		r.refuseInvalidSignatures(indexes)
+		return nil
+	})
+	if indexes = listUnresolved(); err != nil || len(indexes) == 0 {
+		return nil, nil, err
+	}
+	isAuthorized, err := r.service.config.Follower.CheckKeys(ctx, r.selectTransactions(indexes))
+	return outcomes, isAuthorized, err
+}
+
+// refuseWrongKey first searches the cold store if the transaction may have executed before its key was replaced. No response shows
+// whether it does, because cause depends on the account's state.
+func (r *submission) refuseWrongKey(ctx context.Context, element elementLookup, cause error) {
+	needsColdStore := r.service.config.Receipts.HasColdStore() &&
+		(r.skipsArchive || provesUse(cause) || errors.Is(cause, ledger.ErrStalePoint))
+	if needsColdStore && r.skipsArchive {
+		httplimit.GetClient(ctx).RecordForgeries(1)
+	}
+	element.checkResult = newOwnReceiptCheck(r.transactions[element.index])
+	r.refuseOrQueue(ctx, element, ledger.ErrWrongKey, needsColdStore)
+}
+
+// newOwnReceiptCheck returns the elementLookup.checkResult that accepts only the receipt of transaction itself.
+func newOwnReceiptCheck(transaction *protocol.Transaction) func(*protocol.Receipt, error) error {
+	return func(receipt *protocol.Receipt, err error) error {
+		if err != nil || receipt.TransactionID != transaction.ID || !receipt.Consumes(&transaction.TransactionContent) {
+			return ledger.ErrWrongKey
+		}
+		return nil
+	}
+}
+
+// provesUse reports whether the reason for which a transaction was not admitted is the use of its nonce or payment key.
+func provesUse(cause error) bool {
+	return errors.Is(cause, ledger.ErrNonceUsed) || errors.Is(cause, ledger.ErrKeyUsed) || errors.Is(cause, pool.ErrConsumed)
+}
+
+// mayHaveConsumer holds for every keyed transaction: the state has only recent keys, so any cause can hide an older use.
+func mayHaveConsumer(transaction *protocol.Transaction, cause error) bool {
+	return !transaction.PaymentKey.IsZero() || provesUse(cause)
+}
+
+// selectRefusalCause returns the reason to refuse a transaction that was not admitted because of cause, or nil. lookupErr is the result
+// of the search for the receipt that used its payment key or nonce.
+func selectRefusalCause(cause, lookupErr error) error {
+	switch isUsed, isAbsent := provesUse(cause), errors.Is(lookupErr, receiptstore.ErrNotFound); {
+	case isUsed && isAbsent:
+		return errUseUncertified
+	case isAbsent:
+		return cause
+	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(lookupErr, receiptstore.ErrIncomplete):
+		return cause // The state has checked every key after the transaction's point.
+	}
+	return lookupErr
 }

@@ -92,8 +92,8 @@ func (r *Reader) findSegmentIndex(account protocol.Address, order ordering, firs
 	return end, nil
 }
 
-// EstimateSequences returns the sequence numbers of one entry of account before startTime, and of one that is not, as close to it as one search gets.
-// Either is 0 if the search has met no such entry. They are NOT verified.
+// EstimateSequences returns the sequence numbers of one entry of account before startTime, and of one that is not,
+// as close to it as one search gets. Either is 0 if the search has met no such entry. They are NOT verified.
 func (r *Reader) EstimateSequences(account protocol.Address, startTime protocol.Timestamp) (earlier, later uint64, err error) {
 	_, err = r.findSegmentIndex(account, byTime, uint64(startTime))
 	for _, observed := range r.observations {
