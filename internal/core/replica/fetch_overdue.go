@@ -20,12 +20,12 @@ func countBlockSize(block *protocol.Block) int {
 func (a *application) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) (isHeld bool) {
 	f, committed := &a.fetcher, a.chain.State().Committed()
 	for hash != committed.Hash {
-		block := f.findHeldBlock(hash)
-		if block == nil {
+		header := f.findHeldBlock(hash)
+		if header == nil {
 			f.requestUrgently(now, hash, holders)
 			return false
 		}
-		hash = block.Header.ParentHash
+		hash = header.ParentHash
 	}
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -27,9 +28,9 @@ const (
 // mirroredHistory is what the signer directory holds above the tip. After the loss of every data directory, it is the only copy of
 // the newest blocks and certificates. A block waits for its parent, and a certificate for its epoch, whose committee verifies it.
 type mirroredHistory struct {
-	blocksByHash  map[protocol.Hash]*protocol.Block // Indexes Replica.votedBlocks.
-	finalizations []*protocol.CertifiedHeader       // In order of height.
-	notarizations []*protocol.Certificate           // In order of epoch and view.
+	blocksByHash  map[protocol.Hash]*chain.MirroredBlock // Indexes Replica.votedBlocks.
+	finalizations []*protocol.CertifiedHeader            // In order of height.
+	notarizations []*protocol.Certificate                // In order of epoch and view.
 
 	nextEpoch  uint64 // The highest certificates of earlier epochs have been applied.
 	tipHeight  uint64
@@ -52,25 +53,29 @@ func (r *Replica) restoreVotedBlocks(records [][]byte) (signerRecords [][]byte, 
 			signerRecords = append(signerRecords, record)
 			continue
 		}
-		block := new(protocol.Block)
-		if err := codec.Decode(record, block); err != nil {
+		block, err := chain.NewMirroredBlock(record)
+		if err != nil {
 			return nil, fmt.Errorf("vote log record %d: %w", index, err)
 		}
 		found.Blocks = append(found.Blocks, block)
 	}
 	m := &r.fetcher.mirrored
-	m.finalizations, m.notarizations, m.blocksByHash = found.Finalizations, found.Notarizations, map[protocol.Hash]*protocol.Block{}
+	m.finalizations, m.notarizations = found.Finalizations, found.Notarizations
+	m.blocksByHash = map[protocol.Hash]*chain.MirroredBlock{}
 	for _, block := range found.Blocks {
-		if hash := protocol.HashValue(&block.Header); m.blocksByHash[hash] == nil {
-			r.votedBlocks, m.blocksByHash[hash] = append(r.votedBlocks, orphan{hash, block}), block
+		if m.blocksByHash[block.Hash] == nil {
+			r.votedBlocks, m.blocksByHash[block.Hash] = append(r.votedBlocks, block), block
 		}
 	}
-	slices.SortStableFunc(r.votedBlocks, func(first, second orphan) int {
-		return cmp.Compare(first.block.Header.Height, second.block.Header.Height)
+	slices.SortStableFunc(r.votedBlocks, func(first, second *chain.MirroredBlock) int {
+		return cmp.Compare(first.Header.Height, second.Header.Height)
 	})
 	r.importVotedBlocks()
 	if r.config.IsRestored && len(signerRecords) < len(records) { // The engine rewrites the vote log at once, without its blocks.
-		err = r.chain.Sync()
+		for isPaused := true; isPaused && err == nil; {
+			r.importVotedBlocks()
+			isPaused, err = r.chain.IsFlushDue(), r.chain.Sync()
+		}
 	}
 	return signerRecords, err
 }
@@ -98,7 +103,7 @@ func (r *Replica) dropPassedFinalizations() {
 }
 
 // importVotedBlocks imports the next blocks whose parent is stored, and drops those that the chain has passed. It returns the
-// height up to which it has done so.
+// highest height that it may have imported.
 func (r *Replica) importVotedBlocks() (lastHeight uint64) {
 	m, lastHeight := &r.fetcher.mirrored, uint64(math.MaxUint64)
 	if len(m.finalizations) > 0 {
@@ -107,16 +112,16 @@ func (r *Replica) importVotedBlocks() (lastHeight uint64) {
 	if len(r.votedBlocks) == 0 {
 		return lastHeight
 	}
-	var waiting []orphan
+	var waiting []*chain.MirroredBlock
 	visitedCount, storedHeight := 0, r.chain.FindHighestStoredHeight()
 	for _, voted := range r.votedBlocks {
-		height := voted.block.Header.Height
+		height := voted.Header.Height
 		if height > min(lastHeight, storedHeight+1) {
 			break
 		}
-		if visitedCount++; r.fetcher.importOrphan(voted.block) {
+		if visitedCount++; r.importMirroredBlock(voted) {
 			storedHeight = max(storedHeight, height)
-			delete(m.blocksByHash, voted.hash)
+			delete(m.blocksByHash, voted.Hash)
 		} else {
 			waiting = append(waiting, voted)
 		}
@@ -125,6 +130,19 @@ func (r *Replica) importVotedBlocks() (lastHeight uint64) {
 	r.votedBlocks = r.votedBlocks[visitedCount-len(waiting):]
 	copy(r.votedBlocks, waiting)
 	return lastHeight
+}
+
+// importMirroredBlock reports false if voted must go on waiting for an ancestor, or for the disk.
+func (r *Replica) importMirroredBlock(voted *chain.MirroredBlock) (isDone bool) {
+	committed, parentHash := r.chain.GetCommitted(), voted.Header.ParentHash
+	if voted.Header.Height <= committed.Header.Height || r.chain.HasPendingBlock(voted.Hash) {
+		return true
+	}
+	if r.chain.IsFlushDue() || (parentHash != committed.Hash && !r.chain.IsLinked(parentHash)) {
+		return false
+	}
+	block := new(protocol.Block)
+	return codec.Decode(voted.Encoded, block) != nil || r.fetcher.importOrphan(block)
 }
 
 // finalizeMirroredBlocks applies the highest finalization of the current epoch up to lastHeight whose block is stored.
