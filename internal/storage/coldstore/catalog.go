@@ -21,9 +21,11 @@ const (
 	segmentNameFormat = "%016x-%016x"
 	branchNameFormat  = segmentNameFormat + "-%016x"
 	maxSuspects       = 64
-	// maxListedSegments bounds the memory of one listing. It is more than ten years at any load that a committee can archive.
-	maxListedSegments = 1 << 26
+	// A copy may list one name for every two blocks, which is the shortest segment, and maxExtraNames more.
+	maxExtraNames = 1 << 18
 )
+
+var errTooManyNames = errors.New("it lists more names than the chain can have segments")
 
 // segment is a range of at most maxSegmentBlocks heights.
 type segment = store.Range
@@ -60,10 +62,13 @@ type catalog struct {
 
 	mutex sync.RWMutex
 	// segments ascends. They overlap only if a writer began in the middle of the chain. Readers share it, so no element is overwritten.
-	segments  []segment
-	listings  []listing      // Of each of segments.
-	heights   store.RangeSet // The union of segments.
+	segments      []segment
+	listings      []listing // Of each of segments.
+	missingHeight uint64    // The lowest that no segment covers.
+
 	listedEnd atomic.Uint64
+	// The next two count the names of each copy in listings and in unresolved.
+	acceptedCounts, unresolvedCounts [maxCopies]atomic.Uint64
 }
 
 func newCatalog(prefix string) *catalog {
@@ -125,7 +130,9 @@ func (c *catalog) mergeClaims(claims []claim) {
 				c.listings, laterListings = c.listings[:index:index], c.listings[index:]
 			}
 			c.segments, c.listings = append(c.segments, claimed.segment), append(c.listings, listing{})
-			c.heights = c.heights.AddRange(claimed.Begin, claimed.End)
+		}
+		for copyIndex := range maxCopies {
+			c.acceptedCounts[copyIndex].Add(uint64((claimed.copies &^ c.listings[index].getCopies()) >> copyIndex & 1))
 		}
 		if found := &c.listings[index]; claimed.hasBranch {
 			found.branch, found.branchCopies = claimed.branch, found.branchCopies|claimed.copies
@@ -134,6 +141,7 @@ func (c *catalog) mergeClaims(claims []claim) {
 		}
 	}
 	appendLater(len(laterSegments))
+	c.missingHeight = c.skipCovered(max(1, c.missingHeight), func(copySet) bool { return true })
 }
 
 // getListedEnd returns the end of the highest segment that a copy has listed, on any branch.
@@ -143,6 +151,11 @@ func (c *catalog) getListedEnd() uint64 { return c.listedEnd.Load() }
 func (c *catalog) findMissingHeight(height uint64, isEnough func(copySet) bool) uint64 {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	return c.skipCovered(height, isEnough)
+}
+
+// skipCovered is findMissingHeight for a caller that holds mutex.
+func (c *catalog) skipCovered(height uint64, isEnough func(copySet) bool) uint64 {
 	index := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin+maxSegmentBlocks > height })
 	for ; index < len(c.segments) && c.segments[index].Begin <= height; index++ {
 		if isEnough(c.listings[index].getCopies()) {
@@ -181,7 +194,14 @@ func (c *catalog) listSegments(endHeight uint64) (_ []segment, missingHeight uin
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	count := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin >= endHeight })
-	return c.segments[:count:count], c.heights.FindMissing(1)
+	return c.segments[:count:count], max(1, c.missingHeight)
+}
+
+func (c *catalog) computeNameLimit() uint64 {
+	if trusted := c.trusted.Load(); trusted != nil {
+		return maxExtraNames + trusted.GetCommitted().Header.Height/2
+	}
+	return maxExtraNames
 }
 
 // refreshCatalog adds the segments that contain firstHeight or later ones. It lists the copies concurrently, so that a slow one
@@ -193,27 +213,36 @@ func (a *Archive) refreshCatalog(c *catalog, firstHeight uint64) error {
 		tasks.Go(func() {
 			ctx, cancel := context.WithCancelCause(a.ctx)
 			defer cancel(nil)
-			idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), 0
+			idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), uint64(0)
 			defer idleTimer.Stop()
 			startAfter := c.formatName(claim{segment: segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)}})
 			var claims []claim
-			defer func() { c.addClaims(claims...) }()
+			maxCount := c.computeNameLimit()
 			visitName := func(name string) {
-				if nameCount++; nameCount <= maxListedSegments {
-					idleTimer.Reset(requestTimeout)
+				if nameCount++; nameCount > maxCount {
+					cancel(errTooManyNames)
+					return
 				}
-				if claimed, isValid := c.parseName(name); isValid && nameCount <= maxListedSegments {
+				idleTimer.Reset(requestTimeout)
+				if claimed, isValid := c.parseName(name); isValid {
 					claimed.copies = 1 << index
 					claims = append(claims, claimed)
 				}
 			}
-			if err := a.runUnlessSuspended(index, func() error {
+			err := a.runUnlessSuspended(index, func() error {
+				if c.acceptedCounts[index].Load()+c.unresolvedCounts[index].Load() > maxCount {
+					return errTooManyNames
+				}
 				err := listed.List(ctx, c.prefix, startAfter, visitName)
-				if err != nil {
+				if err != nil || nameCount > maxCount {
 					err = cmp.Or(context.Cause(ctx), err)
 				}
 				return err
-			}); err != nil {
+			})
+			if nameCount <= maxCount {
+				c.addClaims(claims...)
+			}
+			if err != nil {
 				failures[index] = fmt.Errorf("list %s: %w", listed, err)
 			}
 		})

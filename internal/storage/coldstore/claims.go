@@ -81,6 +81,13 @@ func (c *catalog) addClaims(claims ...claim) {
 		}
 	}
 	c.mergeClaims(accepted)
+	for copyIndex := range maxCopies {
+		var count uint64
+		for _, claimed := range c.unresolved {
+			count += uint64(claimed.copies >> copyIndex & 1)
+		}
+		c.unresolvedCounts[copyIndex].Store(count)
+	}
 }
 
 func (c *catalog) hasUnresolvedBelow(height uint64) bool {

@@ -209,3 +209,27 @@ func TestNodeWithoutTheIdentityUploadsNothing(t *testing.T) {
 		require.Empty(t, readObjects(t, added))
 	}
 }
+
+func TestGatewayServesOlderReceiptsThatAreUploadedAfterItsStart(t *testing.T) {
+	t.Parallel()
+	for _, retention := range []time.Duration{0, 48 * time.Hour} {
+		first, second := newStore(t), newStore(t)
+		f := newFixture(t, Config{Copies: []objectstore.Store{first, second}})
+		f.requireRelease()
+		name := f.archive.receipts.getName(firstSegment)
+		renameObjects := func(from, to string) {
+			for _, store := range []*faultyStore{first, second} {
+				require.NoError(t, os.Rename(filepath.Join(store.String(), from), filepath.Join(store.String(), to)))
+			}
+		}
+		renameObjects(name, "pending")
+		f.Config.Retention = retention
+		f.restartNode()
+		require.Equal(t, retention > 0, f.runArchiver() == nil)
+		renameObjects("pending", name)
+		f.Now = f.Now.Add(time.Hour)
+		_ = f.runArchiver()
+		f.requireRelease()
+		f.requireArchivedHistory()
+	}
+}

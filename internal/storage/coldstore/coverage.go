@@ -14,9 +14,9 @@ const (
 
 // coverage is how far the copies list a series without a hole, also below the heights that the node stores.
 type coverage struct {
-	requiredHeight atomic.Uint64            // The lowest height that the required copies do not list.
-	copyHeights    [maxCopies]atomic.Uint64 // The lowest height that each copy does not list.
-	relistAt       time.Time
+	requiredHeight            atomic.Uint64            // The lowest height that the required copies do not list.
+	copyHeights               [maxCopies]atomic.Uint64 // The lowest height that each copy does not list.
+	relistAt, relistExpiredAt time.Time
 }
 
 // findExpectedHeight returns the height from which the archive must be complete. A retention may have deleted the blocks before its
@@ -50,17 +50,28 @@ func (s *series) updateCoverage(now time.Time) error {
 		}
 	}
 	requiredHeight := advanceHeight(&c.requiredHeight, s.hasRequiredCopies)
-	if lowestHeight < archivedHeight && s.isListed && !now.Before(c.relistAt) {
-		startedAt := time.Now()
-		_ = s.archive.refreshCatalog(s.catalog, lowestHeight) // The next upload reports a failing store.
-		s.completeHeight = min(s.completeHeight, lowestHeight)
-		c.relistAt = now.Add(max(minRelistInterval, relistFactor*time.Since(startedAt)))
+	if lowestHeight < archivedHeight {
+		s.listAgain(now, &c.relistAt, lowestHeight, minRelistInterval)
+	}
+	if firstHeight > 1 { // A node without a retention may upload the older segments.
+		s.listAgain(now, &c.relistExpiredAt, 1, scrubInterval)
 	}
 	if requiredHeight >= archivedHeight {
 		return nil
 	}
 	return fmt.Errorf("too few copies have %s at height %d, which this node has deleted; %s needs the objects from height %d",
 		s.catalog.prefix, requiredHeight, s.archive.config.Copies[lowestIndex], lowestHeight)
+}
+
+// listAgain lists the copies from height on if *dueAt has passed, and then postpones it by at least minInterval.
+func (s *series) listAgain(now time.Time, dueAt *time.Time, height uint64, minInterval time.Duration) {
+	if !s.isListed || now.Before(*dueAt) {
+		return
+	}
+	startedAt := time.Now()
+	_ = s.archive.refreshCatalog(s.catalog, height) // The next upload reports a failing store.
+	s.completeHeight = min(s.completeHeight, height)
+	*dueAt = now.Add(max(minInterval, relistFactor*time.Since(startedAt)))
 }
 
 func (s *series) hasRequiredCopies(copies copySet) bool {

@@ -2,6 +2,7 @@ package coldstore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math/rand/v2"
 	"os"
@@ -99,5 +100,32 @@ func TestFramesOfEverySizeRoundTrip(t *testing.T) {
 			require.True(t, bytes.Equal(frame, frames[0]), size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(frame)
 		}
+	}
+}
+
+// floodingStore lists nameCount new segments in each listing.
+type floodingStore struct {
+	objectstore.Store
+	nameCount, lastHeight uint64
+}
+
+func (s *floodingStore) List(ctx context.Context, prefix, _ string, visit func(string)) error {
+	names := newCatalog(prefix)
+	for count := uint64(0); count < s.nameCount && ctx.Err() == nil; count++ {
+		s.lastHeight += 2
+		visit(names.formatName(claim{segment: segment{Begin: s.lastHeight, End: s.lastHeight + 1}}))
+	}
+	return ctx.Err()
+}
+
+func TestListingsOfOneCopyAreBounded(t *testing.T) {
+	t.Parallel()
+	for nameCount, acceptedListings := range map[uint64]int{1 << 40: 0, maxExtraNames/2 + 1: 2} {
+		archive := New(t.Context(), Config{Copies: []objectstore.Store{&floodingStore{Store: newStore(t), nameCount: nameCount}}})
+		for range acceptedListings {
+			require.NoError(t, archive.refreshCatalog(archive.blocks, 1))
+		}
+		require.ErrorIs(t, archive.refreshCatalog(archive.blocks, 1), errTooManyNames)
+		require.Equal(t, acceptedListings*int(nameCount), len(archive.blocks.segments))
 	}
 }
