@@ -6,10 +6,11 @@
 
 **Cause.** The verification read only from offset 0, and `Bucket.ReadAt` did not look at the response's headers.
 
-**Fix.** `Bucket.ReadAt` requires the requested `Content-Range`, or without that header the requested length. Every verification fetches the object's last bytes with a second, ranged request.
+**Fix.** `Bucket.ReadAt` skips to the offset in a response with the whole object, and refuses any other range. Every verification fetches the object's last bytes with a second, ranged request.
 
-**Failed attempt.** Sending the two requests in turn exceeded the bound of `TestSlowStoresAreUsedConcurrently`, so they are concurrent.
+**Failed attempts.** We first refused the whole object too. The gateway then reached its budget and refused payments, and history that version 3 had deleted stayed unreadable.
+Sending the two requests in turn exceeded the bound of `TestSlowStoresAreUsedConcurrently`, so they are concurrent.
 
 **Cost.** One more GET for each verified object.
 
-**Test.** `TestBucketRefusesOtherBytesThanTheRequestedRange` and `TestNothingIsDeletedForAStoreThatIgnoresRanges`.
+**Test.** `TestBucketReturnsOnlyTheRequestedRange` and `TestNothingIsDeletedForAStoreThatIgnoresRanges`.

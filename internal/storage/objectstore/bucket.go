@@ -14,8 +14,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// ErrRangeIgnored means that a response has other bytes than the requested ones.
-var ErrRangeIgnored = errors.New("the store, or a proxy in front of it, ignores the Range header")
+// ErrRangeIgnored means that a response has neither the requested range nor the whole object.
+var ErrRangeIgnored = errors.New("the store, or a proxy in front of it, responds with another range")
 
 // BucketConfig holds the arguments of NewBucket. All fields are required.
 type BucketConfig struct {
@@ -75,11 +75,12 @@ func (b *Bucket) ReadAt(ctx context.Context, name string, buffer []byte, offset 
 	if err != nil {
 		return convertError(err)
 	}
-	isRequestedRange := offset == 0 || information.Size == int64(len(buffer)) // The whole object would be longer.
-	if contentRange := header.Get("Content-Range"); contentRange != "" {
-		isRequestedRange = strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset))
+	if contentRange := header.Get("Content-Range"); contentRange == "" && information.Size != int64(len(buffer)) {
+		_, err = io.CopyN(io.Discard, body, offset) // HTTP allows a response with the whole object.
+	} else if contentRange != "" && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		err = fmt.Errorf("%w: %q, expected offset %d", ErrRangeIgnored, contentRange, offset)
 	}
-	if err = ErrRangeIgnored; isRequestedRange {
+	if err == nil {
 		_, err = io.ReadFull(body, buffer)
 	}
 	return errors.Join(err, body.Close())

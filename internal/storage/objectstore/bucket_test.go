@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBucketRefusesOtherBytesThanTheRequestedRange(t *testing.T) {
-	for servedRange, expectedErr := range map[string]error{"bytes=2-4": nil, "": ErrRangeIgnored, "bytes=0-2": ErrRangeIgnored} {
+func TestBucketReturnsOnlyTheRequestedRange(t *testing.T) {
+	for servedRange, expectedErr := range map[string]error{"bytes=2-4": nil, "": nil, "bytes=0-2": ErrRangeIgnored} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			request.Header.Set("Range", servedRange)
 			http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
