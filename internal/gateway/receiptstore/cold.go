@@ -139,7 +139,7 @@ func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64,
 	for offset := range entries {
 		matches[begin+offset] = newColdMatch(&entries[offset])
 	}
-	if errors.Is(err, coldstore.ErrPageDeadline) {
+	if errors.Is(err, coldstore.ErrPageDeadline) || (err == nil && 0 < len(entries) && len(entries) < end-begin) {
 		return matches[:begin+len(entries)], nil
 	}
 	return matches, r.checkColdRead(err)
@@ -157,6 +157,7 @@ func (r *Reader) fillColdKeys(account protocol.Address, page *keyPage) error {
 	for !page.getKey(end - 1).IsZero() {
 		end--
 	}
+	initialCount := page.missingCount
 	err := r.cold.VisitKeyedEntries(account, page.firstNumber+begin, int(end-begin), func(entry coldstore.Entry) {
 		page.setKey(entry.Receipt.GetKeyNumber(), entry.Receipt.PaymentKey)
 		end = entry.Receipt.GetKeyNumber() + 1 - page.firstNumber
@@ -164,6 +165,8 @@ func (r *Reader) fillColdKeys(account protocol.Address, page *keyPage) error {
 	if errors.Is(err, coldstore.ErrPageDeadline) {
 		page.keys, page.missingCount = page.keys[:end*uint64(paymentKeyBytes)], 0
 		return nil
+	} else if err == nil && 0 < page.missingCount && page.missingCount < initialCount { // Another copy can have the next key.
+		return r.fillColdKeys(account, page)
 	}
 	return r.checkColdRead(err)
 }

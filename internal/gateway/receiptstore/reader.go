@@ -274,7 +274,7 @@ func (r *Reader) findLocalByNonce(sender protocol.Address, nonce uint64) (Match,
 }
 
 // ListEntries returns the count receipts of account from firstSequence on, in order, or an error if one is missing. It returns
-// fewer if they are very large, or after SetPageDeadline. It returns an anchor only for an expired entry.
+// fewer if they are very large or come from the cold store. It returns an anchor only for an expired entry.
 func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, count int) ([]Match, error) {
 	matches, err := r.listLocalEntries(account, firstSequence, count)
 	for errors.Is(err, errPageTooLarge) {

@@ -129,8 +129,12 @@ func (a *Archive) IsReplayNeeded() bool { return a.isReplayNeeded.Load() }
 
 // readSegment calls read, which verifies what it uses, with each copy of a segment until it succeeds.
 func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segment, read func(*object) error) error {
+	return a.readFromCopies(ctx, a.rankCopies(), series, heights, read)
+}
+
+func (a *Archive) readFromCopies(ctx context.Context, copyIndexes []int, series *catalog, heights segment, read func(*object) error) error {
 	var failures []error
-	for _, copyIndex := range a.rankCopies() {
+	for _, copyIndex := range copyIndexes {
 		err := a.readCopy(ctx, objectID{copyIndex, series.getStoredName(heights, copyIndex)}, read)
 		if err == nil {
 			return nil

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -182,10 +183,18 @@ func (s *pageScan) readRound(r *Reader, indexes []int) (hasGap bool, _ error) {
 	return false, nil
 }
 
-// visitByOrdinal visits the entries of account with consecutive ordinals from first on, at most count of them.
+// visitByOrdinal visits the entries of account with consecutive ordinals from first on, at most count of them. Only a call that
+// visits none has asked every copy.
 func (r *Reader) visitByOrdinal(account protocol.Address, order ordering, first uint64, count int, visit func(Entry)) error {
-	scan := &pageScan{account: account, order: order, next: first, end: first + uint64(count), visit: visit, cursor: cursor{width: 1}}
-	err := scan.readSegments(r)
+	scan := &pageScan{account: account, order: order, next: first, end: first + uint64(count), cursor: cursor{width: 1}}
+	err := r.searchCopies(func() (foundHeight uint64, err error) {
+		scan.visit = func(entry Entry) {
+			foundHeight = cmp.Or(foundHeight, entry.Height)
+			visit(entry)
+		}
+		err = scan.readSegments(r)
+		return foundHeight, err
+	})
 	if scan.height != 0 {
 		r.archive.searches.cursors.Add(cursorKey{account, order, scan.next - 1}, scan.cursor)
 	}

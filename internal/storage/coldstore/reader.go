@@ -40,7 +40,7 @@ func newSearchState() searchState {
 }
 
 // Reader serves the lookups of one request. Every receipt that it returns is verified against the chain. That it finds none is only
-// the claim of intact indexes.
+// the claim of the copies that respond.
 type Reader struct {
 	ctx       context.Context
 	archive   *Archive
@@ -50,6 +50,7 @@ type Reader struct {
 	endHeight uint64
 	pause     func()
 
+	selectedCopy []int         // The only copy to read, or nil.
 	pageDeadline time.Time     // Zero unless a page may be short.
 	observations []observation // Of findSegmentIndex.
 	provenTrees  sync.Map      // From the hash of a verified entry to its provenTree.
@@ -132,6 +133,44 @@ type query struct {
 	isMatch func(*protocol.Receipt) bool
 }
 
+// listCopies returns the indexes of the copies in the order in which to read them.
+func (r *Reader) listCopies() []int {
+	if r.selectedCopy != nil {
+		return r.selectedCopy
+	}
+	return r.archive.rankCopies()
+}
+
+// searchCopies repeats a search that has found nothing with each other copy that is not failing, because nothing proves a miss. search
+// returns the height of the first entry that it has found, or 0.
+func (r *Reader) searchCopies(search func() (foundHeight uint64, err error)) error {
+	firstCopy := r.listCopies()[0]
+	if foundHeight, err := search(); foundHeight != 0 || err != nil {
+		return err
+	}
+	defer func() { r.selectedCopy = nil }()
+	for rank, copyIndex := range r.listCopies() {
+		if (rank == 0 && copyIndex == firstCopy) || r.archive.penaltyEnds[copyIndex].Load() > time.Now().UnixNano() {
+			continue
+		}
+		r.selectedCopy, r.observations = []int{copyIndex}, nil
+		if foundHeight, err := search(); foundHeight != 0 { // Otherwise the first answer stands, also after an error.
+			r.reportOmission(r.findIndexAtHeight(foundHeight))
+			return err
+		}
+	}
+	return r.ctx.Err()
+}
+
+// reportOmission schedules the repair of the segment at index, and of its summary.
+func (r *Reader) reportOmission(index int) {
+	r.archive.receipts.reportSuspect(r.segments[index])
+	if size := r.archive.config.GroupSegments; (index/size+1)*size <= len(r.segments) {
+		r.archive.unreadableGroup.Store(new(r.segments[index/size*size:][:size]))
+	}
+	r.archive.objects.Purge() // An altered directory stays valid in the cache after the repair.
+}
+
 // findEntry returns the verified entry of expected, which at most one receipt satisfies, or nil. The search ends at the newest segment
 // with a match of one of bounds.
 func (r *Reader) findEntry(account protocol.Address, expected query, bounds ...query) (entry *Entry, err error) {
@@ -148,8 +187,15 @@ func (r *Reader) findEntry(account protocol.Address, expected query, bounds ...q
 	for _, next := range queries {
 		hashes = append(hashes, next.hash)
 	}
-	_, entry, err = r.searchBackward(0, len(r.segments), hashes, newProbe(queries...))
-	if entry == nil || !expected.isMatch(entry.Receipt) {
+	err = r.searchCopies(func() (foundHeight uint64, _ error) {
+		_, found, err := r.searchBackward(0, len(r.segments), hashes, newProbe(queries...))
+		if found == nil || !expected.isMatch(found.Receipt) {
+			return 0, err
+		}
+		entry = found
+		return found.Height, nil
+	})
+	if entry == nil {
 		return nil, err
 	}
 	r.archive.searches.hitHeights.Add(account, entry.Height)

@@ -33,7 +33,7 @@ type receiptObject struct {
 // readReceipts calls read with each copy until it succeeds. Its entries link to unverified transfers, so either object can be the
 // cause of a failure. A second call with verified transfers decides that.
 func (r *Reader) readReceipts(heights segment, read func(receiptObject) error) error {
-	return r.archive.readSegment(r.ctx, r.archive.receipts, heights, func(source *object) error {
+	return r.archive.readFromCopies(r.ctx, r.listCopies(), r.archive.receipts, heights, func(source *object) error {
 		err := read(receiptObject{r, source, heights, r.archive.entryPacks, func(ordinal uint64) (transfer, error) {
 			linked, err := r.archive.readTransfer(r.ctx, heights, ordinal)
 			return linked, wrapUnavailable(heights.Begin, err)

@@ -169,7 +169,7 @@ func (r *Reader) readSummary(first int, hashes []lookupHash) (isCandidate []bool
 	}
 	group := r.segments[first:][:size]
 	// A summary is optional, so it is not worth waiting for another copy.
-	if r.archive.readCopy(r.ctx, objectID{r.archive.rankCopies()[0], r.archive.getSummaryName(group)}, func(source *object) error {
+	if r.archive.readCopy(r.ctx, objectID{r.listCopies()[0], r.archive.getSummaryName(group)}, func(source *object) error {
 		isCandidate = make([]bool, size)
 		for _, hash := range hashes {
 			pack := make(summaryPack, size)
