@@ -201,6 +201,13 @@ func (t *Transaction) codeWithoutHashes(c *codec.Codec) {
 // Bytes returns the encoding of t. The caller must not modify it.
 func (t *Transaction) Bytes() []byte { return t.encoded }
 
+// Clone returns a copy that shares no memory with t, or with the transactions that were decoded beside it.
+func (t *Transaction) Clone() *Transaction {
+	clone := *t
+	clone.encoded, clone.Payload = slices.Clone(t.encoded), slices.Clone(t.Payload)
+	return &clone
+}
+
 // NewBatchItem returns the signature check of t.
 func (t *Transaction) NewBatchItem() signature.Item {
 	contentLength := len(t.encoded) - len(Signature{})

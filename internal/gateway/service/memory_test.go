@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -43,4 +45,29 @@ func TestVoidReceiptIsNotDecodedForEachTransaction(t *testing.T) {
 			}
 		}), uint64(examinedPerMessage*decodedBytes/2), expectedRefusal)
 	}
+}
+
+func TestMalformedElementsShareTheirRefusal(t *testing.T) {
+	f := newFixture(t)
+	stream, err := f.Submit(f.ctx, &api.SubmitRequest{Transactions: make([][]byte, api.MaxRequestElements)})
+	require.NoError(t, err)
+	require.True(t, stream.Receive())
+	require.Less(t, len(stream.Msg().GetRefusals()), 100)
+}
+
+func TestSeparateProofsAreSentBeforeAllAreBuilt(t *testing.T) {
+	f := newFixture(t)
+	result := f.commitTransactions(f.signTransfer(1, 1))
+	block := &subscription.Block{Height: f.appliedHeight, Receipts: result.Receipts, ReadNode: result.ReceiptTree.ReadNode}
+	outcomes := make([]subscription.Outcome, api.MaxRequestElements)
+	for index := range outcomes {
+		outcomes[index] = subscription.Outcome{Index: uint32(index), Block: block}
+	}
+	reply := f.service.newReplyStream(len(outcomes), func(_ []*api.Refusal, results []*api.ProvenReceipts) error {
+		require.LessOrEqual(t, len(results), examinedPerMessage)
+		return nil
+	})
+	reply.hasSeparateProofs = true
+	require.NoError(t, reply.sendOutcomes(f.ctx, outcomes))
+	require.Zero(t, reply.unresolvedCount)
 }

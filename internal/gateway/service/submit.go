@@ -21,8 +21,17 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
-const submitOneTimeout = 10 * time.Second
+const (
+	// submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
+	submitOneTimeout = 10 * time.Second
+	// An element takes decodedElementBytes however short it is. The charge for the request's body covers that from paidElementBytes on.
+	decodedElementBytes = 320
+	paidElementBytes    = 80
+	// maxMalformedCauses bounds the malformed elements of one request whose refusal names its own cause.
+	maxMalformedCauses = 16
+)
+
+var errMalformedElements = fmt.Errorf("%w: more than %d transactions are malformed", errMalformed, maxMalformedCauses)
 
 var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce or payment key", errNotCaughtUp)
 
@@ -79,7 +88,9 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, stre
 	request := &submission{replyStream: s.newReplyStream(len(encoded), sendMessage)}
 	request.needsExamination, request.examine = dependsOnState, request.examineOutcomes
 	request.observeRefusals = func(refusals []*api.Refusal) { client.RecordForgeries(countForgeries(refusals)) }
-	request.decodeTransactions(encoded)
+	if err := request.decodeTransactions(ctx, encoded); err != nil {
+		return err
+	}
 	if client.NeedsVerification(len(encoded)) {
 		if err := request.verifyInQueue(ctx); err != nil {
 			return err
@@ -103,10 +114,24 @@ func countForgeries(refusals []*api.Refusal) (count int) {
 	return count
 }
 
-func (r *submission) decodeTransactions(encoded [][]byte) {
-	s := r.service
+func (r *submission) decodeTransactions(ctx context.Context, encoded [][]byte) error {
+	s, shortCount := r.service, 0
+	for _, element := range encoded {
+		if len(element) < paidElementBytes {
+			shortCount++
+		}
+	}
+	if shortCount > 0 {
+		if err := httplimit.ChargeMemory(ctx, shortCount*decodedElementBytes); err != nil {
+			return err
+		}
+	}
 	r.transactions = protocol.DecodeTransactions(encoded, func(index int, err error) {
-		r.refuseElement(uint32(index), newMalformedError("transaction", err))
+		if len(r.refusals) < maxMalformedCauses {
+			r.refuseElement(uint32(index), newMalformedError("transaction", err))
+		} else {
+			r.refuseElement(uint32(index), errMalformedElements)
+		}
 	})
 	for index, transaction := range r.transactions {
 		if transaction == nil {
@@ -118,6 +143,7 @@ func (r *submission) decodeTransactions(encoded [][]byte) {
 			r.transactions[index] = nil
 		}
 	}
+	return nil
 }
 
 func (r *submission) listDecoded() (indexes []uint32) {
