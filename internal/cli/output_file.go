@@ -40,5 +40,5 @@ func checkReplaceable(path string, headers ...string) error {
 
 // replaceFile atomically creates or replaces the file at path, with mode 0600, unless writeContent fails.
 func replaceFile(path string, writeContent func(io.Writer) error) error {
-	return atomicfile.Write(path, 0o600, writeContent)
+	return atomicfile.Write(atomicfile.ResolveLinks(path), 0o600, writeContent)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const defaultResolutionValidity = 7 * 24 * time.Hour
@@ -37,8 +38,12 @@ func newUnionProposeCommand() *cobra.Command {
 	requireFlags(command, "shard", "nonce")
 	command.MarkFlagsRequiredTogether("fee", "epoch-duration")
 	command.MarkFlagsRequiredTogether("union-key", "union-threshold")
-	command.MarkFlagsOneRequired("admit", "remove", "fee", "currency", "union-key", "protocol-version",
-		"issue", "redeem", "freeze", "unfreeze")
+	flags.Bool("cancel", false, "change nothing, and use up --nonce so that a signed resolution with that number cannot execute")
+	changeFlags := []string{"admit", "remove", "fee", "currency", "union-key", "protocol-version", "issue", "redeem", "freeze", "unfreeze"}
+	for _, name := range changeFlags {
+		command.MarkFlagsMutuallyExclusive("cancel", name)
+	}
+	command.MarkFlagsOneRequired(append(changeFlags, "cancel")...)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if _, err := os.Lstat(arguments[0]); err == nil {
@@ -63,12 +68,22 @@ func newUnionProposeCommand() *cobra.Command {
 			return err
 		}
 		resolution.Admissions, err = loadAdmissions(*identityPaths)
-		if err := errors.Join(err, resolution.Validate()); err != nil {
+		if err := errors.Join(err, resolution.Validate(), checkResolutionSize(resolution, loaded.Union.Threshold)); err != nil {
 			return err
 		}
 		return saveResolution(command, arguments[0], &resolution, loaded.Currency)
 	}
 	return command
+}
+
+// checkResolutionSize fails unless resolution fits a transaction once it has approvalCount approvals.
+func checkResolutionSize(resolution protocol.Resolution, approvalCount uint64) error {
+	resolution.Approvals = make([]protocol.Approval, approvalCount)
+	if byteCount := len(codec.Encode(&resolution)); byteCount > protocol.MaxPayloadBytes {
+		return fmt.Errorf("with %d approvals the resolution has %d bytes, and a transaction holds %d; split it into several",
+			approvalCount, byteCount, protocol.MaxPayloadBytes)
+	}
+	return nil
 }
 
 // addActionFlags returns the function that converts the flags that it adds into an action, or nil.

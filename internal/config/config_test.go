@@ -81,3 +81,12 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestSignerDirectoryInsideALinkedDataDirectoryIsRefused(t *testing.T) {
+	volume, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(volume, link))
+	for dataDirectory, signerParent := range map[string]string{link: volume, volume: link} {
+		_, _, err := loadText(t, minimalConfig+"data_directory = '"+dataDirectory+"'\nsigner_directory = '"+signerParent+"/signer'\n")
+		require.ErrorContains(t, err, "must be outside data_directory")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"regexp"
 
 	"github.com/nalora/nalora/internal/config/configfile"
+	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/protocol"
 )
@@ -85,6 +86,9 @@ func NewNode(shard protocol.ShardID) *Node {
 	}
 }
 
+// LockFileName is the file that a node creates and locks in its data and signer directories. It stays after the node has stopped.
+const LockFileName = "node.lock"
+
 // Load reads the file at path, applies the defaults and validates the result.
 func Load(path string) (*Node, error) {
 	node := NewNode(protocol.MaxShards)
@@ -150,7 +154,7 @@ func (n *Node) Validate() error {
 func containsPath(directory, path string) bool {
 	absoluteDirectory, directoryErr := filepath.Abs(directory)
 	absolutePath, pathErr := filepath.Abs(path)
-	relativePath, err := filepath.Rel(absoluteDirectory, absolutePath)
+	relativePath, err := filepath.Rel(atomicfile.ResolveLinks(absoluteDirectory), atomicfile.ResolveLinks(absolutePath))
 	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relativePath)
 }
 

@@ -54,11 +54,11 @@ func (s *certificateStore) getCertificate(*tls.ClientHelloInfo) (*tls.Certificat
 
 func (s *certificateStore) listConditions(now time.Time) (conditions []health.Condition) {
 	certificate := s.GetCurrent()
-	leaf := certificate.Leaf
+	first := httpserver.FindFirstToExpire(certificate)
 	if err := httpserver.CheckValidity(certificate, now); err != nil {
 		conditions = append(conditions, health.CodeCertificateInvalid.NewCondition("%v", err))
-	} else if leaf.NotAfter.Sub(now) < min(maxExpiryWarning, leaf.NotAfter.Sub(leaf.NotBefore)/4) {
-		conditions = append(conditions, health.CodeCertificateExpiring.NewCondition("at %s", leaf.NotAfter.Format(time.RFC3339)))
+	} else if first.NotAfter.Sub(now) < min(maxExpiryWarning, first.NotAfter.Sub(first.NotBefore)/4) {
+		conditions = append(conditions, health.CodeCertificateExpiring.NewCondition("at %s", first.NotAfter.Format(time.RFC3339)))
 	}
 	if err := s.loadErr.Load(); err != nil && *err != nil {
 		conditions = append(conditions, health.CodeCertificateUnreadable.NewCondition("%v", *err))

@@ -38,11 +38,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// Files that a node keeps next to those of its components.
-const (
-	directoryCacheFile = "directory"
-	lockFile           = "node.lock"
-)
+// directoryCacheFile is next to the files of the node's components.
+const directoryCacheFile = "directory"
 
 // Node holds the resources of one process.
 type Node struct {
@@ -78,9 +75,10 @@ type Node struct {
 func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
-	logHandler := slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})
+	metrics := prometheus.NewRegistry()
+	logHandler := slog.NewJSONHandler(newLogWriter(os.Stderr, metrics), &slog.HandlerOptions{Level: settings.LogLevel})
 	n := &Node{
-		Config: settings, Metrics: prometheus.NewRegistry(), Admin: http.NewServeMux(),
+		Config: settings, Metrics: metrics, Admin: http.NewServeMux(),
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Logger: slog.New(logHandler).With("shard", settings.Shard),
 	}
@@ -119,7 +117,7 @@ func (n *Node) lockDirectories(context.Context) error {
 		if err := store.MakeDirectory(vfs.Default, path); err != nil {
 			return err
 		}
-		lock := flock.New(filepath.Join(path, lockFile))
+		lock := flock.New(filepath.Join(path, config.LockFileName))
 		if isLocked, err := lock.TryLock(); err != nil {
 			return fmt.Errorf("lock directory %s: %w", path, err)
 		} else if !isLocked {

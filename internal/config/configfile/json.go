@@ -36,5 +36,5 @@ func EncodeJSONFile(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return atomicfile.WriteBytes(path, append(data, '\n'), 0o644)
+	return atomicfile.WriteBytes(atomicfile.ResolveLinks(path), append(data, '\n'), 0o644)
 }

@@ -62,7 +62,7 @@ func EncodeFile(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return atomicfile.WriteBytes(path, data, 0o644)
+	return atomicfile.WriteBytes(atomicfile.ResolveLinks(path), data, 0o644)
 }
 
 // ResolvePaths makes each non-empty relative path relative to the directory of the file at filePath.

@@ -43,6 +43,8 @@ var (
 		"Synchronize the clock with UTC. If it is correct, the other members' clocks are wrong.")
 	CodeKeyMissing = defineCode("key_missing", SeverityError, "the consensus key of this epoch is missing",
 		"Restore signer/consensus.key and restart, or run 'nalora validator rotate-keys'.")
+	CodeNextKeyMissing = defineCode("next_key_missing", SeverityWarning, "the consensus key of the next epoch is missing",
+		"Run 'nalora validator rotate-keys' with this node's configuration.")
 	CodeKeyNotErased = defineCode("key_not_erased", SeverityWarning, "a superseded consensus key cannot be erased",
 		"Make the key files in signer/ regular files that the node's user can write.")
 	CodeDuplicateProcess = defineCode("duplicate_process", SeverityError, "two processes run with these keys, and only one votes",

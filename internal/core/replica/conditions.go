@@ -47,11 +47,14 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
 			engine.Phase, engine.View, engine.IsLogComplete))
 	}
+	switch {
 	// A validator that is catching up has erased the keys of past epochs. With an empty disk, its directory is as old as its chain.
-	if engine.IsKeyMissing && r.syncer.HasReachedTip() && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch {
+	case engine.IsKeyMissing && r.syncer.HasReachedTip() && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch:
 		conditions = append(conditions, health.CodeKeyMissing.NewCondition("%v", engine.Err))
-	} else if engine.Err != nil && !engine.IsKeyMissing {
+	case engine.Err != nil && !engine.IsKeyMissing:
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", engine.Err))
+	case r.isTipRecent(now) && r.lacksNextKey():
+		conditions = append(conditions, health.CodeNextKeyMissing.GetDefinition())
 	}
 	return conditions
 }

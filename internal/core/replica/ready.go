@@ -42,6 +42,20 @@ func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Ti
 	return now.Add(status.GracePeriod)
 }
 
+// lacksNextKey reports whether the signer lacks the key that this validator must announce for the next epoch.
+func (r *Replica) lacksNextKey() bool {
+	committed := r.chain.State().Committed()
+	isMissing := func() bool {
+		key, _ := r.findReadyKeys(committed.Registry.FindValidator(r.self), committed.Committee.Document.Epoch)
+		return key == nil
+	}
+	if !committed.Registry.NeedsReady(r.self) || !isMissing() {
+		return false
+	}
+	r.loadReplacementKey()
+	return isMissing()
+}
+
 // findReadyKeys returns the key that signs the Ready notice of epoch, and the key that it announces for the next
 // epoch. Both are nil if the signer lacks the key that record names.
 func (r *Replica) findReadyKeys(record *protocol.Validator, epoch uint64) (key, nextKey *protocol.PrivateKey) {

@@ -182,7 +182,8 @@ func TestBranchThatLacksAHeaderWhichAnotherShardAcceptedIsRejected(t *testing.T)
 		isDebited    bool
 		branchHeight uint64
 	}{
-		"credit below the tip": {true, 5}, "credit at the tip": {true, 3}, "credit above a later tip": {true, 2}, "acknowledgement": {false, 5},
+		"credit below the tip": {true, 5}, "credit at the tip": {true, 3}, "credit above a later tip": {true, 2},
+		"acknowledgement": {false, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := ledgertest.NewNetwork(ledgertest.Options{})

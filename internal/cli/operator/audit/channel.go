@@ -31,7 +31,8 @@ func pairChannels(auditors []*shardAuditor) (channels []*channel) {
 			if source == destination {
 				continue
 			}
-			paired := &channel{source: source.config.Shard, destination: destination.config.Shard, branch: sourceBranch{chain: source.chain}}
+			paired := &channel{source: source.config.Shard, destination: destination.config.Shard}
+			paired.branch.chain = source.chain
 			paired.sent.commonSize = min(source.tip.Channels[paired.destination].Outbox.Size,
 				destination.tip.Channels[paired.source].Inbox.Size)
 			paired.received.commonSize = paired.sent.commonSize

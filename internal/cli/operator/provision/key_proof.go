@@ -1,6 +1,9 @@
 package provision
 
 import (
+	"os"
+	"path/filepath"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/config"
@@ -10,7 +13,7 @@ import (
 )
 
 // ProveKeys returns the proof with which owner registers a validator's keys or changes to them. It
-// generates a consensus key if needsNewKey is set, or if the stored one is erased or about to be replaced. It never
+// generates a consensus key if needsNewKey is set, or if the stored one may be erased or replaced. It never
 // names the replacement key of an earlier call, which a copy of the signer directory can contain.
 func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) (proof protocol.KeyProof, err error) {
 	loaded, err := genesis.Load(settings.Genesis)
@@ -22,7 +25,9 @@ func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) 
 		return proof, err
 	}
 	consensusKey := signer.StoredConsensusKey()
-	if consensusKey == nil || needsNewKey || signer.HasReplacementKey() {
+	// A validator that has run before may still have to erase its stored key, because it retired while it was stopped.
+	_, lockErr := os.Stat(filepath.Join(settings.SignerDirectory, config.LockFileName))
+	if consensusKey == nil || needsNewKey || lockErr == nil || signer.HasReplacementKey() {
 		if consensusKey, err = signer.CreateReplacementKey(); err != nil {
 			return proof, err
 		}

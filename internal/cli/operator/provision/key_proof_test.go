@@ -1,12 +1,15 @@
 package provision_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/node/keys"
 )
 
@@ -27,4 +30,18 @@ func TestRotationNamesNoKeyThatAnEarlierCopyOfTheSignerDirectoryHolds(t *testing
 		require.Nil(t, stolen.FindConsensusKey(proof.ConsensusKey, 0))
 		require.NotNil(t, loadSigner().FindConsensusKey(proof.ConsensusKey, 0))
 	}
+}
+
+func TestProofOfAFormerValidatorSurvivesTheErasureOfItsOldKey(t *testing.T) {
+	c := newCeremony(t)
+	_, err := c.generate(t, "output")
+	require.NoError(t, err)
+	settings := c.loadNode(t, "alpha", "alpha")
+	require.NoError(t, os.WriteFile(filepath.Join(settings.SignerDirectory, config.LockFileName), nil, 0o600))
+	proof, err := provision.ProveKeys(settings, newAddress(0, 0), false)
+	require.NoError(t, err)
+	signer, err := keys.LoadSigner(vfs.Default, settings.SignerDirectory)
+	require.NoError(t, err)
+	require.NoError(t, signer.EraseConsensusKeys())
+	require.NotNil(t, signer.FindConsensusKey(proof.ConsensusKey, 0))
 }
