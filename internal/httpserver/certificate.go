@@ -25,7 +25,8 @@ func (f *CertificateFiles) Load() error {
 	certificate, err := f.readFiles()
 	if previous, now := f.current.Load(), time.Now(); err == nil && previous != nil && CheckValidity(previous, now) == nil {
 		err = CheckValidity(&certificate, now)
-		if findIssuer(&certificate) == nil && findIssuer(previous) != nil && bytes.Equal(certificate.Leaf.RawIssuer, previous.Leaf.RawIssuer) {
+		if findIssuer(&certificate) == nil && findIssuer(previous) != nil &&
+			bytes.Equal(certificate.Leaf.RawIssuer, previous.Leaf.RawIssuer) {
 			err = fmt.Errorf("%s lacks the certificate of its issuer, which the previous chain had", f.CertificatePath)
 		}
 	}
@@ -58,7 +59,8 @@ func (f *CertificateFiles) GetCurrent() *tls.Certificate { return f.current.Load
 func findIssuer(certificate *tls.Certificate) (issuer *x509.Certificate) {
 	for _, encoded := range certificate.Certificate[1:] {
 		parsed, err := x509.ParseCertificate(encoded)
-		if err == nil && bytes.Equal(parsed.RawSubject, certificate.Leaf.RawIssuer) && (issuer == nil || parsed.NotAfter.After(issuer.NotAfter)) {
+		if err == nil && bytes.Equal(parsed.RawSubject, certificate.Leaf.RawIssuer) &&
+			(issuer == nil || parsed.NotAfter.After(issuer.NotAfter)) {
 			issuer = parsed
 		}
 	}

@@ -42,5 +42,5 @@ func TestBrokenChainDoesNotReplaceAWorkingOne(t *testing.T) {
 	require.ErrorContains(t, loadChain(leaf), "lacks the certificate of its issuer")
 	require.ErrorContains(t, loadChain(leaf, expired), "is valid from")
 	require.Same(t, working, files.GetCurrent())
-	require.NoError(t, loadChain(leaf, expired, intermediate, encodeCertificate("root", "old root", -time.Hour)), "clients find a valid path")
+	require.NoError(t, loadChain(leaf, expired, intermediate, encodeCertificate("root", "old root", -time.Hour)), "a valid path exists")
 }

@@ -26,7 +26,8 @@ type logWriter struct {
 
 func newLogWriter(output io.Writer, registerer prometheus.Registerer) *logWriter {
 	w := &logWriter{output: output, droppedLines: prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "nalora_log_dropped_lines_total", Help: "Log lines that were dropped because the reader of standard error was behind.",
+		Name: "nalora_log_dropped_lines_total",
+		Help: "Log lines that were dropped because the reader of standard error was behind.",
 	})}
 	registerer.MustRegister(w.droppedLines)
 	return w

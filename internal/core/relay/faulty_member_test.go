@@ -30,7 +30,8 @@ func TestBroadcastOfAnUnverifiedPositionIsIgnored(t *testing.T) {
 				delivery := &Delivery{Slice: new(source.BuildSlice(destinationShard, epoch, 500*epoch, 500))}
 				require.NoError(t, relayer.Handle(h.now, h.listMembers(sourceShard)[0], codec.Encode(&Message{Delivery: delivery})))
 			}
-			require.NoError(t, relayer.Handle(h.now, members[2], codec.Encode(&Message{Offer: []protocol.Slice{unsigned}, IsBroadcast: true})))
+			require.NoError(t, relayer.Handle(h.now, members[2],
+				codec.Encode(&Message{Offer: []protocol.Slice{unsigned}, IsBroadcast: true})))
 			require.NotPanics(t, func() { relayer.Tick(h.now, Leaders{Online: members[:relayerCount], Proposer: members[3]}) })
 			require.NotEqual(t, falseIndex, relayer.broadcast[sourceShard].cursor.Index)
 		}

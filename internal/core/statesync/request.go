@@ -22,13 +22,11 @@ func newRequester(random *rand.Rand, fanout int) requester {
 	return requester{Fetcher: retry.New(random, fanout), requestID: random.Uint64(), outstanding: map[peer.ID]uint64{}}
 }
 
-// sendRequests makes the attempt of r that is due, if any, and returns the sources that it has asked.
-func (s *Syncer) sendRequests(now time.Time, r *requester, preferred peer.ID, sources []peer.ID, kind Kind, body codec.Value) []peer.ID {
-	selected := r.SelectSources(now, &r.request, preferred, sources)
-	for _, source := range selected {
+// sendRequests makes the attempt of r that is due, if any.
+func (s *Syncer) sendRequests(now time.Time, r *requester, preferred peer.ID, sources []peer.ID, kind Kind, body codec.Value) {
+	for _, source := range r.SelectSources(now, &r.request, preferred, sources) {
 		s.sendRequest(r, source, kind, body)
 	}
-	return selected
 }
 
 func (s *Syncer) sendRequest(r *requester, source peer.ID, kind Kind, body codec.Value) {
