@@ -13,6 +13,8 @@ var (
 	ErrClosed = errors.New("client is closed")
 	// ErrNotFound means that no gateway returned a receipt. It is not a proof that there is none.
 	ErrNotFound = errors.New("no receipt found")
+	// ErrUnreachable means that a gateway sent no response to a request.
+	ErrUnreachable = errors.New("the gateway is unreachable")
 	// ErrUnknownSequence means that an account has no entry with a sequence number.
 	ErrUnknownSequence = errors.New("unknown sequence number")
 )
@@ -21,6 +23,8 @@ var (
 type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
+
+func (unreachableError) Is(target error) bool { return target == ErrUnreachable }
 
 // maxMessageBytes bounds the text of an untrusted gateway in an error.
 const maxMessageBytes = 300

@@ -13,9 +13,12 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// keyRefreshInterval is the least time between two refreshes of an account's index. A point stays usable for
+// keyRefreshInterval is the least time before a refresh of an account's index for which no call waits. A point stays usable for
 // protocol.MaxRecentKeys payments of its shard, which take several seconds at any rate.
 const keyRefreshInterval = 250 * time.Millisecond
+
+// awaitedRefreshInterval is the least time between the starts of two refreshes, so that concurrent calls share one.
+const awaitedRefreshInterval = 50 * time.Millisecond
 
 // maxIndexRepairs exceeds the number of an index's files, so only a disk that keeps failing reaches it.
 const maxIndexRepairs = 10
@@ -37,6 +40,7 @@ type keyHistory struct {
 	index       *keyIndex
 	requests    chan *keyRefresh // Holds nextRefresh.
 	nextRefresh *keyRefresh      // Requested and not started, or nil.
+	isAwaited   chan struct{}    // Holds an element if a call waits for nextRefresh.
 	loaded      chan struct{}    // Closed after the first successful refresh.
 }
 
@@ -115,7 +119,11 @@ func (a *Account) runRefreshes() {
 		case refresh := <-h.requests:
 			h.mutex.Lock()
 			h.nextRefresh = nil
+			if len(h.isAwaited) > 0 {
+				<-h.isAwaited
+			}
 			h.mutex.Unlock()
+			startedAt := time.Now()
 			err := h.index.refresh(ctx, a)
 			if err == nil && !isLoaded {
 				isLoaded = true
@@ -123,7 +131,16 @@ func (a *Account) runRefreshes() {
 			}
 			refresh.err = err
 			close(refresh.done)
-			failover.Sleep(ctx, keyRefreshInterval)
+			if err != nil {
+				failover.Sleep(ctx, keyRefreshInterval)
+				continue
+			}
+			select {
+			case <-ctx.Done():
+			case <-h.isAwaited:
+				failover.Sleep(ctx, awaitedRefreshInterval-time.Since(startedAt))
+			case <-time.After(keyRefreshInterval):
+			}
 		}
 	}
 }
@@ -134,6 +151,7 @@ func (a *Account) awaitKeys(ctx context.Context, needsCurrent bool) (err error) 
 	h.mutex.Lock()
 	if h.index == nil {
 		h.index, h.requests, h.loaded = a.client.openKeyIndex(a.config.Address), make(chan *keyRefresh, 1), make(chan struct{})
+		h.isAwaited = make(chan struct{}, 1)
 		a.client.startWorker(a.runRefreshes)
 	}
 	loaded := h.loaded
@@ -147,6 +165,9 @@ func (a *Account) awaitKeys(ctx context.Context, needsCurrent bool) (err error) 
 	default:
 	}
 	refresh := h.requestRefresh()
+	if len(h.isAwaited) == 0 {
+		h.isAwaited <- struct{}{}
+	}
 	h.mutex.Unlock()
 	select {
 	case <-loaded:

@@ -90,6 +90,12 @@ func (a *Account) CancelKey(ctx context.Context, key string) (Result, error) {
 	return a.newSettlement(protocol.KindCancel, Payment{Key: key, Recipient: a.config.Address}).awaitResult(ctx)
 }
 
+// CancelPayment is CancelKey or CancelNonce for the Key or Nonce of payment. It costs at most payment.MaxFee.
+func (a *Account) CancelPayment(ctx context.Context, payment Payment) (Result, error) {
+	cancellation := Payment{Key: payment.Key, Nonce: payment.Nonce, Recipient: a.config.Address, MaxFee: payment.MaxFee}
+	return a.newSettlement(protocol.KindCancel, cancellation).awaitResult(ctx)
+}
+
 // SubmitCancellation is CancelKey without the wait for the result, as SubmitPayment is for Pay. It costs at most maxFee.
 func (a *Account) SubmitCancellation(ctx context.Context, key string, maxFee uint64, callbacks Callbacks) error {
 	_, err := a.newSettlement(protocol.KindCancel, Payment{Key: key, Recipient: a.config.Address, MaxFee: &maxFee}).start(ctx, callbacks)

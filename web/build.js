@@ -47,7 +47,9 @@ writeFileSync(`dist/${moduleName}`, compressedModule);
 const goRuntimePlugin = {
   name: "go",
   setup(plugin) {
-    const contents = readFileSync(`${runProgram("go", "env", "GOROOT").toString().trim()}/lib/wasm/wasm_exec.js`);
+    // By default the decoder removes a leading U+FEFF from every string that leaves the module.
+    const contents = readFileSync(`${runProgram("go", "env", "GOROOT").toString().trim()}/lib/wasm/wasm_exec.js`, "utf8")
+      .replace('new TextDecoder("utf-8")', 'new TextDecoder("utf-8", { ignoreBOM: true })');
     plugin.onResolve({ filter: /^go:wasm_exec$/ }, () => ({ namespace: "go", path: "wasm_exec" }));
     plugin.onLoad({ namespace: "go", filter: /^wasm_exec$/ }, () => ({ contents }));
   },

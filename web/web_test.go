@@ -148,6 +148,10 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("links", func(t *testing.T) { runScript(t, "links.js", network.pageURL) })
 		t.Run("stall", func(t *testing.T) { runScript(t, "stall.js", network.pageURL, string(network.Nodes)) })
 	})
+	t.Run("restore", func(t *testing.T) {
+		t.Parallel()
+		runScript(t, "restore.js", startDevnet(t, program, "--currency=EUR", "--currency-decimals=2", "--epoch-duration=24h").pageURL)
+	})
 	t.Run("network page", func(t *testing.T) {
 		t.Parallel()
 		network := startDevnet(t, program, "--epoch-duration=24h", "--validators=4")

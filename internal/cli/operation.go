@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/cli/wallet/proxy"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -37,9 +40,31 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonSupplyLimit:      "the shard's totals of issues and redemptions would exceed their limit",
 }
 
+// announceOperation returns the command's --key, if it has one, or else a new key. It shows the key before anything is signed, so
+// that a command that is killed can be repeated or cancelled.
+func announceOperation(ctx context.Context, run walletRun, operation protocol.Operation) (key string, err error) {
+	if flag := run.command.Flags().Lookup("key"); flag != nil && flag.Changed {
+		key = flag.Value.String()
+		err = proxy.NewRequestKey(key).Check(ctx, run.account)
+	} else {
+		key, err = run.account.GenerateKey(ctx)
+		for errors.Is(err, client.ErrUnreachable) && failover.Sleep(ctx, time.Second) {
+			key, err = run.account.GenerateKey(ctx)
+		}
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(run.command.ErrOrStderr(), "Sending the %s as %s.\n", operation.Kind, formatIdentityFlag(client.Result{Key: key}))
+	}
+	return key, err
+}
+
 // executeOperation prints the result of operation, and returns an error unless it is settled.
 func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
-	result, err := run.account.ExecuteOperation(ctx, operation)
+	key, err := announceOperation(ctx, run, operation)
+	if err != nil {
+		return err
+	}
+	result, err := run.account.ExecuteKeyedOperation(ctx, key, operation)
 	output := jsonview.NewResult(result)
 	switch {
 	case result.Status == client.StatusSettled:
@@ -51,6 +76,8 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 		return printResult(run.command, output, "Transaction %s is final, with %s. %s", result.ID, cost, nextStep)
 	case result.ID == protocol.Hash{}:
 		return err // Nothing was signed.
+	case errors.Is(err, client.ErrUnknownPayload), result.Status == client.StatusConflict:
+		err = fmt.Errorf("this command executed nothing: %w", err)
 	case result.Status == client.StatusRejected:
 		err = fmt.Errorf("final result is %s (%s): %s", result.Status, output.Reason, rejectionCauses[result.Receipt.Reason])
 	case output.IsFinal:

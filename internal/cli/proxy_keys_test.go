@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -116,6 +117,31 @@ func TestKeyThatAnEarlierProxyPaidIsNotPaidAgain(t *testing.T) {
 		f.requireFailure("in the encoding", "wallet", "cancel", "--key", intendedKey)
 	}
 	require.Len(t, f.runJSON("statement", "--format", "json")["entries"], len(intendedKeys))
+}
+
+func TestRunningProxyFindsAKeyThatAnotherHostPaidInAnotherEncoding(t *testing.T) {
+	f := newKeyFixture(t)
+	f.proxy = f.startProxy()
+	require.Equal(t, "not_found", f.proxy.sendRequest(t, getKeyPath("invoice"), "", "")["code"]) // The proxy has loaded its index.
+	_, account := openDevnetAccount(t, f.network)
+	_, err := account.Pay(t.Context(), client.Payment{Key: `"invoice"`, Recipient: account.GetAddress(), Amount: 1})
+	require.NoError(t, err)
+	for _, response := range f.callKeyRoutes("invoice") {
+		require.Equal(t, "idempotency_conflict", response["code"])
+	}
+}
+
+func TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending(t *testing.T) {
+	f := newKeyFixture(t)
+	f.proxy = f.startProxy("--timeout=5s")
+	_, account := openDevnetAccount(t, f.network)
+	require.NoError(t, account.SyncKeys(t.Context()))
+	f.signalNodes(f.network, syscall.SIGSTOP, "validator-0-0")
+	payment := client.Payment{Key: `"invoice"`, Recipient: account.GetAddress(), Amount: 1}
+	require.NoError(t, account.SubmitPayment(t.Context(), payment, client.Callbacks{}))
+	response := f.proxy.sendRequest(t, "/v1/payments", payment.Key, f.body)
+	f.signalNodes(f.network, syscall.SIGCONT, "validator-0-0")
+	require.Equal(t, "unavailable", response["code"])
 }
 
 func TestBodyWithTwoReadingsIsRefused(t *testing.T) {

@@ -143,6 +143,8 @@ func newStakingCommand(action stakingAction) *cobra.Command {
 		command.Flags().StringVar(&request.proofPath, "proof", "", "a `file` from 'nalora validator prove-keys', instead of --config")
 	}
 	orderPath := command.Flags().String("order", "", "send nothing, and write an order `file` for the quorum of the owner's account")
+	command.Flags().String("key", "", "the `name` of the transaction, which executes once from any machine (default: a new random one)")
+	command.MarkFlagsMutuallyExclusive("key", "order")
 	return wallet.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
 		request.owner = run.account.GetAddress()
 		if action.takesAmount {

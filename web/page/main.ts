@@ -15,6 +15,7 @@ import { startFaucet, startReceivePanel } from "./receive.js";
 import { SendForm } from "./send.js";
 import { offerNewWallet, offerRestore } from "./setup.js";
 import { formatError } from "./text.js";
+import { startWalletList } from "./wallets.js";
 
 const refreshIntervalMs = 2000;
 const retryDelayMs = 2000;
@@ -80,6 +81,7 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
   };
   startFaucet(network, wallet.address, () => endRefreshDelay());
   startBackupPanel(record, wallet.address, navigator.storage.persist());
+  startWalletList(network, wallet.address);
   findElement("replace").onclick = () => offerRestore(network, "wallet");
   findElement("older").onclick = () => account.readOlderEntries().then(renderPage);
   store.watchChanges(() => form.syncIntents());

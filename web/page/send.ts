@@ -8,7 +8,7 @@ import { type IntentStore, paymentValidityMs } from "./intents.js";
 import type { Payer } from "./payer.js";
 import { type Message, describeIntent, describeIntentState, formatError, formatTime, shortenAddress } from "./text.js";
 
-/** The second tap of a double tap must not confirm a payment that nobody has read. */
+/** The second tap of a double tap must not confirm a payment that nobody has read, or reach the form after a confirmation. */
 const confirmDelayMs = 600;
 
 interface Review {
@@ -107,7 +107,7 @@ export class SendForm {
       findInput("amount").value = formatInput(this.#checkBalance(1n), this.#getTariff().currency, navigator.language);
       this.#setResult({ text: "" });
     } catch (error) {
-      this.#reportRefusal(error);
+      this.#setResult({ text: formatError(error), state: "failed" }); // "Not sent" would read as the result of the previous payment.
     }
   }
 
@@ -164,6 +164,8 @@ export class SendForm {
       return;
     }
     this.#dialog.close();
+    findElement("wallet").style.pointerEvents = "none";
+    setTimeout(() => (findElement("wallet").style.pointerEvents = ""), confirmDelayMs);
     try {
       if (this.#getTariff().fee !== fee) {
         throw new InputError(`The fee has changed to ${account.formatAmount(this.#getTariff().fee)}. Review the payment again.`);

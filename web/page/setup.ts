@@ -3,10 +3,11 @@
 import { NaloraError, type Network } from "../src/index.js";
 import { findElement, findInput, handleSubmit, selectElement, showText } from "./dom.js";
 import { InputError, normalizeAddress } from "./input.js";
-import { type AccountLocation, type KeyRecord, updateKeyRecord } from "./keys.js";
+import { type AccountLocation, type KeyRecord, loadKeyRecord, updateKeyRecord } from "./keys.js";
 import { findAccounts, inspectShards, openWallet, parseShardParameter } from "./network.js";
 import { deriveKeys, generatePhrase, parsePhrase } from "./phrase.js";
 import { explainReadError, formatError } from "./text.js";
+import { openStoredWallet } from "./wallets.js";
 
 /** Shows the welcome screen, and resolves once it has stored a new key. */
 export function offerNewWallet(network: Network): Promise<KeyRecord> {
@@ -50,23 +51,45 @@ function locateAccount(network: Network, keys: CryptoKeyPair, address: string): 
   });
 }
 
-/** Shows the form that restores a wallet and reloads the page. Its Back button shows the screen previousId. */
+/** Shows the form that restores a wallet and reloads the page. Its Back button cancels that, and shows the screen previousId. */
 export function offerRestore(network: Network, previousId: string): void {
-  selectElement("restore");
-  findElement("restore-back").onclick = () => selectElement(previousId);
-  handleSubmit("restore", async () => {
-    try {
-      const phrase = parsePhrase(findInput("restore-phrase").value);
-      showText("restore-status", "Looking for your account…", "pending");
-      const keys = await deriveKeys(phrase);
-      const account = await locateAccount(network, keys, normalizeAddress(findInput("restore-address").value));
-      await updateKeyRecord(() => ({ ...keys, phrase, account, isBackedUp: true }));
-      findElement<HTMLFormElement>("restore").reset();
-      history.replaceState(null, "", location.pathname + location.hash); // Without a shard that would select another account.
-      location.reload();
-    } catch (error) {
-      const text = error instanceof NaloraError ? `${explainReadError(error)} Try again, or enter your address too.` : formatError(error);
+  let isCancelled = false;
+  const showConfirmation = (warning: string) => {
+    showText("restore-status", warning, "pending");
+    findElement("restore-confirm").hidden = warning === "";
+    findElement("restore-submit").hidden = warning !== "";
+  };
+  const reportFailure = (error: unknown) => {
+    const text = error instanceof NaloraError ? `${explainReadError(error)} Try again, or enter your address too.` : formatError(error);
+    if (!isCancelled) {
       showText("restore-status", text, "failed");
     }
-  });
+  };
+  const restoreWallet = async () => {
+    const phrase = parsePhrase(findInput("restore-phrase").value);
+    showText("restore-status", "Looking for your account…", "pending");
+    const keys = await deriveKeys(phrase);
+    const account = await locateAccount(network, keys, normalizeAddress(findInput("restore-address").value));
+    const storeWallet = () => updateKeyRecord(() => ({ ...keys, phrase, account, isBackedUp: true })).then(() => {
+      findElement<HTMLFormElement>("restore").reset();
+      openStoredWallet();
+    });
+    const stored = await loadKeyRecord();
+    if (isCancelled) {
+      return;
+    }
+    if (stored === undefined || stored.isBackedUp || stored.phrase === phrase) {
+      return storeWallet();
+    }
+    showConfirmation("This browser already has another wallet, which has no backup and may hold money. It will be listed under “Other wallets in this browser”.");
+    findElement("restore-confirm").onclick = () => storeWallet().catch(reportFailure);
+  };
+  showConfirmation("");
+  selectElement("restore");
+  findElement("restore").oninput = () => showConfirmation("");
+  findElement("restore-back").onclick = () => {
+    isCancelled = true;
+    selectElement(previousId);
+  };
+  handleSubmit("restore", () => restoreWallet().catch(reportFailure));
 }

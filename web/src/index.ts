@@ -7,7 +7,21 @@ export * from "./types.js";
 /** The period of a timer that exists only to keep Node.js running. */
 const keepAliveIntervalMs = 60_000;
 
+/** A lone surrogate has no encoding in UTF-8, so different strings would reach the module as one. */
+function isWellFormed(text: unknown): boolean {
+  return typeof text === "string" && !/\p{Surrogate}/u.test(text);
+}
+
+function checkText(name: string, text: string): string {
+  if (!isWellFormed(text)) {
+    throw new NaloraError("invalid_input", `${name} is ${typeof text === "string" ? JSON.stringify(text) : String(text)}, expected a string without a lone surrogate`);
+  }
+  return text;
+}
+
 function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }: Payment): object {
+  checkText("key", key === undefined ? "" : key); // JSON would encode null and NaN as no key.
+  checkText("reference", reference ?? "");
   if (validUntil !== undefined && Number.isNaN(new Date(validUntil).getTime())) {
     throw new NaloraError("invalid_input", `validUntil is ${validUntil}, expected a valid Date`); // JSON would encode it as no deadline.
   }
@@ -95,7 +109,7 @@ export class Wallet {
 
   /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
   hashKey(key: string): string | undefined {
-    return this.#handle.hashKey(key);
+    return isWellFormed(key) ? this.#handle.hashKey(key) : undefined;
   }
 
   /** Returns a random key for a payment that has no name of its own. Store it before paying. */
@@ -114,13 +128,13 @@ export class Wallet {
   }
 
   /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
-  lookUpKey(key: string): Promise<KeyResult> {
-    return this.#callMethod("lookUpKey", key).then(decodeResult);
+  async lookUpKey(key: string): Promise<KeyResult> {
+    return this.#callMethod("lookUpKey", checkText("key", key)).then(decodeResult);
   }
 
   /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
-  cancelKey(key: string): Promise<KeyResult> {
-    return this.#callMethod("cancelKey", key).then(decodeResult);
+  async cancelKey(key: string): Promise<KeyResult> {
+    return this.#callMethod("cancelKey", checkText("key", key)).then(decodeResult);
   }
 
   /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
@@ -128,7 +142,7 @@ export class Wallet {
     return this.#callMethod("signPayment", encodePayment(payment));
   }
 
-  /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
+  /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
   submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult> {
     return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
   }

@@ -86,6 +86,24 @@ void describe("payment intents", { concurrency: 3 }, () => {
     await waitForRows(page, [/−2\.00 EUR\s+Sending/, /−1\.00 EUR\s+Paid/, fundingRow]);
   });
 
+  for (const viewport of [{ width: 390, height: 844 }, { width: 412, height: 839 }]) {
+    testWithLatency(`the second tap of a double tap on Pay does nothing at a width of ${viewport.width}`, async (page, payee) => {
+      await page.setViewportSize(viewport);
+      await page.fill("#recipient", payee.address);
+      await page.click("#send-all");
+      await page.click("#send");
+      await page.locator("#review[open] #confirm:enabled").waitFor();
+      await page.evaluate(() => { // One task taps both, so that a slow machine cannot separate the taps.
+        for (const button of ["confirm", "send-all"].map((id) => /** @type {HTMLElement} */ (document.getElementById(id)))) {
+          const { x, y, width, height } = button.getBoundingClientRect();
+          /** @type {HTMLElement} */ (document.elementFromPoint(x + width / 2, y + height / 2)).click();
+        }
+      });
+      await waitForText(page, "result", /^Paid: 9,999\.90 EUR/);
+      assert.equal(await page.inputValue("#amount"), "");
+    });
+  }
+
   testWithLatency("a tab that closes in the task of the click on Pay loses no payment", async (page, payee) => {
     const opened = page.context().waitForEvent("page");
     await page.evaluate(() => void open(location.href, "_blank", "noopener")); // A script can close a tab without history.

@@ -30,6 +30,29 @@ void test("invalid input is refused before anything is sent", async () => {
   assert.equal((await wallet.getBalance()).amount, initialBalance);
 });
 
+void test("a key or reference is returned unchanged, or is refused", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  const payment = { key: "\ufeffinvoice-1", recipient, amount: 1n, reference: "\ufeffrent" };
+  for (const result of [await wallet.pay(payment), await wallet.lookUpKey(payment.key), await wallet.signPayment(payment)]) {
+    assert.equal(result.key, payment.key);
+  }
+  assert.equal((await wallet.listEntries(2, 2))[0].reference, payment.reference);
+  for (const key of /** @type {any[]} */ (["k\ud83d", null, NaN, 7])) {
+    for (const call of [() => wallet.pay({ ...payment, key }), () => wallet.lookUpKey(key), () => wallet.cancelKey(key)]) {
+      await assert.rejects(call(), { code: "invalid_input" });
+    }
+    assert.equal(wallet.hashKey(key), undefined);
+  }
+});
+
+void test("the cancellation of an expired payment costs at most its maxFee", async () => {
+  const { devices: [wallet], recipient } = await openDevices();
+  const signed = await wallet.signPayment({ key: "invoice-1", recipient, amount: 1n, maxFee: fee - 1n, validUntil: new Date(Date.now() - 60_000) });
+  const result = await wallet.submitPayment(signed);
+  assert.deepEqual([result.id, result.status, result.fee], [signed.id, "expired", 0n]);
+  assert.equal((await wallet.getBalance()).amount, initialBalance);
+});
+
 void test("the tariff names the fee and the currency", async () => {
   const tariff = await (await Wallet.open(await generateOptions(pageUrl, 0))).getTariff();
   assert.deepEqual([tariff.fee, tariff.currency, tariff.formatAmount(2500n)], [fee, { code: "EUR", decimals: 2 }, "25.00 EUR"]);

@@ -116,13 +116,21 @@ func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited 
 	}
 	result, _ := w.account.PayWithCallbacks(ctx, payment, client.Callbacks{OnDebited: func(client.Result) { notifyDebited() }})
 	validUntil := payment.ValidUntil
-	if result.Status == client.StatusRefused && !validUntil.IsZero() && w.hasPassed(ctx, protocol.NewTimestamp(validUntil)) {
-		// This reads a state at or above the block that hasPassed verified, so no signing can execute after it.
-		if areUsed, err := w.account.ListUsedKeys(ctx, []string{payment.Key}); err == nil && !areUsed[0] {
-			return convertResult(client.Result{Key: payment.Key, Status: statusExpired}), nil
-		}
+	if result.Status == client.StatusRefused && !validUntil.IsZero() && w.hasPassed(ctx, protocol.NewTimestamp(validUntil)) &&
+		w.isUnused(ctx, payment) {
+		result = client.Result{Key: payment.Key, Status: statusExpired}
 	}
 	return convertResult(result), nil
+}
+
+// isUnused reports whether the key or nonce of payment is proved to be unused, at or above every block that the wallet has verified.
+func (w *wallet) isUnused(ctx context.Context, payment client.Payment) bool {
+	if payment.Key == "" {
+		balance, _, err := w.readBalance(ctx)
+		return err == nil && balance.Account.Nonces.IsUnused(payment.Nonce)
+	}
+	areUsed, err := w.account.ListUsedKeys(ctx, []string{payment.Key})
+	return err == nil && !areUsed[0]
 }
 
 // hasPassed reports whether a verified block of the account's shard is later than validUntil. The local clock decides nothing.
@@ -169,8 +177,10 @@ func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notif
 	submission := client.Submission{Transaction: transaction, OnDebited: func(client.Result) { notifyDebited() }}
 	result, _ := w.client.Execute(ctx, submission)
 	if result.Status == client.StatusRefused && transaction.Sender == w.account.GetAddress() {
-		if w.resolveRefusal(ctx, transaction, payment.Key).Receipt != nil {
+		if resolved := w.resolveRefusal(ctx, transaction, payment.Key); resolved.Receipt != nil {
 			result, _ = w.client.Execute(ctx, submission)
+		} else if resolved.Status == statusExpired {
+			result = resolved
 		}
 	}
 	switch {
@@ -187,20 +197,28 @@ func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notif
 }
 
 // resolveRefusal uses up the key or nonce of a refused transaction of this account, so that it gets a final result. It
-// signs the payment again until its expiry, which renews a stale point, and cancels it from then on.
+// signs the payment again until its expiry, which renews a stale point, and cancels it from then on. Both keep its fee
+// limit, and the status is statusExpired if the cancellation is refused.
 func (w *wallet) resolveRefusal(ctx context.Context, transaction *protocol.Transaction, key string) (result client.Result) {
 	hashedKey, _ := protocol.HashPaymentKey(transaction.Sender, key) // It is zero without a key.
-	switch isExpired := w.hasPassed(ctx, transaction.ValidUntil); {
-	case isExpired && transaction.PaymentKey.IsZero():
-		result, _ = w.account.CancelNonce(ctx, transaction.Nonce)
-	case transaction.PaymentKey.IsZero() || transaction.PaymentKey != hashedKey:
-	case isExpired:
-		result, _ = w.account.CancelKey(ctx, key)
-	default:
-		result, _ = w.account.Pay(ctx, client.Payment{
-			Key: key, Recipient: transaction.Recipient, Amount: transaction.Amount, Reference: transaction.Payload,
-			MaxFee: &transaction.MaxFee, ValidUntil: transaction.ValidUntil.Time(),
-		})
+	payment := client.Payment{
+		Recipient: transaction.Recipient, Amount: transaction.Amount, Reference: transaction.Payload,
+		Nonce: transaction.Nonce, ValidUntil: transaction.ValidUntil.Time(),
+	}
+	if transaction.HasMaxFee {
+		payment.MaxFee = &transaction.MaxFee
+	}
+	if !transaction.PaymentKey.IsZero() {
+		if payment.Key = key; transaction.PaymentKey != hashedKey {
+			return result
+		}
+	}
+	if w.hasPassed(ctx, transaction.ValidUntil) {
+		if result, _ = w.account.CancelPayment(ctx, payment); result.Status == client.StatusRefused && w.isUnused(ctx, payment) {
+			result = client.Result{ID: transaction.ID, Status: statusExpired}
+		}
+	} else if payment.Key != "" {
+		result, _ = w.account.Pay(ctx, payment)
 	}
 	return result
 }

@@ -10,14 +10,19 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/charmap"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
+
+// outageRetryDelay separates the checks of a key while gateways are unreachable.
+const outageRetryDelay = 250 * time.Millisecond
 
 var percentEscapePattern = regexp.MustCompile(`%[[:xdigit:]]{2}`)
 
@@ -97,7 +102,7 @@ func (k RequestKey) Check(ctx context.Context, account *client.Account) error {
 		return fmt.Errorf("%w: %q %s", protocol.ErrInvalidPaymentKey, k.Name, k.ambiguity)
 	}
 	names := append([]string{k.Name}, listEncodings(k.Name)...)
-	areUsed, err := account.ListIndexedKeys(ctx, names)
+	areUsed, err := account.ListUsedKeys(ctx, names)
 	if index := slices.Index(areUsed, true); index > 0 {
 		return fmt.Errorf("%w: the account has used %q in the encoding %q, whose result is at /v1/keys/%s",
 			client.ErrKeyConflict, k.Name, names[index], strings.ReplaceAll(url.PathEscape(names[index]), "+", "%2B"))
@@ -105,13 +110,28 @@ func (k RequestKey) Check(ctx context.Context, account *client.Account) error {
 	return err
 }
 
-// Cancel is Account.CancelKey after Check, which uses the account's current keys.
-func (k RequestKey) Cancel(ctx context.Context, account *client.Account) (client.Result, error) {
-	err := account.SyncKeys(ctx)
-	if err == nil {
+// CheckPayment is Check for a payment, which outlasts an outage of the gateways. A caller responds to the refusal of an ambiguous
+// key with another encoding, so that refusal waits for a new block, in which a pending payment of an earlier release would execute.
+func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account) error {
+	err := k.Check(ctx, account)
+	for errors.Is(err, client.ErrUnreachable) && failover.Sleep(ctx, outageRetryDelay) {
 		err = k.Check(ctx, account)
 	}
-	if err != nil {
+	if k.ambiguity == "" || !errors.Is(err, protocol.ErrInvalidPaymentKey) {
+		return err
+	}
+	if _, err := account.AwaitBalance(ctx); err != nil {
+		return fmt.Errorf("a payment under the key %q may be pending, so repeat the request unchanged: %w", k.Name, err)
+	}
+	if err = k.Check(ctx, account); errors.Is(err, protocol.ErrInvalidPaymentKey) {
+		err = fmt.Errorf("%w; if an earlier release has accepted it, repeat it unchanged until 10 minutes after that", err)
+	}
+	return err
+}
+
+// Cancel is Account.CancelKey after Check.
+func (k RequestKey) Cancel(ctx context.Context, account *client.Account) (client.Result, error) {
+	if err := k.Check(ctx, account); err != nil {
 		return client.Result{Err: err}, err
 	}
 	return account.CancelKey(ctx, k.Name)

@@ -83,7 +83,7 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 	} else if err != nil {
 		return 0, nil, newInvalidRequestError(err)
 	}
-	if err := key.Check(ctx, s.Account); err != nil {
+	if err := key.CheckPayment(ctx, s.Account); err != nil {
 		return 0, nil, err
 	}
 	return newResultResponse(s.Account.Pay(ctx, payment))

@@ -1,0 +1,14 @@
+# PAY-25: a payment that was pending under a quoted key during an upgrade paid twice
+
+**Found by** an independent test of the clients at 48128eb.
+
+**How it showed.** A proxy of version 2 accepted a quoted key in a stall. Its successor refused the repeat with "send it unquoted", the caller did so, and both executed.
+
+**Cause.** An ambiguous key that was not on the ledger was taken for one that had never been sent.
+
+**Fix.** The proxy refuses it only under a block from after the request, and responds with 503 in a stall. The refusal also says to repeat an accepted request unchanged for 10 minutes. Allowing the key's cancellation was rejected, because a cancellation under an altered key reports `not_executed` for a payment that it has missed.
+A signing that reaches no leader until after that block, such as one in a cut-off gateway's pool, is still missed. No proof of its absence exists before it expires.
+
+**Cost.** The refusal takes up to 1 s on an idle shard.
+
+**Test.** `TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending` in `internal/cli`.

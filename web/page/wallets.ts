@@ -1,0 +1,37 @@
+// Lists the other wallets of this browser, so that a restore never hides a key.
+
+import type { Network } from "../src/index.js";
+import { findElement, showMessage } from "./dom.js";
+import { listKeyRecords, selectKeyRecord, watchKeyRecords } from "./keys.js";
+import { openWallet } from "./network.js";
+
+/** Reloads the page without a shard in its URL, which would select another account. */
+export function openStoredWallet(): void {
+  history.replaceState(null, "", location.pathname + location.hash);
+  location.reload();
+}
+
+async function renderWalletList(network: Network, ownAddress: string): Promise<void> {
+  const rows = new Map<string, HTMLElement>();
+  for (const [name, record] of await listKeyRecords()) {
+    const wallet = await openWallet(network, record, record.account ?? { shard: 0 }).catch(() => undefined);
+    await wallet?.close();
+    const row = findElement<HTMLTemplateElement>("wallet-row").content.children[0].cloneNode(true) as HTMLElement;
+    const [address, backup, button] = row.children as HTMLCollectionOf<HTMLElement>;
+    showMessage(address, { text: wallet?.address ?? "A wallet of another network" });
+    showMessage(backup, { text: record.isBackedUp ? "" : "No backup: only this browser has its key.", state: "pending" });
+    button.onclick = () => {
+      findElement("wallet-list").inert = true; // A second exchange would undo the first.
+      void selectKeyRecord(name).finally(openStoredWallet);
+    };
+    rows.set(wallet?.address ?? String(name), row);
+  }
+  rows.delete(ownAddress);
+  findElement("wallet-list").replaceChildren(...rows.values());
+  findElement("other-wallets").hidden = rows.size === 0;
+}
+
+export function startWalletList(network: Network, ownAddress: string): void {
+  let rendering = renderWalletList(network, ownAddress);
+  watchKeyRecords(() => (rendering = rendering.then(() => renderWalletList(network, ownAddress))));
+}
