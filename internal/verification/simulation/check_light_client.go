@@ -79,7 +79,7 @@ func (s *shard) fetchAccountView(stored *chain.Chain) (view protocol.AccountView
 }
 
 func (s *shard) verifyAccountView(view protocol.AccountView) (*lightclient.Balance, error) {
-	return lightclient.VerifyBalance(&view, s.accounts[0].address, &s.wallet.checkpoint, startTime, time.Hour)
+	return lightclient.VerifyBalance(&view, s.accounts[0].address, &s.wallet.checkpoint, view.Header.Header.Time.Time(), time.Hour)
 }
 
 // checkAlteredProof alters a true proof in one way, which the wallet must notice.
