@@ -35,7 +35,17 @@ func loadRestartOrder(path string) (*ceremony.Order, error) {
 	if err := configfile.DecodeJSONFile(path, restartOrderFileVersion, &file); err != nil {
 		return nil, err
 	}
+	if err := checkLostNodeCount(&file.Content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return &file.Order, checkApprovals(path, file.Approvals, &file.Content)
+}
+
+func checkLostNodeCount(order *ceremony.Content) error {
+	if len(order.LostNodes) > ceremony.MaxLostNodes {
+		return fmt.Errorf("the order names %d lost nodes, expected at most %d", len(order.LostNodes), ceremony.MaxLostNodes)
+	}
+	return nil
 }
 
 // saveRestartOrder also prints everything that an approval signs.
@@ -50,15 +60,21 @@ func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order
 	for _, shard := range order.StalledShards {
 		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)
 	}
+	for _, id := range order.LostNodes {
+		fmt.Fprintf(&text, "\n  node %s is lost for good: revert any final block that only it holds", id)
+	}
+	if order.IsArchiveLost {
+		text.WriteString("\n  revert any final block that only the archive holds")
+	}
 	for _, approval := range order.Approvals {
 		fmt.Fprintf(&text, "\nApproved by %s", approval.Key)
 	}
 	return printResult(command, order, "%s", text.String())
 }
 
-// waitForLostVoteLogs returns the validator's status once it reports vote_logs_lost. Before that, it may not have learned the
-// highest notarized block from the other members.
-func waitForLostVoteLogs(ctx context.Context, adminListen string) (*validator.Status, error) {
+// waitForLostVoteLogs returns the validator's status once it reports vote_logs_lost, and has heard all nodes that order does not
+// name as lost. Before that, it may not have learned the highest notarized block.
+func waitForLostVoteLogs(ctx context.Context, adminListen string, order *ceremony.Content) (*validator.Status, error) {
 	for deadline := time.Now().Add(lostVoteLogsTimeout); ; time.Sleep(lostVoteLogsPollInterval) {
 		status, err := fetchStatus(ctx, adminListen)
 		if err != nil {
@@ -67,45 +83,60 @@ func waitForLostVoteLogs(ctx context.Context, adminListen string) (*validator.St
 		if status.Phase == consensus.PhaseActive.String() || status.Phase == consensus.PhaseRecovered.String() {
 			return nil, errors.New("this validator is voting; propose the restart on one that reports vote_logs_lost")
 		}
+		err = fmt.Errorf("this validator has not reported vote_logs_lost within %s; start the other members, and repeat", lostVoteLogsTimeout)
 		for _, condition := range status.Conditions {
 			if condition.Code == health.CodeBlocksMissing || condition.Code == health.CodeFork {
 				return nil, fmt.Errorf("the shard cannot restart: %s", condition)
 			}
 			if condition.Code == health.CodeVoteLogsLost {
-				return status, nil
+				if err = order.CheckSurvey(status.Survey); err == nil {
+					return status, nil
+				}
+				err = fmt.Errorf("the shard cannot restart: %w; bring back what still has a disk, and name the rest with "+
+					"--lost-node or --lost-archive", err)
 			}
 		}
 		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("this validator has not reported vote_logs_lost within %s; start the other members, and repeat",
-				lostVoteLogsTimeout)
+			return nil, err
 		}
 	}
 }
 
 func newProposeRestartCommand() *cobra.Command {
 	var outputPath string
-	var stalledShards []protocol.ShardID
+	var order ceremony.Order
 	command := setNodeAction(&cobra.Command{
 		Use: "propose-restart", Short: "Write the order that restarts a shard whose vote logs are lost",
-		Long: "It names the highest notarized block that the members know. The union approves it with 'nalora union approve-restart', " +
+		Long: "It names the highest notarized block that the members know. Every member, candidate, gateway and archive of the " +
+			"shard must have responded, unless the order names it as lost. The union approves it with 'nalora union approve-restart', " +
 			"and validators with more than 2/3 of the stake start with 'nalora node --restart-order'.",
 	}, func(command *cobra.Command, settings *config.Node) error {
-		status, err := waitForLostVoteLogs(command.Context(), settings.AdminListen)
+		if err := checkLostNodeCount(&order.Content); err != nil {
+			return err
+		}
+		status, err := waitForLostVoteLogs(command.Context(), settings.AdminListen, &order.Content)
 		if err != nil {
 			return err
 		}
-		return saveRestartOrder(command, outputPath, &ceremony.Order{Content: ceremony.Content{
-			Network: status.Network, Shard: status.Shard, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(time.Now()),
-			BlockView: status.NotarizedView, BlockHash: status.RestartBlock, StalledShards: stalledShards,
-		}})
+		order.Network, order.Shard, order.Epoch = status.Network, status.Shard, status.Epoch
+		order.IssuedAt, order.BlockView, order.BlockHash = protocol.NewTimestamp(time.Now()), status.NotarizedView, status.RestartBlock
+		return saveRestartOrder(command, outputPath, &order)
 	})
 	command.Flags().StringVar(&outputPath, "output", "restart.json", "write the order to this `file`")
 	command.Flags().Func("stalled-shard", "another `shard` that needs a restart too, so its newest cursor suffices; repeatable",
 		func(text string) error {
 			shard, err := strconv.ParseUint(text, 10, 16)
-			stalledShards = append(stalledShards, protocol.ShardID(shard))
+			order.StalledShards = append(order.StalledShards, protocol.ShardID(shard))
 			return err
 		})
+	command.Flags().Func("lost-node", "the node `key` of a node that is lost for good, with any final block that only it holds; repeatable",
+		func(text string) error {
+			var id protocol.PublicKey
+			err := id.UnmarshalText([]byte(text))
+			order.LostNodes = append(order.LostNodes, id)
+			return err
+		})
+	command.Flags().BoolVar(&order.IsArchiveLost, "lost-archive", false, "revert any final block that only the archive holds")
 	return command
 }
 

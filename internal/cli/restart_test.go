@@ -22,6 +22,8 @@ func TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag(t *testing.T) {
 	user.runCommand("wallet", "send", payee, "7")
 	const configPath = "net/validator-0-0/config.toml"
 	user.requireFailure("this validator is voting", "validator", "propose-restart", "--config", configPath)
+	absent, isRunning := user.readValidatorStatus("net/validator-0-3/config.toml")
+	require.True(t, isRunning)
 
 	var processes []*exec.Cmd
 	startValidators := func(flags ...string) {
@@ -45,7 +47,8 @@ func TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag(t *testing.T) {
 		return codes[health.CodeVoteLogsLost] && codes[health.CodeQuorumLost] && !codes[health.CodeBlocksMissing]
 	})
 
-	user.runCommand("validator", "propose-restart", "--config", configPath)
+	user.requireFailure(fmt.Sprintf("waits for the nodes [%s]", absent.NodeKey), "validator", "propose-restart", "--config", configPath)
+	user.runCommand("validator", "propose-restart", "--config", configPath, "--lost-node", absent.NodeKey.String())
 	user.runCommand("union", "approve-restart", "restart.json", "--key", "net/union-0.key")
 	user.runCommand("union", "approve-restart", "restart.json", "--key", "net/union-2.key")
 	content, err := os.ReadFile(user.joinPath("restart.json"))

@@ -22,6 +22,9 @@ func IsRestartBetween(earlierView, laterView uint64) bool {
 	return laterView >= minRestartView && laterView-minViewJump >= earlierView
 }
 
+// MaxLostNodes bounds Content.LostNodes.
+const MaxLostNodes = 512
+
 var tagOrder = codec.Tag{Domain: "RO", Version: 1}
 
 // Content is what the union's keys sign.
@@ -36,11 +39,17 @@ type Content struct {
 	BlockHash protocol.Hash `json:"block_hash"`
 	// StalledShards need a restart too, so they can prove no cursor that is newer than the order. Their newest one counts instead.
 	StalledShards []protocol.ShardID `json:"stalled_shards,omitempty"`
+	// LostNodes need not respond to the ceremony. A final block that only they hold is reverted.
+	LostNodes []protocol.PublicKey `json:"lost_nodes,omitempty"`
+	// IsArchiveLost says the same of the shard's archive.
+	IsArchiveLost bool `json:"is_archive_lost,omitempty"`
 }
+
+func (o *Content) hasLosses() bool { return len(o.LostNodes) > 0 || o.IsArchiveLost }
 
 // Code implements codec.Value.
 func (o *Content) Code(c *codec.Codec) {
-	c.Tag(tagOrder)
+	isExtended := c.ExtensibleTag(tagOrder, o.hasLosses())
 	o.Network.Code(c)
 	o.Shard.Code(c)
 	c.Varint(&o.Epoch)
@@ -48,6 +57,12 @@ func (o *Content) Code(c *codec.Codec) {
 	c.Varint(&o.BlockView)
 	o.BlockHash.Code(c)
 	codec.List(c, &o.StalledShards, protocol.MaxShards, (*protocol.ShardID).Code)
+	if isExtended {
+		codec.List(c, &o.LostNodes, MaxLostNodes, (*protocol.PublicKey).Code)
+		if c.Bool(&o.IsArchiveLost); !o.hasLosses() {
+			c.Failf("restart order of version 2 names nothing as lost")
+		}
+	}
 }
 
 // Order is a Content with the union's approvals. Its JSON form is the file that signers and operators pass on.

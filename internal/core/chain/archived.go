@@ -13,6 +13,8 @@ type Archive interface {
 	GetReleasedHeight() uint64
 	// GetArchivedHeight returns the lowest height whose block the archive does not list.
 	GetArchivedHeight() uint64
+	// HasBlockAbove blocks on the network. It reports whether a copy lists a block above height, and fails if one cannot be listed.
+	HasBlockAbove(height uint64) (bool, error)
 	// IsDrained reports whether GetReleasedHeight cannot rise before the chain advances.
 	IsDrained() bool
 	// IsReplayNeeded reports whether Config.OnBackfill needs archived blocks, because no other node has archived their receipts.
@@ -20,6 +22,9 @@ type Archive interface {
 	// ReadBlock blocks on the network. It verifies the result with trusted.CheckHeaderHash.
 	ReadBlock(trusted *Chain, height uint64) (*protocol.Block, error)
 }
+
+// GetArchive returns Config.Archive, which may be nil.
+func (c *Chain) GetArchive() Archive { return c.config.Archive }
 
 // startRelease deletes the blocks that the archive has released, except those that a restart replays.
 func (c *Chain) startRelease(now time.Time) {

@@ -49,10 +49,10 @@ func newTestChain(node *testNode) testChain {
 	}
 }
 
-func (h *testChain) GetTip() Tip              { return h.tip }
-func (h *testChain) IsValidator(peer.ID) bool { return true }
-func (h *testChain) CheckRestart() error      { return nil }
-func (h *testChain) QueryWitnesses() bool     { return !h.node.cluster.hasSilentWitness }
+func (h *testChain) GetTip() Tip                  { return h.tip }
+func (h *testChain) IsValidator(peer.ID) bool     { return true }
+func (h *testChain) CheckRestart(time.Time) error { return nil }
+func (h *testChain) QueryWitnesses() bool         { return !h.node.cluster.hasSilentWitness }
 
 func (h *testChain) StoreNotarization(*protocol.Certificate) error { return nil }
 

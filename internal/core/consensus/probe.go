@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -87,6 +88,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	if probe == nil || reply.Nonce != probe.nonce {
 		return
 	}
+	e.epoch.members[memberIndex].hasReplied = true
 	instanceID, earlierIDs := message.Sender.Instance.ID, e.recovery.earlierInstanceIDs
 	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = message.Sender.View, instanceID
 	probe.isCounted[memberIndex] = reply.IsLogComplete || (earlierIDs != nil && earlierIDs[memberIndex] == instanceID)
@@ -103,6 +105,14 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	default:
 		probe.responders[memberIndex] = responderIncomplete
 	}
+}
+
+// ListSilentMembers returns the other members that have replied to no probe of this process in the current epoch. A member whose
+// vote log is in a later epoch is among them.
+func (e *Engine) ListSilentMembers() []peer.ID {
+	return slices.DeleteFunc(slices.Clone(e.epoch.otherMemberIDs), func(id peer.ID) bool {
+		return e.epoch.members[e.epoch.memberIndexes[id]].hasReplied
+	})
 }
 
 // endProbeRound discards the replies, and schedules a probe with a new nonce.

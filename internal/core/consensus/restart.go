@@ -96,7 +96,7 @@ func (e *Engine) checkRestart(now time.Time) error {
 		e.config.Application.LoadHeader(now, order.BlockHash, e.selectSource(now, e.config.Self)) == nil {
 		return errRestartLacksBlocks
 	}
-	return e.config.Application.CheckRestart()
+	return e.config.Application.CheckRestart(now)
 }
 
 func (e *Engine) castRestartVote() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/ledger"
@@ -22,6 +23,7 @@ type Directory interface {
 	GetCommittee(shard protocol.ShardID) *protocol.Committee
 	GetEpochChange(shard protocol.ShardID, closedEpoch uint64) *protocol.EpochChange
 	FindShard(id peer.ID) (shard protocol.ShardID, isMember bool)
+	IsCandidate(id peer.ID) bool
 	ListFollowers() []peer.ID
 }
 
@@ -40,7 +42,7 @@ type Config struct {
 	// ListSources returns the nodes that this one syncs from.
 	ListSources func() []peer.ID
 	// ObserveHeader receives each verified header above the tip while the node is asking, and a peer that is ahead.
-	// The call is repeated until the tip has reached it. Only validators ask.
+	// The call is repeated until the tip has reached it.
 	ObserveHeader func(now time.Time, header *protocol.CertifiedHeader, source peer.ID)
 	// ObserveLaterCertificate receives each unverified certificate of a later epoch, from a witness that lacks the closing header.
 	ObserveLaterCertificate func(certificate *protocol.Certificate)
@@ -58,6 +60,10 @@ type Checker struct {
 
 	credited     creditedHeaders
 	query        witnessQuery
+	survey       surveyState
+	archive      archiveCheck
+	unknownPeers unknownPeers
+	tickedAt     time.Time
 	cursorsSince []protocol.Timestamp // See RequireCursors. It is nil if no cursors are needed.
 	busyPeers    map[peer.ID]bool     // Their previous message is still in progress.
 	offenders    retry.Penalties
@@ -76,6 +82,10 @@ func Open(config Config) (*Checker, error) {
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
 		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
+		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
+		unknownPeers: unknownPeers{
+			limiter: rate.NewLimiter(unknownMessagesPerSecond, unknownMessagesPerSecond), heights: map[peer.ID]uint64{},
+		},
 	}
 	if err := c.loadEvidence(); err != nil {
 		return nil, err
@@ -101,15 +111,18 @@ func (c *Checker) listLocalPeers() []peer.ID {
 	return slices.Concat(c.config.ListSources(), c.config.Directory.ListFollowers())
 }
 
-// Handle processes a payload for which IsMessage holds. It ignores a sender that is no member of any shard and no
-// configured peer.
+// Handle processes a payload for which IsMessage holds. A sender that is no member of any shard, no candidate and no
+// configured peer can only show a header to a survey.
 func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	shard, isMember := c.config.Directory.FindShard(from)
 	if !isMember {
 		shard = c.shard
 	}
-	if (!isMember && !slices.Contains(c.listLocalPeers(), from)) || c.offenders.IsIgnored(now, from) || c.evidence != nil {
+	if c.offenders.IsIgnored(now, from) || c.evidence != nil {
 		return nil
+	}
+	if !isMember && !c.config.Directory.IsCandidate(from) && !slices.Contains(c.listLocalPeers(), from) {
+		return c.handleUnknownPeer(now, from, payload)
 	}
 	received := new(message)
 	if err := codec.Decode(payload, received); err != nil {
@@ -124,7 +137,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	case shard != c.shard:
 		c.respondToOtherShard(from, shard, received.epoch)
 	default:
-		c.respondToOwnShard(from, received)
+		c.respondToOwnShard(now, from, received)
 	}
 	if err != nil {
 		c.offenders.AddPenalty(now, from)
@@ -151,8 +164,11 @@ func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID,
 	c.sendMessage(requester, response)
 }
 
-func (c *Checker) respondToOwnShard(requester peer.ID, request *message) {
+func (c *Checker) respondToOwnShard(now time.Time, requester peer.ID, request *message) {
 	response := &message{epoch: request.epoch, header: c.config.Chain.Tip()}
+	if request.survey != nil {
+		response.header, response.surveyEntries = pickHigher(response.header, c.aheadHeader), c.serveSurvey(now, requester, *request.survey)
+	}
 	if request.epoch >= c.getDocument().Epoch {
 		c.sendMessage(requester, response)
 		c.compareHeader(requester, request.header)
@@ -181,7 +197,9 @@ func (c *Checker) runForPeer(id peer.ID, work, done func()) {
 // Tick sends the requests that are due, and returns the time of the next. Once per retry.MaxTimeout the node shows its tip to a
 // random peer of its shard, or after a halt its evidence to all of them.
 func (c *Checker) Tick(now time.Time) time.Time {
-	if ahead := c.aheadHeader; ahead != nil && ahead.Header.Height <= c.config.Chain.GetCommitted().Header.Height {
+	c.tickedAt = now
+	if ahead := c.aheadHeader; ahead != nil &&
+		(ahead.Header.Height <= c.config.Chain.GetCommitted().Header.Height || ahead.Header.Epoch < c.getDocument().Epoch) {
 		c.aheadHeader = nil
 		c.compareHeader(c.config.Self, ahead)
 	}
@@ -193,9 +211,11 @@ func (c *Checker) Tick(now time.Time) time.Time {
 			c.sendRequest(peers[c.config.Random.IntN(len(peers))])
 		}
 	}
-	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now))
+	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now))
 }
 
-func (c *Checker) sendRequest(to peer.ID) {
-	c.sendMessage(to, &message{isRequest: true, epoch: c.getDocument().Epoch, header: c.config.Chain.Tip()})
+func (c *Checker) buildRequest() *message {
+	return &message{isRequest: true, epoch: c.getDocument().Epoch, header: c.config.Chain.Tip()}
 }
+
+func (c *Checker) sendRequest(to peer.ID) { c.sendMessage(to, c.buildRequest()) }

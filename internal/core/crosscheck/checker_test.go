@@ -33,6 +33,7 @@ func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
 }
 func (*fixture) GetEpochChange(protocol.ShardID, uint64) *protocol.EpochChange { return nil }
 func (*fixture) ListFollowers() []peer.ID                                      { return []peer.ID{gatewayID} }
+func (*fixture) IsCandidate(peer.ID) bool                                      { return false }
 func (*fixture) Send(peer.ID, peer.Topic, []byte)                              {}
 
 // FindShard places the keys of GetCommittee in shard 1.
@@ -42,8 +43,13 @@ func (f *fixture) FindShard(id peer.ID) (protocol.ShardID, bool) {
 
 func newFixture(t *testing.T, shardCount int) *fixture {
 	t.Helper()
+	return newFixtureWithChain(t, shardCount, chain.Config{})
+}
+
+func newFixtureWithChain(t *testing.T, shardCount int, chainConfig chain.Config) *fixture {
+	t.Helper()
 	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: shardCount})
-	f := &fixture{Node: chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{}), branch: network.NewChain(t, 0)}
+	f := &fixture{Node: chaintest.NewNode(t, network.NewChain(t, 0), chainConfig), branch: network.NewChain(t, 0)}
 	for range 6 {
 		chaintest.AppendTransfers(f.Reference, 0, 1)
 		chaintest.AppendTransfers(f.branch, 0, 2)
@@ -82,9 +88,9 @@ func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 	require.NoError(t, f.receiveMessage(peer.ID{2}, &message{header: f.Reference.CertifyHeight(6)}))
 	err := f.receiveMessage(gatewayID, &message{header: corruptSignature(f.Reference.CertifyHeight(6))})
 	require.ErrorIs(t, err, protocol.ErrInvalidSignature)
-	require.False(t, f.checker.QueryWitnesses())
+	require.NotEmpty(t, f.checker.listAwaitedPeers())
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.Reference.CertifyHeight(5)}))
-	assert.True(t, f.checker.QueryWitnesses())
+	assert.Empty(t, f.checker.listAwaitedPeers())
 	assert.Equal(t, []uint64{5}, f.observedHeights)
 }
 
@@ -134,7 +140,7 @@ func TestUnrequestedResponsesOfAnotherShardDoNotEndTheQuery(t *testing.T) {
 	f := newFixture(t, 2)
 	f.checker.QueryWitnesses()
 	f.checker.Tick(f.Now)
-	require.NoError(t, f.receiveMessage(gatewayID, &message{}))
+	require.NoError(t, f.receiveMessage(gatewayID, &message{surveyEntries: new(surveyEntries)}))
 	members := f.GetCommittee(1).Directory.NodeKeys
 	for _, id := range members[responsesPerShard:] {
 		require.NoError(t, f.receiveMessage(id, &message{}))

@@ -5,6 +5,8 @@
 // because all their disks may be old copies. And every node compares its tip with its peers', so that two certified
 // histories of the current epoch halt all nodes that learn of them.
 //
+// Before a restart ceremony, a survey lists every node and archive of the shard that may hold a later block.
+//
 // Invariants:
 //   - Only a certificate that verifies under the committee of the local chain, or that holds the validator's own
 //     signature, has any effect. An invalid, old or missing response can only withhold one. The exception is a claim of

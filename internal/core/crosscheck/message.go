@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	tagMessage    = codec.Tag{Domain: "WM", Version: 1}
+	tagMessage    = codec.Tag{Domain: "WM", Version: 2}
 	tagEvidence   = codec.Tag{Domain: "WF", Version: 1}
 	messagePrefix = encodeTag(tagMessage)
 )
@@ -32,6 +32,9 @@ type message struct {
 	header   *protocol.CertifiedHeader
 	cursor   *Cursor // Only in a response from another shard.
 	evidence *Evidence
+	// survey is only in a request, and surveyEntries in its response. header is then the highest that the responder has verified.
+	survey        *surveyRequest
+	surveyEntries *surveyEntries
 }
 
 func (m *message) Code(c *codec.Codec) {
@@ -41,6 +44,8 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.header, (*protocol.CertifiedHeader).Code)
 	codec.Optional(c, &m.cursor, (*Cursor).code)
 	codec.Optional(c, &m.evidence, (*Evidence).Code)
+	codec.Optional(c, &m.survey, (*surveyRequest).code)
+	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)
 }
 
 // Cursor is another shard's certified record of its channel with this shard.

@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -41,7 +42,8 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 			successorClaims: map[peer.ID]bool{}, claimingShards: make([]bool, len(c.credited)),
 		}
 	}
-	return len(c.listAwaitedPeers()) == 0
+	c.survey.isPolled = true
+	return len(c.listAwaitedPeers()) == 0 && !c.hasAbsentTier(c.tickedAt)
 }
 
 // listAwaitedPeers returns the recipients of the next attempt.
@@ -95,36 +97,54 @@ func (c *Checker) tickQuery(now time.Time) time.Time {
 func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
 	q, document := &c.query, c.getDocument()
 	c.compareHeader(from, response.header)
-	if !q.isStarted || response.epoch != document.Epoch || q.epoch != document.Epoch {
+	if response.epoch != document.Epoch {
 		return nil
 	}
-	if shard != c.shard && !q.recipients[from] { // Otherwise two faulty members could end the wait of every validator.
-		return nil
+	if shard == c.shard && response.surveyEntries != nil && c.survey.isActive(now) {
+		if _, err := c.recordAheadHeader(now, from, response.header); err != nil {
+			return err
+		}
+		c.recordSurveyResponse(now, from, response)
 	}
-	if err := c.recordCursor(shard, response.cursor); err != nil {
-		return err
+	// Without the check of the recipients, two faulty members could end the wait of every validator.
+	if !q.isStarted || q.epoch != document.Epoch || (shard != c.shard && !q.recipients[from]) {
+		return nil
 	}
 	if shard != c.shard {
-		if err := c.recordSuccessorClaim(now, from, shard, response); err != nil {
+		if err := errors.Join(c.recordCursor(shard, response.cursor), c.recordSuccessorClaim(now, from, shard, response)); err != nil {
 			return err
 		}
 	}
 	if slices.Contains(q.responders, from) {
 		return nil
 	}
-	switch header := response.header; {
-	case header == nil:
-	case header.Header.Epoch > document.Epoch:
+	if header := response.header; header != nil && header.Header.Epoch > document.Epoch {
 		c.config.ObserveLaterCertificate(&header.Certificate)
-	case header.Header.Epoch == document.Epoch && header.Header.Height > c.config.Chain.GetCommitted().Header.Height:
-		if err := header.Verify(c.network, document); err != nil {
-			return err
-		}
-		c.aheadHeader = pickHigher(c.aheadHeader, header)
+	}
+	isAhead, err := c.recordAheadHeader(now, from, response.header)
+	if err != nil {
+		return err
+	}
+	if isAhead {
 		q.aheadSources = append(q.aheadSources, from)
-		c.config.ObserveHeader(now, header, from)
 	}
 	q.responders = append(q.responders, from)
 	q.remoteCounts[shard]++
 	return nil
+}
+
+// recordAheadHeader verifies and reports shown, which may be nil, if it is of the current epoch and above the tip.
+func (c *Checker) recordAheadHeader(now time.Time, source peer.ID, shown *protocol.CertifiedHeader) (isAhead bool, _ error) {
+	document := c.getDocument()
+	if shown == nil || shown.Header.Epoch != document.Epoch || shown.Header.Height <= c.config.Chain.GetCommitted().Header.Height {
+		return false, nil
+	}
+	if c.aheadHeader != nil && c.aheadHeader.Header == shown.Header {
+		shown = c.aheadHeader
+	} else if err := shown.Verify(c.network, document); err != nil {
+		return false, err
+	}
+	c.aheadHeader = pickHigher(c.aheadHeader, shown)
+	c.config.ObserveHeader(now, shown, source)
+	return true, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 )
 
 // prepareRestart returns the engine's part of Config.RestartOrder, or nil.
@@ -43,9 +44,25 @@ func (r *Replica) restoreNotarization(now time.Time) {
 	}
 }
 
-// CheckRestart implements consensus.Application. It requires the union's approvals, and from every other shard a cursor that is
-// within the order's block.
-func (a *application) CheckRestart() error {
+// needsCeremony reports whether a restart order may have to be written or signed.
+func needsCeremony(engine *consensus.Status) bool {
+	return engine.IsMember && (engine.LacksCompleteLogs || (engine.RestartErr != nil && engine.Phase < consensus.PhaseActive))
+}
+
+// surveyHolders returns the nodes and archives of the shard that may hold a block above the tip.
+func (r *Replica) surveyHolders(now time.Time) (survey ceremony.Survey) {
+	survey.AbsentNodes, survey.AbsentArchives = r.checker.ListAbsentHolders(now)
+	for _, id := range r.engine.ListSilentMembers() {
+		if !slices.Contains(survey.AbsentNodes, id) {
+			survey.AbsentNodes = append(survey.AbsentNodes, id)
+		}
+	}
+	return survey
+}
+
+// CheckRestart implements consensus.Application. It requires the union's approvals, a response from every node that the order does
+// not name as lost, and from every other shard a cursor that is within the order's block.
+func (a *application) CheckRestart(now time.Time) error {
 	order := a.config.RestartOrder
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
 		return fmt.Errorf("the union has not approved it: %w", err)
@@ -60,6 +77,9 @@ func (a *application) CheckRestart() error {
 	}
 	if expected != order.BlockHash {
 		return fmt.Errorf("the order names block %s, but restart_block of this validator is %s", order.BlockHash, expected)
+	}
+	if err := order.CheckSurvey(a.surveyHolders(now)); err != nil {
+		return err
 	}
 	if err := a.chain.MoveHead(order.BlockHash); err != nil {
 		return err

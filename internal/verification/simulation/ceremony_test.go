@@ -312,3 +312,26 @@ func TestCeremonyNeedsResponsesFromAQuorumOfAStalledShard(t *testing.T) {
 	s.requireNoVotes(t, 5*time.Second)
 	assert.Contains(t, s.validators[0].describeConditions(), "waits for shard 1 to prove its cursor")
 }
+
+func TestCeremonyWaitsForAnAbsentNodeUnlessTheOrderNamesIt(t *testing.T) {
+	for name, selectHost := range map[string]func(*shard) *host{
+		"member": func(s *shard) *host { return s.validators[3] }, "gateway": func(s *shard) *host { return s.gateways[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, order := stallByRestoredFlag(t)
+			absent, height := selectHost(s), len(s.history)
+			s.cutOffHost(absent, disasterPeriod)
+			order.Approve(s.unionKey)
+			s.restartWithOrder(order, s.validators[:3]...)
+			s.requireNoVotes(t, 4*time.Second)
+			require.Contains(t, s.validators[0].describeConditions(), fmt.Sprintf("waits for the nodes [%s]", absent.id))
+			order.LostNodes = []protocol.PublicKey{absent.id}
+			order.Approve(s.unionKey)
+			s.restartWithOrder(order, s.validators[:3]...)
+			s.RunFor(5 * time.Second)
+			require.Nil(t, s.violation)
+			assert.Greater(t, len(s.history), height)
+		})
+	}
+}

@@ -108,13 +108,13 @@ func (s *shard) holdCeremony() {
 	}
 }
 
-// proposeRestart returns the order of a random validator.
+// proposeRestart returns the order of a random validator, which names the nodes that it does not hear as lost.
 func (s *shard) proposeRestart() *ceremony.Order {
 	proposer := drawElement(s.random, s.validators...)
 	status := proposer.process.replica.GetStatus(proposer.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(proposer.getTime()),
-		BlockView: status.NotarizedView, BlockHash: status.RestartBlock,
+		BlockView: status.NotarizedView, BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
 	}}
 }
 
