@@ -79,7 +79,8 @@ func (s *Syncer) IsRefusedBySuccessors() bool {
 
 func (s *Syncer) tickHandover(now time.Time) time.Time {
 	h := &s.handover
-	if h.successors == nil || s.IsHistoryReplicated() {
+	// A refusal can follow the replication, and a validator that has fallen behind erases its key only after it.
+	if h.successors == nil || (s.IsHistoryReplicated() && s.IsRefusedBySuccessors()) {
 		return time.Time{}
 	}
 	if !now.Before(h.nextAt) {

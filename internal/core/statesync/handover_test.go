@@ -54,6 +54,20 @@ func TestRetiredNodeWaitsUntilTwoSuccessorsStoreItsBlocks(t *testing.T) {
 	}
 }
 
+func TestRetiredNodeLearnsOfARefusalThatFollowsTheReplication(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.appendBlocks(3)
+	retired, successors := c.sources[0], c.sources[1:]
+	retired.SetSuccessors(buildCommittee(listIDs(successors...)))
+	c.runUntil(5*time.Second, retired.IsHistoryReplicated)
+	require.False(t, retired.IsRefusedBySuccessors())
+	for _, successor := range successors {
+		successor.config.MayServe = func(id peer.ID) bool { return id != retired.id }
+		successor.config.IsFormerMember = func(id peer.ID) bool { return id == retired.id }
+	}
+	c.runUntil(5*time.Second, retired.IsRefusedBySuccessors)
+}
+
 func TestSuccessorsThatLagConfirmNothing(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	retired, successors := c.sources[0], c.sources[1:]
