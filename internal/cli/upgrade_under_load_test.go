@@ -20,9 +20,12 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-var version2Program = flag.String("version2-program", "", "the nalora program of commit faa490a; see scripts/check-upgrade")
+var (
+	version2Program = flag.String("version2-program", "", "the nalora program of commit faa490a; see scripts/check-upgrade")
+	version3Program = flag.String("version3-program", "", "the nalora program of commit 48128eb; see scripts/check-upgrade")
+)
 
-// version2Record is a record of a vote log as version 2 writes it.
+// version2Record is a record of a vote log as versions 2 and 3 write it.
 type version2Record struct {
 	isComplete   bool
 	epoch, view  uint64
@@ -72,14 +75,23 @@ func (s *terminal) hasUnfinalizedNotarization() bool {
 	return signerCount <= 2
 }
 
-// The old program pays before and after the upgrade, so it verifies the new certificates against the history that it has seen.
 func TestVersion2NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
-	if *version2Program == "" {
-		t.Skip("it needs the program of version 2: run `make check-upgrade`")
+	checkUpgradeUnderLoad(t, *version2Program, false)
+}
+
+func TestVersion3NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
+	checkUpgradeUnderLoad(t, *version3Program, true)
+}
+
+// checkUpgradeUnderLoad runs an unfinished payout with both programs after the upgrade: one finishes it, and the other must pay nothing.
+// The old program verifies the new certificates against the history that it has seen.
+func checkUpgradeUnderLoad(t *testing.T, oldProgram string, isFinishedByNewProgram bool) {
+	if oldProgram == "" {
+		t.Skip("it needs a released program: run `make check-upgrade`")
 	}
 	const rowCount, funds = 400_000, 1_000_000
 	old := newTerminal(t)
-	old.program = *version2Program
+	old.program = oldProgram
 	network := old.startDevnet("--shards", "2", "--validators", "4", "--gateways", "1")
 	old.createWallet("firm.key", "0")
 	old.runCommand("wallet", "fund", strconv.Itoa(funds), "--wallet", "firm.key")
@@ -121,7 +133,11 @@ func TestVersion2NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
 
 	upgraded := &terminal{t: t, directory: old.directory}
 	upgraded.startDevnet()
+	if isFinishedByNewProgram {
+		upgraded.runCommand(payArguments...)
+	}
 	old.runCommand(payArguments...)
+	upgraded.runCommand(payArguments...)
 	for _, user := range []*terminal{old, upgraded} {
 		require.Equal(t, []string{strconv.Itoa(funds - rowCount), strconv.Itoa(rowCount / 2), strconv.Itoa(rowCount / 2)},
 			[]string{user.readBalance("firm.key"), user.readBalance("local.key"), user.readBalance("remote.key")})
