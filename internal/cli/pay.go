@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,7 +18,6 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
-	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -51,6 +48,8 @@ type payoutOutput struct {
 	ResultsPath string            `json:"results,omitzero"`
 	// FollowUpPath is the file with the withdrawn rows.
 	FollowUpPath string `json:"follow_up,omitzero"`
+	// IsFollowUpKept states that the file existed, and so can have corrections.
+	IsFollowUpKept bool `json:"follow_up_kept,omitzero"`
 	// A dry run has either what a real run would pay, or why it could check only the file.
 	Unpaid       *payout.Cost `json:"unpaid,omitzero"`
 	NetworkError string       `json:"network_error,omitzero"`
@@ -113,7 +112,7 @@ func (o *payOptions) applyDefaults(command *cobra.Command, path string) {
 	o.followUpPath = filepath.Join(filepath.Dir(path), payout.BuildFollowUpName(o.batchName))
 }
 
-func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
+func (o *payOptions) payFile(command *cobra.Command, path string) error {
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
@@ -137,11 +136,25 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 		return networkErr
 	}
 	o.file.Currency, o.file.ShardCount = o.run.Tariff.Currency, len(wallet.client.GetNetwork().Genesis.Shards)
-	file, err := payout.ReadFile(path, o.file)
-	if err != nil {
+	o.file.Network, o.file.Payer = wallet.client.GetNetwork().Genesis.ComputeNetworkID(), wallet.account.GetAddress()
+	file, err := readPayoutFile(command.Context(), path, o.file)
+	switch {
+	case err != nil:
 		return err
+	case file.Refusal == nil:
+		printOmissions(command, file.Omissions)
+		return o.runFile(command, wallet, file, networkErr)
+	case networkErr != nil:
+		return file.Refusal
 	}
-	printOmissions(command, file.Omissions)
+	if err = o.runFile(command, wallet, file, nil); err != nil && !errors.Is(err, file.Refusal) {
+		return errors.Join(file.Refusal, err)
+	}
+	return err
+}
+
+// runFile runs the batch of file, or after networkErr only describes it.
+func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file *payout.File, networkErr error) (err error) {
 	directory, lock, err := wallet.lockCommandDirectory("pay")
 	if err != nil {
 		return err
@@ -257,19 +270,6 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	return journal.RecordFinish()
 }
 
-// writeFollowUp writes the withdrawn rows, and returns a sentence about the file. It keeps an existing file, which may have corrections.
-func (o *payOptions) writeFollowUp(journal *payout.Journal) (string, error) {
-	var workbook bytes.Buffer
-	if err := journal.WriteFollowUp(&workbook, o.file.AmountFormat); err != nil {
-		return "", err
-	}
-	err := atomicfile.Create(o.followUpPath, workbook.Bytes(), 0o600)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Sprintf("\n%s already exists and was kept. Delete it to have the withdrawn rows written again.", o.followUpPath), nil
-	}
-	return fmt.Sprintf("\nThe withdrawn rows are in %s. Correct them there, and pay that file under its own name.", o.followUpPath), err
-}
-
 // reportSummary prints the summary of journal, and returns an error unless the run has completed what it was asked for.
 func (o *payOptions) reportSummary(command *cobra.Command, journal *payout.Journal) (err error) {
 	summary := journal.Summarize()
@@ -277,10 +277,9 @@ func (o *payOptions) reportSummary(command *cobra.Command, journal *payout.Journ
 	rejectedCount, withdrawnCount := summary.StatusCounts[client.StatusRejected], summary.StatusCounts[payout.StatusWithdrawn]
 	var followUpText string
 	if o.run.Withdraw && journal.IsClosed() && withdrawnCount > 0 {
-		if followUpText, err = o.writeFollowUp(journal); err != nil {
+		if followUpText, err = o.writeFollowUp(journal, &output); err != nil {
 			return err
 		}
-		output.FollowUpPath = o.followUpPath
 	}
 	err = o.printOutput(command, output,
 		fmt.Sprintf("%s: %s. Settled %s of %s, with %s in fees.\nResults: %s%s", formatCount(summary.RowCount, "row"),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"strings"
@@ -41,6 +42,25 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 		options.ExpectedRowCount = &rowCount
 		return err
 	})
+}
+
+// readPayoutFile returns when ctx ends, even during a calculation. The result can have a Refusal.
+func readPayoutFile(ctx context.Context, path string, options payout.FileOptions) (*payout.File, error) {
+	var file *payout.File
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		if file, err = payout.ReadFile(path, options); err != nil {
+			file, err = payout.ReadRefusedFile(path, options, err)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return file, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 // printOmissions tells a person what the file contains besides its payments.

@@ -26,7 +26,7 @@ type generator struct {
 // Result is a generated network.
 type Result struct {
 	*protocol.Genesis
-	Warnings []string // The ways in which it tolerates fewer faults than a production network should.
+	Warnings []string // What the allocations file has besides accounts, and how it tolerates fewer faults than a production network should.
 }
 
 // Generate creates outputDirectory, completely or not at all, with the genesis, the client
@@ -42,7 +42,7 @@ func Generate(inventory *Inventory, outputDirectory string) (*Result, error) {
 	}
 	defer os.RemoveAll(directory)
 	g := &generator{inventory: inventory, directory: directory}
-	allocations, err := inventory.readAllocations()
+	allocations, warnings, err := inventory.readAllocations()
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func Generate(inventory *Inventory, outputDirectory string) (*Result, error) {
 	if err := g.writeFiles(result, allocations); err != nil {
 		return nil, err
 	}
-	return &Result{Genesis: result, Warnings: listWarnings(result, g.gateways)}, os.Rename(directory, outputDirectory)
+	return &Result{Genesis: result, Warnings: append(warnings, listWarnings(result, g.gateways)...)}, os.Rename(directory, outputDirectory)
 }
 
 // addNode loads or generates the identity of node, and returns it with the node's configuration.

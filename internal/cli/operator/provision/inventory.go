@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"time"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/protocol"
@@ -115,38 +113,4 @@ func (g *InventoryGateway) applyDefaults() error {
 		g.APIListen = config.DeriveListenAddress(parsed.Host)
 	}
 	return nil
-}
-
-// readAllocations returns the accounts of each shard, in the order of the file.
-func (i *Inventory) readAllocations() ([]protocol.Allocations, error) {
-	file, err := os.Open(i.Allocations)
-	if err != nil {
-		return nil, fmt.Errorf(`key "allocations": %w`, err)
-	}
-	defer file.Close()
-	allocations := make([]protocol.Allocations, len(i.Union.Accounts))
-	firstLines := map[protocol.Address]int{}
-	columns := []spreadsheet.Column{{Names: []string{"address"}, IsRequired: true}, {Names: []string{"balance"}, IsRequired: true}}
-	err = spreadsheet.Read(file, columns, func(row spreadsheet.Row) error {
-		address, addressErr := protocol.ParseAddress(row.Cells[0])
-		balance, balanceErr := spreadsheet.AmountFormat{}.ParseAmount(row.Cells[1])
-		shardErr := address.Shard.Validate(len(allocations))
-		switch {
-		case addressErr != nil:
-			return addressErr
-		case balanceErr != nil:
-			return fmt.Errorf("balance %.40q is not a whole number of 1 to %d minor units", row.Cells[1], uint64(protocol.MaxAmount))
-		case shardErr != nil:
-			return shardErr
-		case firstLines[address] != 0:
-			return fmt.Errorf("address %s is already on line %d", address, firstLines[address])
-		}
-		firstLines[address] = row.Line
-		allocations[address.Shard] = append(allocations[address.Shard], protocol.Allocation{Address: address, Balance: balance})
-		return nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", i.Allocations, err)
-	}
-	return allocations, nil
 }

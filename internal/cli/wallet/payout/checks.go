@@ -19,6 +19,9 @@ func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *proto
 	if len(openIndexes) == 0 {
 		return Cost{}, r.checkFinishedBatch()
 	}
+	if err := r.checkRefusedFile(ctx, openIndexes, account); err != nil {
+		return Cost{}, err
+	}
 	// Under a mistyped name every row is unpaid, so the follow-up would have the paid rows too.
 	if r.Withdraw && r.journal.commitment == nil && !r.journal.hasSentRows() {
 		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -36,6 +37,10 @@ type duplicateFinder struct {
 	batches       batchHistory
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches map[Payment]*earlierPayment
+	// references has those of the rows by their recipient and amount, until corrections has their misreadings.
+	references  map[Payment][]string
+	corrections map[Payment]string // The reference of the row that each payment can be a misreading of.
+	misreadings spreadsheet.MisreadingDetector
 	// isOwnKey has the keys of the batch's rows up to their next attempts, which another host may have just used. It is built on first use.
 	isOwnKey map[protocol.PaymentKey]bool
 	// isOwnNonce has the nonces under which version 1 sent the batch's rows. Their debits have no key.
@@ -46,11 +51,15 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 	finder := &duplicateFinder{
 		journal: journal, indexes: unpaidIndexes, start: start, fileReference: fileReference,
 		batches: batchHistory{commitments: map[protocol.PaymentKey]commitment{}, isCancelled: map[protocol.PaymentKey]bool{}},
-		matches: map[Payment]*earlierPayment{},
+		matches: map[Payment]*earlierPayment{}, references: map[Payment][]string{}, corrections: map[Payment]string{},
 	}
 	for _, index := range unpaidIndexes {
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
 			finder.matches[key] = nil
+		}
+		if row := journal.states[index]; spreadsheet.CanBeMisread(row.Reference) {
+			key := Payment{Recipient: row.Recipient, Amount: row.Amount}
+			finder.references[key] = append(finder.references[key], row.Reference)
 		}
 	}
 	return finder
@@ -119,9 +128,12 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 		return
 	}
 	f.batches.addEntry(debit)
-	payment := getPayment(debit)
 	isTransfer := debit.Kind == protocol.ReceiptDebit && debit.Operation == protocol.KindTransfer
-	if !isTransfer || !f.resemblesUnpaidRow(payment) {
+	if !isTransfer {
+		return
+	}
+	payment := f.correctReference(getPayment(debit))
+	if !f.resemblesUnpaidRow(payment) {
 		return
 	}
 	if f.isOwnKey == nil {
@@ -140,6 +152,22 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 	if !f.isOwnKey[debit.PaymentKey] && !f.isOwnNonce[debit.Nonce] {
 		f.addEarlierPayment(earlierPayment{Payment: payment, time: debit.Time})
 	}
+}
+
+// correctReference gives payment the reference of an unpaid row, if an earlier version can have misread that as its own.
+func (f *duplicateFinder) correctReference(payment Payment) Payment {
+	if f.resemblesUnpaidRow(payment) {
+		return payment
+	}
+	key := Payment{Recipient: payment.Recipient, Amount: payment.Amount}
+	for _, displayed := range f.references[key] {
+		for _, misread := range f.misreadings.ListMisreadings(displayed) {
+			f.corrections[Payment{key.Recipient, key.Amount, misread}] = displayed
+		}
+	}
+	delete(f.references, key)
+	payment.Reference = cmp.Or(f.corrections[payment], payment.Reference)
+	return payment
 }
 
 // findEarlierPayment returns nil unless the row at index is a duplicate. The rows of one batch are never duplicates of each other.

@@ -49,6 +49,10 @@ type File struct {
 	Rows             []Row
 	Total            uint64
 	Omissions
+	// Refusal, if not nil, is why no row may be paid. See ReadRefusedFile.
+	Refusal error
+	network protocol.NetworkID
+	payer   protocol.Address
 }
 
 // Omissions lists what a file contains besides its payments, so that nothing is dropped silently.
@@ -72,6 +76,8 @@ type FileOptions struct {
 	ExpectedRowCount *int
 	Currency         protocol.Currency
 	ShardCount       int
+	Network          protocol.NetworkID
+	Payer            protocol.Address
 }
 
 // totalRow is a row that states a total, with the sums that it can refer to.
@@ -85,6 +91,7 @@ type fileReader struct {
 	shardCount int
 	amounts    *spreadsheet.AmountColumn
 	totalRows  []totalRow
+	paidTotals spreadsheet.TotalDetector
 }
 
 // ReadFile validates the whole file at path.
@@ -104,7 +111,8 @@ func ReadFile(path string, options FileOptions) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	reader := &fileReader{File: &File{Path: path, ModificationTime: info.ModTime()}, shardCount: options.ShardCount}
+	file := &File{Path: path, ModificationTime: info.ModTime(), network: options.Network, payer: options.Payer}
+	reader := &fileReader{File: file, shardCount: options.ShardCount}
 	if err := reader.readTable(input, options); err != nil {
 		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
 	}
@@ -116,11 +124,14 @@ func (r *fileReader) readTable(input *os.File, options FileOptions) error {
 	if err != nil {
 		return err
 	}
+	if err := r.checkOrigin(table); err != nil {
+		return err
+	}
 	r.IgnoredColumns, r.IgnoredSheets = table.ListIgnoredHeadings(), table.IgnoredSheetNames
 	if r.amounts, err = spreadsheet.NewAmountColumn(table, columnAmount, options.AmountFormat, options.Currency); err != nil {
 		return err
 	}
-	if err := errors.Join(table.VisitRows(r.readRow), r.amounts.CheckSplitAmounts()); err != nil {
+	if err := errors.Join(table.VisitRows(r.readRow), r.amounts.CheckSplitAmounts(), r.paidTotals.CheckRows()); err != nil {
 		return err
 	}
 	if len(r.Rows) == 0 {
@@ -153,7 +164,7 @@ func (f *File) checkExpectedRowCount(expectedRowCount *int) error {
 }
 
 func (r *fileReader) readRow(source spreadsheet.Row) error {
-	if len(r.Rows) == MaxRows && source.HasCell(resemblesAddress) {
+	if len(r.Rows) == MaxRows && source.HasCell(spreadsheet.ResemblesAddress) {
 		return fmt.Errorf("%w: the limit is %d, so split the file", spreadsheet.ErrTooManyRows, MaxRows)
 	}
 	recipient, err := protocol.ParseAddress(source.Cells[columnRecipient])
@@ -182,7 +193,7 @@ func (r *fileReader) readRow(source spreadsheet.Row) error {
 	}
 	r.Rows = append(r.Rows, row)
 	r.Total += row.Amount
-	return nil
+	return r.paidTotals.AddRow(source, recipient, row.Amount)
 }
 
 func (r *fileReader) readAmount(source spreadsheet.Row) (uint64, error) {
@@ -199,10 +210,10 @@ func (r *fileReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr 
 		return cell != "" && cell[0] != '=' && cell != amountText && cell != source.Cells[columnCurrency]
 	}
 	switch {
-	case source.HasCell(resemblesAddress) && !resemblesAddress(recipientText):
+	case source.HasCell(spreadsheet.ResemblesAddress) && !spreadsheet.ResemblesAddress(recipientText):
 		return fmt.Errorf("the recipient is %.40q, and an address is in another column; quote any cell that contains the delimiter",
 			recipientText)
-	case resemblesAddress(recipientText):
+	case spreadsheet.ResemblesAddress(recipientText):
 		return addressErr
 	case amountText == "":
 		r.NoteLines = append(r.NoteLines, source.Line)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 )
 
 const (
+	// originProperty is the document property that names the payer and the batch of a follow-up file.
+	originProperty      = "Nalora follow-up of"
+	originSeparator     = ", "
 	followUpSuffix      = ".follow-up.xlsx"
 	textNumberFormat    = 49 // The built-in format "@".
 	followUpColumnWidth = 52 // In characters: an address fits.
@@ -53,7 +57,7 @@ func (j *Journal) WriteFollowUp(output io.Writer, format spreadsheet.AmountForma
 	if !j.IsClosed() {
 		return errors.New("the batch has rows that are neither paid nor withdrawn")
 	}
-	workbook := excelize.NewFile()
+	workbook := spreadsheet.NewWorkbook()
 	defer func() { err = errors.Join(err, workbook.Close()) }()
 	textStyle, err := workbook.NewStyle(&excelize.Style{NumFmt: textNumberFormat})
 	if err != nil {
@@ -68,10 +72,16 @@ func (j *Journal) WriteFollowUp(output io.Writer, format spreadsheet.AmountForma
 		rowNumber++
 		return sheet.SetRow("A"+strconv.Itoa(rowNumber), cells, excelize.RowOpts{StyleID: textStyle})
 	}
-	err = errors.Join(sheet.SetColWidth(1, 3, followUpColumnWidth), writeRow("recipient", "amount", "reference"))
+	amountHeading := "amount"
+	if format.Decimals == 0 {
+		amountHeading = "amount in minor units" // With this heading, --decimals is refused.
+	}
+	err = errors.Join(workbook.SetCustomProps(excelize.CustomProperty{Name: originProperty, Value: j.formatOrigin()}),
+		sheet.SetColWidth(1, 3, followUpColumnWidth), writeRow("recipient", amountHeading, "reference"))
 	for index := 0; index < len(j.states) && err == nil; index++ {
 		if state := &j.states[index]; state.Status == StatusWithdrawn {
-			err = writeRow(state.Recipient.String(), formatAmountCell(state.Amount, format), state.Reference)
+			err = writeRow(state.Recipient.String(), formatAmountCell(state.Amount, format),
+				spreadsheet.EscapeWorkbookText(state.Reference))
 		}
 	}
 	if err := errors.Join(err, sheet.Flush()); err != nil {
@@ -82,5 +92,48 @@ func (j *Journal) WriteFollowUp(output io.Writer, format spreadsheet.AmountForma
 
 func formatAmountCell(minorUnits uint64, format spreadsheet.AmountFormat) string {
 	number, _, _ := strings.Cut(protocol.Currency{Decimals: uint8(format.Decimals)}.FormatAmount(minorUnits), " ")
+	if format.Decimals == 3 { // Three decimals also read as a group of thousands.
+		number += "0"
+	}
 	return strings.Replace(number, ".", cmp.Or(format.DecimalSeparator, "."), 1)
+}
+
+func (f *File) formatPayerID() string { return fmt.Sprintf("%s on network %s", f.payer, f.network) }
+
+func (j *Journal) formatOrigin() string {
+	return j.File.formatPayerID() + originSeparator + deriveCommitmentKey(j.batchName)
+}
+
+// checkOrigin fails if table is a follow-up of another account or network.
+func (f *File) checkOrigin(table *spreadsheet.Table) error {
+	origin, err := table.ReadProperty(originProperty)
+	if payerID, _, _ := strings.Cut(origin, originSeparator); origin != "" && payerID != f.formatPayerID() {
+		return fmt.Errorf("it is a follow-up file of %.160q, but the payer is %s; use that wallet and network, "+
+			"or copy the rows into a new file", payerID, f.formatPayerID())
+	}
+	return err
+}
+
+// CheckFollowUp fails unless the file at path was written for this batch. A file of an earlier version does not state that, so it must
+// have exactly the withdrawn rows. options are those of the batch's own file.
+func (j *Journal) CheckFollowUp(path string, options FileOptions) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	origin, err := spreadsheet.ReadProperty(data, originProperty)
+	if err == nil && (origin == j.formatOrigin() || (origin == "" && j.hasWithdrawnRows(path, options))) {
+		return nil
+	}
+	return fmt.Errorf("the unpaid rows are withdrawn, but %s exists and is not known to be the follow-up file "+
+		"of batch %q of this account; move it to another directory, and run the same command again", path, j.batchName)
+}
+
+func (j *Journal) hasWithdrawnRows(path string, options FileOptions) bool {
+	var withdrawn []Row
+	for _, index := range j.selectRows(func(state *RowState) bool { return state.Status == StatusWithdrawn }) {
+		withdrawn = append(withdrawn, j.File.Rows[index])
+	}
+	file, err := ReadFile(path, FileOptions{AmountFormat: options.AmountFormat, Currency: options.Currency, ShardCount: options.ShardCount})
+	return err == nil && computeCommitmentReference(file.Rows) == computeCommitmentReference(withdrawn)
 }

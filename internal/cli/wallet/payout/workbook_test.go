@@ -19,9 +19,11 @@ import (
 )
 
 // testWorkbook is the XML of a workbook. Its style 1 has numberFormat, and its style 2 is struck through.
+// Its style 3 has font and fill, and numberFormat unless that is empty.
 type testWorkbook struct {
 	sheets       []string // The content of each worksheet element.
 	numberFormat string
+	font, fill   string
 	settings     string // Follows the list of sheets.
 	sharedItems  string
 	hiddenSheet  int // From 1.
@@ -70,7 +72,9 @@ func (w testWorkbook) writeFile(t testing.TB) string {
 		"_rels/.rels":         formatLinks(`<Relationship Type="` + linkURL + `/officeDocument" Target="xl/workbook.xml"/>`),
 		"xl/styles.xml": "<styleSheet xmlns=" + mainNamespace + ">" +
 			`<numFmts><numFmt numFmtId="164" formatCode="` + html.EscapeString(w.numberFormat) + `"/></numFmts>` +
-			`<fonts><font/><font><strike/></font></fonts><cellXfs><xf/><xf numFmtId="164"/><xf fontId="1"/></cellXfs>` +
+			`<fonts><font/><font><strike/></font><font>` + w.font + `</font></fonts><fills><fill/><fill>` + w.fill + `</fill></fills>` +
+			`<cellXfs><xf/><xf numFmtId="164"/><xf fontId="1"/>` +
+			fmt.Sprintf(`<xf fontId="2" fillId="1" numFmtId="%d"/></cellXfs>`, 164*min(1, len(w.numberFormat))) +
 			`<dxfs><dxf><numFmt formatCode="0,"/></dxf><dxf><font><b/></font></dxf></dxfs></styleSheet>`,
 		"xl/sharedStrings.xml": "<sst xmlns=" + mainNamespace + ">" + w.sharedItems + "</sst>",
 	}

@@ -253,7 +253,7 @@ func (c *headerCandidate) checkFields() error {
 			return fmt.Errorf("%s is both the %s and the %s column; %s",
 				c.describeField(fieldIndex), c.columns[firstIndex].Names[0], column.Names[0], column.getAdvice())
 		}
-		if column.Selection == "" && column.FlagName != "" && c.source.sheet.isColumnHidden(fieldIndex) {
+		if column.Selection == "" && (column.FlagName != "" || column.IsRequired) && c.source.sheet.isColumnHidden(fieldIndex) {
 			return fmt.Errorf("the %s column %s is hidden; unhide it, or %s",
 				column.Names[0], c.describeField(fieldIndex), column.getAdvice())
 		}

@@ -48,6 +48,10 @@ type cellStyle struct {
 	isUnsupported bool
 	isDate        bool
 	isStruck      bool
+	layouts       []formatLayout
+	formatColor   *colorElement // Overrides that of font.
+	font          fontElement
+	fill          fillElement
 }
 
 // plainFormat is a number format that displays the digits of a positive number, rounded, beside fixed text.
@@ -61,6 +65,7 @@ func newCellStyle(formatID int, customCode string) *cellStyle {
 	const textSectionIndex, firstDateFormatID = 3, 14
 	sections, hasCondition := splitFormat(cmp.Or(customCode, builtinFormats[formatID]))
 	style, lastSection := &cellStyle{formatID: formatID, customCode: customCode}, sections[len(sections)-1]
+	style.layouts, style.formatColor = parseLayouts(cmp.Or(customCode, builtinFormats[formatID]))
 	style.changesText = lastSection != "@" && (len(sections) > textSectionIndex || strings.Contains(lastSection, "@"))
 	// A date or a time has no placeholder of a digit.
 	style.isDate = !strings.ContainsAny(sections[0], "#0?G@") && (sections[0] != "" || (customCode == "" && formatID >= firstDateFormatID))
@@ -85,6 +90,10 @@ func (s *cellStyle) describeFormat() string {
 		return fmt.Sprintf("its number format %#.60q", code)
 	}
 	return "its number format"
+}
+
+func (s *cellStyle) describeUnknownText() error {
+	return fmt.Errorf("the text that %s displays is unknown; write the cell as text, or save the sheet as CSV UTF-8", s.describeFormat())
 }
 
 // splitFormat returns the sections of code without colors, locales and padding. Each literal character follows literalMark,

@@ -5,6 +5,7 @@ package spreadsheet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,9 @@ var ErrTooManyRows = errors.New("too many rows")
 type Options struct {
 	Encoding  string // The WHATWG name of the encoding of a CSV file without a byte order mark. The default is UTF-8.
 	SheetName string // The sheet of a workbook. The default is the only visible sheet with a table.
+	// SkipsDisplayChecks accepts rows that may differ from what a spreadsheet displays, as format version 3 did. Such rows serve to
+	// identify a batch that has already started, and must not be paid.
+	SkipsDisplayChecks bool
 }
 
 // record is one CSV record, or one row of a sheet.
@@ -87,7 +91,7 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	var sheetNames []string
 	switch {
 	case bytes.HasPrefix(data, []byte(workbookSignature)):
-		sources, sheetNames, err = openSheets(data, options.SheetName)
+		sources, sheetNames, err = openSheets(data, options)
 	case options.SheetName != "":
 		err = errors.New("--sheet requires an .xlsx workbook, but the file is text")
 	default:
@@ -100,6 +104,11 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	if sheet := table.source.sheet; sheet != nil && sheet.unknownFeature != "" && !options.SkipsDisplayChecks {
+		return nil, fmt.Errorf("sheet %.40q has the element <%.40s>, whose effect on its cells is unknown; "+
+			"paste the values into a new workbook, or save the sheet as CSV UTF-8", sheet.name, sheet.unknownFeature)
+	}
+	table.checksDisplay = !options.SkipsDisplayChecks
 	table.IgnoredSheetNames = slices.DeleteFunc(sheetNames, func(name string) bool { return name == table.source.sheet.name })
 	return table, nil
 }
@@ -121,7 +130,7 @@ func ReadFirstLine(input io.Reader) (string, error) {
 		return strings.TrimPrefix(string(data), ByteOrderMark), err
 	}
 	remainder, err := io.ReadAll(io.LimitReader(input, MaxFileBytes))
-	if sheets, _, _ := openSheets(append(data, remainder...), ""); len(sheets) == 1 && len(sheets[0].sample) > 0 {
+	if sheets, _, _ := openSheets(append(data, remainder...), Options{}); len(sheets) == 1 && len(sheets[0].sample) > 0 {
 		return strings.Join(sheets[0].sample[0].cells, ","), err
 	}
 	return "", err
@@ -150,7 +159,7 @@ func (t *Table) VisitRows(visitRow func(Row) error) error {
 		if err != nil {
 			failures = append(failures, fmt.Errorf("line %d: %w", row.Line, err))
 		}
-		if errors.Is(err, ErrTooManyRows) {
+		if errors.Is(err, ErrTooManyRows) || errors.Is(err, ErrCalculationTimeout) {
 			break
 		}
 		if len(failures) == maxReportedErrors {
@@ -160,5 +169,5 @@ func (t *Table) VisitRows(visitRow func(Row) error) error {
 	if row.Line == 0 {
 		return errors.New("no rows follow the header")
 	}
-	return errors.Join(append(failures, t.checkRowLengths())...)
+	return errors.Join(append(failures, cmp.Or(t.checkRowLengths(), t.checkShifts()))...)
 }

@@ -10,10 +10,6 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// ErrUncalculated marks a formula whose displayed result the file does not hold.
-var ErrUncalculated = errors.New("its formula has no current result in the file; " +
-	"recalculate the workbook in a spreadsheet program (in LibreOffice: Recalculate Hard) and save it, or write values instead")
-
 var errHiddenRow = errors.New("the row is hidden or filtered out; unhide it or delete it")
 
 type cellKind uint8
@@ -42,6 +38,17 @@ type sheetCell struct {
 	index     int // Of its column, from 0.
 	kind      cellKind
 	isFormula bool
+	// isVolatile marks a formula that is calculated whenever the workbook opens, such as one with TODAY.
+	isVolatile  bool
+	isColumnSum bool
+	runFonts    *[]fontElement // Of the parts of its text that have their own font. It is a pointer, because few cells have any.
+}
+
+func (c sheetCell) listRunFonts() []fontElement {
+	if c.runFonts == nil {
+		return nil
+	}
+	return *c.runFonts
 }
 
 type sheetRow struct {
@@ -67,8 +74,13 @@ type sheet struct {
 	columnCount   int
 	hiddenColumns []*columnRange
 	mergedRanges  []cellRange // Each displays only its first cell, whatever the others store.
-	// conditionalRanges have a conditional format that can change a number format or strike cells through.
-	conditionalRanges []cellRange
+
+	conditionalFormats []*conditionalFormat
+	struckRanges       []cellRange // Those that a conditional format can strike through.
+	appearances        map[*cellStyle]styleAppearance
+	unknownFeature     string // The name of an element whose effect on the cells is unknown.
+	hasFormulas        bool
+	isPending          bool // The sheet requests a calculation when it is opened.
 }
 
 // formatColumnName returns the letters with which spreadsheet programs name the column at index.
@@ -152,9 +164,6 @@ func (s *sheet) spreadHeadings(header record) {
 
 // checkCell fails unless the stored value of cell is the one that a spreadsheet program displays, apart from its number format.
 func (s *sheet) checkCell(cell sheetCell, line int) error {
-	containsCell := func(r cellRange) bool {
-		return r.firstLine <= line && line <= r.lastLine && r.firstIndex <= cell.index && cell.index <= r.lastIndex
-	}
 	switch {
 	case cell.kind == kindMerged:
 		return errors.New("it is merged with another cell; unmerge it, and fill in each row")
@@ -166,33 +175,15 @@ func (s *sheet) checkCell(cell sheetCell, line int) error {
 		return fmt.Errorf("it has the spreadsheet's error %.20s; correct its formula", cell.value)
 	case cell.kind == kindDate:
 		return errors.New("it is a date in ISO storage, whose displayed text is unknown; write it as text")
-	case cell.style.isStruck:
-		return errors.New("it is struck through; delete the row, or remove the strikethrough")
-	case slices.ContainsFunc(s.conditionalRanges, containsCell):
-		return errors.New("a conditional format can change its number format or strike it through; remove that rule")
-	case cell.isFormula && s.book.Calculation.IsPending:
-		return s.checkFormulaResult(cell, line)
 	}
-	return nil
-}
-
-// checkFormulaResult accepts a stored result that the workbook marks as outdated only if calculating the formula confirms it.
-func (s *sheet) checkFormulaResult(cell sheetCell, line int) error {
-	calculator, err := s.book.getCalculator()
-	if err != nil {
-		return fmt.Errorf("%w (%w)", ErrUncalculated, err)
+	var err error
+	if s.book.checksDisplay {
+		err = s.checkAppearance(cell, line)
 	}
-	expected := cell.value
-	result, err := calculator.CalcCellValue(s.name, formatCellName(cell.index, line), excelize.Options{RawCellValue: true})
-	if err == nil && cell.kind == kindNumber {
-		if result, err = parseStoredNumber(result); err == nil {
-			expected, err = parseStoredNumber(expected)
-		}
+	if err == nil && cell.isFormula && (s.book.isPending || cell.isVolatile) {
+		err = s.checkFormulaResult(cell, line)
 	}
-	if err != nil || result != expected {
-		return ErrUncalculated
-	}
-	return nil
+	return err
 }
 
 // displayCell returns the text that a spreadsheet program displays for cell.
@@ -205,12 +196,15 @@ func (s *sheet) displayCell(cell sheetCell, line int) (string, error) {
 			return "", err
 		}
 		if cell.style.isUnsupported {
-			return "", fmt.Errorf("the text that %s displays is unknown; write the cell as text", cell.style.describeFormat())
+			return "", cell.style.describeUnknownText()
 		}
 	}
 	text, err := s.book.formatter.formatCell(cell)
 	if err == nil && !isFilled(text) {
 		err = fmt.Errorf("its number format hides the value %.80q; give it the format General", cell.value)
+	}
+	if err == nil && s.book.checksDisplay && !isDisplayedText(cell, trimCell(text)) {
+		err = cell.style.describeUnknownText()
 	}
 	return trimCell(text), err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -34,12 +33,10 @@ func (s *sheet) decodeRoot(decoder *xml.Decoder, _ xml.StartElement) error {
 			return decodeList("row", s.decodeRow)
 		case "mergeCells":
 			return decodeList("mergeCell", s.decodeMergedRange)
-		case "conditionalFormatting":
-			return s.decodeConditionalFormat(decoder, child)
 		case "row":
 			return fmt.Errorf("element <%s> outside <sheetData>", child.Name.Local)
 		}
-		return decoder.Skip()
+		return s.decodeFeature(decoder, child)
 	})
 }
 
@@ -86,25 +83,6 @@ func (s *sheet) decodeMergedRange(decoder *xml.Decoder, element xml.StartElement
 	merged, err := parseRange(getAttribute(element, "ref"))
 	s.mergedRanges = append(s.mergedRanges, merged)
 	return cmp.Or(err, decoder.Skip())
-}
-
-func (s *sheet) decodeConditionalFormat(decoder *xml.Decoder, element xml.StartElement) error {
-	changesContent := false
-	err := visitChildren(decoder, func(rule xml.StartElement) error {
-		changesContent = changesContent || slices.Contains(s.book.contentOverrideIDs, getAttribute(rule, "dxfId"))
-		return decoder.Skip()
-	})
-	if err != nil || !changesContent {
-		return err
-	}
-	for text := range strings.FieldsSeq(getAttribute(element, "sqref")) {
-		conditional, err := parseRange(text)
-		if err != nil {
-			return err
-		}
-		s.conditionalRanges = append(s.conditionalRanges, conditional)
-	}
-	return nil
 }
 
 func (s *sheet) decodeRow(decoder *xml.Decoder, element xml.StartElement) (err error) {
@@ -172,14 +150,15 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 	err = visitChildren(decoder, func(child xml.StartElement) (err error) {
 		switch name := child.Name.Local; {
 		case name == "f":
-			cell.isFormula = true
 			formula, err = readText(decoder)
+			s.hasFormulas, cell.isFormula, cell.isColumnSum = true, true, sumsColumn(formula, cell.index)
+			cell.isVolatile = s.book.checksDisplay && volatilePattern.MatchString(formula)
 		case name == "v" && !hasValue:
 			hasValue = true
 			cell.value, err = readText(decoder)
 		case name == "is" && typeName == "inlineStr":
 			hasValue = true
-			cell.value, err = readRichText(decoder)
+			cell.value, cell.runFonts, err = readRichText(decoder)
 		case name == "extLst":
 			err = decoder.Skip()
 		default:
@@ -207,7 +186,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 
 // isPlaceholder reports whether the value of a formula's cell is what a library stores when it cannot calculate the result.
 func (s *sheet) isPlaceholder(cell sheetCell) bool {
-	if s.book.Calculation.IsPending {
+	if s.book.isPending {
 		return cell.value == "" || cell.value == "0"
 	}
 	return cell.value == "" && cell.kind != kindText
@@ -224,7 +203,9 @@ func (s *sheet) resolveSharedStrings() error {
 				return fmt.Errorf("cell %s refers to the shared string %.20q, which does not exist",
 					formatCellName(cell.index, row.line), cell.value)
 			}
-			row.cells[position].kind, row.cells[position].value = kindText, s.book.sharedStrings[stringIndex]
+			shared := s.book.sharedStrings[stringIndex]
+			cell.kind, cell.value, cell.runFonts = kindText, shared.text, shared.runFonts
+			row.cells[position] = cell
 		}
 	}
 	return nil

@@ -1,26 +1,56 @@
 package spreadsheet
 
 import (
+	"cmp"
+	"encoding/xml"
 	"errors"
-	"strconv"
 	"strings"
 )
 
 // stylesPart is the XML of the styles.
 type stylesPart struct {
-	Formats   []formatElement `xml:"numFmts>numFmt"`
-	Fonts     []fontElement   `xml:"fonts>font"`
+	Formats       []formatElement `xml:"numFmts>numFmt"`
+	IndexedColors []colorElement  `xml:"colors>indexedColors>rgbColor"`
+	FontList      struct {
+		Fonts []fontElement `xml:"font"`
+		Other xml.Name      `xml:",any"`
+	} `xml:"fonts"`
+	FillList struct {
+		Fills []fillElement `xml:"fill"`
+		Other xml.Name      `xml:",any"`
+	} `xml:"fills"`
 	StyleList struct {
 		Styles []struct {
 			FormatID  int  `xml:"numFmtId,attr"`
 			FontIndex uint `xml:"fontId,attr"`
+			FillIndex uint `xml:"fillId,attr"`
 		} `xml:"xf"`
 		Other *struct{} `xml:",any"` // It could hold a style, and shift the indexes of the later ones.
 	} `xml:"cellXfs"`
-	Overrides []struct {
-		Format formatElement `xml:"numFmt"`
-		Font   fontElement   `xml:"font"`
-	} `xml:"dxfs>dxf"`
+	OverrideList struct {
+		Overrides []overrideElement `xml:"dxf"`
+		Other     xml.Name          `xml:",any"`
+	} `xml:"dxfs"`
+}
+
+// overrideElement is the style that a conditional format applies.
+type overrideElement struct {
+	Format formatElement `xml:"numFmt"`
+	Font   fontElement   `xml:"font"`
+	Fill   fillElement   `xml:"fill"`
+}
+
+func (o *overrideElement) changesContent() bool {
+	return o.Font.isStruck() || (o.Format.Code != "" && !strings.EqualFold(o.Format.Code, generalFormat))
+}
+
+type fillElement struct {
+	Pattern struct {
+		Type       string        `xml:"patternType,attr"`
+		Foreground *colorElement `xml:"fgColor"`
+		Background *colorElement `xml:"bgColor"`
+	} `xml:"patternFill"`
+	GradientColors []colorElement `xml:"gradientFill>stop>color"`
 }
 
 type formatElement struct {
@@ -28,21 +58,28 @@ type formatElement struct {
 	Code string `xml:"formatCode,attr"`
 }
 
-type fontElement struct {
-	Strike *struct {
-		Value string `xml:"val,attr"`
-	} `xml:"strike"`
+type valueElement struct {
+	Value string `xml:"val,attr"`
 }
 
-func (f fontElement) isStruck() bool {
-	return f.Strike != nil && f.Strike.Value != "0" && f.Strike.Value != "false"
+type fontElement struct {
+	Strike   *valueElement `xml:"strike"`
+	Size     valueElement  `xml:"sz"`
+	Position valueElement  `xml:"vertAlign"`
+	Color    *colorElement `xml:"color"`
 }
+
+func isFalse(attribute string) bool { return attribute == "0" || attribute == "false" }
+
+func (f fontElement) isStruck() bool { return f.Strike != nil && !isFalse(f.Strike.Value) }
 
 // styleSheet has the styles of a workbook.
 type styleSheet struct {
-	styles []*cellStyle // At least one.
-	// contentOverrideIDs name the styles of conditional formats that set a number format or strike through.
-	contentOverrideIDs []string
+	styles    []*cellStyle // At least one.
+	overrides []overrideElement
+	palette   palette
+	// unknownFeature names an element in a list of fonts, fills or overrides that could shift the indexes of the later ones.
+	unknownFeature string
 }
 
 // readStyles reads the part name, which is empty if the workbook has no styles.
@@ -60,16 +97,18 @@ func readStyles(parts archive, name string) (result styleSheet, err error) {
 	}
 	for _, entry := range part.StyleList.Styles {
 		style := newCellStyle(entry.FormatID, customCodes[entry.FormatID])
-		style.isStruck = entry.FontIndex < uint(len(part.Fonts)) && part.Fonts[entry.FontIndex].isStruck()
+		if fonts := part.FontList.Fonts; entry.FontIndex < uint(len(fonts)) {
+			style.font, style.isStruck = fonts[entry.FontIndex], fonts[entry.FontIndex].isStruck()
+		}
+		if fills := part.FillList.Fills; entry.FillIndex < uint(len(fills)) {
+			style.fill = fills[entry.FillIndex]
+		}
 		result.styles = append(result.styles, style)
 	}
 	if len(result.styles) == 0 {
 		result.styles = append(result.styles, newCellStyle(0, ""))
 	}
-	for index, override := range part.Overrides {
-		if code := override.Format.Code; override.Font.isStruck() || (code != "" && !strings.EqualFold(code, generalFormat)) {
-			result.contentOverrideIDs = append(result.contentOverrideIDs, strconv.Itoa(index))
-		}
-	}
+	result.overrides, result.palette.indexedColors = part.OverrideList.Overrides, part.IndexedColors
+	result.unknownFeature = cmp.Or(part.FontList.Other.Local, part.FillList.Other.Local, part.OverrideList.Other.Local)
 	return result, err
 }

@@ -30,6 +30,8 @@ type Table struct {
 
 	// In comma-separated text: the first lines with more fields than the header, and with at most as many.
 	longLine, regularLine int
+	shifts                shiftDetector
+	checksDisplay         bool
 }
 
 // Row is one row of a Table. It is valid only during its visit.
@@ -104,6 +106,18 @@ func (t *Table) selectCells(from record, cells []string) error {
 			return fmt.Errorf("cell %.80q is not UTF-8; save the file as CSV UTF-8, or pass its --encoding, such as windows-1252",
 				cells[index])
 		}
+	}
+	return t.checkRow(from)
+}
+
+// checkRow makes the checks that concern all cells of a row. Totals and notes need none.
+func (t *Table) checkRow(row record) error {
+	switch {
+	case !t.checksDisplay || !slices.ContainsFunc(row.cells, t.isValue):
+	case t.source.sheet != nil:
+		return t.source.sheet.checkStrikethrough(row)
+	default:
+		t.recordRowLength(row)
 	}
 	return nil
 }

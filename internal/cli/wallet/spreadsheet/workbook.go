@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/xuri/excelize/v2"
 	"golang.org/x/sync/errgroup"
@@ -25,11 +27,8 @@ type workbookPart struct {
 	Properties struct {
 		IsDate1904 bool `xml:"date1904,attr"`
 	} `xml:"workbookPr"`
-	Calculation struct {
-		// IsPending tells a spreadsheet program to calculate every formula again, because the stored results can be wrong.
-		IsPending bool `xml:"fullCalcOnLoad,attr"`
-	} `xml:"calcPr"`
-	Sheets []struct {
+	Calculation calculationElement `xml:"calcPr"`
+	Sheets      []struct {
 		Name           string `xml:"name,attr"`
 		State          string `xml:"state,attr"`
 		RelationshipID string `xml:"id,attr"`
@@ -40,11 +39,19 @@ type workbookPart struct {
 type workbook struct {
 	workbookPart
 	styleSheet
-	parts         archive
-	links         []relationship
-	sharedStrings []string
-	formatter     *formatter
-	getCalculator func() (*excelize.File, error)
+	parts           archive
+	links           []relationship
+	sharedStrings   []sharedString
+	formatter       *formatter
+	getCalculator   func() (*excelize.File, error)
+	calculationTime time.Duration // What counts towards calculationTimeout.
+	isPending       bool          // The stored results of formulas can be outdated.
+	checksDisplay   bool
+}
+
+type sharedString struct {
+	text     string
+	runFonts *[]fontElement
 }
 
 func openWorkbook(data []byte) (*workbook, error) {
@@ -74,16 +81,21 @@ func openWorkbook(data []byte) (*workbook, error) {
 		return nil, err
 	}
 	book.formatter = &formatter{isDate1904: book.Properties.IsDate1904}
-	book.styleSheet, err = readStyles(parts, parts.findPart(book.links, "styles", "xl/styles.xml"))
+	if book.styleSheet, err = readStyles(parts, parts.findPart(book.links, "styles", "xl/styles.xml")); err != nil {
+		return nil, err
+	}
+	book.palette.themeColors, err = readThemeColors(parts, parts.findPart(book.links, "theme", "xl/theme/theme1.xml"))
 	return book, err
 }
 
-// openSheets returns a source for the sheet sheetName, or if that is empty, for each visible sheet. It also returns the
+// openSheets returns a source for options.SheetName, or if that is empty, for each visible sheet. It also returns the
 // names of all sheets.
-func openSheets(data []byte, sheetName string) (sources []source, allNames []string, err error) {
+func openSheets(data []byte, options Options) (sources []source, allNames []string, err error) {
 	book, err := openWorkbook(data)
 	if err == nil {
-		sources, err = book.readSheets(sheetName)
+		book.checksDisplay = !options.SkipsDisplayChecks
+		book.isPending = book.Calculation.CalculatesOnLoad || (book.checksDisplay && book.Calculation.isPending())
+		sources, err = book.readSheets(options.SheetName)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the file is not a readable .xlsx workbook: %w; save it as .xlsx or as CSV UTF-8", err)
@@ -92,7 +104,7 @@ func openSheets(data []byte, sheetName string) (sources []source, allNames []str
 		allNames = append(allNames, entry.Name)
 	}
 	if len(sources) == 0 {
-		return nil, nil, fmt.Errorf("--sheet is %q, expected one of %.40q", sheetName, allNames)
+		return nil, nil, fmt.Errorf("--sheet is %q, expected one of %.40q", options.SheetName, allNames)
 	}
 	return sources, allNames, nil
 }
@@ -101,19 +113,14 @@ func (w *workbook) readSheets(sheetName string) (sources []source, err error) {
 	var sheets []*sheet
 	var group errgroup.Group
 	group.Go(w.readSharedStrings)
-	group.Go(func() error {
-		for _, entry := range w.Sheets {
-			isVisible := entry.State == "" || entry.State == "visible"
-			if !strings.EqualFold(entry.Name, sheetName) && (sheetName != "" || !isVisible) {
-				continue
-			}
-			next := &sheet{book: w, name: entry.Name}
-			sheets = append(sheets, next)
-			if err := w.parts.decodePart(w.getTarget(entry.RelationshipID), next.decodeRoot); err != nil {
-				return fmt.Errorf("sheet %.40q: %w", entry.Name, err)
-			}
+	group.Go(func() (err error) {
+		sheets, err = w.decodeSheets(sheetName)
+		// A sheet's request follows its cells, and changes which of their values are placeholders.
+		if err == nil && w.checksDisplay && !w.isPending && w.hasPendingSheet(sheets) {
+			w.isPending = true
+			sheets, err = w.decodeSheets(sheetName)
 		}
-		return nil
+		return err
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -125,6 +132,21 @@ func (w *workbook) readSheets(sheetName string) (sources []source, err error) {
 		sources = append(sources, next.newSource())
 	}
 	return sources, nil
+}
+
+func (w *workbook) decodeSheets(sheetName string) (sheets []*sheet, _ error) {
+	for _, entry := range w.Sheets {
+		isVisible := entry.State == "" || entry.State == "visible"
+		if !strings.EqualFold(entry.Name, sheetName) && (sheetName != "" || !isVisible) {
+			continue
+		}
+		next := &sheet{book: w, name: entry.Name, appearances: map[*cellStyle]styleAppearance{}, unknownFeature: w.unknownFeature}
+		sheets = append(sheets, next)
+		if err := w.parts.decodePart(w.getTarget(entry.RelationshipID), next.decodeRoot); err != nil {
+			return nil, fmt.Errorf("sheet %.40q: %w", entry.Name, err)
+		}
+	}
+	return sheets, nil
 }
 
 // getTarget returns the name of the part that relationshipID links, or relationshipID if there is none.
@@ -147,35 +169,40 @@ func (w *workbook) readSharedStrings() error {
 			if item.Name.Local != "si" {
 				return decoder.Skip()
 			}
-			text, err := readRichText(decoder)
-			w.sharedStrings = append(w.sharedStrings, unescapeText(text))
+			text, runFonts, err := readRichText(decoder)
+			w.sharedStrings = append(w.sharedStrings, sharedString{unescapeText(text), runFonts})
 			return err
 		})
 	})
 }
 
-// readRichText consumes a string item, and returns the text of its runs without phonetic hints.
-func readRichText(decoder *xml.Decoder) (string, error) {
+// readRichText consumes a string item, and returns the text of its runs without phonetic hints, and their fonts if they have any.
+func readRichText(decoder *xml.Decoder) (string, *[]fontElement, error) {
 	var text strings.Builder
-	var visitChild func(xml.StartElement) error
-	visitChild = func(child xml.StartElement) error {
+	var fonts []fontElement
+	err := visitChildren(decoder, func(child xml.StartElement) error {
 		switch child.Name.Local {
 		case "t":
 			part, err := readText(decoder)
 			text.WriteString(part)
 			return err
 		case "r":
-			return visitChildren(decoder, func(grandchild xml.StartElement) error {
-				if grandchild.Name.Local != "t" {
-					return decoder.Skip()
-				}
-				return visitChild(grandchild)
-			})
+			var run struct {
+				Font  *fontElement `xml:"rPr"`
+				Parts []string     `xml:"t"`
+			}
+			err := decoder.DecodeElement(&run, &child)
+			if text.WriteString(strings.Join(run.Parts, "")); run.Font != nil && slices.ContainsFunc(run.Parts, isFilled) {
+				fonts = append(fonts, *run.Font)
+			}
+			return err
 		}
 		return decoder.Skip()
+	})
+	if len(fonts) == 0 {
+		return text.String(), nil, err
 	}
-	err := visitChildren(decoder, visitChild)
-	return text.String(), err
+	return text.String(), new(fonts), err
 }
 
 func unescapeText(text string) string {

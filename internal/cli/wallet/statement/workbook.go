@@ -11,6 +11,7 @@ import (
 	"github.com/xuri/excelize/v2"
 
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -31,7 +32,7 @@ type workbookWriter struct {
 }
 
 func newWorkbookWriter(output io.Writer, currency protocol.Currency) (_ *workbookWriter, err error) {
-	w := &workbookWriter{File: excelize.NewFile().SetZipWriter(newEscapingArchive), output: output, currency: currency}
+	w := &workbookWriter{File: spreadsheet.NewWorkbook(), output: output, currency: currency}
 	numberFormat := strings.TrimSuffix("#,##0."+strings.Repeat("0", int(currency.Decimals)), ".")
 	if !currency.IsZero() {
 		numberFormat += ` "` + currency.Code + `"`
@@ -75,7 +76,7 @@ func (w *workbookWriter) convertAmount(minorUnits int64) any {
 func (w *workbookWriter) writeEntry(receipt *protocol.Receipt) error {
 	values := convertToValues(formatCells(receipt))
 	values[columnSequence] = receipt.Sequence
-	values[columnReference] = markUnderscores(string(receipt.Reference))
+	values[columnReference] = spreadsheet.EscapeWorkbookText(string(receipt.Reference))
 	values[columnAmount] = w.convertAmount(int64(receipt.Amount))
 	values[columnFee] = w.convertAmount(int64(receipt.Fee))
 	values[columnBalanceChange] = w.convertAmount(receipt.ComputeBalanceChange())

@@ -1,10 +1,12 @@
-package statement
+package spreadsheet
 
 import (
 	"archive/zip"
+	"fmt"
 	"io"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -14,13 +16,19 @@ import (
 const underscoreMarker = "\x7f"
 
 var (
-	escapeSequencePattern = regexp.MustCompile(`_(x[[:xdigit:]]{4})`)
-	markerReplacer        = strings.NewReplacer(underscoreMarker, "_x005F_")
+	escapeSequencePattern = regexp.MustCompile(`_x[[:xdigit:]]{4}|[\x00-\x08\x0b-\x1f\x7f\x{fffe}\x{ffff}]`)
+	markerReplacer        = strings.NewReplacer(underscoreMarker, "_")
 )
 
-// markUnderscores replaces each underscore of text that can start an escape sequence with underscoreMarker.
-func markUnderscores(text string) string {
-	return escapeSequencePattern.ReplaceAllString(strings.ReplaceAll(text, underscoreMarker, "\ufffd"), underscoreMarker+"$1")
+// NewWorkbook returns an empty workbook, whose text cells must come from EscapeWorkbookText.
+func NewWorkbook() *excelize.File { return excelize.NewFile().SetZipWriter(newEscapingArchive) }
+
+// EscapeWorkbookText returns the value under which a cell of NewWorkbook reads as text.
+func EscapeWorkbookText(text string) string {
+	return escapeSequencePattern.ReplaceAllStringFunc(text, func(match string) string {
+		first, size := utf8.DecodeRuneInString(match)
+		return fmt.Sprintf("%sx%04X%[1]s%[3]s", underscoreMarker, first, match[size:])
+	})
 }
 
 // escapingArchive replaces each underscoreMarker in its files, which are all XML.

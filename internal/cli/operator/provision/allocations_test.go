@@ -1,0 +1,56 @@
+package provision_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/xuri/excelize/v2"
+)
+
+func TestAmbiguousAllocationsAreRefused(t *testing.T) {
+	c := newCeremony(t)
+	c.inventory = "currency = { code = 'EUR', decimals = 2 }\n" + c.inventory
+	first, second := newAddress(0, 1).String(), newAddress(0, 2).String()
+	expandAddresses := strings.NewReplacer("@", first, "^", second).Replace
+	writeWorkbook := func(editWorkbook func(*excelize.File) error) string {
+		workbook := excelize.NewFile()
+		require.NoError(t, workbook.SetSheetRow("Sheet1", "A1", &[]any{"address", "balance"}))
+		require.NoError(t, workbook.SetSheetRow("Sheet1", "A2", &[]any{first, 2450000}))
+		require.NoError(t, editWorkbook(workbook))
+		data, err := workbook.WriteToBuffer()
+		require.NoError(t, err)
+		return data.String()
+	}
+	for expectedError, allocations := range map[string]string{
+		"€ is a major unit":          expandAddresses("Address,Balance (€)\n@,24500\n"),
+		"line 1 is a row":            expandAddresses("@,\"2,450,000\"\naddress,balance\n^,100000\n"),
+		"2,450 is either one amount": expandAddresses("address,balance,firm,note\n@,2,450,000\n^,100000\n"),
+		"the network's is EUR":       expandAddresses("address,balance,currency\n@,5,USD\n"),
+		"two balance columns":        expandAddresses("address,balance,Corrected balance\n@,5,6\n"),
+		"two address columns":        expandAddresses("address,balance,New wallet\n@,5,^\n"),
+		"labelled as a total":        expandAddresses("name,address,balance\nLi,@,5\nTotal,^,5\n"),
+		"is hidden": writeWorkbook(func(workbook *excelize.File) error {
+			return workbook.SetColVisible("Sheet1", "B", false)
+		}),
+		"both look like the table": writeWorkbook(func(workbook *excelize.File) error {
+			_, err := workbook.NewSheet("Late")
+			require.NoError(t, err)
+			return workbook.SetSheetRow("Late", "A1", &[]any{second, 5})
+		}),
+		"displays something else": writeWorkbook(func(workbook *excelize.File) error {
+			style, err := workbook.NewStyle(&excelize.Style{CustomNumFmt: new("0,")})
+			require.NoError(t, err)
+			return workbook.SetCellStyle("Sheet1", "B2", "B2", style)
+		}),
+	} {
+		c.allocations = allocations
+		_, err := c.generate(t, "output")
+		require.ErrorContains(t, err, expectedError)
+	}
+	c.allocations = expandAddresses("name,address,balance,currency\nLi,@,\"2,450,000\",EUR\n")
+	result, err := c.generate(t, "output")
+	require.NoError(t, err)
+	require.EqualValues(t, 2450000+10+11, result.Shards[0].Supply)
+	require.Contains(t, result.Warnings[0], `the columns ["name"]`)
+}

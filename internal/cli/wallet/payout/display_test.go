@@ -1,0 +1,178 @@
+package payout_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
+)
+
+// requireTextReading is testWorkbook.requireReading for a CSV file.
+func requireTextReading(t *testing.T, text, expected string) {
+	t.Helper()
+	file, err := readText(t, text, minorUnits)
+	if expectedError, isError := strings.CutPrefix(expected, "error: "); isError {
+		require.ErrorContains(t, err, expectedError, text)
+		return
+	}
+	require.NoError(t, err, text)
+	require.Equal(t, expected, fmt.Sprint(file.Total), text)
+}
+
+func TestTotalWithRecipientIsRefused(t *testing.T) {
+	const refusal = "error: is labelled as a total"
+	for rows, expected := range map[string]string{
+		"Alpha,@,100\nAlpha Total,@,100\nBeta,^,200":               refusal,
+		"Alpha,@,100\nBeta,^,200\nBeta,^,50\nSubtotal,^,250":       refusal,
+		"Total,@,350\nAlpha,@,100\nBeta,^,200\nBeta,^,50":          refusal,
+		"Alpha,@,10\nBeta,^,200\nAlpha,@,30\nAlpha Ergebnis,@,40":  refusal,
+		"Li,^,7\nA,@,33\nB,@,33\nC,@,33\nSous-total,@,100":         refusal,
+		"Total Energies,@,100\nTotal Energies Total,@,100":         refusal,
+		"Alpha,^,70\nTotal Energies,@,100\nTotal Energies,@,100":   "270",
+		"Summer camp,@,100\nTotally Tiles,@,100\nSuma Reddy,@,100": "300",
+	} {
+		requireTextReading(t, "Name,Recipient,Amount\n"+rows, expected)
+	}
+	for formula, expected := range map[string]string{
+		"SUBTOTAL(9,$B$2:B2)": "error: adds up other amounts", "SUM(D3:E3)": "1; 1", "SUM(Hours!B2:B9)": "1; 1",
+	} {
+		sheet := formatTable(formatRow("@", "1"), formatRow("@", "<c><f>"+formula+"</f><v>1</v></c>"))
+		testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, expected)
+	}
+}
+
+func TestShiftedRowIsRefusedWithEveryDelimiter(t *testing.T) {
+	const refusal = "error: the row has more cells"
+	for text, expected := range map[string]string{
+		"Recipient;Ref;Amount;Note\n@;a;120;\n@;b 17;18;75;\n": refusal,
+		"Recipient;Ref;Amount;Note\n@;a;120\n@;b 17;18;75\n":   refusal,
+		"Recipient;Ref;Amount;Note\n@;b 17;18;75;\n":           refusal,
+		"Recipient;Amount;Ref;Note\n@;120;a\n@;75;b;c\n":       refusal,
+		"Recipient;Ref;Amount;Note\n@;a;120;\n@;b;75;18\n":     "195",
+		"Recipient;Ref;Amount;Note\n@;a;120\n@;b;75;late\n":    "195",
+		"Name;Recipient;Amount;Ref\nLi;@;120\nAl;@;75;b\n":     "195",
+		"Recipient;Amount\n@;120;\n@;75;\n":                    "195",
+	} {
+		for _, delimiter := range []string{",", ";", "\t", "|"} {
+			requireTextReading(t, strings.ReplaceAll(text, ";", delimiter), expected)
+		}
+	}
+}
+
+func TestReferenceNeedsKnownNumberFormat(t *testing.T) {
+	const refusal = "error: displays is unknown"
+	for _, test := range []struct{ value, numberFormat, expected string }{
+		{"42", `"INV-2027-"0000`, refusal},
+		{"42", `"Invoice 2027-"0`, refusal},
+		{"12345678", "00.000.000", refusal},
+		{"12345678", "0.00E+00", refusal},
+		{"0.00001", "General", refusal},
+		{"0", `0;-0;"none"`, refusal},
+		{"46451", "[$-de-DE]mmmm yyyy", refusal},
+		{"46451", `[$-F800]dddd\,\ mmmm\ dd\,\ yyyy`, refusal},
+		{"46451.5", "hh:mm", refusal},
+		{"46451", "[$-407]mmmm yyyy", "1 März 2027"},
+		{"46451", "dd.mm.yyyy", "1 05.03.2027"},
+		{"42", `\R\-000"/A"`, "1 R-042/A"},
+	} {
+		sheet := formatTable(formatRow("@", "1", `<c s="1"><v>`+test.value+"</v></c>"))
+		testWorkbook{sheets: []string{sheet}, numberFormat: test.numberFormat}.requireReading(t, minorUnits, test.expected)
+	}
+	sheet := formatTable(formatRow("@", "1", formatTextCell("A12", 1)))
+	testWorkbook{sheets: []string{sheet}, numberFormat: `"2027-"@`}.requireReading(t, minorUnits, refusal)
+}
+
+func TestIllegibleOrStruckThroughCellIsRefused(t *testing.T) {
+	const (
+		struck, illegible, hidingRule = "error: it is struck through", "error: make the text legible", "error: a conditional format can"
+		darkFill                      = `<patternFill patternType="solid"><fgColor rgb="FF101010"/></patternFill>`
+	)
+	formatExtension := func(cells, rule string) string {
+		return "<extLst><ext><conditionalFormattings><conditionalFormatting><cfRule>" + rule + "</cfRule><sqref>" + cells +
+			"</sqref></conditionalFormatting></conditionalFormattings></ext></extLst>"
+	}
+	for _, test := range []struct{ font, fill, runFont, numberFormat, feature, expected string }{
+		{font: `<color rgb="FFFF0000"/>`, runFont: `<strike val="false"/>`, expected: "1 ab"},
+		{font: `<color theme="0"/>`, fill: darkFill, expected: "1 ab"},
+		{font: `<color theme="0" tint="-0.5"/>`, expected: "1 ab"},
+		{font: `<color theme="0"/>`, expected: illegible},
+		{font: `<color indexed="9"/>`, expected: illegible},
+		{font: `<color rgb="00FAFAFA"/>`, expected: illegible},
+		{font: `<sz val="1"/>`, expected: illegible},
+		{fill: darkFill, expected: illegible},
+		{numberFormat: "[White]0", expected: illegible},
+		{runFont: `<color rgb="FFFFFFFF"/>`, expected: illegible},
+		{runFont: "<strike/>", expected: struck},
+		{feature: formatExtension("A2:C3", "<dxf><font><b/></font></dxf>"), expected: "1 ab"},
+		{feature: formatExtension("A2:C3", "<dxf><font><strike/></font></dxf>"), expected: hidingRule},
+		{feature: formatExtension("D2", "<dxf><font><strike/></font></dxf>"), expected: hidingRule},
+		{feature: formatExtension("B:B", `<dxf><numFmt formatCode="0,"/></dxf>`), expected: hidingRule},
+		{feature: formatExtension("B2", `<dxf><font><color theme="0"/></font></dxf>`), expected: hidingRule},
+		{feature: formatExtension("B2", `<dataBar showValue="0"/>`), expected: hidingRule},
+		{feature: "<extLst><ext><masks/></ext></extLst>", expected: "error: the element <masks>, whose effect"},
+	} {
+		testWorkbook{
+			sheets: []string{formatTable(formatRow("@", `<c s="3"><v>1</v></c>`, `<c t="s"><v>0</v></c>`, "Anna")) + test.feature},
+			font:   test.font, fill: test.fill, numberFormat: test.numberFormat,
+			sharedItems: "<si><r><t>a</t></r><r><rPr>" + test.runFont + "</rPr><t>b</t></r></si>",
+		}.requireReading(t, minorUnits, test.expected)
+	}
+	sheet := formatTable(formatRow("@", "1", "a", formatTextCell("Anna", 2)))
+	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, "error: cell D2: it is struck through")
+}
+
+func TestEveryRequestForCalculationIsHonored(t *testing.T) {
+	const refusal, request = "error: no current result", `<sheetCalcPr fullCalcOnLoad="true"/>`
+	for cell, expected := range map[string]string{
+		"<c><f>B2*3</f><v>3</v></c>": "1 3", "<c><f>B2*3</f><v>4</v></c>": refusal, `<c t="str"><f>A2</f><v></v></c>`: refusal,
+	} {
+		sheet := formatTable(formatRow("@", "1", cell))
+		for _, workbook := range []testWorkbook{
+			{sheets: []string{sheet + request}},
+			{sheets: []string{sheet, formatSheet() + request}, hiddenSheet: 2},
+			{sheets: []string{sheet}, settings: `<calcPr calcId="0"/>`},
+			{sheets: []string{sheet}, settings: `<calcPr calcMode="manual" calcOnSave="0"/>`},
+			{sheets: []string{sheet}, settings: `<calcPr calcCompleted="0"/>`},
+		} {
+			workbook.requireReading(t, minorUnits, expected)
+		}
+	}
+	sheet := formatTable(formatRow("@", "1", "<c><f>YEAR(TODAY())</f><v>1999</v></c>"))
+	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, refusal)
+}
+
+func TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain(t *testing.T) {
+	path := testWorkbook{
+		sheets: []string{
+			formatTable(formatRow("@", "100", `<c s="1"><v>42</v></c>`), formatRow("@", "100", `<c s="1"><v>43</v></c>`)),
+		},
+		numberFormat: `"INV-2027-"0000`,
+	}.writeFile(t)
+	_, refusal := payout.ReadFile(path, minorUnits)
+	file, err := payout.ReadRefusedFile(path, minorUnits, refusal)
+	require.NoError(t, err)
+	ledger := newMockLedger()
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{AllowDuplicates: true}, 0, "displays is unknown")
+	require.Empty(t, ledger.entries)
+
+	// Format version 3 read these references, and paid one row.
+	ledger.beforeReply = func() error {
+		ledger.setStatus(client.StatusRefused)
+		return nil
+	}
+	requireRun(t, vfs.NewMem(), buildFile(path, "100 INV-2000-0042", "100 INV-2000-0043"), ledger, payout.Options{}, 1, "")
+	ledger.beforeReply = func() error { return nil }
+	ledger.setStatus(client.StatusSettled)
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "1 of its 2 rows are unpaid")
+	displayedRows := []string{"100 INV-2027-0042", "100 INV-2027-0043"}
+	requireRun(t, vfs.NewMem(), buildFile(path, displayedRows...), ledger, payout.Options{}, 0, otherRows)
+	requireRun(t, vfs.NewMem(), buildFile("export.csv", displayedRows...), ledger, payout.Options{}, 0, resemblance+" 1 of the 2")
+	summary := requireRun(t, vfs.NewMem(), file, ledger, payout.Options{Withdraw: true}, 0, "")
+	require.Equal(t, map[client.Status]int{client.StatusSettled: 1, payout.StatusWithdrawn: 1}, summary.StatusCounts)
+	requireRun(t, vfs.NewMem(), buildFile("next.csv", "100 INV-2027-0052", "100 INV-2027-0053"), ledger, payout.Options{}, 2, "")
+}

@@ -1,0 +1,30 @@
+package spreadsheet
+
+import "regexp"
+
+var (
+	currencyHeadingPattern = regexp.MustCompile(`^(payment|payout|transfer|amount)?(currency|ccy|curr?)(code)?$|^(währung|devise|moneda)$`)
+	// payableHeadingPattern matches the headings of numbers that somebody could take for the amount, unless
+	// componentHeadingPattern shows that they are a term of its calculation, a date or an identifier.
+	payableHeadingPattern = regexp.MustCompile(`(?i)amount|amt|betrag|montant|import[eo]|bedrag|valor|kwota|total|sum|zahlung|pay|` +
+		`(^|[^\pL])(net|due|final|owed|owing|outstanding|remaining|balance|transfer|take.?home|value|` +
+		`after|actual|disburs|remit|corrected|adjusted|revised|approved)`)
+	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount)s?` +
+		`(amount|amt|betrag|pay)?$|` +
+		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net)` +
+		`(date|period|week|month|year|run|id|no|nr|number|code|grade|terms|rate|hours|days)$`)
+	addressPattern = regexp.MustCompile(`(?i)nal1[a-z0-9]{8}`)
+)
+
+// CurrencyColumn is the optional column for AmountColumn.CheckCurrency.
+var CurrencyColumn = Column{
+	Names: []string{"currency"}, IsSynonym: func(heading string) bool { return currencyHeadingPattern.MatchString(NormalizeName(heading)) },
+}
+
+// IsAmountRival is the Column.IsRival of amounts.
+func IsAmountRival(heading string) bool {
+	return payableHeadingPattern.MatchString(heading) && !componentHeadingPattern.MatchString(NormalizeName(heading))
+}
+
+// ResemblesAddress also accepts a mistyped address, and one among other text.
+func ResemblesAddress(cell string) bool { return addressPattern.MatchString(cell) }

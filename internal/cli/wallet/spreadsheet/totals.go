@@ -1,0 +1,115 @@
+package spreadsheet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// totalWords are the words with which people and spreadsheets label a total.
+var totalWords = strings.Fields(`total totals totale totaal totalt totaux subtotal subtotals subtotale subtotaal sum summe summa somme
+	somma zwischensumme teilsumme endsumme gesamt gesamtsumme gesamtbetrag insgesamt ergebnis teilergebnis gesamtergebnis result
+	übertrag razem celkem yhteensä итог итого всего 合計 小計 合计 小计`)
+
+func hasTotalWord(cell string) bool {
+	if strings.HasPrefix(cell, "nal1") {
+		return false
+	}
+	for word := range strings.FieldsFuncSeq(cell, func(character rune) bool { return !unicode.IsLetter(character) }) {
+		if slices.Contains(totalWords, strings.ToLower(word)) {
+			return true
+		}
+	}
+	return strings.EqualFold(cell, "suma") || strings.EqualFold(cell, "soma") // Within other text, both are given names.
+}
+
+// TotalDetector finds a total among rows that all have an address and an amount. The zero value has no rows.
+type TotalDetector struct {
+	rows   []amountRow
+	labels map[int]string // By index of rows: the cells that could label a total.
+}
+
+type amountRow struct {
+	line    int
+	address protocol.Address
+	amount  uint64
+}
+
+// AddRow fails if the amount of row is a formula that adds up its own column.
+func (d *TotalDetector) AddRow(row Row, address protocol.Address, amount uint64) error {
+	if !row.table.checksDisplay {
+		return nil
+	}
+	for index, column := range row.table.columns {
+		if column.IsAmount && row.record.getStoredCell(row.table.fieldIndexes[index]).isColumnSum {
+			return errors.New("the amount is a formula that adds up other amounts, so the row is a total; remove its address")
+		}
+	}
+	if d.labels == nil {
+		d.labels = map[int]string{}
+	}
+	for _, cell := range row.record.cells {
+		if cell != "" && hasTotalWord(cell) {
+			d.labels[len(d.rows)] = trimCell(d.labels[len(d.rows)] + " " + cell)
+		}
+	}
+	d.rows = append(d.rows, amountRow{row.Line, address, amount})
+	return nil
+}
+
+// CheckRows fails if a row has the label of a total, and is the sum of the rows just above it, of those just below it, or of
+// the other rows with its address. A label that those rows share, such as the name of a payee, marks no total.
+func (d *TotalDetector) CheckRows() error {
+	if len(d.labels) == 0 {
+		return nil
+	}
+	type payeeRows struct {
+		sum            uint64
+		firstLabel     string
+		hasOtherLabels bool
+	}
+	payees, sumsAbove := map[protocol.Address]payeeRows{}, make([]uint64, len(d.rows)+1)
+	for index, row := range d.rows {
+		payee, isKnown := payees[row.address]
+		if !isKnown {
+			payee.firstLabel = d.labels[index]
+		}
+		payee.sum, payee.hasOtherLabels = payee.sum+row.amount, payee.hasOtherLabels || payee.firstLabel != d.labels[index]
+		payees[row.address], sumsAbove[index+1] = payee, sumsAbove[index]+row.amount
+	}
+	for index, row := range d.rows {
+		label, payee := d.labels[index], payees[row.address]
+		if label == "" {
+			continue
+		}
+		if (label != d.labels[index-1] && hasAdjacentSum(sumsAbove[:index+1], index, row.amount)) ||
+			(label != d.labels[index+1] && hasAdjacentSum(sumsAbove[index+1:], 0, row.amount)) ||
+			(payee.hasOtherLabels && payee.sum-row.amount == row.amount) {
+			return fmt.Errorf("line %d: the row is labelled as a total by %.40q, and equals the sum of other rows; "+
+				"remove its address or its label", row.line, label)
+		}
+	}
+	return nil
+}
+
+// hasAdjacentSum reports whether amount is the difference between the running sum at fromIndex, which is the first or the last of sums,
+// and another. Each row between them may have been rounded by half a minor unit.
+func hasAdjacentSum(sums []uint64, fromIndex int, amount uint64) bool {
+	computeDistance := func(a, b uint64) uint64 { return max(a, b) - min(a, b) }
+	target := sums[fromIndex] + amount
+	if fromIndex > 0 {
+		target = sums[fromIndex] - min(sums[fromIndex], amount)
+	}
+	nearestIndex, _ := slices.BinarySearch(sums, target)
+	for index := max(0, nearestIndex-1); index <= min(nearestIndex, len(sums)-1); index++ {
+		rowCount := computeDistance(uint64(index), uint64(fromIndex))
+		if computeDistance(computeDistance(sums[index], sums[fromIndex]), amount) <= rowCount/2 {
+			return true
+		}
+	}
+	return false
+}

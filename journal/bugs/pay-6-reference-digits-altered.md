@@ -1,0 +1,14 @@
+# A number format altered a reference
+
+- **Found by:** an independent test of payout and allocation files at 48128eb.
+- **Symptom:** `INV-2027-0042` was paid as `INV-2000-0042`, and a CSV export of the workbook paid it again.
+- **Cause:** the workbook library rendered every format that was not on a list of known failures.
+- **Fix:** the list now has the known forms, and any other is refused. For integers and text, the library's result must also equal an independent rendering.
+  No file gets a new reading, so no row gets a new key. A refused file is read again under the old rule, only to identify its batch: that batch can be reported and
+  withdrawn, but pays nothing. The duplicate search also matches the text as which 48128eb misread a running number.
+- **Not chosen:** rendering these formats correctly. A renamed copy of a paid workbook would then be a new batch with new references.
+- **Check:** of 12,848 pairs of a value and a format, 3,834 are accepted. All equal LibreOffice's display, except the short system date, which is documented to be paid in ISO form.
+  The first list also accepted a slash under a German, Dutch or Russian locale, where it stands for another separator.
+- **Remains:** the duplicate search does not know the other misreadings of 48128eb, such as a Hungarian month. For those, only the refusal of the workbook warns against a corrected copy.
+- **Cost:** some formats that were read correctly are refused too, such as `000-0000`.
+- **Tests:** `TestReferenceNeedsKnownNumberFormat`, `TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain`.
